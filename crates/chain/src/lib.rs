@@ -1,0 +1,1 @@
+//! The network file, signed headers and blocks.

@@ -1,0 +1,1 @@
+//! Test networks: synthetic state, bad peers, links, faults and their checker.

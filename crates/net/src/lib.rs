@@ -1,0 +1,1 @@
+//! RLPx connections, discovery, and who is connected.

@@ -1,0 +1,1 @@
+//! Pages, recent roots, debts and checkpoints.

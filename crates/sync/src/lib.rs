@@ -1,0 +1,1 @@
+//! The sync engine: pivots, tasks, healing and peers' shares.

@@ -1,0 +1,109 @@
+//! Accounts, and the two ways in which they are encoded.
+//!
+//! The *slim* encoding leaves out an empty storage root and an empty code hash; it is what travels
+//! and what is stored. The *full* encoding is what is hashed. Each account has exactly one of each.
+
+use alloy_primitives::{B256, U256, b256};
+use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Encodable, Header};
+
+use crate::Malformed;
+
+/// The root of a tree without leaves.
+pub const EMPTY_ROOT: B256 =
+    b256!("56e81f171bcc55a6ff8345e692c0f86e5b48e01b996cadc001622fb5e363b421");
+
+/// The hash of no code.
+pub const EMPTY_CODE: B256 =
+    b256!("c5d2460186f7233c927e7db2dcc703c0e500b653ca82273b7bfad8045d85a470");
+
+/// A leaf of the account tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    /// How many transactions it has sent.
+    pub nonce: u64,
+    /// What it owns.
+    pub balance: U256,
+    /// The root of its storage tree.
+    pub storage_root: B256,
+    /// The hash of its code.
+    pub code_hash: B256,
+}
+
+impl Default for Account {
+    fn default() -> Self {
+        Self { nonce: 0, balance: U256::ZERO, storage_root: EMPTY_ROOT, code_hash: EMPTY_CODE }
+    }
+}
+
+impl Account {
+    /// Decodes the slim encoding, and refuses any other spelling of the same account.
+    pub fn from_slim(mut slim: &[u8]) -> Result<Self, Malformed> {
+        let mut fields = Header::decode_bytes(&mut slim, true)?;
+        let account = Self {
+            nonce: u64::decode(&mut fields)?,
+            balance: U256::decode(&mut fields)?,
+            storage_root: hash_or(&mut fields, EMPTY_ROOT)?,
+            code_hash: hash_or(&mut fields, EMPTY_CODE)?,
+        };
+        if fields.is_empty() && slim.is_empty() { Ok(account) } else { Err(Malformed) }
+    }
+
+    /// Decodes the full encoding, as found in a leaf node.
+    pub fn from_full(mut full: &[u8]) -> Result<Self, Malformed> {
+        let mut fields = Header::decode_bytes(&mut full, true)?;
+        let account = Self {
+            nonce: u64::decode(&mut fields)?,
+            balance: U256::decode(&mut fields)?,
+            storage_root: B256::decode(&mut fields)?,
+            code_hash: B256::decode(&mut fields)?,
+        };
+        if fields.is_empty() && full.is_empty() { Ok(account) } else { Err(Malformed) }
+    }
+
+    /// The slim encoding.
+    pub fn slim(&self) -> Vec<u8> {
+        let root: &[u8] = if self.storage_root == EMPTY_ROOT { &[] } else { &self.storage_root.0 };
+        let code: &[u8] = if self.code_hash == EMPTY_CODE { &[] } else { &self.code_hash.0 };
+        let mut out = Vec::with_capacity(110);
+        let fields: [&dyn Encodable; 4] = [&self.nonce, &self.balance, &root, &code];
+        alloy_rlp::encode_list::<_, dyn Encodable>(&fields, &mut out);
+        out
+    }
+
+    /// The storage root and code hash of a well-formed slim account, without decoding the rest.
+    pub fn links(slim: &[u8]) -> (B256, B256) {
+        let parts = Parts::of(slim);
+        (B256::from(*parts.storage_root), B256::from(*parts.code_hash))
+    }
+}
+
+fn hash_or(fields: &mut &[u8], empty: B256) -> Result<B256, Malformed> {
+    match Header::decode_bytes(fields, false)? {
+        [] => Ok(empty),
+        hash => B256::try_from(hash).ok().filter(|hash| *hash != empty).ok_or(Malformed),
+    }
+}
+
+/// A well-formed slim account, cut where the full encoding differs from it.
+pub(crate) struct Parts<'a> {
+    /// The encoded nonce and balance.
+    pub numbers: &'a [u8],
+    pub storage_root: &'a [u8; 32],
+    pub code_hash: &'a [u8; 32],
+}
+
+impl<'a> Parts<'a> {
+    pub(crate) fn of(slim: &'a [u8]) -> Self {
+        // No field is longer than 33 bytes, so its first byte gives its length.
+        let field_len = |first: u8| 1 + usize::from(first.saturating_sub(EMPTY_STRING_CODE));
+        let fields = &slim[if slim[0] < 0xf8 { 1 } else { 2 }..];
+        let nonce_len = field_len(fields[0]);
+        let (numbers, hashes) = fields.split_at(nonce_len + field_len(fields[nonce_len]));
+        let (root, code) = hashes.split_at(field_len(hashes[0]));
+        Self {
+            numbers,
+            storage_root: root.last_chunk().unwrap_or(&EMPTY_ROOT.0),
+            code_hash: code.last_chunk().unwrap_or(&EMPTY_CODE.0),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Trees and lists of their leaves.
+//!
+//! A leaf's value has one form everywhere outside the hashed nodes: an account is its slim
+//! encoding, and a slot is its big-endian bytes without leading zeros.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+
+use crate::Account;
+
+/// One of the state's trees.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Tree {
+    /// The tree of accounts, whose root is the state's.
+    Accounts,
+    /// The storage of the account with this key.
+    Storage(B256),
+}
+
+impl Tree {
+    /// What its leaves are.
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Accounts => Kind::Account,
+            Self::Storage(_) => Kind::Slot,
+        }
+    }
+}
+
+/// What a leaf is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A slim account.
+    Account,
+    /// One to 32 bytes, of which the first is not zero.
+    Slot,
+}
+
+impl Kind {
+    /// Whether `value` is well formed. An empty value never is: it would act as a deletion.
+    pub fn admits(self, value: &[u8]) -> bool {
+        match self {
+            Self::Account => Account::from_slim(value).is_ok(),
+            Self::Slot => matches!(value, [1..=255, rest @ ..] if rest.len() < 32),
+        }
+    }
+}
+
+/// A list of keys and values in three allocations, however many there are.
+///
+/// It promises no order and no form: it also carries what peers claim.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Leaves {
+    keys: Vec<B256>,
+    /// Where each value ends in `values`.
+    ends: Vec<u32>,
+    values: Vec<u8>,
+}
+
+impl Leaves {
+    /// An empty list with room for about `bytes` of keys and values.
+    pub fn with_capacity(bytes: usize) -> Self {
+        let count = bytes / 40;
+        Self {
+            keys: Vec::with_capacity(count),
+            ends: Vec::with_capacity(count),
+            values: Vec::with_capacity(bytes / 2),
+        }
+    }
+
+    /// Adds a leaf at the end.
+    #[inline]
+    pub fn push(&mut self, key: B256, value: &[u8]) {
+        self.keys.push(key);
+        self.values.extend_from_slice(value);
+        self.ends.push(u32::try_from(self.values.len()).expect("a list of leaves is under 4 GiB"));
+    }
+
+    /// Keeps the first `len` leaves.
+    pub fn truncate(&mut self, len: usize) {
+        self.keys.truncate(len);
+        self.ends.truncate(len);
+        self.values.truncate(self.ends.last().map_or(0, |end| *end as usize));
+    }
+
+    /// How many leaves there are.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    /// The size of all keys and values.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.keys.len() * 32 + self.values.len()
+    }
+
+    /// All keys.
+    #[inline]
+    pub fn keys(&self) -> &[B256] {
+        &self.keys
+    }
+
+    /// The value at `index`.
+    #[inline]
+    pub fn value(&self, index: usize) -> &[u8] {
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
+        &self.values[start as usize..self.ends[index] as usize]
+    }
+
+    /// All leaves.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&B256, &[u8])> + Clone {
+        self.slice(0..self.len())
+    }
+
+    /// The leaves at these indexes.
+    pub fn slice(&self, at: Range<usize>) -> impl ExactSizeIterator<Item = (&B256, &[u8])> + Clone {
+        at.map(|index| (&self.keys[index], self.value(index)))
+    }
+}
+
+impl<V: AsRef<[u8]>> FromIterator<(B256, V)> for Leaves {
+    fn from_iter<I: IntoIterator<Item = (B256, V)>>(leaves: I) -> Self {
+        let mut list = Self::default();
+        leaves.into_iter().for_each(|(key, value)| list.push(key, value.as_ref()));
+        list
+    }
+}

@@ -1,0 +1,84 @@
+//! The packed encoding of a run of leaves, used in pages and in lark/1.
+//!
+//! Each leaf is one tag byte, the part of its key that it does not share with the leaf before it,
+//! and its value. The tag's top three bits count the shared bytes. A slot's tag has its length
+//! less one in the other five; an account's has zero there, since its RLP gives its length.
+
+use alloy_primitives::B256;
+
+use crate::Kind;
+
+/// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
+const MAX_SHARED: usize = 7;
+
+/// Bytes that are not what their format allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed encoding")]
+pub struct Malformed;
+
+impl From<alloy_rlp::Error> for Malformed {
+    fn from(_: alloy_rlp::Error) -> Self {
+        Self
+    }
+}
+
+/// Writes one run of leaves.
+#[derive(Debug)]
+pub struct Packer {
+    kind: Kind,
+    previous: u64,
+}
+
+impl Packer {
+    /// Starts a run. Its first key is packed as if it followed the key zero.
+    pub fn new(kind: Kind) -> Self {
+        Self { kind, previous: 0 }
+    }
+
+    /// Appends a leaf to `out`. A slot must have 1 to 32 bytes, and an account must be one RLP list.
+    #[inline]
+    pub fn pack(&mut self, key: &B256, value: &[u8], out: &mut Vec<u8>) {
+        let head = u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"));
+        let shared = ((head ^ self.previous).leading_zeros() as usize / 8).min(MAX_SHARED);
+        self.previous = head;
+        let length = match self.kind {
+            Kind::Slot => value.len().wrapping_sub(1) & 0x1f,
+            Kind::Account => 0,
+        };
+        out.push((shared << 5 | length) as u8);
+        out.extend_from_slice(&key[shared..]);
+        out.extend_from_slice(value);
+    }
+}
+
+/// Reads one run of leaves. It checks the framing only, not the order of keys or what values mean.
+#[derive(Clone, Debug)]
+pub struct Unpacker {
+    kind: Kind,
+    key: B256,
+}
+
+impl Unpacker {
+    /// Starts a run.
+    pub fn new(kind: Kind) -> Self {
+        Self { kind, key: B256::ZERO }
+    }
+
+    /// Takes the next leaf off the front of `input`.
+    #[inline]
+    pub fn unpack<'a>(&mut self, input: &mut &'a [u8]) -> Result<(B256, &'a [u8]), Malformed> {
+        let (&tag, rest) = input.split_first().ok_or(Malformed)?;
+        let shared = usize::from(tag >> 5);
+        let (suffix, rest) = rest.split_at_checked(32 - shared).ok_or(Malformed)?;
+        self.key[shared..].copy_from_slice(suffix);
+        let length = match (self.kind, tag & 0x1f, rest) {
+            (Kind::Slot, length, _) => usize::from(length) + 1,
+            (Kind::Account, 0, [short @ 0xc0..0xf8, ..]) => usize::from(short - 0xc0) + 1,
+            (Kind::Account, 0, [0xf8, long, ..]) => usize::from(*long) + 2,
+            _ => return Err(Malformed),
+        };
+        let (value, rest) = rest.split_at_checked(length).ok_or(Malformed)?;
+        *input = rest;
+        Ok((self.key, value))
+    }
+}

@@ -1,0 +1,195 @@
+//! Places in a tree: the path to a node, and an interval of keys.
+
+use std::fmt;
+
+use alloy_primitives::{B256, U256};
+
+use crate::Malformed;
+
+/// Up to 64 nibbles leading from a root. Paths sort depth first: a node before those under it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Path {
+    /// Zero past `len`.
+    bits: B256,
+    len: u8,
+}
+
+/// The nibble of `key` at `depth`.
+#[inline]
+pub(crate) fn nibble(key: &B256, depth: usize) -> u8 {
+    (key[depth / 2] >> (4 - depth % 2 * 4)) & 0x0f
+}
+
+/// How many leading nibbles two keys share.
+#[inline]
+pub(crate) fn shared_nibbles(a: &B256, b: &B256) -> usize {
+    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).enumerate();
+    for (index, (a, b)) in words {
+        let difference = u64::from_be_bytes(*a) ^ u64::from_be_bytes(*b);
+        if difference != 0 {
+            return index * 16 + difference.leading_zeros() as usize / 4;
+        }
+    }
+    64
+}
+
+/// Appends the nibbles `from..to` of `key` in Ethereum's hex-prefix encoding.
+#[inline]
+pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize, leaf: bool, out: &mut Vec<u8>) {
+    let odd = (to - from) % 2;
+    out.push(u8::from(leaf) << 5 | if odd == 1 { 0x10 | nibble(key, from) } else { 0 });
+    if to.is_multiple_of(2) {
+        out.extend_from_slice(&key[(from + odd) / 2..to / 2]);
+    } else {
+        out.extend(
+            (from + odd..to).step_by(2).map(|at| nibble(key, at) << 4 | nibble(key, at + 1)),
+        );
+    }
+}
+
+impl Path {
+    /// The path to a tree's root.
+    pub const ROOT: Self = Self { bits: B256::ZERO, len: 0 };
+
+    /// The first `len` nibbles of `key`, 64 at most.
+    pub fn new(key: &B256, len: usize) -> Self {
+        let mut bits = *key;
+        bits[len.div_ceil(2)..].fill(0);
+        if len % 2 == 1 {
+            bits[len / 2] &= 0xf0;
+        }
+        Self { bits, len: len as u8 }
+    }
+
+    /// How many nibbles it has.
+    #[inline]
+    pub fn depth(&self) -> usize {
+        self.len.into()
+    }
+
+    /// Its nibbles, filled up with zeros: the least key under it.
+    #[inline]
+    pub fn first_key(&self) -> &B256 {
+        &self.bits
+    }
+
+    /// Its nibble at `depth`.
+    pub fn nibble(&self, depth: usize) -> u8 {
+        nibble(&self.bits, depth)
+    }
+
+    /// This path, which must be shorter than a key, and one more nibble.
+    pub fn child(mut self, nibble: u8) -> Self {
+        self.bits[usize::from(self.len / 2)] |= nibble << (4 - self.len % 2 * 4);
+        self.len += 1;
+        self
+    }
+
+    /// Whether `key` lies under it.
+    pub fn covers(&self, key: &B256) -> bool {
+        shared_nibbles(&self.bits, key) >= self.depth()
+    }
+
+    /// Whether `other` is this path or lies under it.
+    pub fn leads_to(&self, other: &Self) -> bool {
+        self.len <= other.len && self.covers(&other.bits)
+    }
+
+    /// The keys under it.
+    pub fn span(&self) -> Span {
+        let mut last = self.bits;
+        last[self.depth().div_ceil(2)..].fill(0xff);
+        if self.len % 2 == 1 {
+            last[self.depth() / 2] |= 0x0f;
+        }
+        Span { first: self.bits, last }
+    }
+
+    /// Its hex-prefix encoding, by which snap/1 names a node.
+    pub fn to_compact(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(self.depth() / 2 + 1);
+        hex_prefix(&self.bits, 0, self.depth(), false, &mut out);
+        out
+    }
+
+    /// This path followed by hex-prefix encoded nibbles, and whether those are flagged as a leaf's.
+    pub fn join_compact(mut self, compact: &[u8]) -> Result<(Self, bool), Malformed> {
+        let (&flags, rest) = compact.split_first().ok_or(Malformed)?;
+        let odd = flags & 0x10 != 0;
+        let too_long = self.depth() + usize::from(odd) + rest.len() * 2 > 64;
+        if flags >= 0x40 || (!odd && flags & 0x0f != 0) || too_long {
+            return Err(Malformed);
+        }
+        if odd {
+            self = self.child(flags & 0x0f);
+        }
+        let path = rest.iter().fold(self, |path, byte| path.child(byte >> 4).child(byte & 0x0f));
+        Ok((path, flags & 0x20 != 0))
+    }
+}
+
+impl fmt::Debug for Path {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("/")?;
+        (0..self.depth()).try_for_each(|depth| write!(f, "{:x}", self.nibble(depth)))
+    }
+}
+
+/// The keys from `first` to `last`, both included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Span {
+    /// The least key.
+    pub first: B256,
+    /// The greatest key.
+    pub last: B256,
+}
+
+impl Span {
+    /// Every key.
+    pub const ALL: Self = Self { first: B256::ZERO, last: B256::repeat_byte(0xff) };
+
+    /// One key.
+    pub fn only(key: B256) -> Self {
+        Self { first: key, last: key }
+    }
+
+    /// Whether `key` is in it.
+    pub fn contains(&self, key: &B256) -> bool {
+        self.first <= *key && *key <= self.last
+    }
+
+    /// Whether all of `other` is in it.
+    pub fn encloses(&self, other: &Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
+    /// Whether any of `other` is in it.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
+    /// Its keys that are less than `key`.
+    pub fn before(&self, key: &B256) -> Option<Self> {
+        let last = B256::from(U256::from_be_bytes(key.0).checked_sub(U256::ONE)?).min(self.last);
+        (self.first <= last).then_some(Self { first: self.first, last })
+    }
+
+    /// Its keys that are greater than `key`.
+    pub fn after(&self, key: &B256) -> Option<Self> {
+        let first = B256::from(U256::from_be_bytes(key.0).checked_add(U256::ONE)?).max(self.first);
+        (first <= self.last).then_some(Self { first, last: self.last })
+    }
+
+    /// The share of all keys that it has.
+    pub fn share(&self) -> f64 {
+        let width = U256::from_be_bytes(self.last.0) - U256::from_be_bytes(self.first.0);
+        (f64::from(width) + 1.0) / 2f64.powi(256)
+    }
+
+    /// Its beginning, no wider than `share` of all keys and at least one key.
+    pub fn cut(&self, share: f64) -> Self {
+        let width = U256::saturating_from(share * 2f64.powi(256));
+        let last = U256::from_be_bytes(self.first.0).saturating_add(width);
+        Self { first: self.first, last: B256::from(last).min(self.last) }
+    }
+}

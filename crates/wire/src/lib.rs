@@ -1,0 +1,1 @@
+//! The messages of snap/1, eth and lark/1.
