@@ -1,0 +1,100 @@
+//! The data folder: what lies where, and the node's identity.
+//!
+//! The key is written whole or not at all, is readable by its owner only, and is never replaced.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use secp256k1::SecretKey;
+
+/// Why a data folder cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirError {
+    /// The system refused.
+    #[error("cannot use {0}: {1}")]
+    Io(PathBuf, io::Error),
+    /// The key file holds something else.
+    #[error("{0} is not a key of 64 hex digits; restore it, or delete it to get a new identity")]
+    BadKey(PathBuf),
+}
+
+/// The folder in which a node keeps all that it has.
+#[derive(Clone, Debug)]
+pub struct DataDir(PathBuf);
+
+impl<P: Into<PathBuf>> From<P> for DataDir {
+    fn from(path: P) -> Self {
+        Self(path.into())
+    }
+}
+
+impl DataDir {
+    /// The folder itself.
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Where the store is.
+    pub fn state(&self) -> PathBuf {
+        self.0.join("state")
+    }
+
+    /// Reads the node's key. The folder and the key are made if they are missing.
+    pub fn key(&self) -> Result<SecretKey, DataDirError> {
+        let path = self.0.join("node.key");
+        let failed = |error| DataDirError::Io(path.clone(), error);
+        let text = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => self.make_key(&path),
+            read => read,
+        };
+        let key = str::from_utf8(&text.map_err(failed)?).ok().and_then(|s| s.trim().parse().ok());
+        let key = key.ok_or_else(|| DataDirError::BadKey(path.clone()))?;
+        if fs::metadata(&path).map_err(failed)?.permissions().mode() & 0o077 != 0 {
+            fs::set_permissions(&path, Permissions::from_mode(0o600)).map_err(failed)?;
+        }
+        Ok(key)
+    }
+
+    fn make_key(&self, path: &Path) -> io::Result<Vec<u8>> {
+        fs::create_dir_all(&self.0)?;
+        // All but one in 2^128 of these numbers are valid keys.
+        let text = alloy_primitives::hex::encode(rand::random::<[u8; 32]>());
+        // A temporary file is born readable by its owner only.
+        let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(path)?;
+        File::open(&self.0)?.sync_all()?;
+        Ok(text.into_bytes())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_key_is_made_once_and_only_its_owner_can_read_it() {
+        let temp = tempfile::tempdir().unwrap();
+        let dir = DataDir::from(temp.path().join("new"));
+        let path = dir.path().join("node.key");
+        let mode = || fs::metadata(&path).unwrap().permissions().mode() & 0o777;
+        let key = dir.key().unwrap();
+        assert_eq!(mode(), 0o600);
+
+        fs::set_permissions(&path, Permissions::from_mode(0o644)).unwrap();
+        assert_eq!(dir.key().unwrap(), key);
+        assert_eq!(mode(), 0o600);
+    }
+
+    #[test]
+    fn a_broken_key_is_reported_and_left_alone() {
+        let temp = tempfile::tempdir().unwrap();
+        let path = temp.path().join("node.key");
+        fs::write(&path, b"\xffno").unwrap();
+        assert!(matches!(DataDir::from(temp.path()).key(), Err(DataDirError::BadKey(_))));
+        assert_eq!(fs::read(&path).unwrap(), b"\xffno");
+    }
+}

@@ -1,0 +1,68 @@
+//! How far a join has come, as plain facts. Rates and the time left are worked out from these.
+
+use alloy_primitives::B256;
+use serde::{Deserialize, Serialize};
+
+/// What the sync engine is mostly doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Fetching ranges and code.
+    #[default]
+    Download,
+    /// Reconciling ranges from older pivots with one root.
+    Heal,
+    /// The tree is whole, and blocks move it on.
+    Follow,
+}
+
+/// How far a join has come. Counters start at zero with the process, unless they say otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// What the engine is mostly doing.
+    pub phase: Phase,
+    /// Verified leaves and code.
+    pub verified_bytes: u64,
+    /// Verified leaves and code in the store, those from before a restart included.
+    pub stored_bytes: u64,
+    /// An estimate of the leaves and code still to download; none until there is a basis for one.
+    pub remaining_bytes: Option<u64>,
+    /// How many different roots stored ranges were verified against.
+    pub pivots: u64,
+    /// Accounts whose storage or code does not match them yet.
+    pub debts: u64,
+    /// Bytes fetched by healing.
+    pub heal_bytes: u64,
+    /// Time spent healing.
+    pub heal_seconds: f64,
+    /// Heal passes begun. Each keeps one root.
+    pub heal_passes: u64,
+    /// The share of the account keys that the current pass has reconciled, from 0 to 1.
+    pub heal_share: f64,
+    /// Trie nodes that the current pass knows it still has to fetch.
+    pub heal_pending: u64,
+    /// The account keys in 256 equal parts, in order; empty before the first range.
+    pub map: Vec<Cell>,
+    /// The largest storage trees that are being downloaded.
+    pub giants: Vec<Giant>,
+}
+
+/// The account keys that share a first byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cell {
+    /// The share of them that is downloaded, from 0 to 1.
+    pub done: f32,
+    /// The number of the root that their latest range was verified against, if it is known.
+    pub pivot: Option<u64>,
+}
+
+/// A storage tree so large that many peers work on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Giant {
+    /// The key of its account.
+    pub account: B256,
+    /// The share of its keys that is downloaded, from 0 to 1.
+    pub done: f32,
+    /// An estimate of its whole size.
+    pub bytes: u64,
+}

@@ -1,0 +1,133 @@
+//! Why a node is in the state it is in, and what its operator can do about it.
+//!
+//! Every sentence that explains a wait is here, so that logs, `/status`, the status page and
+//! RPC errors all say the same thing.
+
+use std::fmt;
+use std::time::Duration;
+
+use crate::units;
+
+/// What a node is doing or waiting for. It is synced exactly when this is [`Reason::Following`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Reason {
+    /// The store is being opened.
+    #[default]
+    Starting,
+    /// Nobody is connected.
+    NoPeers,
+    /// The newest trusted root is too old, or none has been heard of.
+    NoFreshRoot {
+        /// The age of the newest trusted root by our clock.
+        age: Option<Duration>,
+    },
+    /// New roots keep arriving, but their timestamps are far from our clock.
+    ClockOff {
+        /// How far.
+        by: Duration,
+        /// Whether our clock is the later one.
+        ahead: bool,
+    },
+    /// A fresh root is known, but no peer has lately given us anything of it.
+    NotServed,
+    /// The operator's root source cannot be used; the text says why.
+    RootSource(String),
+    /// Writes fail for lack of room.
+    DiskFull,
+    /// A write has been blocked for seconds.
+    DiskStalled,
+    /// The store failed in another way; the text says how.
+    DiskFailed(String),
+    /// The last stop was unclean, and the files are being checked.
+    CheckingFiles,
+    /// Ranges and code are arriving.
+    Downloading,
+    /// Ranges from older pivots are being reconciled with one root.
+    Healing,
+    /// The tree is whole, and blocks are taking it to a fresh root.
+    CatchingUp,
+    /// The tree is whole and durable at a fresh root.
+    Following,
+}
+
+impl Reason {
+    /// A name that never changes, for programs and metrics.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::NoPeers => "no_peers",
+            Self::NoFreshRoot { .. } => "no_fresh_root",
+            Self::ClockOff { .. } => "clock_off",
+            Self::NotServed => "not_served",
+            Self::RootSource(_) => "root_source",
+            Self::DiskFull => "disk_full",
+            Self::DiskStalled => "disk_stalled",
+            Self::DiskFailed(_) => "disk_failed",
+            Self::CheckingFiles => "checking_files",
+            Self::Downloading => "downloading",
+            Self::Healing => "healing",
+            Self::CatchingUp => "catching_up",
+            Self::Following => "following",
+        }
+    }
+
+    /// What the operator can do. There is advice exactly when the node is stuck.
+    pub fn advice(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::NoPeers => {
+                "Check that the network file's bootnodes can be reached by TCP and UDP, or name a \
+                 node with --peer. Behind NAT, set --advertise."
+            }
+            Self::NoFreshRoot { .. } => {
+                "Check that the network is making roots, that the network file names its current \
+                 validators, and that this machine's clock is right."
+            }
+            Self::ClockOff { .. } => "Set this machine's clock: timedatectl set-ntp true.",
+            Self::NotServed => {
+                "The node keeps looking for better peers. If you know a synced node, name it with \
+                 --peer."
+            }
+            Self::RootSource(_) => "Check that the root source is up and on the same chain.",
+            Self::DiskFull => {
+                "Make room on the data folder's disk. Nothing is lost, and the node goes on by \
+                 itself."
+            }
+            Self::DiskStalled | Self::DiskFailed(_) => {
+                "Check the data folder's disk: see the kernel's log, and what else is using it."
+            }
+            Self::Starting
+            | Self::CheckingFiles
+            | Self::Downloading
+            | Self::Healing
+            | Self::CatchingUp
+            | Self::Following => return None,
+        })
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Starting => f.write_str("opening the store"),
+            Self::NoPeers => f.write_str("no peers are connected"),
+            Self::NoFreshRoot { age: None } => f.write_str("no fresh root: none has been heard of"),
+            Self::NoFreshRoot { age: Some(age) } => {
+                write!(f, "no fresh root: the newest is {} old", units::time(*age))
+            }
+            Self::ClockOff { by, ahead } => {
+                let side = if *ahead { "ahead of" } else { "behind" };
+                write!(f, "the clock is about {} {side} the network's", units::time(*by))
+            }
+            Self::NotServed => f.write_str("no peer serves a fresh root"),
+            Self::RootSource(why) => write!(f, "the root source cannot be used: {why}"),
+            Self::DiskFull => f.write_str("the disk is full"),
+            Self::DiskStalled => f.write_str("the disk is not taking writes"),
+            Self::DiskFailed(how) => write!(f, "the disk failed: {how}"),
+            Self::CheckingFiles => f.write_str("checking the files after an unclean stop"),
+            Self::Downloading => f.write_str("downloading the state"),
+            Self::Healing => f.write_str("healing what changed during the download"),
+            Self::CatchingUp => f.write_str("catching up with the newest root"),
+            Self::Following => f.write_str("following the chain"),
+        }
+    }
+}

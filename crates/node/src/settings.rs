@@ -1,0 +1,82 @@
+//! What an operator can set about a node.
+//!
+//! Each field is at once a flag, an environment variable, a key of the configuration file and an
+//! entry in the command reference, so none of those can drift from the others.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Parser, value_parser};
+
+use crate::units;
+
+/// How a node behaves. [`Settings::default`] has the same defaults as the command line.
+#[derive(Clone, Debug, Parser)]
+#[command(next_help_heading = "Node")]
+pub struct Settings {
+    /// Where peers reach us: one port for TCP and UDP
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:30303")]
+    #[arg(value_parser = units::parse_address)]
+    pub listen: SocketAddr,
+
+    /// The address that peers are told, if it is not the one listened on (behind NAT)
+    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address)]
+    pub advertise: Option<SocketAddr>,
+
+    /// A node to stay connected to, besides those that discovery finds; may be repeated
+    #[arg(long = "peer", value_name = "ENODE", value_delimiter = ',')]
+    pub peers: Vec<String>,
+
+    /// How many peers to keep
+    #[arg(long, value_name = "N", default_value = "50")]
+    #[arg(value_parser = value_parser!(u16).range(1..))]
+    pub max_peers: u16,
+
+    /// How many recent roots to keep readable [default: the network file's]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    pub retained_roots: Option<u32>,
+
+    /// A root is fresh while it is at most this many root intervals old
+    #[arg(long, value_name = "N", default_value = "8")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    pub fresh_intervals: u32,
+
+    /// The most verified data that may be waiting to become durable, and so be lost in a crash
+    #[arg(long, value_name = "SIZE", default_value = "128MiB")]
+    #[arg(value_parser = |text: &str| units::parse_size(text, MIN_CHECKPOINT_BYTES))]
+    pub checkpoint_bytes: u64,
+
+    /// The longest that verified data waits to become durable, on a healthy disk
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = units::parse_time)]
+    pub checkpoint_interval: Duration,
+
+    /// Cap on what is downloaded, such as 200Mbit or 25MB (a second) [default: none]
+    #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
+    pub download_rate: Option<u64>,
+
+    /// Cap on what is sent to other nodes, such as 50Mbit [default: none]
+    #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
+    pub serving_rate: Option<u64>,
+
+    /// The memory to stay within: caches and queues are sized from it
+    #[arg(long = "memory", value_name = "SIZE", default_value = "1GiB")]
+    #[arg(value_parser = |text: &str| units::parse_size(text, MIN_MEMORY_BYTES))]
+    pub memory_bytes: u64,
+
+    /// Append one line of JSON to this file for each state request served
+    #[arg(long, value_name = "FILE")]
+    pub request_log: Option<PathBuf>,
+}
+
+/// A checkpoint must have room for a reply of useful size.
+const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
+
+/// Below this, the queues could not hold one full reply from each of 50 peers.
+const MIN_MEMORY_BYTES: u64 = 256 << 20;
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self::parse_from(["larkspur"])
+    }
+}

@@ -1,0 +1,88 @@
+//! What a node knows about itself at one moment.
+//!
+//! These are facts and counters only. Rates, the time left and what limits a join come from
+//! watching them change.
+
+use std::net::SocketAddr;
+
+use alloy_primitives::B256;
+use serde::{Deserialize, Serialize};
+
+use crate::{Progress, Reason};
+
+/// A node at one moment. Counters start at zero with the process.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// What it is doing or waiting for, and with that whether it is synced.
+    #[serde(skip)]
+    pub reason: Reason,
+    /// The number of the newest root that it holds whole.
+    pub number: Option<u64>,
+    /// That root.
+    pub root: Option<B256>,
+    /// The number of the oldest root that it holds.
+    pub oldest: Option<u64>,
+    /// The number of the newest trusted header that it has heard of.
+    pub head: Option<u64>,
+    /// Its address as an enode URL.
+    pub enode: String,
+    /// Its discovery record.
+    pub enr: String,
+    /// How far its join has come.
+    #[serde(flatten)]
+    pub progress: Progress,
+    /// Verified data that is not yet durable.
+    pub undurable_bytes: u64,
+    /// Checkpoints written.
+    pub checkpoints: u64,
+    /// Time for which requests were held back because the disk was behind.
+    pub disk_wait_seconds: f64,
+    /// State and blocks sent to other nodes.
+    pub served_bytes: u64,
+    /// Proven lies, from peers that have since gone too.
+    pub lies: u64,
+    /// Who is connected.
+    pub peers: Vec<Peer>,
+}
+
+impl Status {
+    /// Whether the node is whole at a fresh root, and so answers reads.
+    pub fn synced(&self) -> bool {
+        self.reason == Reason::Following
+    }
+}
+
+/// A connected peer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Peer {
+    /// Its node id.
+    pub id: B256,
+    /// Where it is.
+    pub addr: SocketAddr,
+    /// The name that it gives its software. Peers can put anything here.
+    pub client: String,
+    /// What we think of it.
+    pub standing: Standing,
+    /// Bytes read from its socket.
+    pub bytes: u64,
+    /// Bytes a second that its answers have lately come at.
+    pub rate: f64,
+    /// Its round trip, once measured.
+    pub round_trip_ms: Option<f64>,
+    /// Its proven lies.
+    pub lies: u64,
+}
+
+/// What we think of a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It has not been tried.
+    Unknown,
+    /// Its answers verify.
+    Useful,
+    /// It refuses, or is too slow.
+    Useless,
+    /// It was caught lying.
+    Liar,
+}
