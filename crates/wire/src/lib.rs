@@ -1,1 +1,18 @@
-//! The messages of snap/1, eth and lark/1.
+//! The messages of snap/1, eth and lark/1. `docs/lark-1.md` specifies the last.
+//!
+//! A message arrives as a [`Raw`]. Its [`Class`] is read from its first bytes, so a reply can be
+//! matched to its request before any work is spent on it. Decoding never panics, and takes memory
+//! in proportion to the message. It checks form only: what a reply says is still a claim.
+
+mod gossip;
+mod leaves;
+mod raw;
+mod reader;
+mod request;
+mod response;
+
+pub use gossip::{Gossip, MAX_HEADERS};
+pub use larkspur_trie::Malformed;
+pub use raw::{Class, Encoding, MAX_MESSAGE_BYTES, Protocol, Raw};
+pub use request::{MAX_ITEMS, Request};
+pub use response::{Inline, Response};

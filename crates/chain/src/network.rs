@@ -1,0 +1,84 @@
+//! The network file: all that a node must be told before it can join.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use serde::{Deserialize, Serialize};
+
+/// The most validators that a network may have. It bounds a header at 17 KB, and its check at a
+/// few milliseconds.
+pub const MAX_VALIDATORS: usize = 256;
+
+/// What every node of one network agrees on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    /// Tells this network from others. Clients see it as the chain id.
+    pub id: u64,
+    /// The time from one root to the next.
+    #[serde(with = "humantime_serde")]
+    pub root_interval: Duration,
+    /// How many of the newest roots and blocks a node keeps.
+    pub retained_roots: u32,
+    /// Who signs headers. With none, no header from a peer is ever trusted.
+    #[serde(default)]
+    pub validators: Vec<Address>,
+    /// Node records (`enr:…`) from which discovery starts.
+    #[serde(default)]
+    pub bootnodes: Vec<String>,
+    /// Nodes (`enode://…`) to stay connected to.
+    #[serde(default)]
+    pub static_peers: Vec<String>,
+}
+
+/// Why a network file cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum NetworkError {
+    /// It is not TOML, or a key is missing, unknown or of the wrong type.
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    /// A key has an impossible value.
+    #[error("`{key}` {must}")]
+    Value {
+        /// The key.
+        key: &'static str,
+        /// The rule that it breaks.
+        must: &'static str,
+    },
+}
+
+impl Network {
+    /// Reads the text of a network file.
+    pub fn parse(text: &str) -> Result<Self, NetworkError> {
+        let network: Self = toml::from_str(text)?;
+        network.check()?;
+        Ok(network)
+    }
+
+    /// The text of its network file.
+    pub fn to_toml(&self) -> String {
+        toml::to_string_pretty(self).expect("every field has a TOML form")
+    }
+
+    fn check(&self) -> Result<(), NetworkError> {
+        let rule = |holds: bool, key, must| {
+            if holds { Ok(()) } else { Err(NetworkError::Value { key, must }) }
+        };
+        let all_start = |list: &[String], with| list.iter().all(|item| item.starts_with(with));
+        // Timestamps count milliseconds, and no sum of intervals may come near an overflow.
+        let intervals = Duration::from_millis(1)..=Duration::from_secs(24 * 60 * 60);
+        let distinct = self.validators.iter().collect::<HashSet<_>>().len();
+
+        rule(intervals.contains(&self.root_interval), "root_interval", "must be from 1ms to 24h")?;
+        rule(self.retained_roots > 0, "retained_roots", "must be at least 1")?;
+        rule(distinct == self.validators.len(), "validators", "must not name an address twice")?;
+        rule(distinct <= MAX_VALIDATORS, "validators", "must have at most 256 addresses")?;
+        rule(all_start(&self.bootnodes, "enr:"), "bootnodes", "must each start with `enr:`")?;
+        rule(
+            all_start(&self.static_peers, "enode://"),
+            "static_peers",
+            "must each start with `enode://`",
+        )
+    }
+}

@@ -1,0 +1,80 @@
+//! The messages of lark/1 that nobody asks for and nobody answers.
+
+use std::ops::RangeInclusive;
+
+use alloy_rlp::Encodable;
+use larkspur_chain::SignedHeader;
+use larkspur_chain::rlp::put_list;
+
+use crate::raw::Code;
+use crate::reader::Reader;
+use crate::{Malformed, Raw};
+
+/// The most headers in one message. It bounds the signature checks that one message can cause.
+pub const MAX_HEADERS: usize = 16;
+
+/// What a node tells its peers unasked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Gossip {
+    /// The first message of each side.
+    Status {
+        /// The id of the sender's network.
+        network: u64,
+    },
+    /// Recent headers, [`MAX_HEADERS`] at most.
+    Headers(Vec<SignedHeader>),
+    /// What the sender can serve, by header number. It replaces the one before.
+    Holding {
+        /// The roots that it holds whole.
+        roots: Option<RangeInclusive<u64>>,
+        /// The blocks that it has.
+        blocks: Option<RangeInclusive<u64>>,
+    },
+}
+
+impl Gossip {
+    /// Encodes it for lark/1.
+    pub fn encode(&self) -> Raw {
+        match self {
+            Self::Status { network } => Raw::build(Code::Status, 0, |out| network.encode(out)),
+            Self::Headers(headers) => Raw::build(Code::Headers, 0, |out| {
+                headers.iter().for_each(|header| header.encode(out));
+            }),
+            Self::Holding { roots, blocks } => Raw::build(Code::Holding, 0, |out| {
+                put_numbers(roots.as_ref(), out);
+                put_numbers(blocks.as_ref(), out);
+            }),
+        }
+    }
+
+    /// Decodes a message of [`Class::Gossip`](crate::Class::Gossip).
+    pub fn decode(raw: &Raw) -> Result<Self, Malformed> {
+        let (code, mut fields) = raw.open()?;
+        let gossip = match code {
+            Code::Status => Self::Status { network: fields.item()? },
+            Code::Headers => Self::Headers(fields.take(MAX_HEADERS, Reader::item)?),
+            Code::Holding => {
+                Self::Holding { roots: numbers(fields.list()?)?, blocks: numbers(fields.list()?)? }
+            }
+            Code::Request(_) | Code::Response(_) => return Err(Malformed),
+        };
+        fields.finish(gossip)
+    }
+}
+
+fn put_numbers(numbers: Option<&RangeInclusive<u64>>, out: &mut Vec<u8>) {
+    put_list(out, |out| {
+        if let Some(numbers) = numbers.filter(|numbers| !numbers.is_empty()) {
+            numbers.start().encode(out);
+            numbers.end().encode(out);
+        }
+    });
+}
+
+fn numbers(list: Reader) -> Result<Option<RangeInclusive<u64>>, Malformed> {
+    match list.all(2, Reader::item)?[..] {
+        [] => Ok(None),
+        [first, last] if first <= last => Ok(Some(first..=last)),
+        _ => Err(Malformed),
+    }
+}

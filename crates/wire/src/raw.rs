@@ -1,0 +1,152 @@
+//! Messages before they are decoded, and the table of their codes.
+
+use alloy_primitives::Bytes;
+use larkspur_chain::rlp::put_list;
+
+use crate::Malformed;
+use crate::reader::Reader;
+
+/// The largest payload of any message, uncompressed. It is the limit of other snap/1 clients.
+pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
+
+/// A devp2p capability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Protocol {
+    /// Ethereum's own, without which its clients do not keep a snap/1 peer.
+    Eth,
+    /// snap/1.
+    Snap,
+    /// lark/1.
+    Lark,
+}
+
+impl Protocol {
+    /// How many message codes snap/1 has.
+    pub const SNAP_MESSAGES: u8 = 8;
+    /// How many message codes lark/1 has.
+    pub const LARK_MESSAGES: u8 = 9;
+}
+
+/// How ranges travel. Code and nodes always go by snap/1, and blocks by lark/1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Encoding {
+    /// snap/1.
+    Snap,
+    /// lark/1: keys without their shared prefixes, and small storage trees with their accounts.
+    Packed,
+}
+
+/// A message as the network carries it, uncompressed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Raw {
+    /// The capability that it belongs to.
+    pub protocol: Protocol,
+    /// Its code, counted from the capability's first.
+    pub code: u8,
+    /// Its RLP.
+    pub payload: Bytes,
+}
+
+/// Which decoder a message is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// A [`Request`](crate::Request).
+    Request,
+    /// A [`Response`](crate::Response).
+    Response {
+        /// The id of the request that it claims to answer.
+        id: u64,
+    },
+    /// [`Gossip`](crate::Gossip).
+    Gossip,
+    /// A message of the eth protocol.
+    Eth,
+}
+
+/// What a request and its response are about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Subject {
+    Accounts(Encoding),
+    Storage(Encoding),
+    Codes,
+    Nodes,
+    Blocks,
+}
+
+/// What a message code means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Code {
+    Request(Subject),
+    Response(Subject),
+    Status,
+    Headers,
+    Holding,
+}
+
+/// The messages of snap/1, by code.
+const SNAP: [Code; Protocol::SNAP_MESSAGES as usize] = [
+    Code::Request(Subject::Accounts(Encoding::Snap)),
+    Code::Response(Subject::Accounts(Encoding::Snap)),
+    Code::Request(Subject::Storage(Encoding::Snap)),
+    Code::Response(Subject::Storage(Encoding::Snap)),
+    Code::Request(Subject::Codes),
+    Code::Response(Subject::Codes),
+    Code::Request(Subject::Nodes),
+    Code::Response(Subject::Nodes),
+];
+
+/// The messages of lark/1, by code.
+const LARK: [Code; Protocol::LARK_MESSAGES as usize] = [
+    Code::Status,
+    Code::Headers,
+    Code::Holding,
+    Code::Request(Subject::Blocks),
+    Code::Response(Subject::Blocks),
+    Code::Request(Subject::Accounts(Encoding::Packed)),
+    Code::Response(Subject::Accounts(Encoding::Packed)),
+    Code::Request(Subject::Storage(Encoding::Packed)),
+    Code::Response(Subject::Storage(Encoding::Packed)),
+];
+
+impl Raw {
+    /// Sorts the message by its code and, for a reply, its id. The rest is not looked at.
+    pub fn class(&self) -> Result<Class, Malformed> {
+        if self.protocol == Protocol::Eth {
+            return Ok(Class::Eth);
+        }
+        Ok(match self.open()? {
+            (Code::Request(_), _) => Class::Request,
+            (Code::Response(_), mut fields) => Class::Response { id: fields.item()? },
+            (Code::Status | Code::Headers | Code::Holding, _) => Class::Gossip,
+        })
+    }
+
+    /// A message that is the list of what `fields` appends, in about `bytes`.
+    pub(crate) fn build(code: Code, bytes: usize, fields: impl FnOnce(&mut Vec<u8>)) -> Self {
+        let find = |protocol, table: &[Code]| {
+            table.iter().position(|other| *other == code).map(|at| (protocol, at as u8))
+        };
+        let (protocol, code) = find(Protocol::Snap, &SNAP)
+            .or_else(|| find(Protocol::Lark, &LARK))
+            .expect("every code is in one of the tables");
+        let mut payload = Vec::with_capacity(bytes);
+        put_list(&mut payload, fields);
+        Self { protocol, code, payload: payload.into() }
+    }
+
+    /// What its code means, and its fields.
+    pub(crate) fn open(&self) -> Result<(Code, Reader<'_>), Malformed> {
+        let table: &[Code] = match self.protocol {
+            Protocol::Snap => &SNAP,
+            Protocol::Lark => &LARK,
+            Protocol::Eth => &[],
+        };
+        let code = *table.get(usize::from(self.code)).ok_or(Malformed)?;
+        if self.payload.len() > MAX_MESSAGE_BYTES {
+            return Err(Malformed);
+        }
+        let mut payload = Reader::new(&self.payload);
+        let fields = payload.list()?;
+        payload.finish((code, fields))
+    }
+}

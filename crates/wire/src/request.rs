@@ -1,0 +1,225 @@
+//! What one node asks of another.
+
+use alloy_primitives::B256;
+use alloy_rlp::Encodable;
+use larkspur_chain::rlp::put_list;
+use larkspur_trie::{Path, Span, Tree};
+
+use crate::raw::{Code, Subject};
+use crate::reader::Reader;
+use crate::{Encoding, Malformed, Raw};
+
+/// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
+/// nodes or blocks in a reply. This many trees of one slot fill a reply of the usual size.
+///
+/// Any answer may stop early, so a longer request is cut, not refused.
+pub const MAX_ITEMS: usize = 16_384;
+
+/// A question. In each, `bytes` is a soft limit on the answer, which ends soon after passing it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// A range of accounts.
+    Accounts {
+        /// The state to read.
+        root: B256,
+        /// The answer starts here, and ends with the first leaf at or past the end.
+        span: Span,
+        /// The soft limit.
+        bytes: u64,
+    },
+    /// A range of one storage tree, or many whole ones.
+    Storage {
+        /// The state to read.
+        root: B256,
+        /// The keys of the trees' accounts.
+        accounts: Vec<B256>,
+        /// What is wanted of the first tree. The others are wanted whole.
+        span: Span,
+        /// The soft limit.
+        bytes: u64,
+    },
+    /// Code.
+    Codes {
+        /// The hash of each.
+        hashes: Vec<B256>,
+        /// The soft limit.
+        bytes: u64,
+    },
+    /// Trie nodes.
+    Nodes {
+        /// The state to read.
+        root: B256,
+        /// The place of each. `None` is a path that no tree can have, which snap/1 answers like any
+        /// other that leads to no node.
+        paths: Vec<Option<(Tree, Path)>>,
+        /// The soft limit.
+        bytes: u64,
+    },
+    /// Consecutive blocks with their headers.
+    Blocks {
+        /// The number of the first.
+        first: u64,
+        /// How many at most.
+        count: u32,
+        /// The soft limit.
+        bytes: u64,
+    },
+}
+
+impl Request {
+    /// The state that it reads, if it names one.
+    pub fn root(&self) -> Option<B256> {
+        match self {
+            Self::Accounts { root, .. } | Self::Storage { root, .. } | Self::Nodes { root, .. } => {
+                Some(*root)
+            }
+            Self::Codes { .. } | Self::Blocks { .. } => None,
+        }
+    }
+
+    /// The soft limit on its answer.
+    pub fn bytes(&self) -> u64 {
+        let (Self::Accounts { bytes, .. }
+        | Self::Storage { bytes, .. }
+        | Self::Codes { bytes, .. }
+        | Self::Nodes { bytes, .. }
+        | Self::Blocks { bytes, .. }) = self;
+        *bytes
+    }
+
+    /// Encodes it under an `id` that the reply will repeat.
+    pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
+        let subject = match self {
+            Self::Accounts { .. } => Subject::Accounts(encoding),
+            Self::Storage { .. } => Subject::Storage(encoding),
+            Self::Codes { .. } => Subject::Codes,
+            Self::Nodes { .. } => Subject::Nodes,
+            Self::Blocks { .. } => Subject::Blocks,
+        };
+        Raw::build(Code::Request(subject), 0, |out| {
+            id.encode(out);
+            self.root().iter().for_each(|root| root.encode(out));
+            match self {
+                Self::Accounts { span, .. } => {
+                    span.first.encode(out);
+                    span.last.encode(out);
+                }
+                Self::Storage { accounts, span, .. } => {
+                    accounts.encode(out);
+                    put_bound(&span.first, &Span::ALL.first, out);
+                    put_bound(&span.last, &Span::ALL.last, out);
+                }
+                Self::Codes { hashes, .. } => hashes.encode(out),
+                Self::Nodes { paths, .. } => put_list(out, |out| put_path_sets(paths, out)),
+                Self::Blocks { first, count, .. } => {
+                    first.encode(out);
+                    count.encode(out);
+                }
+            }
+            self.bytes().encode(out);
+        })
+    }
+
+    /// Decodes a message of [`Class::Request`](crate::Class::Request) into its id, the encoding
+    /// that its answer must have, and the request. A span may end before it starts.
+    pub fn decode(raw: &Raw) -> Result<(u64, Encoding, Self), Malformed> {
+        let (Code::Request(subject), mut fields) = raw.open()? else { return Err(Malformed) };
+        let id = fields.item()?;
+        let request = match subject {
+            Subject::Accounts(_) => Self::Accounts {
+                root: fields.item()?,
+                span: Span { first: fields.item()?, last: fields.item()? },
+                bytes: fields.item()?,
+            },
+            Subject::Storage(_) => Self::Storage {
+                root: fields.item()?,
+                accounts: fields.list()?.take(MAX_ITEMS, Reader::item)?,
+                span: Span {
+                    first: bound(fields.string()?, Span::ALL.first)?,
+                    last: bound(fields.string()?, Span::ALL.last)?,
+                },
+                bytes: fields.item()?,
+            },
+            Subject::Codes => Self::Codes {
+                hashes: fields.list()?.take(MAX_ITEMS, Reader::item)?,
+                bytes: fields.item()?,
+            },
+            Subject::Nodes => Self::Nodes {
+                root: fields.item()?,
+                paths: path_sets(fields.list()?)?,
+                bytes: fields.item()?,
+            },
+            Subject::Blocks => {
+                Self::Blocks { first: fields.item()?, count: fields.item()?, bytes: fields.item()? }
+            }
+        };
+        let encoding = match subject {
+            Subject::Accounts(encoding) | Subject::Storage(encoding) => encoding,
+            Subject::Codes | Subject::Nodes => Encoding::Snap,
+            Subject::Blocks => Encoding::Packed,
+        };
+        fields.finish((id, encoding, request))
+    }
+}
+
+/// An end of a storage span is left empty when it is the tree's own.
+fn put_bound(key: &B256, default: &B256, out: &mut Vec<u8>) {
+    let key = if key == default { &[] } else { key.as_slice() };
+    key.encode(out);
+}
+
+fn bound(bytes: &[u8], default: B256) -> Result<B256, Malformed> {
+    if bytes.is_empty() { Ok(default) } else { padded(bytes) }
+}
+
+/// Where snap/1 has a string for a key, other clients read a short one as a number.
+fn padded(key: &[u8]) -> Result<B256, Malformed> {
+    if key.len() <= 32 { Ok(B256::left_padding_from(key)) } else { Err(Malformed) }
+}
+
+/// A set is one path of the account tree, or an account's key and paths of its storage.
+fn put_path_sets(paths: &[Option<(Tree, Path)>], out: &mut Vec<u8>) {
+    /// 66 nibbles, which is longer than any key.
+    const IMPOSSIBLE: [u8; 34] = [0; 34];
+    let one_set = |a: &Option<_>, b: &Option<_>| match (a, b) {
+        (Some((Tree::Storage(a), _)), Some((Tree::Storage(b), _))) => a == b,
+        _ => false,
+    };
+    for set in paths.chunk_by(one_set) {
+        put_list(out, |out| {
+            if let Some((Tree::Storage(account), _)) = set[0] {
+                account.encode(out);
+            }
+            for place in set {
+                match place {
+                    Some((_, path)) => path.to_compact().as_slice().encode(out),
+                    None => IMPOSSIBLE.encode(out),
+                }
+            }
+        });
+    }
+}
+
+fn path_sets(mut sets: Reader) -> Result<Vec<Option<(Tree, Path)>>, Malformed> {
+    let mut paths = Vec::new();
+    while !sets.is_empty() && paths.len() < MAX_ITEMS {
+        let mut set = sets.list()?;
+        let first = set.string()?;
+        if set.is_empty() {
+            paths.push(place(Tree::Accounts, first));
+        } else {
+            let tree = Tree::Storage(padded(first)?);
+            paths.extend(set.take(MAX_ITEMS - paths.len(), |set| Ok(place(tree, set.string()?)))?);
+        }
+    }
+    Ok(paths)
+}
+
+fn place(tree: Tree, compact: &[u8]) -> Option<(Tree, Path)> {
+    if compact.is_empty() {
+        return Some((tree, Path::ROOT));
+    }
+    // A path flagged as a leaf's names a value, not a node.
+    let (path, leaf) = Path::ROOT.join_compact(compact).ok()?;
+    (!leaf).then_some((tree, path))
+}

@@ -1,0 +1,256 @@
+//! What one node answers another.
+//!
+//! In a decoded response the counts and indexes add up. Nothing else about it can be relied on:
+//! not the order of its keys, the form of its values, or that it fits its request.
+
+use alloy_primitives::Bytes;
+use alloy_rlp::Encodable;
+use larkspur_chain::SignedHeader;
+use larkspur_chain::rlp::{put_list, put_string};
+use larkspur_trie::{Kind, Leaves};
+
+use crate::leaves::{put_pairs, put_run, read_accounts, read_pairs, read_slots, runs};
+use crate::raw::{Code, Subject};
+use crate::reader::Reader;
+use crate::{Encoding, MAX_ITEMS, Malformed, Raw, Request};
+
+/// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
+const MAX_PROOF_NODES: usize = 1 + 2 * 64;
+
+/// The most that either encoding adds to a leaf's key and value: snap/1's five header bytes.
+const LEAF_OVERHEAD: usize = 5;
+
+/// Room for a message's id and outer headers, and for those of one item in a list.
+const HEADER_ROOM: usize = 32;
+
+/// An answer. One with nothing in it is a refusal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    /// A range of accounts.
+    Accounts {
+        /// The accounts.
+        accounts: Leaves,
+        /// Which of them bring their whole storage along. Only [`Encoding::Packed`] has these.
+        inline: Vec<Inline>,
+        /// That storage, one tree after another.
+        slots: Leaves,
+        /// The nodes on the paths to the span's first key and to the last account.
+        proof: Vec<Bytes>,
+    },
+    /// Storage trees, of which only the last can be partial.
+    Storage {
+        /// The slots, one tree after another.
+        slots: Leaves,
+        /// How many slots each tree has here.
+        counts: Vec<u32>,
+        /// The proof of the last tree, unless it is whole.
+        proof: Vec<Bytes>,
+    },
+    /// Code in the order asked for, without any that the sender lacks.
+    Codes(Vec<Bytes>),
+    /// Trie nodes in the order asked for. An empty one says that its path leads to no node.
+    Nodes(Vec<Bytes>),
+    /// Consecutive headers, each with its encoded block.
+    Blocks(Vec<(SignedHeader, Bytes)>),
+}
+
+/// A storage tree that travels with its account. That account is sent with an empty storage root,
+/// and the receiver computes the real one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inline {
+    /// The account's index in the reply. These ascend.
+    pub account: u32,
+    /// How many slots the tree has; at least one.
+    pub slots: u32,
+}
+
+impl Response {
+    /// The answer that says "I do not have this".
+    pub fn refusal(request: &Request) -> Self {
+        let (slots, proof) = Default::default();
+        match request {
+            Request::Accounts { .. } => {
+                Self::Accounts { accounts: Leaves::default(), inline: Vec::new(), slots, proof }
+            }
+            Request::Storage { .. } => Self::Storage { slots, counts: Vec::new(), proof },
+            Request::Codes { .. } => Self::Codes(Vec::new()),
+            Request::Nodes { .. } => Self::Nodes(Vec::new()),
+            Request::Blocks { .. } => Self::Blocks(Vec::new()),
+        }
+    }
+
+    /// Whether it has nothing in it.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Accounts { accounts, proof, .. } => accounts.is_empty() && proof.is_empty(),
+            Self::Storage { counts, proof, .. } => counts.is_empty() && proof.is_empty(),
+            Self::Codes(blobs) | Self::Nodes(blobs) => blobs.is_empty(),
+            Self::Blocks(blocks) => blocks.is_empty(),
+        }
+    }
+
+    /// The size of its keys, values, nodes, code and blocks, whatever the encoding.
+    pub fn bytes(&self) -> usize {
+        let sum = |blobs: &[Bytes]| blobs.iter().map(|blob| blob.len()).sum::<usize>();
+        match self {
+            Self::Accounts { accounts, slots, proof, .. } => {
+                accounts.bytes() + slots.bytes() + sum(proof)
+            }
+            Self::Storage { slots, proof, .. } => slots.bytes() + sum(proof),
+            Self::Codes(blobs) | Self::Nodes(blobs) => sum(blobs),
+            Self::Blocks(blocks) => {
+                blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
+            }
+        }
+    }
+
+    /// Encodes it as the answer to request `id`, which came in `encoding`.
+    pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
+        let (subject, leaves, items) = match self {
+            Self::Accounts { accounts, slots, proof, .. } => {
+                (Subject::Accounts(encoding), accounts.len() + slots.len(), proof.len())
+            }
+            Self::Storage { slots, counts, proof } => {
+                (Subject::Storage(encoding), slots.len() + counts.len(), proof.len())
+            }
+            Self::Codes(codes) => (Subject::Codes, 0, codes.len()),
+            Self::Nodes(nodes) => (Subject::Nodes, 0, nodes.len()),
+            Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
+        };
+        let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
+        Raw::build(Code::Response(subject), room, |out| {
+            id.encode(out);
+            match self {
+                Self::Accounts { accounts, inline, slots, proof } => {
+                    put_accounts(encoding, accounts, inline, slots, out);
+                    proof.encode(out);
+                }
+                Self::Storage { slots, counts, proof } => {
+                    put_storage(encoding, slots, counts, out);
+                    proof.encode(out);
+                }
+                Self::Codes(blobs) | Self::Nodes(blobs) => blobs.encode(out),
+                Self::Blocks(blocks) => put_blocks(blocks, out),
+            }
+        })
+    }
+
+    /// Decodes a message of [`Class::Response`](crate::Class::Response). Nodes, code and blocks
+    /// share the message's memory.
+    pub fn decode(raw: &Raw) -> Result<Self, Malformed> {
+        let (Code::Response(subject), mut fields) = raw.open()? else { return Err(Malformed) };
+        let blob = |list: &mut Reader| Ok(raw.payload.slice_ref(list.string()?));
+        fields.item::<u64>()?;
+        let response = match subject {
+            Subject::Accounts(encoding) => {
+                let (accounts, inline, slots) = accounts(encoding, &mut fields)?;
+                let proof = fields.list()?.all(MAX_PROOF_NODES, blob)?;
+                Self::Accounts { accounts, inline, slots, proof }
+            }
+            Subject::Storage(encoding) => {
+                let (slots, counts) = storage(encoding, &mut fields)?;
+                Self::Storage { slots, counts, proof: fields.list()?.all(MAX_PROOF_NODES, blob)? }
+            }
+            Subject::Codes => Self::Codes(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Nodes => Self::Nodes(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Blocks => Self::Blocks(fields.list()?.all(MAX_ITEMS, |blocks| {
+                let mut pair = blocks.list()?;
+                let block = (pair.item()?, blob(&mut pair)?);
+                pair.finish(block)
+            })?),
+        };
+        fields.finish(response)
+    }
+}
+
+fn put_accounts(
+    encoding: Encoding,
+    accounts: &Leaves,
+    inline: &[Inline],
+    slots: &Leaves,
+    out: &mut Vec<u8>,
+) {
+    let all = 0..accounts.len();
+    if encoding == Encoding::Snap {
+        return put_list(out, |out| put_pairs(Kind::Account, accounts, all, out));
+    }
+    put_string(out, |out| put_run(Kind::Account, accounts, all, out));
+    put_list(out, |out| {
+        let mut next = 0;
+        for tree in inline {
+            tree.account.wrapping_sub(next).encode(out);
+            tree.slots.encode(out);
+            next = tree.account.wrapping_add(1);
+        }
+    });
+    put_packed_slots(slots, inline.iter().map(|tree| tree.slots), out);
+}
+
+fn accounts(
+    encoding: Encoding,
+    fields: &mut Reader,
+) -> Result<(Leaves, Vec<Inline>, Leaves), Malformed> {
+    if encoding == Encoding::Snap {
+        let mut accounts = Leaves::with_capacity(fields.rest().len());
+        read_pairs(Kind::Account, fields.list()?, &mut accounts)?;
+        return Ok((accounts, Vec::new(), Leaves::default()));
+    }
+    let accounts = read_accounts(fields.string()?)?;
+    let mut next = 0u32;
+    let inline = fields.list()?.all(accounts.len(), |numbers| {
+        let account = next.checked_add(numbers.item()?).ok_or(Malformed)?;
+        let slots = numbers.item()?;
+        if account as usize >= accounts.len() || slots == 0 {
+            return Err(Malformed);
+        }
+        next = account + 1;
+        Ok(Inline { account, slots })
+    })?;
+    let slots = read_slots(fields.string()?, inline.iter().map(|tree| tree.slots))?;
+    Ok((accounts, inline, slots))
+}
+
+fn put_storage(encoding: Encoding, slots: &Leaves, counts: &[u32], out: &mut Vec<u8>) {
+    let counts = counts.iter().copied();
+    match encoding {
+        Encoding::Snap => put_list(out, |out| {
+            for tree in runs(counts, slots.len()) {
+                put_list(out, |out| put_pairs(Kind::Slot, slots, tree, out));
+            }
+        }),
+        Encoding::Packed => {
+            put_list(out, |out| counts.clone().for_each(|count| count.encode(out)));
+            put_packed_slots(slots, counts, out);
+        }
+    }
+}
+
+fn storage(encoding: Encoding, fields: &mut Reader) -> Result<(Leaves, Vec<u32>), Malformed> {
+    let trees = fields.list()?;
+    match encoding {
+        Encoding::Snap => {
+            let mut slots = Leaves::with_capacity(trees.rest().len());
+            let counts =
+                trees.all(MAX_ITEMS, |trees| read_pairs(Kind::Slot, trees.list()?, &mut slots))?;
+            Ok((slots, counts))
+        }
+        Encoding::Packed => {
+            let counts = trees.all(MAX_ITEMS, Reader::item)?;
+            Ok((read_slots(fields.string()?, counts.iter().copied())?, counts))
+        }
+    }
+}
+
+fn put_packed_slots(slots: &Leaves, counts: impl Iterator<Item = u32>, out: &mut Vec<u8>) {
+    put_string(out, |out| {
+        runs(counts, slots.len()).for_each(|tree| put_run(Kind::Slot, slots, tree, out));
+    });
+}
+
+fn put_blocks(blocks: &[(SignedHeader, Bytes)], out: &mut Vec<u8>) {
+    put_list(out, |out| {
+        for (header, block) in blocks {
+            alloy_rlp::encode_list::<_, dyn Encodable>(&[header as &dyn Encodable, block], out);
+        }
+    });
+}
