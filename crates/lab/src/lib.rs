@@ -1,1 +1,3 @@
 //! Test networks: synthetic state, bad peers, links, faults and their checker.
+
+pub mod disk;
