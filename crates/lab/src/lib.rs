@@ -1,3 +1,4 @@
 //! Test networks: synthetic state, bad peers, links, faults and their checker.
 
 pub mod disk;
+pub mod scenario;

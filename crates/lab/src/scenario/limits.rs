@@ -1,0 +1,135 @@
+//! Which values are possible, and scaling that keeps them so.
+//!
+//! Only what cannot be built is refused. Whatever is merely odd (no contracts, no changes, no
+//! peers) is a scenario like any other.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use super::{CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
+
+/// Leaves are numbered in 32 bits, and a quarter of the numbers is left for those that blocks add.
+const MAX_LEAVES: u32 = 3_000_000_000;
+
+fn require(holds: bool, key: &str, why: impl Into<String>) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::Key { key: key.into(), why: why.into() }) }
+}
+
+fn share(value: f64, key: &str) -> Result<(), Error> {
+    require((0.0..=1.0).contains(&value), key, format!("{value} is not a share from 0 to 1"))
+}
+
+fn not_negative(value: f64, key: &str) -> Result<(), Error> {
+    require(value.is_finite() && value >= 0.0, key, format!("{value} is not a number from 0 up"))
+}
+
+fn not_zero(value: Option<u32>, key: &str) -> Result<(), Error> {
+    require(value != Some(0), key, "must be at least 1")
+}
+
+impl Scenario {
+    /// Refuses impossible values.
+    pub fn check(&self) -> Result<(), Error> {
+        require(!self.timeout.is_zero(), "timeout", "must be longer than zero")?;
+        self.state.check()?;
+        self.chain.check()?;
+        not_zero(self.node.fresh_intervals, "node.fresh_intervals")?;
+        let mut names = HashSet::from([CHAIN]);
+        for (index, group) in self.peers.iter().enumerate() {
+            claim(&mut names, &group.name, &format!("peers[{index}].name"))?;
+            not_zero(group.retained_roots, &format!("peers[{index}].retained_roots"))?;
+        }
+        for (index, group) in self.joiners.iter().enumerate() {
+            claim(&mut names, &group.name, &format!("joiners[{index}].name"))?;
+            not_zero(Some(group.max_peers), &format!("joiners[{index}].max_peers"))?;
+            not_zero(group.cores, &format!("joiners[{index}].cores"))?;
+        }
+        self.faults.iter().enumerate().try_for_each(|(index, fault)| fault.check(index, &names))
+    }
+}
+
+fn claim<'a>(names: &mut HashSet<&'a str>, name: &'a str, key: &str) -> Result<(), Error> {
+    let plain = !name.is_empty() && !name.contains(|c: char| c == '/' || c.is_control());
+    require(plain, key, format!("{name:?} cannot name a folder"))?;
+    require(names.insert(name), key, format!("{name:?} is taken"))
+}
+
+impl Fault {
+    fn check(&self, index: usize, names: &HashSet<&str>) -> Result<(), Error> {
+        let key = |name| format!("faults[{index}].{name}");
+        let why = format!("{:?} is neither a group's name nor {CHAIN:?}", self.target);
+        require(names.contains(self.target.as_str()), &key("target"), why)?;
+        share(self.share, &key("share"))?;
+        require(self.every != Some(Duration::ZERO), &key("every"), "must be longer than zero")
+    }
+}
+
+impl Chain {
+    fn check(&self) -> Result<(), Error> {
+        // Timestamps count milliseconds.
+        let ticks = self.root_interval >= Duration::from_millis(1);
+        require(ticks, "chain.root_interval", "must be at least 1ms")?;
+        not_zero(Some(self.retained_roots), "chain.retained_roots")?;
+        not_negative(self.hot_skew, "chain.hot_skew")?;
+        not_negative(self.wipes_per_root, "chain.wipes_per_root")?;
+        share(self.inserts, "chain.inserts")?;
+        share(self.deletes, "chain.deletes")?;
+        let fits = self.inserts + self.deletes <= 1.0 + f64::EPSILON;
+        require(fits, "chain.deletes", "inserts and deletes are more than all the changes")
+    }
+}
+
+impl State {
+    /// Refuses impossible values.
+    pub fn check(&self) -> Result<(), Error> {
+        let Self { accounts, contracts, slots, min_slots, code_bytes, .. } = *self;
+        require(accounts <= MAX_LEAVES, "state.accounts", format!("{MAX_LEAVES} at most"))?;
+        require(slots <= MAX_LEAVES, "state.slots", format!("{MAX_LEAVES} at most"))?;
+        let why = format!("{contracts} contracts are more than the {accounts} accounts");
+        require(contracts <= accounts, "state.contracts", why)?;
+        let why = format!("{} giants are more than the {contracts} contracts", self.giants.len());
+        require(self.giants.len() <= contracts as usize, "state.giants", why)?;
+        require(!self.giants.contains(&0), "state.giants", "a giant has at least one slot")?;
+
+        let reserved = self.reserved_slots();
+        let why = format!(
+            "{slots} slots are too few: the giants, and min_slots = {min_slots} for the other \
+             contracts, need {reserved}"
+        );
+        require(reserved <= slots.into(), "state.slots", why)?;
+        let housed = self.ordinary_contracts() > 0 || reserved == u64::from(slots);
+        let why = "there are more slots than the giants hold, and no other contracts";
+        require(housed, "state.slots", why)?;
+
+        require(self.codes > 0 || contracts == 0, "state.codes", "contracts need a code")?;
+        let why = format!("{MAX_CODE_BYTES} at most");
+        require(code_bytes <= MAX_CODE_BYTES, "state.code_bytes", why)?;
+        let spellings = if code_bytes == 0 { 0 } else { 256u32.saturating_pow(code_bytes) };
+        let why = "too short for so many distinct codes";
+        require(self.codes.min(contracts) <= spellings, "state.code_bytes", why)?;
+
+        not_negative(self.storage_skew, "state.storage_skew")?;
+        share(self.twins, "state.twins")?;
+        share(self.clustered, "state.clustered")
+    }
+
+    /// This state with `accounts`, `contracts`, `slots`, `giants` and `codes` multiplied by `scale`.
+    ///
+    /// Rounding never makes a possible state impossible: what there was some of stays, and the
+    /// totals grow as far as they must to hold their parts.
+    pub fn scaled(&self, scale: f64) -> Result<Self, Error> {
+        require(scale.is_finite() && scale > 0.0, "--scale", "must be a number above zero")?;
+        let times = |count: u32| ((f64::from(count) * scale).round() as u32).max(count.min(1));
+        let mut state = self.clone();
+        state.giants = self.giants.iter().copied().map(times).collect();
+        let fewest = self.giants.len() as u32 + self.ordinary_contracts().min(1);
+        state.contracts = times(self.contracts).max(fewest);
+        state.accounts = times(self.accounts).max(state.contracts);
+        state.codes = times(self.codes);
+        let reserved = u32::try_from(state.reserved_slots()).unwrap_or(u32::MAX);
+        let all_giants = state.ordinary_contracts() == 0;
+        state.slots = if all_giants { reserved } else { times(self.slots).max(reserved) };
+        state.check()?;
+        Ok(state)
+    }
+}

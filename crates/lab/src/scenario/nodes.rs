@@ -1,0 +1,250 @@
+//! The nodes of a scenario, and what goes wrong with them.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+use super::units::{self, Moment, Rate};
+
+/// The target by which a fault names the chain process. No group may have this name.
+pub const CHAIN: &str = "chain";
+
+/// Settings for every node. What is left out keeps the node's default.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Node {
+    /// How much verified data may wait to become durable.
+    #[serde(deserialize_with = "units::some_size")]
+    pub checkpoint_bytes: Option<u64>,
+    /// How long it may wait on a healthy disk.
+    #[serde(with = "units::some_duration")]
+    pub checkpoint_interval: Option<Duration>,
+    /// How many root intervals a root stays fresh.
+    pub fresh_intervals: Option<u32>,
+}
+
+/// A group of nodes that hold the state at the start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Peers {
+    /// What faults call the group. Its nodes are `name-0`, `name-1` and so on.
+    pub name: String,
+    /// How many nodes it has.
+    pub count: u32,
+    /// What they do.
+    pub behaviour: Behaviour,
+    /// They are honest until then.
+    #[serde(with = "units::duration")]
+    pub turns_after: Duration,
+    /// How fast each can send.
+    pub uplink: Option<Rate>,
+    /// The round trip to each.
+    #[serde(with = "units::duration")]
+    pub rtt: Duration,
+    /// How many roots each keeps, if not as many as the chain.
+    pub retained_roots: Option<u32>,
+    /// More flags for `larkspur run`.
+    pub args: Vec<String>,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            name: "peer".into(),
+            count: 1,
+            behaviour: Behaviour::Honest,
+            turns_after: Duration::ZERO,
+            uplink: None,
+            rtt: Duration::ZERO,
+            retained_roots: None,
+            args: Vec::new(),
+        }
+    }
+}
+
+/// A group of nodes that start with an empty disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Joiners {
+    /// What faults call the group. Its nodes are `name-0`, `name-1` and so on.
+    pub name: String,
+    /// How many nodes it has.
+    pub count: u32,
+    /// When the first starts.
+    #[serde(with = "units::duration")]
+    pub start: Duration,
+    /// The rest start evenly over this long.
+    #[serde(with = "units::duration")]
+    pub spread: Duration,
+    /// How fast each can receive.
+    pub downlink: Option<Rate>,
+    /// How fast each can send.
+    pub uplink: Option<Rate>,
+    /// How many peers each may have at once.
+    pub max_peers: u32,
+    /// How many cores each may use, if not all.
+    pub cores: Option<u32>,
+    /// How fast each can write.
+    pub disk_rate: Option<Rate>,
+    /// How much verified data may wait to become durable, if not as `[node]` says.
+    #[serde(deserialize_with = "units::some_size")]
+    pub checkpoint_bytes: Option<u64>,
+    /// More flags for `larkspur run`.
+    pub args: Vec<String>,
+}
+
+impl Default for Joiners {
+    fn default() -> Self {
+        Self {
+            name: "joiner".into(),
+            count: 1,
+            start: Duration::ZERO,
+            spread: Duration::ZERO,
+            downlink: None,
+            uplink: None,
+            max_peers: 50,
+            cores: None,
+            disk_rate: None,
+            checkpoint_bytes: None,
+            args: Vec::new(),
+        }
+    }
+}
+
+impl Joiners {
+    /// When the node at `index` starts: the first at `start`, and the last `spread` later.
+    pub fn start_of(&self, index: u32) -> Duration {
+        self.start + self.spread * index / self.count.saturating_sub(1).max(1)
+    }
+}
+
+/// What a peer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Behaviour {
+    /// The unmodified node.
+    Honest,
+    /// Right answers, each after seconds.
+    Slow,
+    /// Right answers at once, but the fewest leaves or nodes that the protocol allows.
+    Trickle,
+    /// Accepts requests and never answers.
+    Silent,
+    /// Drops the connection at random, also in the middle of a message, and comes back.
+    Flaky,
+    /// Stopped following the chain at the start, and still announces the newest root.
+    Stale,
+    /// Says that it lacks every root.
+    Refuser,
+    /// Alters a value, key, proof node, trie node or code blob.
+    Corrupt,
+    /// Leaves out, adds, repeats or reorders leaves under real proofs, or ends a range early.
+    Gappy,
+    /// Answers from a different real root than the one asked for.
+    WrongRoot,
+    /// Announces headers and blocks that were never signed, and serves a state that fits them.
+    Forger,
+    /// Sends malformed, oversized, nested, highly compressed, duplicate and unsolicited messages.
+    Garbage,
+    /// Fast and honest for nineteen answers in twenty; the twentieth is any of the above.
+    Sly,
+    /// Fast and honest until the joiner is nearly done, then sits on every request.
+    Hoarder,
+    /// Serves nothing, and floods honest peers with the costliest requests there are.
+    Leech,
+}
+
+impl fmt::Display for Behaviour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl FromStr for Behaviour {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+/// Something that goes wrong.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// When it first strikes.
+    pub at: Moment,
+    /// A group's name, or [`CHAIN`].
+    pub target: String,
+    /// The share of the group that it strikes, drawn anew each time.
+    #[serde(default = "whole")]
+    pub share: f64,
+    /// What it does.
+    #[serde(rename = "do")]
+    pub action: Action,
+    /// How long until it is undone, if ever.
+    #[serde(rename = "for", default, with = "units::some_duration")]
+    pub lasts: Option<Duration>,
+    /// How long until it strikes again, if ever.
+    #[serde(default, with = "units::some_duration")]
+    pub every: Option<Duration>,
+    /// How often it strikes at most.
+    pub times: Option<u32>,
+}
+
+fn whole() -> f64 {
+    1.0
+}
+
+impl Fault {
+    /// How many nodes of a group of `count` it strikes: its share, rounded up.
+    pub fn victims(&self, count: u32) -> u32 {
+        // Without the allowance, 0.07 of 100 is 7.000000000000001 and rounds up to 8.
+        (self.share * f64::from(count) * (1.0 - 1e-12)).ceil() as u32
+    }
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Action {
+    /// SIGKILL; restarted on the same disk.
+    Kill,
+    /// As `Kill`, and every write that was not synced is lost.
+    PowerLoss,
+    /// SIGSTOP; SIGCONT.
+    Pause,
+    /// All its traffic is dropped silently; restored.
+    Cut,
+    /// Killed; restarted on an empty disk.
+    Wipe,
+    /// Killed; restarted on a copy of its disk taken at half of `at`.
+    Rollback,
+    /// Its writes and syncs block; they go on.
+    DiskStall,
+    /// Its writes fail with ENOSPC; room is made.
+    DiskFull,
+    /// Killed, and 16 bytes of its data files are flipped; restarted.
+    BitRot,
+}
+
+impl Action {
+    /// Whether it ends the process.
+    pub fn kills(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss) || self.destroys_data()
+    }
+
+    /// Whether it destroys durable data, so that the bound on refetching does not apply.
+    pub fn destroys_data(self) -> bool {
+        matches!(self, Self::Wipe | Self::Rollback | Self::BitRot)
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
