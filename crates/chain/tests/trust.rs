@@ -1,0 +1,140 @@
+//! Which network files are accepted, and which headers they make trusted.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, U256, uint};
+use larkspur_chain::{
+    Header, MAX_VALIDATORS, Network, SecretKey, Signature, SignedHeader, TrustedHeader, Untrusted,
+    address_of,
+};
+
+const HEADER: Header = Header {
+    network: 7,
+    number: 1,
+    parent: B256::repeat_byte(1),
+    timestamp_ms: 2000,
+    root: B256::repeat_byte(2),
+    block_hash: B256::repeat_byte(3),
+};
+
+fn keys(count: u8) -> Vec<SecretKey> {
+    (1..=count).map(|byte| SecretKey::from_secret_bytes([byte; 32]).unwrap()).collect()
+}
+
+fn network(validators: u8) -> Network {
+    let mut network = Network::parse("id = 7\nroot_interval = '2s'\nretained_roots = 128").unwrap();
+    network.validators = keys(validators).iter().map(address_of).collect();
+    network
+}
+
+#[test]
+fn a_header_is_trusted_only_with_more_than_two_thirds_of_the_validators() {
+    for (validators, needed) in [(1, 1), (2, 2), (3, 3), (4, 3), (6, 5), (7, 5)] {
+        let trust = |signers| network(validators).trust(SignedHeader::sign(HEADER, &keys(signers)));
+        let trusted = trust(needed).unwrap();
+        assert_eq!((*trusted, trusted.hash()), (HEADER, HEADER.hash()));
+        assert!(matches!(trust(needed - 1), Err(Untrusted::TooFewSignatures { .. })));
+    }
+}
+
+#[test]
+fn a_network_without_validators_trusts_no_header() {
+    assert!(network(0).trust(SignedHeader::sign(HEADER, &[])).is_err());
+    assert!(network(0).trust(SignedHeader::sign(HEADER, &keys(1))).is_err());
+}
+
+#[test]
+fn a_validator_counts_once_however_its_signature_is_spelled() {
+    const ORDER: U256 =
+        uint!(0xfffffffffffffffffffffffffffffffebaaedce6af48a03bbfd25e8cd0364141_U256);
+    let two = SignedHeader::sign(HEADER, &keys(2));
+    let mut mirrored = two.signatures[0];
+    let s = ORDER - U256::from_be_slice(&mirrored[32..64]);
+    mirrored[32..64].copy_from_slice(&s.to_be_bytes::<32>());
+    mirrored[64] ^= 1;
+    for third in [two.signatures[0], mirrored] {
+        let mut signed = two.clone();
+        signed.signatures.push(third);
+        assert_eq!(network(4).trust(signed), Err(Untrusted::BadSignature));
+    }
+}
+
+#[test]
+fn signatures_of_strangers_and_of_nobody_are_refused() {
+    let signed = SignedHeader::sign(HEADER, &keys(5)[2..]);
+    assert_eq!(network(4).trust(signed), Err(Untrusted::BadSignature));
+    for byte in [0, 1, 0xff] {
+        let signatures = vec![Signature::repeat_byte(byte)];
+        let signed = SignedHeader { header: HEADER, signatures };
+        assert_eq!(network(1).trust(signed), Err(Untrusted::BadSignature));
+    }
+}
+
+#[test]
+fn the_signatures_cover_every_field() {
+    let signatures = SignedHeader::sign(HEADER, &keys(1)).signatures;
+    for header in [
+        Header { number: 2, ..HEADER },
+        Header { parent: B256::ZERO, ..HEADER },
+        Header { timestamp_ms: 2001, ..HEADER },
+        Header { root: B256::ZERO, ..HEADER },
+        Header { block_hash: B256::ZERO, ..HEADER },
+    ] {
+        let signed = SignedHeader { header, signatures: signatures.clone() };
+        assert_eq!(network(1).trust(signed), Err(Untrusted::BadSignature));
+    }
+}
+
+#[test]
+fn a_header_of_another_network_is_refused_even_from_the_same_validators() {
+    let signed = SignedHeader::sign(Header { network: 8, ..HEADER }, &keys(1));
+    assert_eq!(network(1).trust(signed), Err(Untrusted::OtherNetwork(8)));
+}
+
+#[test]
+fn a_header_with_more_signatures_than_any_network_has_does_not_decode() {
+    let decodes = |count| {
+        let signed = SignedHeader { header: HEADER, signatures: vec![Signature::ZERO; count] };
+        alloy_rlp::decode_exact(alloy_rlp::encode(&signed)) == Ok(signed)
+    };
+    assert!(decodes(MAX_VALIDATORS) && !decodes(MAX_VALIDATORS + 1));
+}
+
+#[test]
+fn a_vouched_header_keeps_its_hash_on_disk_and_convinces_no_peer() {
+    let vouched = TrustedHeader::vouched(HEADER, B256::repeat_byte(9));
+    let read: TrustedHeader = alloy_rlp::decode_exact(alloy_rlp::encode(&vouched)).unwrap();
+    assert_eq!((*read, read.hash()), (HEADER, B256::repeat_byte(9)));
+    assert!(network(1).trust(read.signed().clone()).is_err());
+}
+
+#[test]
+fn a_network_file_reads_back_as_it_was_written() {
+    let mut network = network(3);
+    network.root_interval = Duration::from_millis(1250);
+    network.bootnodes.push("enr:-abc".into());
+    assert_eq!(Network::parse(&network.to_toml()).unwrap(), network);
+}
+
+#[test]
+fn a_broken_network_file_is_refused_with_the_name_of_the_key() {
+    let twice = format!("validators = ['{0}', '{0}']", address_of(&keys(1)[0]));
+    for line in [
+        "id = -1",
+        "root_interval = '0s'",
+        "root_interval = 'soon'",
+        "retained_roots = 0",
+        "validators = ['0x12']",
+        &twice,
+        "bootnodes = ['127.0.0.1']",
+        "static_peers = ['enr:-abc']",
+        "colour = 'blue'",
+    ] {
+        let key = line.split(' ').next().unwrap();
+        let good = ["id = 7", "root_interval = '2s'", "retained_roots = 128"];
+        let others = good.into_iter().filter(|other| !other.starts_with(key));
+        let text = others.chain([line]).collect::<Vec<_>>().join("\n");
+        let error = Network::parse(&text).unwrap_err().to_string();
+        assert!(error.contains(key), "{line}: {error}");
+    }
+}

@@ -1,0 +1,174 @@
+//! Messages written out by hand: the bytes that other clients send, and those that liars do.
+
+use alloy_primitives::{B256, Bytes, hex};
+use larkspur_chain::rlp::put_list;
+use larkspur_chain::{Header, SignedHeader};
+use larkspur_trie::{Account, Leaves, Path, Span, Tree};
+use larkspur_wire::Protocol::{Lark, Snap};
+use larkspur_wire::{
+    Class, Encoding, Gossip, Inline, MAX_HEADERS, MAX_ITEMS, MAX_MESSAGE_BYTES, Malformed,
+    Protocol, Raw, Request, Response,
+};
+
+const KEY: B256 = B256::repeat_byte(0x11);
+
+fn string(bytes: impl AsRef<[u8]>) -> Vec<u8> {
+    alloy_rlp::encode(bytes.as_ref())
+}
+
+fn list(items: &[Vec<u8>]) -> Vec<u8> {
+    let mut out = Vec::new();
+    put_list(&mut out, |out| out.extend(items.concat()));
+    out
+}
+
+/// A request or reply with the id 1.
+fn message(protocol: Protocol, code: u8, fields: &[Vec<u8>]) -> Raw {
+    Raw { protocol, code, payload: list(&[vec![1], fields.concat()]).into() }
+}
+
+fn get_nodes(sets: &[Vec<u8>]) -> Result<Vec<Option<(Tree, Path)>>, Malformed> {
+    match Request::decode(&message(Snap, 6, &[string(KEY), list(sets), vec![1]]))? {
+        (_, _, Request::Nodes { paths, .. }) => Ok(paths),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn snap_carries_an_account_as_a_list_and_a_slot_as_a_string_of_its_rlp() {
+    let slim = Account::default().slim();
+    let (accounts, slots) = (Leaves::from_iter([(KEY, &slim)]), Leaves::default());
+    let response = Response::Accounts { accounts, inline: vec![], slots, proof: vec![] };
+    let pairs = list(&[list(&[string(KEY), slim])]);
+    assert_eq!(response.encode(1, Encoding::Snap), message(Snap, 1, &[pairs, list(&[])]));
+
+    for (value, body) in [([0x7f], &hex!("7f")[..]), ([0x80], &hex!("828180"))] {
+        let slots = Leaves::from_iter([(KEY, value)]);
+        let response = Response::Storage { slots, counts: vec![1], proof: vec![] };
+        let trees = list(&[list(&[list(&[string(KEY), body.to_vec()])])]);
+        assert_eq!(response.encode(1, Encoding::Snap), message(Snap, 3, &[trees, list(&[])]));
+    }
+}
+
+#[test]
+fn the_example_in_the_specification_is_what_is_sent() {
+    let key = |second| B256::right_padding_from(&[0xaa, second]);
+    let slim = Account { nonce: 1, ..Account::default() }.slim();
+    let response = Response::Accounts {
+        accounts: Leaves::from_iter([(key(1), &slim), (key(2), &slim)]),
+        inline: vec![Inline { account: 1, slots: 1 }],
+        slots: Leaves::from_iter([(key(3), [0x12, 0x34])]),
+        proof: vec![],
+    };
+    let expected = "f876 07 b84b 00 aa01Z c401808080 20 02Z c401808080 c20101 a3 01 aa03Z 1234 c0";
+    let expected = expected.replace('Z', &"00".repeat(30)).replace(' ', "");
+    assert_eq!(hex::encode(response.encode(7, Encoding::Packed).payload), expected);
+}
+
+#[test]
+fn the_bounds_of_a_storage_request_may_be_empty_or_short_but_not_long() {
+    let span = |first: &[u8], last: &[u8]| {
+        let fields = [string(KEY), list(&[]), string(first), string(last), vec![1]];
+        Request::decode(&message(Snap, 2, &fields)).map(|(_, _, request)| match request {
+            Request::Storage { span, .. } => span,
+            other => panic!("{other:?}"),
+        })
+    };
+    assert_eq!(span(&[], &[]), Ok(Span::ALL));
+    assert_eq!(span(&[5], &[5]), Ok(Span::only(B256::with_last_byte(5))));
+    assert_eq!(span(&[5; 33], &[]), Err(Malformed));
+}
+
+#[test]
+fn a_path_that_no_tree_can_have_keeps_its_place_in_a_request() {
+    let paths: [&[u8]; 5] = [&[], &[0; 54], &[0x20], &[0xff], &[0]];
+    let root = Some((Tree::Accounts, Path::ROOT));
+    let sets = paths.map(|path| list(&[string(path)]));
+    assert_eq!(get_nodes(&sets), Ok(vec![root, None, None, None, root]));
+}
+
+#[test]
+fn a_path_set_that_is_empty_or_nested_is_refused() {
+    assert_eq!(get_nodes(&[list(&[])]), Err(Malformed));
+    assert_eq!(get_nodes(&[list(&[list(&[])])]), Err(Malformed));
+}
+
+#[test]
+fn a_request_is_cut_at_the_most_items_that_could_be_answered() {
+    let set = list(&[string(KEY), vec![0; MAX_ITEMS - 1]]);
+    assert_eq!(get_nodes(&[set.clone(), set.clone(), set]).unwrap().len(), MAX_ITEMS);
+}
+
+#[test]
+fn a_reply_is_matched_to_its_request_before_it_is_decoded() {
+    let raw = message(Snap, 1, &[vec![0xff; 1000]]);
+    assert_eq!(raw.class(), Ok(Class::Response { id: 1 }));
+    assert_eq!(Response::decode(&raw), Err(Malformed));
+}
+
+#[test]
+fn a_message_that_is_too_large_or_has_an_unknown_code_is_refused_unread() {
+    let large = Response::Codes(vec![vec![1; MAX_MESSAGE_BYTES].into()]);
+    assert_eq!(large.encode(1, Encoding::Snap).class(), Err(Malformed));
+    assert_eq!(message(Snap, Protocol::SNAP_MESSAGES, &[]).class(), Err(Malformed));
+    assert_eq!(message(Lark, Protocol::LARK_MESSAGES, &[]).class(), Err(Malformed));
+}
+
+#[test]
+fn lists_of_countless_empty_items_are_refused() {
+    let many = MAX_ITEMS + 1;
+    for response in [
+        Response::Codes(vec![Bytes::new(); many]),
+        Response::Nodes(vec![Bytes::new(); many]),
+        Response::Storage { slots: Leaves::default(), counts: vec![0; many], proof: vec![] },
+        Response::Storage {
+            slots: Leaves::default(),
+            counts: vec![],
+            proof: vec![Bytes::new(); 130],
+        },
+    ] {
+        for encoding in [Encoding::Snap, Encoding::Packed] {
+            assert_eq!(Response::decode(&response.encode(1, encoding)), Err(Malformed));
+        }
+    }
+    let header = SignedHeader { header: Header::default(), signatures: vec![] };
+    let headers = Gossip::Headers(vec![header; MAX_HEADERS + 1]);
+    assert_eq!(Gossip::decode(&headers.encode()), Err(Malformed));
+}
+
+#[test]
+fn a_key_of_the_wrong_length_is_refused() {
+    for length in [0, 31, 33] {
+        let pairs = list(&[list(&[string(vec![1; length]), Account::default().slim()])]);
+        assert_eq!(Response::decode(&message(Snap, 1, &[pairs, list(&[])])), Err(Malformed));
+    }
+}
+
+#[test]
+fn deep_nesting_is_refused_without_recursion() {
+    let nested = [(0..20_000).fold(vec![], |inner, _| list(&[inner]))];
+    for code in 0..Protocol::LARK_MESSAGES {
+        for raw in [message(Snap, code, &nested), message(Lark, code, &nested)] {
+            assert!(Request::decode(&raw).is_err());
+            assert!(Response::decode(&raw).is_err());
+            assert!(Gossip::decode(&raw).is_err());
+        }
+    }
+}
+
+#[test]
+fn inline_storage_must_add_up() {
+    let account = [&[0], &KEY[..], &Account::default().slim()].concat();
+    let slot = [&[0], &KEY[..], &[1]].concat();
+    let decodes = |numbers: &[u32]| {
+        let numbers = alloy_rlp::encode(numbers.to_vec());
+        let fields = [string(account.repeat(2)), numbers, string(slot.repeat(2)), list(&[])];
+        Response::decode(&message(Lark, 6, &fields)).is_ok()
+    };
+    assert!(decodes(&[1, 2]) && decodes(&[0, 1, 0, 1]));
+    let wrong: [&[u32]; 8] =
+        [&[], &[0], &[0, 1], &[0, 3], &[2, 2], &[0, 0, 0, 2], &[0, u32::MAX], &[0, 1, u32::MAX, 1]];
+    for numbers in wrong {
+        assert!(!decodes(numbers), "{numbers:?}");
+    }
+}

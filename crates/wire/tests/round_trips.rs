@@ -1,0 +1,131 @@
+//! Every message decodes to what was encoded, in both encodings.
+
+use alloy_primitives::{B256, Bytes, U256};
+use larkspur_chain::{Header, Signature, SignedHeader};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Span, Tree};
+use larkspur_wire::{Class, Encoding, Gossip, Inline, Request, Response};
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+
+/// Keys with any number of leading zeros, so that neighbours share prefixes of every length.
+fn keys() -> impl Strategy<Value = B256> + Clone {
+    vec(any::<u8>(), 0..=32).prop_map(|tail| B256::left_padding_from(&tail))
+}
+
+fn spans() -> impl Strategy<Value = Span> {
+    prop_oneof![Just(Span::ALL), (keys(), keys()).prop_map(|(first, last)| Span { first, last })]
+}
+
+fn blobs() -> impl Strategy<Value = Vec<Bytes>> {
+    vec(vec(any::<u8>(), 0..80).prop_map(Bytes::from), 0..4)
+}
+
+fn headers() -> impl Strategy<Value = SignedHeader> {
+    (any::<u64>(), keys(), 0..4usize).prop_map(|(number, root, signers)| SignedHeader {
+        header: Header { number, root, ..Header::default() },
+        signatures: vec![Signature::repeat_byte(7); signers],
+    })
+}
+
+fn slots() -> impl Strategy<Value = Vec<(B256, Vec<u8>)>> {
+    vec((keys(), prop_oneof![vec(1..=255u8, 1), vec(1..=255u8, 1..=32)]), 0..6)
+}
+
+fn accounts() -> impl Strategy<Value = (B256, Vec<u8>)> {
+    (keys(), any::<u64>(), keys(), option::of(keys()), option::of(keys())).prop_map(
+        |(key, nonce, balance, root, code)| {
+            let account = Account {
+                nonce,
+                balance: U256::from_be_bytes(balance.0),
+                storage_root: root.unwrap_or(EMPTY_ROOT),
+                code_hash: code.unwrap_or(EMPTY_CODE),
+            };
+            (key, account.slim())
+        },
+    )
+}
+
+fn requests() -> impl Strategy<Value = Request> {
+    let storage = (0..2u8).prop_map(|byte| Tree::Storage(B256::repeat_byte(byte)));
+    let path = (keys(), 0..=64usize).prop_map(|(key, len)| Path::new(&key, len));
+    let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
+    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..5).prop_map(
+        |(root, span, hashes, paths, bytes, kind)| match kind {
+            0 => Request::Accounts { root, span, bytes },
+            1 => Request::Storage { root, accounts: hashes, span, bytes },
+            2 => Request::Codes { hashes, bytes },
+            3 => Request::Nodes { root, paths, bytes },
+            _ => Request::Blocks { first: !bytes, count: bytes as u32, bytes },
+        },
+    )
+}
+
+fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
+    let accounts = (vec((accounts(), slots()), 0..6), blobs()).prop_map(move |(all, proof)| {
+        let (accounts, mut trees): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+        trees.retain(|_| encoding == Encoding::Packed);
+        let inline = (0..).zip(&trees).filter(|(_, tree)| !tree.is_empty());
+        let inline = inline.map(|(account, tree)| Inline { account, slots: tree.len() as u32 });
+        Response::Accounts {
+            accounts: Leaves::from_iter(accounts),
+            inline: inline.collect(),
+            slots: trees.into_iter().flatten().collect(),
+            proof,
+        }
+    });
+    let storage = (vec(slots(), 0..4), blobs()).prop_map(|(trees, proof)| Response::Storage {
+        counts: trees.iter().map(|tree| tree.len() as u32).collect(),
+        slots: trees.into_iter().flatten().collect(),
+        proof,
+    });
+    let blocks = (vec(headers(), 0..4), blobs())
+        .prop_map(|(headers, blocks)| Response::Blocks(headers.into_iter().zip(blocks).collect()));
+    let (codes, nodes) = (blobs().prop_map(Response::Codes), blobs().prop_map(Response::Nodes));
+    prop_oneof![accounts, storage, codes, nodes, blocks]
+}
+
+fn gossip() -> impl Strategy<Value = Gossip> {
+    let numbers = || option::of(any::<[u64; 2]>().prop_map(|[a, b]| a.min(b)..=a.max(b)));
+    prop_oneof![
+        any::<u64>().prop_map(|network| Gossip::Status { network }),
+        vec(headers(), 0..=16).prop_map(Gossip::Headers),
+        (numbers(), numbers()).prop_map(|(roots, blocks)| Gossip::Holding { roots, blocks }),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn a_request_decodes_to_what_was_encoded(id: u64, request in requests()) {
+        for encoding in [Encoding::Snap, Encoding::Packed] {
+            let raw = request.encode(id, encoding);
+            prop_assert_eq!(raw.class(), Ok(Class::Request));
+            let (decoded_id, reply_encoding, decoded) = Request::decode(&raw).unwrap();
+            prop_assert_eq!((decoded_id, &decoded), (id, &request));
+
+            let refusal = Response::refusal(&request);
+            let reply = refusal.encode(id, reply_encoding);
+            prop_assert!(refusal.is_refusal());
+            prop_assert_eq!((reply.protocol, reply.code), (raw.protocol, raw.code + 1));
+        }
+    }
+
+    #[test]
+    fn a_response_decodes_to_what_was_encoded(
+        id: u64,
+        snap in responses(Encoding::Snap),
+        packed in responses(Encoding::Packed),
+    ) {
+        for (response, encoding) in [(snap, Encoding::Snap), (packed, Encoding::Packed)] {
+            let raw = response.encode(id, encoding);
+            prop_assert_eq!(raw.class(), Ok(Class::Response { id }));
+            prop_assert_eq!(Response::decode(&raw), Ok(response));
+        }
+    }
+
+    #[test]
+    fn gossip_decodes_to_what_was_encoded(gossip in gossip()) {
+        prop_assert_eq!(gossip.encode().class(), Ok(Class::Gossip));
+        prop_assert_eq!(Gossip::decode(&gossip.encode()), Ok(gossip));
+    }
+}
