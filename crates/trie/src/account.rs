@@ -72,8 +72,8 @@ impl Account {
 
     /// The storage root and code hash of a well-formed slim account, without decoding the rest.
     pub fn links(slim: &[u8]) -> (B256, B256) {
-        let parts = Parts::of(slim);
-        (B256::from(*parts.storage_root), B256::from(*parts.code_hash))
+        let fields = Fields::of(slim);
+        (B256::from(*fields.storage_root), B256::from(*fields.code_hash))
     }
 }
 
@@ -85,14 +85,14 @@ fn hash_or(fields: &mut &[u8], empty: B256) -> Result<B256, Malformed> {
 }
 
 /// A well-formed slim account, cut where the full encoding differs from it.
-pub(crate) struct Parts<'a> {
+pub(crate) struct Fields<'a> {
     /// The encoded nonce and balance.
     pub numbers: &'a [u8],
     pub storage_root: &'a [u8; 32],
     pub code_hash: &'a [u8; 32],
 }
 
-impl<'a> Parts<'a> {
+impl<'a> Fields<'a> {
     pub(crate) fn of(slim: &'a [u8]) -> Self {
         // No field is longer than 33 bytes, so its first byte gives its length.
         let field_len = |first: u8| 1 + usize::from(first.saturating_sub(EMPTY_STRING_CODE));

@@ -1,11 +1,32 @@
-//! Ethereum's hash tree: keys, nodes, batched hashing and proofs.
+//! Ethereum's hash tree: keys, nodes, batched hashing and proofs. No I/O.
+//!
+//! There is one way to hash a tree, the [`Hasher`], which takes leaves and the hashes of subtrees
+//! that it need not look into. Checking a range, updating the store, proving a key and auditing a
+//! disk are all that one operation on different parts.
+//!
+//! Checking what a peer sent yields a [`Proven`], which nothing else can make and which is all
+//! that the store accepts from the network.
 
 mod account;
+mod branch;
+mod hasher;
+mod keccak;
 mod leaves;
+mod node;
 mod packed;
 mod path;
+mod proof;
+mod proven;
 
 pub use account::{Account, EMPTY_CODE, EMPTY_ROOT};
+pub use branch::{Branch, SMALL_SUBTREE, Subtree};
+pub use hasher::{Hashed, Hasher, Parts, root};
+pub use keccak::keccak_all;
 pub use leaves::{Kind, Leaves, Tree};
+pub use node::{Node, NodeRef};
 pub use packed::{Malformed, Packer, Unpacker};
-pub use path::{Path, Span};
+pub use path::{Path, Span, precedes};
+pub use proof::{Forgery, verify_key};
+pub use proven::{
+    Fact, Proven, ProvenNode, ProvenRange, verify_accounts, verify_range, verify_storage,
+};

@@ -33,6 +33,13 @@ pub(crate) fn shared_nibbles(a: &B256, b: &B256) -> usize {
     64
 }
 
+/// Whether `a` is less than `b`, nearly always by one comparison of words.
+#[inline]
+pub fn precedes(a: &B256, b: &B256) -> bool {
+    let head = |key: &B256| u64::from_be_bytes(key.as_chunks::<8>().0[0]);
+    head(a) < head(b) || (head(a) == head(b) && a < b)
+}
+
 /// Appends the nibbles `from..to` of `key` in Ethereum's hex-prefix encoding.
 #[inline]
 pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize, leaf: bool, out: &mut Vec<u8>) {

@@ -1,0 +1,351 @@
+//! Hashing trees, many nodes at a time.
+//!
+//! A node's length is known before its children's hashes are. So every node of every tree is first
+//! encoded with holes for those hashes, and then all nodes of one height are hashed together, which
+//! keeps the processor's lanes full even when each tree has three leaves.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+
+use crate::account::Fields;
+use crate::keccak::keccak_each;
+use crate::path::{hex_prefix, nibble, shared_nibbles};
+use crate::{Branch, EMPTY_ROOT, Kind, Leaves, NodeRef, Path, SMALL_SUBTREE, Subtree};
+
+/// The root of the tree of these leaves, which must be well formed and in ascending order.
+pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
+    let mut hasher = Hasher::default();
+    hasher.add(Parts::of(kind, leaves), 0);
+    hasher.finish().root(0)
+}
+
+/// What a tree is made of. Leaves must be well formed, both lists must ascend, and no part may lie
+/// under another.
+#[derive(Clone, Debug)]
+pub struct Parts<'a> {
+    /// What the leaves are.
+    pub kind: Kind,
+    /// The list that the leaves are in.
+    pub leaves: &'a Leaves,
+    /// Which of that list they are.
+    pub at: Range<usize>,
+    /// The rest of the tree.
+    pub subtrees: &'a [Subtree],
+}
+
+impl<'a> Parts<'a> {
+    /// A tree of leaves alone.
+    pub fn of(kind: Kind, leaves: &'a Leaves) -> Self {
+        Self { kind, leaves, at: 0..leaves.len(), subtrees: &[] }
+    }
+
+    #[inline]
+    fn keys(&self) -> &'a [B256] {
+        &self.leaves.keys()[self.at.clone()]
+    }
+
+    #[inline]
+    fn first_key(&self) -> Option<&'a B256> {
+        match (self.keys().first(), self.subtrees.first()) {
+            (Some(key), Some(subtree)) => Some(key.min(subtree.path.first_key())),
+            (key, subtree) => key.or(subtree.map(|subtree| subtree.path.first_key())),
+        }
+    }
+
+    #[inline]
+    fn last_key(&self) -> Option<&'a B256> {
+        self.keys().last().max(self.subtrees.last().map(|subtree| subtree.path.first_key()))
+    }
+
+    /// Splits off the parts that have the same nibble at `depth` as the first.
+    #[inline]
+    fn next_child(&mut self, depth: usize) -> Option<(usize, Self)> {
+        let child = nibble(self.first_key()?, depth);
+        let leaves = self.keys().iter().take_while(|key| nibble(key, depth) == child).count();
+        let subtrees = self.subtrees.iter().take_while(|s| s.path.nibble(depth) == child).count();
+        let (subtrees, rest) = self.subtrees.split_at(subtrees);
+        let at = self.at.start..self.at.start + leaves;
+        (self.at.start, self.subtrees) = (at.end, rest);
+        Some((child.into(), Self { at, subtrees, ..*self }))
+    }
+}
+
+/// A node in the arena, or the hash of one that was given as a subtree.
+#[derive(Clone, Copy, Debug, Default)]
+struct Handle {
+    at: u32,
+    /// Zero for no node.
+    len: u16,
+    /// The round after which its hash is known. Zero if the arena holds its reference already.
+    height: u8,
+    /// Its place in that round.
+    index: u32,
+}
+
+impl Handle {
+    fn bytes(self, arena: &[u8]) -> &[u8] {
+        &arena[self.at as usize..][..self.len.into()]
+    }
+
+    /// The length of its reference in a parent.
+    fn ref_len(self) -> usize {
+        usize::from(self.len).clamp(1, 32) + usize::from(self.len >= 32)
+    }
+}
+
+/// A node, and the kept branch that it is or extends to.
+#[derive(Clone, Copy, Debug, Default)]
+struct Built {
+    node: Handle,
+    /// An index of [`Hasher::kept`].
+    kept: Option<u32>,
+}
+
+/// The nodes of one height.
+#[derive(Debug, Default)]
+struct Round {
+    /// Each node, and the hole in its parent. Zero is no hole: no node starts with a hash.
+    nodes: Vec<(Handle, u32)>,
+    hashes: Vec<B256>,
+}
+
+/// Hashes any number of trees together.
+#[derive(Debug, Default)]
+pub struct Hasher {
+    arena: Vec<u8>,
+    rounds: Vec<Round>,
+    /// Kept branches, both new and given.
+    kept: Vec<(Path, Handle)>,
+    /// The new ones, with the tree that each belongs to.
+    branches: Vec<(usize, Path, [Built; 16])>,
+    tops: Vec<Built>,
+    nodes: Option<Vec<(Path, Handle)>>,
+}
+
+impl Hasher {
+    /// A hasher with room for trees of about this many leaves.
+    pub fn with_capacity(leaves: usize) -> Self {
+        Self { arena: Vec::with_capacity(leaves * 140), ..Self::default() }
+    }
+
+    /// A hasher that also remembers every node, for [`Hashed::nodes`].
+    pub fn tracing() -> Self {
+        Self { nodes: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// Adds a tree, or a subtree `depth` nibbles down. Trees are numbered from zero as added.
+    pub fn add(&mut self, parts: Parts<'_>, depth: usize) {
+        let top = self.build(parts, depth);
+        self.tops.push(top);
+    }
+
+    /// Computes all hashes.
+    pub fn finish(mut self) -> Hashed {
+        for round in &mut self.rounds {
+            round.hashes.resize(round.nodes.len(), B256::ZERO);
+            let nodes = round.nodes.iter().map(|(node, _)| node.bytes(&self.arena));
+            keccak_each(nodes, &mut round.hashes);
+            for (&(_, hole), hash) in round.nodes.iter().zip(&round.hashes) {
+                if hole != 0 {
+                    self.arena[hole as usize..][..32].copy_from_slice(&hash.0);
+                }
+            }
+        }
+        Hashed(self)
+    }
+
+    fn build(&mut self, parts: Parts<'_>, depth: usize) -> Built {
+        let Some(first) = parts.first_key() else { return Built::default() };
+        let (below, inner) = match (parts.at.len(), parts.subtrees) {
+            (1, []) => {
+                let node = self.leaf(parts.kind, first, depth, parts.leaves.value(parts.at.start));
+                return Built { node, kept: None };
+            }
+            (0, [subtree]) => (subtree.path.depth(), self.given(subtree)),
+            _ => {
+                let below = shared_nibbles(first, parts.last_key().unwrap_or(first));
+                (below, self.branch(parts, first, below))
+            }
+        };
+        if below == depth {
+            return inner;
+        }
+        Built { node: self.extension(first, depth..below, inner.node), ..inner }
+    }
+
+    fn given(&mut self, subtree: &Subtree) -> Built {
+        let (at, bytes) = (self.arena.len() as u32, subtree.node.as_slice());
+        self.arena.extend_from_slice(bytes);
+        let node = Handle { at, len: bytes.len() as u16, height: 0, index: 0 };
+        Built { node, kept: subtree.kept.then(|| self.keep(subtree.path, node)) }
+    }
+
+    fn keep(&mut self, path: Path, node: Handle) -> u32 {
+        self.kept.push((path, node));
+        self.kept.len() as u32 - 1
+    }
+
+    #[inline]
+    fn leaf(&mut self, kind: Kind, key: &B256, depth: usize, value: &[u8]) -> Handle {
+        let at = self.arena.len();
+        match kind {
+            Kind::Account => {
+                let Fields { numbers, storage_root, code_hash } = Fields::of(value);
+                let len = numbers.len() as u8 + 66;
+                self.start_pair(key, depth..64, usize::from(len) + 4);
+                self.arena.extend_from_slice(&[0xb8, len + 2, 0xf8, len]);
+                self.arena.extend_from_slice(numbers);
+                for hash in [storage_root, code_hash] {
+                    self.arena.push(0xa0);
+                    self.arena.extend_from_slice(hash);
+                }
+            }
+            Kind::Slot => {
+                let wrapped = !matches!(value, [..0x80]);
+                self.start_pair(key, depth..64, value.len() + 2 * usize::from(wrapped));
+                if wrapped {
+                    let len = value.len() as u8;
+                    self.arena.extend_from_slice(&[0x81 + len, 0x80 + len]);
+                }
+                self.arena.extend_from_slice(value);
+            }
+        }
+        self.seal(at, 0, key, depth)
+    }
+
+    fn extension(&mut self, key: &B256, nibbles: Range<usize>, child: Handle) -> Handle {
+        let at = self.arena.len();
+        self.start_pair(key, nibbles.clone(), child.ref_len());
+        self.refer(child);
+        self.seal(at, child.height, key, nibbles.start)
+    }
+
+    fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Built {
+        let kept = parts.at.len() > SMALL_SUBTREE || !parts.subtrees.is_empty();
+        let mut children = [Built::default(); 16];
+        let (mut len, mut height) = (17, 0);
+        while let Some((nibble, parts)) = parts.next_child(depth) {
+            let child = self.build(parts, depth + 1);
+            len += child.node.ref_len() - 1;
+            height = height.max(child.node.height);
+            children[nibble] = child;
+        }
+        let at = self.arena.len();
+        self.start_list(len);
+        children.iter().for_each(|child| self.refer(child.node));
+        self.arena.push(0x80);
+        let node = self.seal(at, height, key, depth);
+        let kept = kept.then(|| {
+            let path = Path::new(key, depth);
+            self.branches.push((self.tops.len(), path, children));
+            self.keep(path, node)
+        });
+        Built { node, kept }
+    }
+
+    #[inline]
+    fn start_list(&mut self, len: usize) {
+        match len {
+            ..56 => self.arena.push(0xc0 + len as u8),
+            56..256 => self.arena.extend_from_slice(&[0xf8, len as u8]),
+            _ => self.arena.extend_from_slice(&[0xf9, (len >> 8) as u8, len as u8]),
+        }
+    }
+
+    /// Writes a leaf or an extension up to its second item, which has `second_len` bytes.
+    #[inline]
+    fn start_pair(&mut self, key: &B256, nibbles: Range<usize>, second_len: usize) {
+        let len = nibbles.len() / 2 + 1;
+        self.start_list(usize::from(len > 1) + len + second_len);
+        if len > 1 {
+            self.arena.push(0x80 + len as u8);
+        }
+        hex_prefix(key, nibbles.start, nibbles.end, nibbles.end == 64, &mut self.arena);
+    }
+
+    #[inline]
+    fn refer(&mut self, child: Handle) {
+        if child.len == 0 {
+            return self.arena.push(0x80);
+        }
+        if child.len >= 32 {
+            self.arena.push(0xa0);
+        }
+        if let Some(round) = child.height.checked_sub(1) {
+            self.rounds[usize::from(round)].nodes[child.index as usize].1 = self.arena.len() as u32;
+            self.arena.extend_from_slice(&[0; 32]);
+        } else {
+            let at = child.at as usize;
+            self.arena.extend_from_within(at..at + usize::from(child.len));
+        }
+    }
+
+    /// Ends the node begun at `at`, to be hashed after its tallest child unless it is embedded.
+    #[inline]
+    fn seal(&mut self, at: usize, tallest: u8, key: &B256, depth: usize) -> Handle {
+        let len = (self.arena.len() - at) as u16;
+        let at = u32::try_from(at).expect("trees are hashed in batches of under 4 GiB");
+        let mut node = Handle { at, len, height: 0, index: 0 };
+        if len >= 32 {
+            if self.rounds.len() == usize::from(tallest) {
+                self.rounds.push(Round::default());
+            }
+            let round = &mut self.rounds[usize::from(tallest)].nodes;
+            (node.height, node.index) = (tallest + 1, round.len() as u32);
+            round.push((node, 0));
+        }
+        if let Some(nodes) = &mut self.nodes {
+            nodes.push((Path::new(key, depth), node));
+        }
+        node
+    }
+}
+
+/// What a [`Hasher`] found.
+#[derive(Debug)]
+pub struct Hashed(Hasher);
+
+impl Hashed {
+    /// The top node of a tree, unless it is empty.
+    pub fn top(&self, tree: usize) -> Option<NodeRef> {
+        self.node_ref(self.0.tops[tree].node)
+    }
+
+    /// The root of a tree.
+    pub fn root(&self, tree: usize) -> B256 {
+        self.top(tree).map_or(EMPTY_ROOT, |top| top.hash())
+    }
+
+    /// A tree that was added under `path`, as a part of a larger one.
+    pub fn subtree(&self, tree: usize, path: Path) -> Option<Subtree> {
+        self.as_subtree(self.0.tops[tree], path)
+    }
+
+    /// The new branches of a tree that are to be kept, children first.
+    pub fn branches(&self, tree: usize) -> impl Iterator<Item = Branch> {
+        let all = &self.0.branches;
+        let own = all[all.partition_point(|(of, ..)| *of < tree)..].iter();
+        own.take_while(move |(of, ..)| *of == tree).map(|(_, path, children)| {
+            let child = |at: usize| self.as_subtree(children[at], path.child(at as u8));
+            Branch { path: *path, children: Box::new(std::array::from_fn(child)) }
+        })
+    }
+
+    /// Every node that a [`Hasher::tracing`] built, children first.
+    pub fn nodes(&self) -> impl DoubleEndedIterator<Item = (&Path, &[u8])> {
+        self.0.nodes.iter().flatten().map(|(path, node)| (path, node.bytes(&self.0.arena)))
+    }
+
+    fn as_subtree(&self, built: Built, path: Path) -> Option<Subtree> {
+        let (path, node) = built.kept.map_or((path, built.node), |at| self.0.kept[at as usize]);
+        Some(Subtree { path, node: self.node_ref(node)?, kept: built.kept.is_some() })
+    }
+
+    fn node_ref(&self, node: Handle) -> Option<NodeRef> {
+        (node.len != 0).then(|| match node.height.checked_sub(1) {
+            Some(round) => self.0.rounds[usize::from(round)].hashes[node.index as usize].into(),
+            None => NodeRef::from_slice(node.bytes(&self.0.arena)),
+        })
+    }
+}

@@ -1,0 +1,86 @@
+//! Keccak-256 of many messages at once, on as many lanes as the processor has.
+
+use alloy_primitives::B256;
+use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
+
+/// The bytes that one permutation absorbs.
+const RATE: usize = 136;
+
+/// The hash of each message.
+pub fn keccak_all(messages: &[&[u8]]) -> Vec<B256> {
+    let mut hashes = vec![B256::ZERO; messages.len()];
+    keccak_each(messages.iter().copied(), &mut hashes);
+    hashes
+}
+
+/// Writes the hash of each message to the same index of `hashes`.
+pub(crate) fn keccak_each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
+    Keccak::new().with_backend(Lanes { messages, hashes });
+}
+
+struct Lanes<'h, I> {
+    messages: I,
+    hashes: &'h mut [B256],
+}
+
+impl<'a, I: Iterator<Item = &'a [u8]>> BackendClosure for Lanes<'_, I> {
+    /// Each lane takes the next message as soon as it is free, so lengths need not match.
+    #[inline(always)]
+    fn call_once<B: Backend>(self) {
+        let mut states = ParState1600::<B>::default();
+        let mut lanes: Vec<Option<(usize, &[u8])>> = vec![None; states.len()];
+        let mut messages = self.messages.enumerate().fuse();
+        loop {
+            let mut busy = 0;
+            for (lane, state) in lanes.iter_mut().zip(states.iter_mut()) {
+                if lane.is_none() {
+                    *lane = messages.next();
+                    *state = [0; 25];
+                }
+                if let Some((_, rest)) = lane {
+                    absorb(state, rest);
+                    busy += 1;
+                }
+            }
+            match busy {
+                0 => return,
+                1 if lanes[0].is_some() => B::get_f1600()(&mut states[0]),
+                _ => B::get_par_f1600()(&mut states),
+            }
+            for (lane, state) in lanes.iter_mut().zip(states.iter()) {
+                let Some((index, rest)) = *lane else { continue };
+                *lane = rest.get(RATE..).map(|rest| (index, rest));
+                if lane.is_none() {
+                    let words = self.hashes[index].as_chunks_mut::<8>().0;
+                    words.iter_mut().zip(state).for_each(|(out, word)| *out = word.to_le_bytes());
+                }
+            }
+        }
+    }
+}
+
+/// Mixes the first block of `rest` into the state, padded if it is the last.
+#[inline(always)]
+fn absorb(state: &mut State1600, rest: &[u8]) {
+    let mut padded = [0; RATE];
+    let block = rest.first_chunk().unwrap_or_else(|| {
+        padded[..rest.len()].copy_from_slice(rest);
+        padded[rest.len()] = 0x01;
+        padded[RATE - 1] |= 0x80;
+        &padded
+    });
+    for (word, bytes) in state.iter_mut().zip(block.as_chunks::<8>().0) {
+        *word ^= u64::from_le_bytes(*bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn messages_of_every_length_hash_as_they_do_alone() {
+        let bytes: Vec<u8> = (0..600).map(|at| (at * 7) as u8).collect();
+        let messages: Vec<&[u8]> = (0..600).map(|at| &bytes[..at * 271 % 600]).collect();
+        let alone: Vec<_> = messages.iter().map(alloy_primitives::keccak256).collect();
+        assert_eq!(super::keccak_all(&messages), alone);
+    }
+}

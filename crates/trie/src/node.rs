@@ -1,0 +1,114 @@
+//! Trie nodes as they are hashed and sent, and the references between them.
+
+use std::fmt;
+
+use alloy_primitives::{B256, keccak256};
+use alloy_rlp::{Header, PayloadView};
+
+use crate::{Account, Kind, Malformed, Path};
+
+/// How a parent names a node: by its hash, or by its encoding if that is under 32 bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct NodeRef {
+    bytes: [u8; 32],
+    len: u8,
+}
+
+impl NodeRef {
+    /// The reference to the node with this encoding.
+    pub fn to(node: &[u8]) -> Self {
+        if node.len() < 32 { Self::from_slice(node) } else { keccak256(node).into() }
+    }
+
+    /// From a hash, or an encoding of fewer than 32 bytes.
+    pub(crate) fn from_slice(slice: &[u8]) -> Self {
+        let mut bytes = [0; 32];
+        bytes[..slice.len()].copy_from_slice(slice);
+        Self { bytes, len: slice.len() as u8 }
+    }
+
+    pub(crate) fn as_slice(&self) -> &[u8] {
+        &self.bytes[..self.len.into()]
+    }
+
+    /// The node's encoding, if its parent embeds it.
+    pub fn embedded(&self) -> Option<&[u8]> {
+        (self.len < 32).then(|| self.as_slice())
+    }
+
+    /// The node's hash.
+    pub fn hash(&self) -> B256 {
+        self.embedded().map_or(B256::from(self.bytes), keccak256)
+    }
+
+    fn decode(item: &[u8]) -> Result<Option<Self>, Malformed> {
+        match item {
+            [0x80] => Ok(None),
+            [0xa0, hash @ ..] => Ok(Some(Self::from_slice(hash))),
+            [0xc0..0xdf, ..] => Ok(Some(Self::from_slice(item))),
+            _ => Err(Malformed),
+        }
+    }
+}
+
+impl From<B256> for NodeRef {
+    fn from(hash: B256) -> Self {
+        Self { bytes: hash.0, len: 32 }
+    }
+}
+
+impl fmt::Debug for NodeRef {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&alloy_primitives::hex::encode(self.as_slice()))
+    }
+}
+
+/// A decoded node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Node {
+    /// The only leaf under its path, with the value in the form that [`crate::Leaves`] holds.
+    Leaf(B256, Vec<u8>),
+    /// The children of a branch, or the one child of an extension, each with its path.
+    Inner(Vec<(Path, NodeRef)>),
+}
+
+impl Node {
+    /// Decodes the node found at `path` in a tree of `kind`.
+    pub fn decode(kind: Kind, path: Path, mut encoded: &[u8]) -> Result<Self, Malformed> {
+        let PayloadView::List(items) = Header::decode_raw(&mut encoded)? else {
+            return Err(Malformed);
+        };
+        match items[..] {
+            _ if !encoded.is_empty() => Err(Malformed),
+            [mut nibbles, second] => {
+                let (end, leaf) = path.join_compact(Header::decode_bytes(&mut nibbles, false)?)?;
+                match (leaf, end.depth()) {
+                    (true, 64) => Ok(Self::Leaf(*end.first_key(), leaf_value(kind, second)?)),
+                    (false, ..64) if end != path => {
+                        Ok(Self::Inner(vec![(end, NodeRef::decode(second)?.ok_or(Malformed)?)]))
+                    }
+                    _ => Err(Malformed),
+                }
+            }
+            [ref slots @ .., [0x80]] if slots.len() == 16 && path.depth() < 64 => {
+                let mut children = Vec::with_capacity(16);
+                for (nibble, slot) in (0..).zip(slots) {
+                    children.extend(NodeRef::decode(slot)?.map(|node| (path.child(nibble), node)));
+                }
+                Ok(Self::Inner(children))
+            }
+            _ => Err(Malformed),
+        }
+    }
+}
+
+fn leaf_value(kind: Kind, mut item: &[u8]) -> Result<Vec<u8>, Malformed> {
+    let mut value = Header::decode_bytes(&mut item, false)?;
+    match kind {
+        Kind::Account => Ok(Account::from_full(value)?.slim()),
+        Kind::Slot => {
+            let slot = Header::decode_bytes(&mut value, false)?;
+            (value.is_empty() && kind.admits(slot)).then(|| slot.to_vec()).ok_or(Malformed)
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Reading Merkle proofs.
+//!
+//! A range is checked by building a tree from its leaves and from the subtrees that the proof shows
+//! on either side. If that tree has the trusted root, it *is* the trusted tree. So all that must be
+//! right here is that no subtree taken from a proof holds a key inside the range.
+
+use alloy_primitives::{B256, Bytes};
+
+use crate::{EMPTY_ROOT, Kind, Malformed, Node, NodeRef, Path, Span, Subtree, keccak_all};
+
+/// Why a reply proves nothing. Against a root that the peer was asked for, each is a lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Forgery {
+    /// Keys are out of order, repeated, or before the origin.
+    #[error("keys are out of order")]
+    Disorder,
+    /// A value or a node is not well formed.
+    #[error("a value or node is malformed")]
+    Malformed,
+    /// The proof lacks a node.
+    #[error("the proof is incomplete")]
+    Incomplete,
+    /// There are more items than were asked for, or their counts do not add up.
+    #[error("the reply does not fit the request")]
+    Surplus,
+    /// The data does not hash to the trusted root.
+    #[error("the data does not match the root")]
+    Mismatch,
+}
+
+impl From<Malformed> for Forgery {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+/// The value that `proof` shows `key` to have under `root`; `None` if it shows that it has none.
+pub fn verify_key(
+    kind: Kind,
+    root: B256,
+    key: &B256,
+    proof: &[Bytes],
+) -> Result<Option<Vec<u8>>, Forgery> {
+    let proof = Proof::new(kind, proof);
+    let mut next = (root != EMPTY_ROOT).then_some((Path::ROOT, root.into()));
+    while let Some((path, node)) = next {
+        match proof.open(path, &node)? {
+            Node::Leaf(found, value) => return Ok((found == *key).then_some(value)),
+            Node::Inner(children) => next = children.into_iter().find(|(at, _)| at.covers(key)),
+        }
+    }
+    Ok(None)
+}
+
+/// What a tree has outside a span.
+#[derive(Debug, Default)]
+pub(crate) struct Outside {
+    pub subtrees: Vec<Subtree>,
+    /// Whether any of it is to the right.
+    pub more: bool,
+}
+
+/// Nodes, found by their hashes.
+pub(crate) struct Proof<'a> {
+    kind: Kind,
+    nodes: &'a [Bytes],
+    hashes: Vec<B256>,
+}
+
+impl<'a> Proof<'a> {
+    pub(crate) fn new(kind: Kind, nodes: &'a [Bytes]) -> Self {
+        let hashes = keccak_all(&nodes.iter().map(|node| &node[..]).collect::<Vec<_>>());
+        Self { kind, nodes, hashes }
+    }
+
+    /// What the tree has outside `span`. No proof at all claims that it has nothing there.
+    pub(crate) fn outside(&self, root: B256, span: &Span) -> Result<Outside, Forgery> {
+        let mut outside = Outside::default();
+        if !self.nodes.is_empty() && root != EMPTY_ROOT {
+            self.walk(Path::ROOT, root.into(), span, &mut outside)?;
+        }
+        Ok(outside)
+    }
+
+    fn walk(
+        &self,
+        path: Path,
+        node: NodeRef,
+        span: &Span,
+        out: &mut Outside,
+    ) -> Result<(), Forgery> {
+        let mut keys = path.span();
+        if span.encloses(&keys) {
+            return Ok(());
+        }
+        if span.overlaps(&keys) {
+            match self.open(path, &node)? {
+                Node::Leaf(key, _) if span.contains(&key) => return Ok(()),
+                Node::Leaf(key, _) => keys = Span::only(key),
+                Node::Inner(children) => {
+                    return children
+                        .into_iter()
+                        .try_for_each(|(at, to)| self.walk(at, to, span, out));
+                }
+            }
+        }
+        out.more |= keys.first > span.last;
+        out.subtrees.push(Subtree { path, node, kept: false });
+        Ok(())
+    }
+
+    fn open(&self, path: Path, node: &NodeRef) -> Result<Node, Forgery> {
+        let by_hash = || {
+            let wanted = node.hash();
+            Some(&self.nodes[self.hashes.iter().position(|hash| *hash == wanted)?][..])
+        };
+        let encoded = node.embedded().or_else(by_hash).ok_or(Forgery::Incomplete)?;
+        Ok(Node::decode(self.kind, path, encoded)?)
+    }
+}
