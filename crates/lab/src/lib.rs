@@ -1,4 +1,5 @@
 //! Test networks: synthetic state, bad peers, links, faults and their checker.
 
 pub mod disk;
+pub mod link;
 pub mod scenario;

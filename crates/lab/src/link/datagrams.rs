@@ -1,0 +1,148 @@
+//! UDP, for discovery. A datagram reaches its node from the sender's door, so that every node sees
+//! every other at the address in its record.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::{Domain, Socket, Type};
+use tokio::net::UdpSocket;
+use tokio::time::timeout;
+
+use super::pace::{Leg, wait_until};
+use super::route::{Envelope, Next, Routes};
+
+/// Discovery's packets have at most 1,280 bytes.
+const MAX_DATAGRAM_BYTES: usize = 1500;
+/// A link that is this far behind drops datagrams, as a router with a full queue does.
+const MAX_BACKLOG: Duration = Duration::from_secs(1);
+/// How long an outsider's stand-in is kept while no node writes to it. Home routers keep theirs as long.
+const STAND_IN_IDLE: Duration = Duration::from_secs(120);
+
+struct Relay {
+    routes: Arc<Routes>,
+    doors: Vec<UdpSocket>,
+    tunnel: Option<UdpSocket>,
+    /// A program that the lab did not start has no door. It gets a socket that stands in for it, as behind NAT.
+    stand_ins: Mutex<HashMap<SocketAddr, Arc<UdpSocket>>>,
+}
+
+pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
+    let shared = routes.tunnel().is_some();
+    let relay = Arc::new(Relay {
+        routes: routes.clone(),
+        doors: (0..routes.nodes())
+            .map(|node| bind(routes.addresses.door(node), shared))
+            .collect::<Result<_, _>>()?,
+        tunnel: routes.tunnel().map(|address| bind(address, false)).transpose()?,
+        stand_ins: Mutex::default(),
+    });
+    for node in 0..routes.nodes() {
+        tokio::spawn(relay.clone().serve_door(node));
+    }
+    tokio::spawn(relay.serve_tunnel());
+    Ok(())
+}
+
+fn bind(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    socket.set_reuse_port(shared)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into())?;
+    UdpSocket::from_std(socket.into())
+}
+
+async fn receive(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {
+    let mut buffer = [0; MAX_DATAGRAM_BYTES];
+    loop {
+        // An error here only reports that some earlier datagram found nobody.
+        if let Ok((len, source)) = socket.recv_from(&mut buffer).await {
+            return (buffer[..len].to_vec(), source);
+        }
+    }
+}
+
+/// Takes as long as the datagram does on the leg. None if it is lost.
+async fn travel(leg: &Leg, bytes: usize) -> Option<()> {
+    if leg.is_cut() || leg.backlog() > MAX_BACKLOG {
+        return None;
+    }
+    wait_until(leg.book(bytes) + leg.delay).await;
+    (!leg.is_cut()).then(|| leg.delivered(bytes))
+}
+
+impl Relay {
+    async fn serve_door(self: Arc<Self>, node: usize) {
+        loop {
+            let (datagram, source) = receive(&self.doors[node]).await;
+            let envelope = self.routes.at_door(source.ip(), node);
+            tokio::spawn(self.clone().forward(envelope, source, datagram));
+        }
+    }
+
+    async fn serve_tunnel(self: Arc<Self>) {
+        let Some(tunnel) = &self.tunnel else { return };
+        loop {
+            let (bytes, source) = receive(tunnel).await;
+            if let Some((envelope, datagram)) = bytes.split_first_chunk()
+                && let Some(envelope) = self.routes.at_tunnel(envelope)
+            {
+                tokio::spawn(self.clone().forward(envelope, source, datagram.to_vec()));
+            }
+        }
+    }
+
+    async fn forward(
+        self: Arc<Self>,
+        envelope: Envelope,
+        source: SocketAddr,
+        datagram: Vec<u8>,
+    ) -> Option<usize> {
+        let (leg, next) = self.routes.route(envelope)?;
+        travel(&leg, datagram.len()).await?;
+        let node = self.routes.addresses.listen(envelope.to);
+        let sent = match (next, envelope.from) {
+            (Next::Node, Some(from)) => self.doors[from].send_to(&datagram, node).await,
+            (Next::Node, None) => self.stand_in(source)?.send_to(&datagram, node).await,
+            (Next::Tunnel(address, envelope), _) => {
+                self.tunnel.as_ref()?.send_to(&[&envelope[..], &datagram].concat(), address).await
+            }
+        };
+        sent.ok()
+    }
+
+    fn stand_in(self: &Arc<Self>, outsider: SocketAddr) -> Option<Arc<UdpSocket>> {
+        let mut stand_ins = self.stand_ins.lock();
+        if let Some(socket) = stand_ins.get(&outsider) {
+            return Some(socket.clone());
+        }
+        let socket = Arc::new(bind(SocketAddr::new(outsider.ip(), 0), false).ok()?);
+        stand_ins.insert(outsider, socket.clone());
+        tokio::spawn(self.clone().serve_stand_in(socket.clone(), outsider));
+        Some(socket)
+    }
+
+    async fn serve_stand_in(self: Arc<Self>, socket: Arc<UdpSocket>, outsider: SocketAddr) {
+        while let Ok((datagram, source)) = timeout(STAND_IN_IDLE, receive(&socket)).await {
+            tokio::spawn(self.clone().reply(source, outsider, datagram));
+        }
+        self.stand_ins.lock().remove(&outsider);
+    }
+
+    /// Takes a node's datagram back the way that the outsider's came.
+    async fn reply(
+        self: Arc<Self>,
+        source: SocketAddr,
+        outsider: SocketAddr,
+        datagram: Vec<u8>,
+    ) -> Option<usize> {
+        let node = self.routes.addresses.node(source.ip())?;
+        let door = self.doors.get(node)?;
+        let (leg, _) = self.routes.route(self.routes.at_door(outsider.ip(), node))?;
+        travel(&leg.reversed(), datagram.len()).await?;
+        door.send_to(&datagram, outsider).await.ok()
+    }
+}

@@ -1,0 +1,117 @@
+//! TCP: accepts at the doors and the tunnel, and connects onward.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+
+use super::flow;
+use super::route::{Envelope, Next, Routes};
+
+/// Loopback's own 64 KiB segments and megabytes of buffer would hide a slow link from the nodes for
+/// seconds. These are Ethernet's segments, and buffers that still allow several gigabits a second.
+const SEGMENT_BYTES: u32 = 1448;
+const BUFFER_BYTES: u32 = 64 << 10;
+/// A whole crowd may dial one node in the same instant.
+const ACCEPT_BACKLOG: u32 = 1024;
+/// How long a connection may hang before it is given up, as unanswered SYNs are.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Accepting fails when descriptors run out; trying again at once would only spin.
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+
+pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
+    for node in 0..routes.nodes() {
+        let socket = near_socket(routes)?;
+        socket.set_reuseport(routes.tunnel().is_some())?;
+        tokio::spawn(accept(
+            routes.clone(),
+            listen(socket, routes.addresses.door(node))?,
+            Some(node),
+        ));
+    }
+    if let Some(address) = routes.tunnel() {
+        tokio::spawn(accept(routes.clone(), listen(far_socket()?, address)?, None));
+    }
+    Ok(())
+}
+
+/// A socket that faces a node.
+fn near_socket(routes: &Routes) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    if routes.turn_bytes.is_some() {
+        SockRef::from(&socket).set_tcp_mss(SEGMENT_BYTES)?;
+        socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        socket.set_send_buffer_size(BUFFER_BYTES)?;
+    }
+    Ok(socket)
+}
+
+/// A socket that faces another machine. Its buffers grow with the real path, but hold little that is unsent.
+fn far_socket() -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(BUFFER_BYTES)?;
+    Ok(socket)
+}
+
+fn listen(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(ACCEPT_BACKLOG)
+}
+
+/// Serves the door of a node, or the tunnel.
+async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>) {
+    loop {
+        let Ok((mut near, source)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY).await;
+            continue;
+        };
+        let routes = routes.clone();
+        tokio::spawn(async move {
+            let opened = timeout(CONNECT_TIMEOUT, async {
+                let envelope = match door {
+                    Some(node) => routes.at_door(source.ip(), node),
+                    None => read_envelope(&routes, &mut near).await?,
+                };
+                let (leg, next) = routes.route(envelope)?;
+                // TCP's own handshake takes a round trip.
+                sleep(2 * leg.delay).await;
+                leg.whole().await;
+                let source = envelope.from.map_or(source.ip(), |node| routes.addresses.ip(node));
+                Some((connect(&routes, source, envelope.to, next).await.ok()?, leg))
+            });
+            if let Ok(Some((far, leg))) = opened.await {
+                flow::carry(near, far, leg, routes.turn_bytes.unwrap_or_default()).await;
+            }
+        });
+    }
+}
+
+async fn read_envelope(routes: &Routes, stream: &mut TcpStream) -> Option<Envelope> {
+    let mut bytes = [0; Routes::ENVELOPE_BYTES];
+    stream.read_exact(&mut bytes).await.ok()?;
+    routes.at_tunnel(&bytes)
+}
+
+async fn connect(routes: &Routes, source: IpAddr, to: usize, next: Next) -> io::Result<TcpStream> {
+    match next {
+        Next::Node => {
+            // The node sees the dialler's own address, as it would without the lab between them.
+            let socket = near_socket(routes)?;
+            socket.bind(SocketAddr::new(source, 0))?;
+            socket.connect(routes.addresses.listen(to)).await
+        }
+        Next::Tunnel(address, envelope) => {
+            let mut stream = far_socket()?.connect(address).await?;
+            stream.write_all(&envelope).await?;
+            Ok(stream)
+        }
+    }
+}

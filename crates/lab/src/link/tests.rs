@@ -1,0 +1,160 @@
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::time::Instant;
+
+use socket2::{Domain, Socket, Type};
+
+use super::*;
+
+/// Long enough for anything that is going to happen.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How long a test watches for something that must not happen.
+const QUIET: Duration = Duration::from_millis(300);
+
+fn start(shapes: &[Shape]) -> (Links, Addresses) {
+    let addresses = Addresses::new(rand::random());
+    (Links::start(addresses, shapes, Machines::default()).unwrap(), addresses)
+}
+
+fn dial(addresses: Addresses, from: usize, to: usize) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::new(addresses.ip(from), 0).into()).unwrap();
+    socket.connect(&addresses.door(to).into()).unwrap();
+    socket.into()
+}
+
+fn udp(address: SocketAddr) -> UdpSocket {
+    let socket = UdpSocket::bind(address).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket
+}
+
+fn source_of_next(socket: &UdpSocket) -> SocketAddr {
+    socket.recv_from(&mut [0; 16]).unwrap().1
+}
+
+/// The bytes that the last node gets from each of the others, all at once, and the time that took.
+fn copy_from_all(shapes: &[Shape]) -> (Vec<u64>, f64) {
+    let (links, _) = start(shapes);
+    let sink = shapes.len() - 1;
+    (0..sink).for_each(|source| links.offer_copies(source, PATIENCE).unwrap());
+    let began = Instant::now();
+    let copies: Vec<_> =
+        (0..sink).map(|source| links.start_copy(source, sink, Duration::from_secs(2))).collect();
+    let bytes = copies
+        .into_iter()
+        .map(|copy| links.runtime.block_on(copy).unwrap().unwrap().bytes)
+        .collect();
+    (bytes, began.elapsed().as_secs_f64())
+}
+
+#[test]
+fn no_link_carries_more_than_its_rate_and_a_full_one_is_shared_evenly() {
+    let up = |rate, rtt_ms| Shape {
+        uplink: Some(rate),
+        rtt: Duration::from_millis(rtt_ms),
+        ..Shape::default()
+    };
+    let sink = Shape { downlink: Some(2_000_000), ..Shape::default() };
+    let (bytes, seconds) =
+        copy_from_all(&[up(100_000, 0), up(5_000_000, 40), up(50_000_000, 0), sink]);
+    assert!(bytes.iter().sum::<u64>() as f64 <= 2_000_000.0 * seconds, "{bytes:?} in {seconds}");
+    assert!(bytes[0] as f64 <= 100_000.0 * seconds, "{bytes:?} in {seconds}");
+    assert!(bytes[1].abs_diff(bytes[2]) < bytes[2] / 4, "{bytes:?}");
+}
+
+#[test]
+fn an_answer_takes_the_round_trip_and_the_node_sees_who_dialled() {
+    let rtt = Duration::from_millis(100);
+    let (links, addresses) = start(&[Shape::default(), Shape { rtt, ..Shape::default() }]);
+    let listener = TcpListener::bind(addresses.listen(1)).unwrap();
+    let mut near = dial(addresses, 0, 1);
+    let (mut far, source) = listener.accept().unwrap();
+    assert_eq!(source.ip(), addresses.ip(0));
+
+    let began = Instant::now();
+    near.write_all(b"ping").unwrap();
+    far.read_exact(&mut [0; 4]).unwrap();
+    far.write_all(b"last words").unwrap();
+    drop(far);
+    assert_eq!(io::read_to_string(near).unwrap(), "last words");
+    assert!(began.elapsed() >= rtt);
+    assert_eq!(links.bytes_in(0), 10);
+}
+
+#[test]
+fn a_reader_that_stops_stops_the_sender() {
+    let (_links, addresses) =
+        start(&[Shape { uplink: Some(10_000_000), ..Shape::default() }, Shape::default()]);
+    let _listener = TcpListener::bind(addresses.listen(1)).unwrap();
+    let mut sender = dial(addresses, 0, 1);
+    sender.set_write_timeout(Some(QUIET)).unwrap();
+    let blocked = (0..1_000).any(|_| sender.write_all(&[0; 8 << 10]).is_err());
+    assert!(blocked, "8 MB went into buffers");
+}
+
+#[test]
+fn a_cut_node_hears_nothing_not_even_a_close_until_it_is_restored() {
+    let (links, addresses) = start(&[Shape::default(); 2]);
+    let listener = TcpListener::bind(addresses.listen(1)).unwrap();
+    let (near_udp, far_udp) = (udp(addresses.listen(0)), udp(addresses.listen(1)));
+    let mut near = dial(addresses, 0, 1);
+    let (mut far, _) = listener.accept().unwrap();
+
+    links.cut(1, true);
+    near.write_all(b"late").unwrap();
+    drop(near);
+    let _hanging = dial(addresses, 0, 1);
+    near_udp.send_to(b"lost", addresses.door(1)).unwrap();
+    far.set_read_timeout(Some(QUIET)).unwrap();
+    far_udp.set_read_timeout(Some(QUIET)).unwrap();
+    assert_eq!(far.read(&mut [0; 4]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(far_udp.recv(&mut [0; 4]).unwrap_err().kind(), ErrorKind::WouldBlock);
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+
+    links.cut(1, false);
+    far.set_read_timeout(Some(PATIENCE)).unwrap();
+    assert_eq!(io::read_to_string(far).unwrap(), "late");
+}
+
+#[test]
+fn datagrams_come_from_the_senders_door_and_outsiders_get_their_replies() {
+    let (_links, addresses) = start(&[Shape::default(); 2]);
+    let (near, far) = (udp(addresses.listen(0)), udp(addresses.listen(1)));
+    near.send_to(b"ping", addresses.door(1)).unwrap();
+    assert_eq!(source_of_next(&far), addresses.door(0));
+
+    let outsider = udp(([127, 0, 0, 1], 0).into());
+    outsider.send_to(b"ping", addresses.door(1)).unwrap();
+    far.send_to(b"pong", source_of_next(&far)).unwrap();
+    assert_eq!(source_of_next(&outsider), addresses.door(1));
+}
+
+#[test]
+fn traffic_between_machines_passes_both_links() {
+    let addresses = Addresses::new(rand::random());
+    let tunnels = vec![addresses.door(10), addresses.door(11)];
+    let shapes =
+        [Shape::default(), Shape { downlink: Some(1_000_000), machine: 1, ..Shape::default() }];
+    let labs = [0, 1].map(|here| {
+        Links::start(addresses, &shapes, Machines { tunnels: tunnels.clone(), here }).unwrap()
+    });
+
+    let (near, far) = (udp(addresses.listen(0)), udp(addresses.listen(1)));
+    near.send_to(b"ping", addresses.door(1)).unwrap();
+    assert_eq!(source_of_next(&far), addresses.door(0));
+
+    labs[0].offer_copies(0, PATIENCE).unwrap();
+    let began = Instant::now();
+    let copy = labs[1].copy(0, 1, Duration::from_secs(1)).unwrap();
+    assert!(copy.bytes as f64 <= 1_000_000.0 * began.elapsed().as_secs_f64());
+    assert!(labs[1].bytes_in(1) >= copy.bytes);
+}
+
+#[test]
+fn a_second_lab_cannot_take_the_same_addresses() {
+    let (_links, addresses) = start(&[Shape::default()]);
+    let second = Links::start(addresses, &[Shape::default()], Machines::default());
+    assert_eq!(second.err().map(|error| error.kind()), Some(ErrorKind::AddrInUse));
+}
