@@ -1,0 +1,26 @@
+//! The synthetic state, and the blocks that change it.
+//!
+//! Both are pure functions of the scenario's seed: every machine works out the same leaves by
+//! itself. Leaves have numbers, and a leaf's key and value are computed from its number when they
+//! are needed, so a [`Model`] knows every value at every block while holding only a few bytes for
+//! each contract and each change. It never reads a store, which is why it can judge one.
+
+mod blocks;
+mod dice;
+pub mod dump;
+mod genesis;
+mod history;
+mod model;
+mod oracle;
+mod pool;
+mod sizes;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod zipf;
+
+pub(crate) use dice::{Dice, Topic};
+pub use genesis::Genesis;
+pub use history::Leaf;
+pub use model::{Model, Snapshot};
+pub use stream::Part;
