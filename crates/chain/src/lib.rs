@@ -11,6 +11,6 @@ mod trust;
 
 pub use block::{AccountChange, AccountState, Block};
 pub use header::{Header, Signature, SignedHeader, address_of};
-pub use network::{MAX_VALIDATORS, Network, NetworkError};
+pub use network::{EthChain, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;
 pub use trust::{TrustedHeader, Untrusted};

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256, FixedBytes};
 use serde::{Deserialize, Serialize};
 
 /// The most validators that a network may have. It bounds a header at 17 KB, and its check at a
@@ -30,6 +30,25 @@ pub struct Network {
     /// Nodes (`enode://…`) to stay connected to.
     #[serde(default)]
     pub static_peers: Vec<String>,
+    /// What to say to Ethereum clients, if any are to be our peers.
+    #[serde(default)]
+    pub eth: Option<EthChain>,
+}
+
+/// A chain as the eth protocol's handshake describes it. Ethereum clients drop a peer that cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EthChain {
+    /// The hash of block 0.
+    pub genesis: B256,
+    /// The checksum of the genesis and the forks that have passed (EIP-2124).
+    pub fork_hash: FixedBytes<4>,
+    /// The block number or time of the next fork, or 0 if none is planned.
+    #[serde(default)]
+    pub fork_next: u64,
+    /// The number and hash of the block to announce as our newest; the genesis if left out.
+    #[serde(default)]
+    pub latest: Option<(u64, B256)>,
 }
 
 /// Why a network file cannot be used.
