@@ -200,11 +200,14 @@ pub fn verify_storage(
     let hashed = hash_whole(&slots, &whole)?;
     let (mut ranges, mut failed) = (Vec::with_capacity(counts.len()), Vec::new());
     for (index, (at, &(account, root))) in whole.into_iter().zip(trees).enumerate() {
-        if hashed.root(index) == root {
-            let range = ProvenRange::unhashed(Tree::Storage(account), Span::ALL, at);
-            ranges.push(range.hashed(slots.keys(), &hashed, index));
-        } else {
+        let tree = Tree::Storage(account);
+        if hashed.root(index) != root {
             failed.push(account);
+        } else if index == 0 && span != Span::ALL {
+            ranges.push(check_range(tree, root, span, &slots, at, &[])?);
+        } else {
+            let range = ProvenRange::unhashed(tree, Span::ALL, at);
+            ranges.push(range.hashed(slots.keys(), &hashed, index));
         }
     }
     if let Some(at) = partial {

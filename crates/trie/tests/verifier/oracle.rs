@@ -1,0 +1,122 @@
+//! Trees built by `alloy-trie`, honest replies from them, and the check that what the verifier
+//! accepted is the truth. The range fuzzer uses this too.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::{B256, Bytes};
+use alloy_trie::proof::ProofRetainer;
+use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
+use larkspur_trie::{
+    Account, Forgery, Hasher, Kind, Leaves, NodeRef, Parts, Path, Proven, ProvenRange, Span,
+    Subtree, Tree, verify_range,
+};
+
+pub(crate) type Leaf = (B256, Vec<u8>);
+
+/// A whole tree, with every node.
+#[derive(Clone, Debug)]
+pub(crate) struct Oracle {
+    pub tree: Tree,
+    pub leaves: Vec<Leaf>,
+    pub root: B256,
+    pub nodes: BTreeMap<Path, Bytes>,
+}
+
+/// What a peer says about a span.
+#[derive(Clone, Debug)]
+pub(crate) struct Reply {
+    pub span: Span,
+    pub leaves: Vec<Leaf>,
+    pub proof: Vec<Bytes>,
+}
+
+impl Oracle {
+    pub(crate) fn slots(leaves: impl IntoIterator<Item = Leaf>) -> Self {
+        Self::new(Tree::Storage(B256::ZERO), leaves)
+    }
+
+    pub(crate) fn new(tree: Tree, leaves: impl IntoIterator<Item = Leaf>) -> Self {
+        let leaves = Vec::from_iter(BTreeMap::from_iter(leaves));
+        let keys = leaves.iter().map(|(key, _)| Nibbles::unpack(key)).collect();
+        let mut builder = HashBuilder::default().with_proof_retainer(ProofRetainer::new(keys));
+        for (key, value) in &leaves {
+            builder.add_leaf(Nibbles::unpack(key), &hashed_form(tree.kind(), value));
+        }
+        let root = builder.root();
+        let nodes = builder.take_proof_nodes().into_inner().into_iter();
+        let nodes = nodes.filter(|_| !leaves.is_empty());
+        let nodes = nodes.map(|(path, node)| (path.iter().fold(Path::ROOT, Path::child), node));
+        Self { tree, nodes: nodes.collect(), leaves, root }
+    }
+
+    /// The nodes on the paths to `keys`, but for those that their parents embed.
+    pub(crate) fn proof(&self, keys: &[B256]) -> Vec<Bytes> {
+        let paths = keys.iter().flat_map(|key| (0..=64).map(|depth| Path::new(key, depth)));
+        let paths = BTreeSet::from_iter(paths);
+        let nodes = paths.iter().filter_map(|path| self.nodes.get(path));
+        nodes.filter(|node| node.len() >= 32).cloned().collect()
+    }
+
+    /// What an honest peer sends if it has room for `most` leaves.
+    pub(crate) fn reply(&self, span: Span, most: usize) -> Reply {
+        let rest = &self.leaves[self.leaves.partition_point(|(key, _)| *key < span.first)..];
+        let through_limit = rest.partition_point(|(key, _)| *key < span.last) + 1;
+        self.prove(span, rest.iter().take(through_limit.min(most)).cloned().collect())
+    }
+
+    /// Any leaves at all, under the real proof of their edges.
+    pub(crate) fn prove(&self, span: Span, leaves: Vec<Leaf>) -> Reply {
+        let last = leaves.last().map_or(span.first, |(key, _)| *key);
+        Reply { span, proof: self.proof(&[span.first, last]), leaves }
+    }
+
+    /// Runs the verifier, and gives the span that it took as proven.
+    ///
+    /// # Panics
+    /// If it accepted anything but the truth.
+    pub(crate) fn verify(&self, reply: &Reply) -> Result<Span, Forgery> {
+        let leaves = reply.leaves.iter().cloned().collect();
+        let proven = verify_range(self.tree, self.root, reply.span, leaves, &reply.proof)?;
+        let [range] = proven.ranges() else { panic!("one reply made {:?}", proven.ranges()) };
+        assert!(range.span.first == reply.span.first && reply.span.encloses(&range.span));
+        self.assert_true(&proven, range);
+        Ok(range.span)
+    }
+
+    /// Asserts that a range has exactly this tree's leaves in its span, and only its true hashes.
+    pub(crate) fn assert_true(&self, proven: &Proven, range: &ProvenRange) {
+        let inside = self.leaves.iter().filter(|(key, _)| range.span.contains(key));
+        let expected: Leaves = inside.cloned().collect();
+        assert_eq!(range.tree, self.tree);
+        assert!(range.span.first <= range.span.last);
+        assert!(proven.leaves(self.tree).slice(range.at.clone()).eq(expected.iter()));
+
+        let children = range.branches.iter().flat_map(|branch| branch.subtrees());
+        for Subtree { path, node, .. } in range.subtrees.iter().chain(children) {
+            assert!(range.span.encloses(&path.span()), "{path:?} is on an edge");
+            assert_eq!(*node, NodeRef::to(&self.nodes[path]), "at {path:?}");
+        }
+
+        // A store that has only this range builds its tree from the subtrees and the other leaves.
+        let covered = |key: &B256| range.subtrees.iter().any(|tree| tree.path.covers(key));
+        let runs = expected.keys().chunk_by(|a, b| covered(a) == covered(b));
+        assert!(runs.filter(|run| covered(&run[0])).count() <= 1, "the subtrees leave a gap");
+        let loose = expected.iter().filter(|(key, _)| !covered(key));
+        let loose = loose.map(|(key, value)| (*key, value)).collect();
+        let mut hasher = Hasher::default();
+        hasher.add(Parts { subtrees: &range.subtrees, ..Parts::of(self.tree.kind(), &loose) }, 0);
+        assert_eq!(hasher.finish().root(0), larkspur_trie::root(self.tree.kind(), &expected));
+    }
+}
+
+/// A value as its leaf node holds it.
+fn hashed_form(kind: Kind, value: &[u8]) -> Vec<u8> {
+    match kind {
+        Kind::Slot => alloy_rlp::encode(value),
+        Kind::Account => {
+            let Account { nonce, balance, storage_root, code_hash } =
+                Account::from_slim(value).unwrap();
+            alloy_rlp::encode(TrieAccount { nonce, balance, storage_root, code_hash })
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Replies that carry many trees: batches of storage, and storage that travels with its accounts.
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_trie::{
+    Account, EMPTY_ROOT, Forgery, Leaves, Proven, Span, Tree, verify_accounts, verify_storage,
+};
+
+use crate::oracle::{Leaf, Oracle};
+use crate::{from, hashed_tree, key};
+
+/// Three contracts. The second is large enough to have hashes worth keeping.
+fn contracts() -> [Oracle; 3] {
+    [(1, 3), (2, 200), (3, 10)].map(|(index, slots)| Oracle {
+        tree: Tree::Storage(account_key(index)),
+        ..hashed_tree(slots)
+    })
+}
+
+fn account_key(index: u8) -> B256 {
+    B256::repeat_byte(index * 0x11)
+}
+
+fn joined(trees: &[&[Leaf]]) -> (Leaves, Vec<u32>) {
+    (trees.concat().into_iter().collect(), trees.iter().map(|tree| tree.len() as u32).collect())
+}
+
+/// Asserts that all that was accepted is true, and counts the leaves of each range.
+fn sizes(proven: &Proven) -> Vec<usize> {
+    let oracles = [&contracts()[..], &[accounts()]].concat();
+    let size = |range: &larkspur_trie::ProvenRange| {
+        oracles.iter().find(|oracle| oracle.tree == range.tree).unwrap().assert_true(proven, range);
+        range.at.len()
+    };
+    proven.ranges().iter().map(size).collect()
+}
+
+/// The sizes of the ranges accepted, and the accounts whose storage was not.
+fn batch(
+    span: Span,
+    trees: &[&[Leaf]],
+    proof: &[Bytes],
+) -> Result<(Vec<usize>, Vec<B256>), Forgery> {
+    let asked: Vec<_> = (1..).map(account_key).zip(contracts().map(|tree| tree.root)).collect();
+    let (slots, counts) = joined(trees);
+    let (proven, failed) = verify_storage(&asked, span, slots, &counts, proof)?;
+    Ok((sizes(&proven), failed))
+}
+
+#[test]
+fn whole_trees_need_no_proof_and_only_the_last_may_be_partial() {
+    let [a, b, c] = contracts();
+    let part = b.reply(Span::ALL, 150);
+    let all = batch(Span::ALL, &[&a.leaves, &b.leaves, &c.leaves], &[]);
+    assert_eq!(all, Ok((vec![3, 200, 10], vec![])));
+    let cut = batch(Span::ALL, &[&a.leaves, &part.leaves], &part.proof);
+    assert_eq!(cut, Ok((vec![3, 150], vec![])));
+    let unproven = batch(Span::ALL, &[&a.leaves, &part.leaves], &[]);
+    assert_eq!(unproven, Ok((vec![3], vec![account_key(2)])));
+    let early = batch(Span::ALL, &[&a.leaves, &part.leaves, &c.leaves], &part.proof);
+    assert_eq!(early, Ok((vec![3], vec![account_key(2), account_key(3)])));
+}
+
+#[test]
+fn a_tree_in_the_place_of_another_or_claimed_to_be_empty_is_not_accepted() {
+    let [a, _, c] = contracts();
+    let failed = [1, 2, 3].map(account_key).to_vec();
+    assert_eq!(batch(Span::ALL, &[&c.leaves, &[], &a.leaves], &[]), Ok((vec![], failed)));
+}
+
+#[test]
+fn surplus_lists_and_slots_are_refused() {
+    let [a, b, c] = contracts();
+    let surplus = batch(Span::ALL, &[&a.leaves, &b.leaves, &c.leaves, &[]], &[]);
+    assert_eq!(surplus, Err(Forgery::Surplus));
+    for count in [2, 4, u32::MAX] {
+        let (asked, slots) = ([(account_key(1), a.root)], joined(&[&a.leaves]).0);
+        let checked = verify_storage(&asked, Span::ALL, slots, &[count], &[]);
+        assert_eq!(checked.err(), Some(Forgery::Surplus));
+    }
+}
+
+#[test]
+fn an_empty_tail_verifies_with_an_empty_list_or_with_none() {
+    let tail = contracts()[0].reply(from(key("ffff")), 1);
+    assert_eq!(batch(tail.span, &[], &tail.proof), Ok((vec![0], vec![])));
+    assert_eq!(batch(tail.span, &[&[]], &tail.proof), Ok((vec![0], vec![])));
+}
+
+#[test]
+fn a_reply_never_speaks_for_more_of_the_first_tree_than_was_asked() {
+    let [a, b, _] = contracts();
+    let span = Span { last: a.leaves[0].0, ..Span::ALL };
+    assert_eq!(batch(span, &[&a.leaves, &b.leaves], &[]), Ok((vec![1, 200], vec![])));
+    assert!(batch(from(a.leaves[1].0), &[&a.leaves, &b.leaves], &[]).is_err());
+}
+
+/// An account without storage, and then the three contracts.
+fn accounts() -> Oracle {
+    let roots = [EMPTY_ROOT].into_iter().chain(contracts().map(|tree| tree.root));
+    let slim = |storage_root| Account { storage_root, ..Account::default() }.slim();
+    Oracle::new(Tree::Accounts, (0..).map(account_key).zip(roots.map(slim)))
+}
+
+/// Sends all accounts, those at `blanked` without their storage roots, and `trees` for those at `of`.
+fn inline(
+    span: Span,
+    blanked: &[usize],
+    of: &[u32],
+    trees: &[&[Leaf]],
+) -> Result<Vec<usize>, Forgery> {
+    let oracle = accounts();
+    let mut reply = oracle.reply(Span::ALL, 4);
+    blanked.iter().for_each(|at| reply.leaves[*at].1 = Account::default().slim());
+    let (slots, counts) = joined(trees);
+    let inline: Vec<_> = of.iter().copied().zip(counts).collect();
+    let sent = reply.leaves.into_iter().collect();
+    Ok(sizes(&verify_accounts(oracle.root, span, &sent, &inline, slots, &reply.proof)?))
+}
+
+#[test]
+fn inline_storage_is_proven_with_its_account_and_only_inside_the_span() {
+    let [a, b, c] = contracts();
+    let trees = [&a.leaves[..], &b.leaves, &c.leaves];
+    assert_eq!(inline(Span::ALL, &[1, 2, 3], &[1, 2, 3], &trees), Ok(vec![4, 3, 200, 10]));
+    let span = Span { last: account_key(2), ..Span::ALL };
+    assert_eq!(inline(span, &[1, 2, 3], &[1, 2, 3], &trees), Ok(vec![3, 3, 200]));
+}
+
+#[test]
+fn inline_storage_that_is_partial_swapped_invented_or_withheld_is_refused() {
+    let [a, _, c] = contracts();
+    let mismatch = Err(Forgery::Mismatch);
+    assert_eq!(inline(Span::ALL, &[1], &[1], &[&a.leaves[1..]]), mismatch);
+    assert_eq!(inline(Span::ALL, &[1, 3], &[1, 3], &[&c.leaves, &a.leaves]), mismatch);
+    assert_eq!(inline(Span::ALL, &[], &[0], &[&a.leaves]), mismatch);
+    assert_eq!(inline(Span::ALL, &[1], &[], &[]), mismatch);
+}
+
+#[test]
+fn false_inline_storage_cannot_hide_behind_the_true_storage_root() {
+    let [_, _, c] = contracts();
+    assert_eq!(inline(Span::ALL, &[], &[1], &[&c.leaves]), Err(Forgery::Malformed));
+}
+
+#[test]
+fn inline_storage_that_is_empty_repeated_out_of_order_or_for_no_account_is_refused() {
+    let [a, _, c] = contracts();
+    assert!(inline(Span::ALL, &[], &[0], &[&[]]).is_err());
+    assert!(inline(Span::ALL, &[1], &[1, 1], &[&a.leaves, &c.leaves]).is_err());
+    assert!(inline(Span::ALL, &[1, 3], &[3, 1], &[&c.leaves, &a.leaves]).is_err());
+    assert!(inline(Span::ALL, &[], &[4], &[&a.leaves]).is_err());
+    let backwards: Vec<_> = a.leaves.into_iter().rev().collect();
+    assert_eq!(inline(Span::ALL, &[1], &[1], &[&backwards]), Err(Forgery::Disorder));
+}
