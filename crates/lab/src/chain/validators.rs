@@ -31,6 +31,7 @@ impl Validators {
             validators: keys.iter().map(address_of).collect(),
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
+            eth: None,
         };
         Self { keys, network }
     }
