@@ -4,6 +4,7 @@
 //! matched to its request before any work is spent on it. Decoding never panics, and takes memory
 //! in proportion to the message. It checks form only: what a reply says is still a claim.
 
+pub mod eth;
 mod gossip;
 mod leaves;
 mod raw;

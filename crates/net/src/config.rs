@@ -1,0 +1,81 @@
+//! What a network is started with, and why it may fail to start.
+
+use std::io;
+use std::net::SocketAddr;
+
+use larkspur_wire::eth;
+use secp256k1::SecretKey;
+
+/// The settings of a [`Network`](crate::Network).
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Who we are.
+    pub key: SecretKey,
+    /// The id of the network. A lark/1 peer of another is turned away.
+    pub network: u64,
+    /// Where we listen, for TCP and UDP. Port 0 picks a free one. We dial from this IP address.
+    pub listen: SocketAddr,
+    /// Where others reach us, if that is not `listen`. With neither, peers' reports decide.
+    pub advertise: Option<SocketAddr>,
+    /// How many peers we keep at most. Static peers are kept even beyond it.
+    pub max_peers: usize,
+    /// The ENRs from which discovery starts.
+    pub bootnodes: Vec<String>,
+    /// The enode URLs of peers that we always want.
+    pub static_peers: Vec<String>,
+    /// If set, the ENRs of the only nodes that discovery tells others of.
+    pub recommend_only: Option<Vec<String>>,
+    /// A cap on the bytes that we read a second, from all peers together.
+    pub download_rate: Option<u64>,
+    /// A cap on the bytes that we write a second, to all peers together.
+    pub upload_rate: Option<u64>,
+    /// Whether we start hungry: see [`Network::set_hungry`](crate::Network::set_hungry).
+    pub hungry: bool,
+    /// Whether we offer lark/1 beside snap/1.
+    pub lark: bool,
+    /// If set, we offer eth too, with this Status.
+    pub eth: Option<eth::Status>,
+}
+
+impl Config {
+    /// A hungry node with room for 50 peers, that knows of none yet.
+    pub fn new(key: SecretKey, network: u64, listen: SocketAddr) -> Self {
+        Self {
+            key,
+            network,
+            listen,
+            advertise: None,
+            max_peers: 50,
+            bootnodes: Vec::new(),
+            static_peers: Vec::new(),
+            recommend_only: None,
+            download_rate: None,
+            upload_rate: None,
+            hungry: true,
+            lark: true,
+            eth: None,
+        }
+    }
+}
+
+/// Why a network did not start. What peers do is never an error.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A static peer cannot be parsed.
+    #[error("`{0}` is not an enode URL of the form enode://PUBLIC_KEY@IP:PORT")]
+    Enode(String),
+    /// A bootnode cannot be parsed.
+    #[error("`{0}` is not a signed node record of the form enr:...")]
+    Record(String),
+    /// The port is in use, or the address is not ours.
+    #[error("cannot listen for peers on {addr}")]
+    Listen {
+        /// The address that was asked for.
+        addr: SocketAddr,
+        /// What the system said.
+        source: io::Error,
+    },
+    /// The system has no threads or descriptors left.
+    #[error("cannot start the network")]
+    System(#[from] io::Error),
+}

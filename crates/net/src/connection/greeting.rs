@@ -1,0 +1,147 @@
+//! What comes before the first message: the handshake, the Hellos, the Statuses, and a place.
+//!
+//! The listener asks for a place before it sends its Status, and the dialler after it has read it.
+//! So a dialler that is turned away has not yet dropped a peer to make room.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use larkspur_wire::{Gossip, Protocol, Raw, eth};
+use secp256k1::PublicKey;
+use tokio::net::TcpStream;
+
+use super::socket::{self, Reader, Writer};
+use super::{End, Link, pulse};
+use crate::hub::{Admission, Hub};
+use crate::rlpx::{Breach, DISCONNECT, Frame, Goodbye, HELLO, Hello, Layout};
+use crate::{Contact, PeerInfo, node_id};
+
+/// Three round trips of up to two seconds each, as on a downlink whose queue is full.
+const TIMEOUT_SECONDS: u32 = 6;
+
+/// A connection that is ready for messages.
+pub(super) struct Greeted {
+    pub(super) link: Arc<Link>,
+    pub(super) admission: Admission,
+    pub(super) reader: Reader,
+    pub(super) writer: Writer,
+}
+
+pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Greeted, End> {
+    in_time(async {
+        let (reader, writer) = socket::dial(hub, contact).await?;
+        let greeting = Greeting::new(hub, reader, writer, false);
+        greeting.finish(contact.key, contact.addr).await
+    })
+    .await
+}
+
+pub(super) async fn answer(hub: &Arc<Hub>, stream: TcpStream) -> Result<Greeted, End> {
+    in_time(async {
+        let addr = stream.peer_addr()?;
+        let (remote, reader, writer) = socket::answer(hub, stream).await?;
+        Greeting::new(hub, reader, writer, true).finish(remote, addr).await
+    })
+    .await
+}
+
+async fn in_time(greeting: impl Future<Output = Result<Greeted, End>>) -> Result<Greeted, End> {
+    tokio::select! {
+        greeted = greeting => greeted,
+        () = pulse::awake_for(TIMEOUT_SECONDS) => Err(End::Silent),
+    }
+}
+
+struct Greeting<'a> {
+    hub: &'a Arc<Hub>,
+    eth: Option<eth::Status>,
+    reader: Reader,
+    writer: Writer,
+    inbound: bool,
+}
+
+impl<'a> Greeting<'a> {
+    fn new(hub: &'a Arc<Hub>, reader: Reader, writer: Writer, inbound: bool) -> Self {
+        Self { hub, eth: *hub.eth.lock(), reader, writer, inbound }
+    }
+
+    async fn finish(mut self, remote: PublicKey, addr: SocketAddr) -> Result<Greeted, End> {
+        let (client, layout) = self.exchange_hellos(remote).await?;
+        let lark = layout.version(Protocol::Lark).is_some();
+        let info = PeerInfo { node: node_id(&remote), addr, client, lark, inbound: self.inbound };
+        let link = Arc::new(Link::new(info, layout, self.reader.traffic()));
+        match self.take_place(&link).await {
+            Ok(admission) => {
+                Ok(Greeted { link, admission, reader: self.reader, writer: self.writer })
+            }
+            Err(end) => {
+                let goodbye = Frame { id: DISCONNECT, payload: end.goodbye().encode().into() };
+                let _ = self.writer.send(&[goodbye]).await;
+                Err(end)
+            }
+        }
+    }
+
+    async fn exchange_hellos(&mut self, remote: PublicKey) -> Result<(String, Layout), End> {
+        let mut offered = vec![Protocol::Snap];
+        offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
+        offered.extend(self.eth.map(|_| Protocol::Eth));
+        let ours = Hello::new(self.hub.config.key.public_key(), &offered);
+        self.writer.send(&[Frame { id: HELLO, payload: ours.encode().into() }]).await?;
+
+        let frame = self.reader.frame().await?;
+        let theirs = Hello::decode(&frame.payload)?;
+        if frame.id != HELLO || theirs.key != remote {
+            return Err(Breach::Unexpected.into());
+        }
+        let layout = Layout::agree(&ours, &theirs);
+        self.reader.opener.switch(layout.framing());
+        self.writer.sealer.switch(layout.framing());
+        Ok((theirs.client, layout))
+    }
+
+    async fn take_place(&mut self, link: &Arc<Link>) -> Result<Admission, End> {
+        if link.layout.version(Protocol::Snap).is_none() {
+            return Err(End::Refused(Goodbye::USELESS));
+        }
+        let hub = self.hub;
+        let admit = || hub.admit(link).map_err(End::Refused);
+        let early = self.inbound.then(admit).transpose()?;
+        self.exchange_statuses(link).await?;
+        early.map_or_else(admit, Ok)
+    }
+
+    /// Sends ours at once, then waits for one of theirs in each protocol that has a Status.
+    async fn exchange_statuses(&mut self, link: &Link) -> Result<(), End> {
+        let layout = &link.layout;
+        let eth = self.eth.zip(layout.version(Protocol::Eth));
+        let eth = eth.map(|(status, version)| status.encode(version));
+        let lark = Gossip::Status { network: self.hub.config.network }.encode();
+        let ours: Vec<_> =
+            eth.into_iter().chain([lark]).filter_map(|raw| link.frame(raw)).collect();
+        self.writer.send(&ours).await?;
+
+        let mut awaited: Vec<u8> = ours.iter().map(|frame| frame.id).collect();
+        while !awaited.is_empty() {
+            let frame = self.reader.frame().await?;
+            let id = frame.id;
+            let Some(raw) = layout.raw(frame)? else { continue };
+            awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
+            if !self.is_our_network(&raw)? {
+                return Err(End::Refused(Goodbye::USELESS));
+            }
+        }
+        Ok(())
+    }
+
+    /// The fork id is not compared: we execute no blocks, and the roots that we trust say the rest.
+    fn is_our_network(&self, status: &Raw) -> Result<bool, Breach> {
+        Ok(match self.eth {
+            Some(ours) if status.protocol == Protocol::Eth => {
+                let theirs = eth::Status::decode(status)?;
+                (theirs.network, theirs.genesis) == (ours.network, ours.genesis)
+            }
+            _ => Gossip::decode(status)? == Gossip::Status { network: self.hub.config.network },
+        })
+    }
+}

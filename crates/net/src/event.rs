@@ -1,0 +1,60 @@
+//! What the network tells its owner.
+
+use std::net::SocketAddr;
+
+use larkspur_wire::Raw;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::NodeId;
+
+/// Names one connection. A node that comes back gets a new one.
+pub type PeerId = u64;
+
+/// Something that happened. Each peer has one `Connected`, its messages in order, and one
+/// `Disconnected`.
+#[derive(Debug)]
+pub enum Event {
+    /// A peer has proved its key, speaks snap/1, and has named no other network than ours.
+    Connected {
+        /// The connection.
+        peer: PeerId,
+        /// Who it is.
+        info: PeerInfo,
+    },
+    /// A message of snap/1 or lark/1. Only its code has been checked.
+    Message {
+        /// The sender.
+        peer: PeerId,
+        /// The message.
+        raw: Raw,
+        /// To be dropped once the message no longer waits in a queue.
+        permit: Permit,
+    },
+    /// The connection has ended. What was queued for it is lost.
+    Disconnected {
+        /// The connection.
+        peer: PeerId,
+    },
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PeerInfo {
+    /// Its id, which outlasts the connection.
+    pub node: NodeId,
+    /// The other end of the socket.
+    pub addr: SocketAddr,
+    /// What it calls its software: short, and safe to print.
+    pub client: String,
+    /// Whether it speaks lark/1.
+    pub lark: bool,
+    /// Whether it dialled us.
+    pub inbound: bool,
+}
+
+/// A message's share of its sender's budget. A connection is not read while the budget is spent,
+/// so a fast peer cannot grow a queue without bound.
+#[derive(Debug)]
+pub struct Permit {
+    pub(crate) _bytes: OwnedSemaphorePermit,
+}

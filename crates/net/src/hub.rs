@@ -1,0 +1,122 @@
+//! What all tasks share: the roster, the live connections, and the way to the network's owner.
+//!
+//! The roster and the table of links change together, under the roster's lock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use larkspur_wire::eth;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::connection::{self, Link, Throttle};
+use crate::rlpx::Goodbye;
+use crate::roster::{Action, Arrival, Roster};
+use crate::{Config, Error, Event, PeerId, PeerInfo, node_id};
+
+/// How often the roster is asked although nothing has happened: its shortest back-off.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct Hub {
+    pub(crate) config: Config,
+    /// The Status for new connections, which starts as the configured one.
+    pub(crate) eth: Mutex<Option<eth::Status>>,
+    pub(crate) download: Throttle,
+    pub(crate) upload: Throttle,
+    pub(crate) on_event: Box<dyn Fn(Event) + Send + Sync>,
+    roster: Mutex<Roster>,
+    roster_changed: Notify,
+    links: RwLock<BTreeMap<PeerId, Arc<Link>>>,
+    next_peer: AtomicU64,
+    started: Instant,
+}
+
+impl Hub {
+    pub(crate) fn new(
+        config: Config,
+        on_event: Box<dyn Fn(Event) + Send + Sync>,
+    ) -> Result<Self, Error> {
+        let local = node_id(&config.key.public_key());
+        let mut roster = Roster::new(local, config.max_peers, config.hungry);
+        for url in &config.static_peers {
+            roster.pin(url.parse()?);
+        }
+        Ok(Self {
+            eth: Mutex::new(config.eth),
+            download: Throttle::new(config.download_rate),
+            upload: Throttle::new(config.upload_rate),
+            config,
+            on_event,
+            roster: Mutex::new(roster),
+            roster_changed: Notify::new(),
+            links: RwLock::default(),
+            next_peer: AtomicU64::new(0),
+            started: Instant::now(),
+        })
+    }
+
+    /// Does what the roster decides, for ever.
+    pub(crate) async fn run(self: Arc<Self>) {
+        loop {
+            let actions = self.roster.lock().poll(self.started.elapsed());
+            for action in actions {
+                match action {
+                    Action::Dial(contact) => {
+                        tokio::spawn(connection::dial(self.clone(), contact));
+                    }
+                    Action::Drop(peer, goodbye) => {
+                        self.link(peer).inspect(|link| link.outbox.close(goodbye));
+                    }
+                }
+            }
+            let _ = tokio::time::timeout(POLL_INTERVAL, self.roster_changed.notified()).await;
+        }
+    }
+
+    /// Tells the roster something, with the time, and has its decisions carried out.
+    pub(crate) fn update<T>(&self, tell: impl FnOnce(&mut Roster, Duration) -> T) -> T {
+        let result = tell(&mut self.roster.lock(), self.started.elapsed());
+        self.roster_changed.notify_one();
+        result
+    }
+
+    pub(crate) fn inspect<T>(&self, ask: impl FnOnce(&Roster) -> T) -> T {
+        ask(&self.roster.lock())
+    }
+
+    /// Asks the roster for a place for `link`.
+    pub(crate) fn admit(self: &Arc<Self>, link: &Arc<Link>) -> Result<Admission, Goodbye> {
+        let PeerInfo { node, addr, inbound, .. } = link.info;
+        let peer = self.next_peer.fetch_add(1, Ordering::Relaxed);
+        self.update(|roster, now| {
+            roster.admit(now, Arrival { peer, node, ip: addr.ip(), inbound })?;
+            self.links.write().insert(peer, link.clone());
+            Ok(Admission { hub: self.clone(), peer })
+        })
+    }
+
+    pub(crate) fn link(&self, peer: PeerId) -> Option<Arc<Link>> {
+        self.links.read().get(&peer).cloned()
+    }
+
+    pub(crate) fn peers(&self) -> Vec<(PeerId, PeerInfo)> {
+        self.links.read().iter().map(|(peer, link)| (*peer, link.info.clone())).collect()
+    }
+}
+
+/// A connection's place. It is given back on drop, however the connection ends.
+pub(crate) struct Admission {
+    hub: Arc<Hub>,
+    pub(crate) peer: PeerId,
+}
+
+impl Drop for Admission {
+    fn drop(&mut self) {
+        self.hub.update(|roster, now| {
+            roster.closed(now, self.peer);
+            self.hub.links.write().remove(&self.peer);
+        });
+    }
+}

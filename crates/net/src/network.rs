@@ -1,0 +1,165 @@
+//! The handle through which the rest of the node uses the network.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use larkspur_wire::{Raw, eth};
+use parking_lot::Mutex;
+use tokio::runtime::{self, Runtime};
+
+use crate::discovery::Discovery;
+use crate::hub::Hub;
+use crate::rlpx::{Goodbye, Layout, Sealer};
+use crate::{Config, Contact, Error, Event, PeerId, PeerInfo, Standing, listener};
+
+/// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
+const MAX_THREADS: usize = 2;
+
+/// Tasks stop at once, unless [`Network::stop`] was called from one of them.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A running network. It stops when [`stop`](Self::stop) is called or the last clone is dropped.
+///
+/// No other call blocks, and a call about a peer that has gone does nothing.
+#[derive(Clone)]
+pub struct Network {
+    hub: Arc<Hub>,
+    discovery: Arc<Discovery>,
+    threads: Arc<Threads>,
+}
+
+impl Network {
+    /// Binds the sockets and starts to look for peers, on threads of its own. `on_event` is called
+    /// on those threads, and must not block.
+    pub fn start(
+        mut config: Config,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Self, Error> {
+        let threads = thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("net")
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        let threads = Arc::new(Threads(Mutex::new(Some(runtime))));
+        let _inside = handle.enter();
+
+        let addr = config.listen;
+        let (tcp, udp) = listener::bind(addr).map_err(|source| Error::Listen { addr, source })?;
+        config.listen = tcp.local_addr()?;
+        let hub = Arc::new(Hub::new(config, Box::new(on_event))?);
+        let discovery = Discovery::start(&hub, udp)?;
+        tokio::spawn(listener::run(hub.clone(), tcp));
+        tokio::spawn(hub.clone().run());
+        Ok(Self { hub, discovery, threads })
+    }
+
+    /// Closes every socket, and returns when the threads have ended. No event follows.
+    pub fn stop(&self) {
+        self.threads.stop();
+    }
+
+    /// Queues a message. Responses leave in order, and all other messages overtake them.
+    ///
+    /// A message of a protocol that the peer does not speak is dropped. A peer that lets its
+    /// [`backlog`](Self::backlog) pass 16 MiB is disconnected.
+    pub fn send(&self, peer: PeerId, raw: Raw) {
+        if let Some(link) = self.hub.link(peer) {
+            link.send(raw);
+        }
+    }
+
+    /// The bytes queued for `peer` that its socket has not taken yet.
+    pub fn backlog(&self, peer: PeerId) -> u64 {
+        self.hub.link(peer).map_or(0, |link| link.outbox.backlog() as u64)
+    }
+
+    /// The bytes read from `peer` so far, with those of a message that is still arriving.
+    pub fn received(&self, peer: PeerId) -> u64 {
+        self.hub.link(peer).map_or(0, |link| link.traffic.received())
+    }
+
+    /// Says what `peer` is worth, which decides whether it keeps its place.
+    pub fn judge(&self, peer: PeerId, standing: Standing) {
+        self.hub.update(|roster, now| roster.judge(now, peer, standing));
+    }
+
+    /// A hungry node needs state: it fills all its slots, and swaps useless peers quickly. A fed
+    /// one dials few, and leaves the other slots to joiners. Once a node has been fed, its record
+    /// says that it holds state.
+    pub fn set_hungry(&self, hungry: bool) {
+        self.hub.update(|roster, now| roster.set_hungry(now, hungry));
+    }
+
+    /// Offers eth with this Status on every later connection.
+    pub fn set_eth(&self, status: eth::Status) {
+        *self.hub.eth.lock() = Some(status);
+    }
+
+    /// Dials `contact` once. If it answers it is kept like a static peer, but not dialled again.
+    pub fn dial(&self, contact: Contact) {
+        self.hub.update(|roster, now| roster.invite(now, contact));
+    }
+
+    /// Closes a connection, and holds nothing against the peer.
+    pub fn disconnect(&self, peer: PeerId) {
+        if let Some(link) = self.hub.link(peer) {
+            link.outbox.close(Goodbye::REQUESTED);
+        }
+    }
+
+    /// Closes a connection. After the frame that is being written come the bytes that
+    /// `last_words` returns, in place of a Disconnect.
+    pub fn close_with(
+        &self,
+        peer: PeerId,
+        last_words: impl FnOnce(&mut Sealer, &Layout) -> Vec<u8> + Send + 'static,
+    ) {
+        if let Some(link) = self.hub.link(peer) {
+            let layout = link.layout.clone();
+            link.outbox.close_with(Box::new(move |sealer| last_words(sealer, &layout)));
+        }
+    }
+
+    /// Who is connected, oldest first.
+    pub fn peers(&self) -> Vec<(PeerId, PeerInfo)> {
+        self.hub.peers()
+    }
+
+    /// The address that we listen on.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.hub.config.listen
+    }
+
+    /// Our enode URL. It names the loopback address for as long as we know no better one.
+    pub fn enode(&self) -> String {
+        let loopback = (Ipv4Addr::LOCALHOST, self.local_addr().port()).into();
+        let addr = self.discovery.addr().unwrap_or(loopback);
+        Contact::new(self.hub.config.key.public_key(), addr).to_string()
+    }
+
+    /// Our current record, as text.
+    pub fn enr(&self) -> String {
+        self.discovery.record().to_base64()
+    }
+}
+
+/// Owns the runtime, and can end it from anywhere.
+struct Threads(Mutex<Option<Runtime>>);
+
+impl Threads {
+    fn stop(&self) {
+        let Some(runtime) = self.0.lock().take() else { return };
+        // Tokio refuses to wait on a thread that runs tasks, and the caller's may be one.
+        let _ = thread::spawn(|| runtime.shutdown_timeout(STOP_TIMEOUT)).join();
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

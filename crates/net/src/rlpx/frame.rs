@@ -1,0 +1,282 @@
+//! Messages to frames and back. A frame is a head, which says how long it is, and a body.
+
+use alloy_primitives::B256;
+use alloy_rlp::{Decodable, Encodable};
+use bytes::Bytes;
+use larkspur_wire::MAX_MESSAGE_BYTES;
+
+use super::gcm::{self, Gcm};
+use super::keccak_mac::{self, KeccakMac};
+use super::{Breach, DISCONNECT, snappy};
+
+/// A Hello is a few hundred bytes, and until it has come the sender is nobody.
+const MAX_HELLO_BYTES: usize = 2048;
+
+/// The largest message, with its id and what snappy can add to it.
+const MAX_DATA_BYTES: usize = MAX_MESSAGE_BYTES + MAX_MESSAGE_BYTES / 6 + 64;
+
+/// More than any frame adds to a message that is not compressed.
+const OVERHEAD_BYTES: usize = 96;
+
+/// What the handshake agreed on.
+#[derive(Clone, Copy)]
+pub(super) struct Secrets {
+    pub(super) aes: B256,
+    pub(super) mac: B256,
+}
+
+/// How messages travel after the Hellos.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// As the Hellos did. It is for peers older than version 5 of the base protocol.
+    Plain,
+    /// Compressed.
+    Snappy,
+    /// In the frames of lark/1, uncompressed.
+    Gcm,
+}
+
+/// A message, by its id on this connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// See [`Layout`](super::Layout).
+    pub id: u8,
+    /// Uncompressed.
+    pub payload: Bytes,
+}
+
+/// One direction of a connection, as both its ends see it.
+struct Direction {
+    framing: Framing,
+    keccak: KeccakMac,
+    gcm: Gcm,
+}
+
+impl Direction {
+    fn new(secrets: Secrets, nonce: B256, packet: &[u8]) -> Box<Self> {
+        let keccak = KeccakMac::new(secrets, nonce, packet);
+        Box::new(Self { framing: Framing::Plain, keccak, gcm: Gcm::new(secrets, nonce) })
+    }
+
+    fn head_bytes(&self) -> usize {
+        if self.framing == Framing::Gcm { gcm::HEAD_BYTES } else { keccak_mac::HEAD_BYTES }
+    }
+}
+
+/// Makes the frames that we send. They must be sent whole and in order.
+pub struct Sealer(Box<Direction>);
+
+impl Sealer {
+    pub(super) fn new(secrets: Secrets, remote_nonce: B256, sent: &[u8]) -> Self {
+        Self(Direction::new(secrets, remote_nonce, sent))
+    }
+
+    /// Changes the framing, after our Hello.
+    pub fn switch(&mut self, framing: Framing) {
+        self.0.framing = framing;
+    }
+
+    /// Appends the frame of a message to `out`.
+    pub fn seal(&mut self, id: u8, payload: &[u8], out: &mut Vec<u8>) {
+        let compress = self.0.framing == Framing::Snappy;
+        out.reserve(payload.len() + OVERHEAD_BYTES);
+        self.frame(out, |out| {
+            id.encode(out);
+            if compress { snappy::compress(payload, out) } else { out.extend_from_slice(payload) }
+        });
+    }
+
+    /// Appends a frame with `data` as it is: a message's id, then its payload as it travels.
+    pub fn seal_frame(&mut self, data: &[u8], out: &mut Vec<u8>) {
+        self.frame(out, |out| out.extend_from_slice(data));
+    }
+
+    fn frame(&mut self, out: &mut Vec<u8>, append_data: impl FnOnce(&mut Vec<u8>)) {
+        let start = out.len();
+        out.resize(start + self.0.head_bytes(), 0);
+        append_data(out);
+        match self.0.framing {
+            Framing::Gcm => self.0.gcm.seal(out, start),
+            Framing::Plain | Framing::Snappy => self.0.keccak.seal(out, start),
+        }
+    }
+}
+
+/// Reads the frames that we receive. It says how many bytes it wants next, so that a body can be
+/// read straight into the buffer in which it is decrypted and handed on.
+pub struct Opener {
+    direction: Box<Direction>,
+    max_data_bytes: usize,
+    /// The size of the data whose head has been read.
+    awaited: Option<usize>,
+}
+
+impl Opener {
+    pub(super) fn new(secrets: Secrets, our_nonce: B256, received: &[u8]) -> Self {
+        let direction = Direction::new(secrets, our_nonce, received);
+        Self { direction, max_data_bytes: MAX_HELLO_BYTES, awaited: None }
+    }
+
+    /// Changes the framing, after their Hello, and lets messages of full size in.
+    pub fn switch(&mut self, framing: Framing) {
+        self.direction.framing = framing;
+        self.max_data_bytes = MAX_DATA_BYTES;
+    }
+
+    /// How many bytes the next call of [`feed`](Self::feed) must bring.
+    pub fn wants(&self) -> usize {
+        match (self.awaited, self.direction.framing) {
+            (None, _) => self.direction.head_bytes(),
+            (Some(size), Framing::Gcm) => Gcm::body_bytes(size),
+            (Some(size), Framing::Plain | Framing::Snappy) => KeccakMac::body_bytes(size),
+        }
+    }
+
+    /// Takes the next bytes of the connection. Every second call yields a message.
+    pub fn feed(&mut self, bytes: Vec<u8>) -> Result<Option<Frame>, Breach> {
+        if bytes.len() != self.wants() {
+            return Err(Breach::Malformed);
+        }
+        match self.awaited.take() {
+            None => self.open_head(&bytes).map(|()| None),
+            Some(size) => self.open_body(size, bytes).map(Some),
+        }
+    }
+
+    /// Feeds itself from the front of `bytes`, until it has a message or too few are left.
+    pub fn open(&mut self, bytes: &mut &[u8]) -> Result<Option<Frame>, Breach> {
+        while let Some(next) = bytes.split_off(..self.wants()) {
+            if let Some(frame) = self.feed(next.to_vec())? {
+                return Ok(Some(frame));
+            }
+        }
+        Ok(None)
+    }
+
+    fn open_head(&mut self, head: &[u8]) -> Result<(), Breach> {
+        let size = match self.direction.framing {
+            Framing::Gcm => Gcm::open_head(head)?,
+            Framing::Plain | Framing::Snappy => self.direction.keccak.open_head(head)?,
+        };
+        if size > self.max_data_bytes {
+            return Err(Breach::Oversized);
+        }
+        self.awaited = Some(size);
+        Ok(())
+    }
+
+    fn open_body(&mut self, size: usize, mut body: Vec<u8>) -> Result<Frame, Breach> {
+        let framing = self.direction.framing;
+        match framing {
+            Framing::Gcm => self.direction.gcm.open_body(size, &mut body)?,
+            Framing::Plain | Framing::Snappy => self.direction.keccak.open_body(&mut body)?,
+        }
+        let body = Bytes::from(body);
+        let mut data = &body[..size];
+        let id = u8::decode(&mut data)?;
+        let carried = body.slice_ref(data);
+        let payload = match framing {
+            // A peer that turns us away may do so before it has begun to compress.
+            Framing::Snappy if id == DISCONNECT => snappy::decompress(&carried).unwrap_or(carried),
+            Framing::Snappy => snappy::decompress(&carried)?,
+            Framing::Plain | Framing::Gcm => carried,
+        };
+        if payload.len() > MAX_MESSAGE_BYTES {
+            return Err(Breach::Oversized);
+        }
+        Ok(Frame { id, payload })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::super::{Initiator, accept};
+    use super::*;
+    use crate::random_key;
+
+    const FRAMINGS: [Framing; 3] = [Framing::Plain, Framing::Snappy, Framing::Gcm];
+
+    /// Both ends of one direction, the same at every call.
+    fn ends(framing: Framing) -> (Sealer, Opener) {
+        let secrets = Secrets { aes: B256::repeat_byte(1), mac: B256::repeat_byte(2) };
+        let mut sealer = Sealer::new(secrets, B256::ZERO, b"auth");
+        let mut opener = Opener::new(secrets, B256::ZERO, b"auth");
+        sealer.switch(framing);
+        opener.switch(framing);
+        (sealer, opener)
+    }
+
+    fn sealed(sealer: &mut Sealer, payload: &[u8]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        sealer.seal(0x10, payload, &mut bytes);
+        bytes
+    }
+
+    proptest! {
+        #[test]
+        fn messages_arrive_as_they_were_sent(messages: Vec<(u8, Vec<u8>)>) {
+            for (mut sealer, mut opener) in FRAMINGS.map(ends) {
+                let mut bytes = Vec::new();
+                messages.iter().for_each(|(id, payload)| sealer.seal(*id, payload, &mut bytes));
+                let rest = &mut &bytes[..];
+                for (id, payload) in messages.clone() {
+                    prop_assert_eq!(opener.open(rest), Ok(Some(Frame { id, payload: payload.into() })));
+                }
+                prop_assert!(rest.is_empty());
+            }
+        }
+
+        #[test]
+        fn a_frame_of_any_data_yields_a_message_or_a_breach(data: Vec<u8>) {
+            for (mut sealer, mut opener) in FRAMINGS.map(ends) {
+                let mut bytes = Vec::new();
+                sealer.seal_frame(&data, &mut bytes);
+                prop_assert_ne!(opener.open(&mut &bytes[..]), Ok(None));
+            }
+        }
+    }
+
+    #[test]
+    fn a_frame_with_any_byte_altered_yields_no_message() {
+        for framing in FRAMINGS {
+            let bytes = sealed(&mut ends(framing).0, b"some payload");
+            for at in 0..bytes.len() {
+                let mut altered = bytes.clone();
+                altered[at] ^= 1;
+                assert!(!matches!(ends(framing).1.open(&mut &altered[..]), Ok(Some(_))));
+            }
+        }
+    }
+
+    #[test]
+    fn a_replayed_frame_is_refused() {
+        for (mut sealer, mut opener) in FRAMINGS.map(ends) {
+            let bytes = sealed(&mut sealer, b"once");
+            assert!(opener.open(&mut &bytes[..]).is_ok());
+            assert_eq!(opener.open(&mut &bytes[..]), Err(Breach::Forged));
+        }
+    }
+
+    #[test]
+    fn a_frame_sent_back_to_its_sender_is_refused() {
+        for framing in FRAMINGS {
+            let key = random_key();
+            let dialler = Initiator::new(&random_key(), &key.public_key());
+            let mut listener = accept(&key, dialler.auth()).unwrap();
+            listener.sealer.switch(framing);
+            listener.opener.switch(framing);
+            let bytes = sealed(&mut listener.sealer, b"mirror");
+            assert_eq!(listener.opener.open(&mut &bytes[..]), Err(Breach::Forged));
+        }
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_by_its_head() {
+        for (mut sealer, mut opener) in [Framing::Plain, Framing::Gcm].map(ends) {
+            let bytes = sealed(&mut sealer, &vec![0; MAX_DATA_BYTES]);
+            assert_eq!(opener.open(&mut &bytes[..64]), Err(Breach::Oversized));
+        }
+    }
+}

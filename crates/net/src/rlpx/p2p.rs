@@ -1,0 +1,260 @@
+//! The base protocol: Hello, Disconnect, Ping and Pong, and how capabilities share the other ids.
+
+use alloy_primitives::B512;
+use alloy_rlp::{Decodable, Header, RlpEncodable};
+use larkspur_wire::{Protocol, Raw, eth};
+use secp256k1::PublicKey;
+
+use super::{Breach, Frame, Framing, list};
+use crate::identity::{key_from_bytes, key_to_bytes};
+
+/// The id of a [`Hello`].
+pub const HELLO: u8 = 0;
+/// The id of a [`Goodbye`].
+pub const DISCONNECT: u8 = 1;
+/// The id of a message that asks for a [`PONG`].
+pub const PING: u8 = 2;
+/// The id of the answer to a [`PING`].
+pub const PONG: u8 = 3;
+
+/// The ids below this belong to the base protocol.
+const FIRST_SHARED_ID: u8 = 0x10;
+
+/// The version of the base protocol that we speak, and the first that compresses.
+const VERSION: u64 = 5;
+
+/// A client's name is shown to operators, and real ones are shorter than this.
+const MAX_CLIENT_CHARS: usize = 80;
+
+/// A protocol that a node offers.
+#[derive(Clone, Debug, PartialEq, Eq, RlpEncodable)]
+pub struct Capability {
+    /// Such as `snap`.
+    pub name: String,
+    /// Only equal versions are shared.
+    pub version: u64,
+}
+
+impl Capability {
+    /// Every version of `protocol` that we speak.
+    pub fn all(protocol: Protocol) -> Vec<Self> {
+        let versions: &[u64] = if protocol == Protocol::Eth { &eth::VERSIONS } else { &[1] };
+        versions.iter().map(|&version| Self { name: name(protocol).into(), version }).collect()
+    }
+}
+
+fn name(protocol: Protocol) -> &'static str {
+    match protocol {
+        Protocol::Eth => "eth",
+        Protocol::Lark => "lark",
+        Protocol::Snap => "snap",
+    }
+}
+
+/// The first message of each side.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// The version of the base protocol.
+    pub version: u64,
+    /// The name of the sender's software. Once decoded it is short and safe to print.
+    pub client: String,
+    /// What the sender offers.
+    pub capabilities: Vec<Capability>,
+    /// The sender's key.
+    pub key: PublicKey,
+}
+
+impl Hello {
+    /// Ours, which offers `protocols`.
+    pub fn new(key: PublicKey, protocols: &[Protocol]) -> Self {
+        let client = concat!("larkspur/v", env!("CARGO_PKG_VERSION")).into();
+        let capabilities = protocols.iter().copied().flat_map(Capability::all).collect();
+        Self { version: VERSION, client, capabilities, key }
+    }
+
+    /// Its payload.
+    pub fn encode(&self) -> Vec<u8> {
+        let (port, key) = (0u8, key_to_bytes(&self.key));
+        list(&[&self.version, &self.client, &self.capabilities, &port, &key])
+    }
+
+    /// Reads a payload, and ignores fields that a later version has added.
+    pub fn decode(mut payload: &[u8]) -> Result<Self, Breach> {
+        let fields = &mut Header::decode_bytes(&mut payload, true)?;
+        let version = u64::decode(fields)?;
+        let client = printable(Header::decode_bytes(fields, false)?);
+        let mut offered = Header::decode_bytes(fields, true)?;
+        let mut capabilities = Vec::new();
+        while !offered.is_empty() {
+            let fields = &mut Header::decode_bytes(&mut offered, true)?;
+            let name = printable(Header::decode_bytes(fields, false)?);
+            capabilities.push(Capability { name, version: u64::decode(fields)? });
+        }
+        let _port = u64::decode(fields)?;
+        Ok(Self { version, client, capabilities, key: key_from_bytes(B512::decode(fields)?)? })
+    }
+}
+
+fn printable(bytes: &[u8]) -> String {
+    let shown = |&byte: &u8| if (b' '..=b'~').contains(&byte) { byte.into() } else { '?' };
+    bytes.iter().take(MAX_CLIENT_CHARS).map(shown).collect()
+}
+
+/// Why a node closes a connection: the payload of a Disconnect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Goodbye(pub u8);
+
+impl Goodbye {
+    /// No reason is given.
+    pub const REQUESTED: Self = Self(0x00);
+    /// A [`Breach`], or a lie.
+    pub const BREACH: Self = Self(0x02);
+    /// The peer has nothing for us.
+    pub const USELESS: Self = Self(0x03);
+    /// We have no room.
+    pub const FULL: Self = Self(0x04);
+    /// We have another connection to the same node.
+    pub const DUPLICATE: Self = Self(0x05);
+    /// The peer is ourselves.
+    pub const OURSELVES: Self = Self(0x0a);
+    /// The peer has stopped sending, or reading.
+    pub const TIMEOUT: Self = Self(0x0b);
+
+    /// Its payload.
+    pub fn encode(self) -> Vec<u8> {
+        list(&[&self.0])
+    }
+
+    /// Clients send the reason in a list, bare, or not at all. Its last byte serves for all three.
+    pub fn decode(payload: &[u8]) -> Self {
+        payload.last().filter(|&&byte| byte < 0x80).map_or(Self::REQUESTED, |&byte| Self(byte))
+    }
+}
+
+/// What two Hellos agree on: which protocols are spoken, and under which ids.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Layout {
+    shared: Vec<Shared>,
+    framing: Framing,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Shared {
+    protocol: Protocol,
+    version: u64,
+    ids: std::ops::Range<u8>,
+}
+
+impl Layout {
+    /// Gives ids to the highest shared version of each protocol, in alphabetical order.
+    pub fn agree(ours: &Hello, theirs: &Hello) -> Self {
+        let both_offer = |offer: &Capability| {
+            ours.capabilities.contains(offer) && theirs.capabilities.contains(offer)
+        };
+        let (mut shared, mut next) = (Vec::new(), FIRST_SHARED_ID);
+        for protocol in [Protocol::Eth, Protocol::Lark, Protocol::Snap] {
+            let offers = Capability::all(protocol).into_iter().filter(both_offer);
+            let Some(version) = offers.map(|offer| offer.version).max() else { continue };
+            let messages = match protocol {
+                Protocol::Eth => eth::messages(version),
+                Protocol::Lark => Protocol::LARK_MESSAGES,
+                Protocol::Snap => Protocol::SNAP_MESSAGES,
+            };
+            shared.push(Shared { protocol, version, ids: next..next + messages });
+            next += messages;
+        }
+        let framing = if shared.iter().any(|shared| shared.protocol == Protocol::Lark) {
+            Framing::Gcm
+        } else if ours.version.min(theirs.version) >= VERSION {
+            Framing::Snappy
+        } else {
+            Framing::Plain
+        };
+        Self { shared, framing }
+    }
+
+    /// How messages travel after the Hellos.
+    pub fn framing(&self) -> Framing {
+        self.framing
+    }
+
+    /// The version of `protocol` that is spoken, if any is.
+    pub fn version(&self, protocol: Protocol) -> Option<u64> {
+        self.find(protocol).map(|shared| shared.version)
+    }
+
+    /// The id of `raw` on this connection, if its protocol is spoken and has that code.
+    pub fn id(&self, raw: &Raw) -> Option<u8> {
+        self.find(raw.protocol)?.ids.clone().nth(raw.code.into())
+    }
+
+    /// The message in `frame`, or `None` if it belongs to the base protocol.
+    pub fn raw(&self, frame: Frame) -> Result<Option<Raw>, Breach> {
+        if frame.id < FIRST_SHARED_ID {
+            return Ok(None);
+        }
+        let owner = self.shared.iter().find(|shared| shared.ids.contains(&frame.id));
+        let Shared { protocol, ids, .. } = owner.ok_or(Breach::Unexpected)?;
+        let (code, payload) = (frame.id - ids.start, frame.payload.into());
+        Ok(Some(Raw { protocol: *protocol, code, payload }))
+    }
+
+    fn find(&self, protocol: Protocol) -> Option<&Shared> {
+        self.shared.iter().find(|shared| shared.protocol == protocol)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random_key;
+
+    fn ours() -> Hello {
+        Hello::new(random_key().public_key(), &[Protocol::Snap, Protocol::Lark, Protocol::Eth])
+    }
+
+    fn with(offers: &[(&str, u64)]) -> Layout {
+        let offer = |&(name, version): &(&str, u64)| Capability { name: name.into(), version };
+        Layout::agree(
+            &ours(),
+            &Hello { capabilities: offers.iter().map(offer).collect(), ..ours() },
+        )
+    }
+
+    fn first_id(layout: &Layout, protocol: Protocol) -> Option<u8> {
+        layout.id(&Raw { protocol, code: 0, payload: Default::default() })
+    }
+
+    #[test]
+    fn a_hello_with_later_fields_and_a_hostile_name_is_read() {
+        let (key, hello) = (key_to_bytes(&ours().key), ours());
+        assert_eq!(Hello::decode(&hello.encode()), Ok(hello.clone()));
+        let name = "\x1b[2J".repeat(100);
+        let later = list(&[&55u8, &name, &hello.capabilities, &9999u16, &key, &"more"]);
+        assert_eq!(Hello::decode(&later).unwrap().client, "?[2J".repeat(20));
+    }
+
+    #[test]
+    fn snap_follows_the_highest_shared_version_of_eth() {
+        let newest = with(&[("snap", 2), ("snap", 1), ("eth", 69), ("eth", 72), ("les", 4)]);
+        assert_eq!(first_id(&newest, Protocol::Snap), Some(0x26));
+        assert_eq!(first_id(&newest, Protocol::Lark), None);
+        assert_eq!(first_id(&with(&[("eth", 69), ("snap", 1)]), Protocol::Snap), Some(0x22));
+        assert_eq!(first_id(&with(&[("eth", 68), ("snap", 1)]), Protocol::Snap), Some(0x10));
+    }
+
+    #[test]
+    fn only_two_nodes_that_speak_lark_leave_the_standard_frames() {
+        assert_eq!(with(&[("lark", 1), ("snap", 1)]).framing(), Framing::Gcm);
+        assert_eq!(with(&[("lark", 2), ("snap", 1)]).framing(), Framing::Snappy);
+        let old = Hello { version: 4, capabilities: Capability::all(Protocol::Snap), ..ours() };
+        assert_eq!(Layout::agree(&ours(), &old).framing(), Framing::Plain);
+    }
+
+    #[test]
+    fn an_id_past_the_last_protocol_is_a_breach() {
+        let frame = |id| Frame { id, payload: Default::default() };
+        assert_eq!(with(&[("snap", 1)]).raw(frame(0x17)).unwrap().unwrap().code, 7);
+        assert_eq!(with(&[("snap", 1)]).raw(frame(0x18)), Err(Breach::Unexpected));
+    }
+}

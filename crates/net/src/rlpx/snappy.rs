@@ -1,0 +1,102 @@
+//! Snappy, at no cost where it gains nothing.
+//!
+//! Most of what we carry is hashes. Such a message is sent as one literal, which is valid snappy,
+//! and one that arrives so is used where it lies.
+
+use bytes::Bytes;
+use larkspur_wire::MAX_MESSAGE_BYTES;
+use snap::raw::{Decoder, Encoder, decompress_len, max_compress_len};
+
+use super::Breach;
+
+/// How much of a message is compressed on trial: enough for repeated code hashes to show.
+const SAMPLE_BYTES: usize = 4096;
+
+/// The tag of a literal whose length, less one, follows in four bytes.
+const LONG_LITERAL: u8 = 63 << 2;
+
+/// Appends `payload`, compressed.
+pub(super) fn compress(payload: &[u8], out: &mut Vec<u8>) {
+    match payload.get(..SAMPLE_BYTES) {
+        Some(sample) if !shrinks(sample) => {
+            out.extend(literal_head(payload.len()));
+            out.extend_from_slice(payload);
+        }
+        _ => encode(payload, out),
+    }
+}
+
+/// Undoes [`compress`], or any other snappy encoder.
+pub(super) fn decompress(data: &Bytes) -> Result<Bytes, Breach> {
+    let size = decompress_len(data).map_err(|_| Breach::Malformed)?;
+    if size > MAX_MESSAGE_BYTES {
+        return Err(Breach::Oversized);
+    }
+    if size >= SAMPLE_BYTES
+        && let Some(literal) = data.strip_prefix(&literal_head(size)[..])
+        && literal.len() == size
+    {
+        return Ok(data.slice_ref(literal));
+    }
+    Decoder::new().decompress_vec(data).map(Bytes::from).map_err(|_| Breach::Malformed)
+}
+
+/// Links are scarcer than processors, so saving one byte in 32 is worth the work.
+fn shrinks(sample: &[u8]) -> bool {
+    let mut trial = Vec::new();
+    encode(sample, &mut trial);
+    trial.len() < sample.len() - sample.len() / 32
+}
+
+fn encode(payload: &[u8], out: &mut Vec<u8>) {
+    let start = out.len();
+    out.resize(start + max_compress_len(payload.len()), 0);
+    let written = Encoder::new().compress(payload, &mut out[start..]).expect("there is room");
+    out.truncate(start + written);
+}
+
+/// What stands before `size` bytes to make them snappy: the size as a varint, and a literal's tag.
+fn literal_head(size: usize) -> Vec<u8> {
+    let (mut head, mut rest) = (Vec::new(), size);
+    while rest >= 0x80 {
+        head.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    head.extend([rest as u8, LONG_LITERAL]);
+    head.extend((size as u32 - 1).to_le_bytes());
+    head
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compressed(payload: &[u8]) -> Bytes {
+        let mut out = Vec::new();
+        compress(payload, &mut out);
+        out.into()
+    }
+
+    #[test]
+    fn noise_goes_as_a_literal_that_any_decoder_reads_and_ours_does_not_copy() {
+        let noise: Vec<u8> = (0..200_000).map(|_| rand::random()).collect();
+        let data = compressed(&noise);
+        assert_eq!(Decoder::new().decompress_vec(&data).unwrap(), noise);
+        let payload = decompress(&data).unwrap();
+        assert_eq!(payload, noise);
+        assert_eq!(payload.as_ptr_range().end, data.as_ptr_range().end);
+    }
+
+    #[test]
+    fn what_repeats_is_compressed() {
+        let data = compressed(&[7; 100_000]);
+        assert!(data.len() < 10_000);
+        assert_eq!(decompress(&data).unwrap(), [7; 100_000][..]);
+    }
+
+    #[test]
+    fn a_bomb_is_refused_by_its_declared_size() {
+        let bomb = compressed(&vec![0; MAX_MESSAGE_BYTES + 1]);
+        assert_eq!(decompress(&bomb.slice(..8)), Err(Breach::Oversized));
+    }
+}

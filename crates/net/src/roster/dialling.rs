@@ -1,0 +1,89 @@
+//! Whom to dial. A node is dialled when a slot is free, or a peer would give way to it; that peer
+//! stays until the new one has answered.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use super::node::Merit;
+use super::{Action, Roster};
+use crate::{Contact, NodeId};
+
+/// Enough for a joiner to call all its peers at once. It bounds the sockets that dials hold.
+const MAX_DIALS: usize = 64;
+
+/// A dial that takes longer than this no longer keeps a slot from other candidates.
+const SLOW_DIAL: Duration = Duration::from_secs(1);
+
+/// While we are hungry, one dial in this many goes to whoever has waited longest, whatever it
+/// promises. Otherwise a stream of new strangers could keep a misjudged node out for ever.
+const FAIR_TURN: u64 = 4;
+
+struct Candidate {
+    id: NodeId,
+    contact: Contact,
+    promise: Merit,
+    due: Duration,
+}
+
+impl Roster {
+    pub(super) fn dial(&mut self, now: Duration) {
+        let under_way: Vec<_> =
+            self.nodes.values().filter_map(|node| node.dialling_since).collect();
+        let mut lines = MAX_DIALS.saturating_sub(under_way.len());
+        let expected = under_way.iter().filter(|&&since| now < since + SLOW_DIAL).count();
+
+        // The dials that are under way will take the free slots first, and then the worst places.
+        let taken = if self.hungry { self.seated.len() } else { self.count_seats(false) };
+        let vacant = self.wanted_dials().saturating_sub(taken);
+        let mut free = vacant.saturating_sub(expected);
+        let mut places = self.places(now);
+        places.retain(|place| place.merit < Merit::Useful);
+        if !self.hungry {
+            places.retain(|place| !place.seat.inbound && place.merit == Merit::Useless);
+            places.drain(..taken.saturating_sub(self.wanted_dials()).min(places.len()));
+        }
+        places.drain(..expected.saturating_sub(vacant).min(places.len()));
+
+        let starving = self.is_starving();
+        let mut candidates = self.candidates(now, starving);
+        while lines > 0
+            && let Some(Candidate { id, contact, promise, .. }) = self.pick(&mut candidates)
+        {
+            // A liar comes back to a free slot, or when we have no one better.
+            let may_swap = promise > Merit::Liar || starving;
+            let swap = places.iter().position(|place| place.yields_to(promise, contact.addr.ip()));
+            match swap {
+                _ if promise == Merit::Static => {}
+                _ if free > 0 => free -= 1,
+                Some(place) if may_swap => _ = places.remove(place),
+                _ => continue,
+            }
+            self.know(now, id).dialling_since = Some(now);
+            self.actions.push(Action::Dial(contact));
+            self.dials += 1;
+            lines -= 1;
+        }
+    }
+
+    /// The nodes whose back-off has ended, the best last.
+    fn candidates(&self, now: Duration, starving: bool) -> Vec<Candidate> {
+        let idle = self.nodes.iter().filter(|(_, node)| node.is_idle());
+        let mut candidates: Vec<_> = idle
+            .filter_map(|(&id, node)| {
+                let (promise, due) = (node.promise(), node.due(starving));
+                (due <= now).then_some(Candidate { id, contact: node.contact?, promise, due })
+            })
+            .collect();
+        // Ties go by the distance from our own id, so that different nodes choose differently.
+        candidates.sort_by_key(|it| (it.promise, Reverse(it.due), it.id ^ self.local));
+        candidates
+    }
+
+    fn pick(&self, candidates: &mut Vec<Candidate>) -> Option<Candidate> {
+        if self.hungry && self.dials % FAIR_TURN == FAIR_TURN - 1 {
+            let longest = (0..candidates.len()).rev().min_by_key(|&at| candidates[at].due)?;
+            return Some(candidates.remove(longest));
+        }
+        candidates.pop()
+    }
+}

@@ -1,0 +1,209 @@
+//! Who is connected. It has no I/O and no clock: facts go in with the time, [`Action`]s come out.
+//!
+//! - Nobody is benched for good. Every back-off has an end, which is near while we starve.
+//! - A useful peer keeps its place while we are hungry, and is dialled again when it is lost.
+//! - However many promising strangers we hear of, every node that we know gets its turn.
+//! - Neither one address nor those who dial us can take every slot.
+//!
+//! This file keeps the facts. `places` says who gives way to whom, and `dialling` whom to call.
+
+mod dialling;
+mod node;
+mod places;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+pub use self::node::Standing;
+use self::node::{Node, Seat};
+use crate::rlpx::Goodbye;
+use crate::{Contact, NodeId, PeerId};
+
+/// Many times the slots of any node, and few enough to look through at every decision.
+const MAX_KNOWN: usize = 1024;
+
+/// How many peers a fed node dials. With a third of the network bad, all of them are bad for one
+/// node in half a million; and that node falls behind, gets hungry, and dials more.
+const FED_DIALS: usize = 12;
+
+/// What the roster wants done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    /// To be followed by [`Roster::dial_ended`].
+    Dial(Contact),
+    /// The peer has lost its place already.
+    Drop(PeerId, Goodbye),
+}
+
+/// A connection that asks for a place.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    pub(crate) peer: PeerId,
+    pub(crate) node: NodeId,
+    pub(crate) ip: IpAddr,
+    pub(crate) inbound: bool,
+}
+
+/// What a signed record says of a node.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sighting {
+    pub(crate) contact: Contact,
+    pub(crate) sequence: u64,
+    pub(crate) holds_state: bool,
+}
+
+pub(crate) struct Roster {
+    local: NodeId,
+    max_peers: usize,
+    hungry: bool,
+    /// When `hungry` last changed.
+    appetite_since: Duration,
+    has_been_fed: bool,
+    nodes: BTreeMap<NodeId, Node>,
+    /// The nodes that have a seat.
+    seated: BTreeMap<PeerId, NodeId>,
+    /// When a peer may next be dropped only to make room.
+    next_room: Duration,
+    dials: u64,
+    actions: Vec<Action>,
+}
+
+impl Roster {
+    pub(crate) fn new(local: NodeId, max_peers: usize, hungry: bool) -> Self {
+        Self {
+            local,
+            max_peers,
+            hungry,
+            appetite_since: Duration::ZERO,
+            has_been_fed: !hungry,
+            nodes: BTreeMap::new(),
+            seated: BTreeMap::new(),
+            next_room: Duration::ZERO,
+            dials: 0,
+            actions: Vec::new(),
+        }
+    }
+
+    /// Adds a static peer.
+    pub(crate) fn pin(&mut self, contact: Contact) {
+        if contact.id() != self.local {
+            let node = Node { contact: Some(contact), is_static: true, ..Node::default() };
+            self.nodes.insert(contact.id(), node);
+        }
+    }
+
+    /// Dials `contact` once, now, whether or not there is room.
+    pub(crate) fn invite(&mut self, now: Duration, contact: Contact) {
+        let node = self.know(now, contact.id());
+        node.is_invited = true;
+        if node.is_idle() {
+            node.dialling_since = Some(now);
+            self.actions.push(Action::Dial(contact));
+        }
+    }
+
+    pub(crate) fn hear(&mut self, now: Duration, sighting: Sighting) {
+        let Sighting { contact, sequence, holds_state } = sighting;
+        if contact.id() == self.local {
+            return;
+        }
+        let node = self.know(now, contact.id());
+        if node.is_static || (node.contact.is_some() && sequence <= node.sequence) {
+            return;
+        }
+        // It has restarted, moved or finished its own join, so what failed before may work now.
+        node.failures = 0;
+        if holds_state && !node.holds_state && node.reputation == Standing::Useless {
+            node.reputation = Standing::Unknown;
+        }
+        (node.contact, node.sequence, node.holds_state) = (Some(contact), sequence, holds_state);
+    }
+
+    /// A dial is over. It has failed unless the node was admitted meanwhile.
+    pub(crate) fn dial_ended(&mut self, now: Duration, id: NodeId) {
+        let Some(node) = self.nodes.get_mut(&id) else { return };
+        node.dialling_since = None;
+        if node.seat.is_none() {
+            node.fail(now);
+        }
+    }
+
+    pub(crate) fn judge(&mut self, now: Duration, peer: PeerId, standing: Standing) {
+        let Some(node) = self.seated.get(&peer).and_then(|id| self.nodes.get_mut(id)) else {
+            return;
+        };
+        node.judge(standing);
+        if standing == Standing::Liar {
+            self.evict(now, peer, Goodbye::BREACH);
+        }
+    }
+
+    pub(crate) fn closed(&mut self, now: Duration, peer: PeerId) {
+        if let Some(node) = self.seated.remove(&peer).and_then(|id| self.nodes.get_mut(&id)) {
+            node.leave(now);
+        }
+    }
+
+    pub(crate) fn set_hungry(&mut self, now: Duration, hungry: bool) {
+        if hungry != self.hungry {
+            (self.hungry, self.appetite_since, self.has_been_fed) = (hungry, now, true);
+        }
+    }
+
+    /// What to do now.
+    pub(crate) fn poll(&mut self, now: Duration) -> Vec<Action> {
+        self.shed(now);
+        self.dial(now);
+        std::mem::take(&mut self.actions)
+    }
+
+    /// How many nodes discovery should look for: none once we have the peers that we want.
+    pub(crate) fn appetite(&self) -> usize {
+        let wanted = self.wanted_dials();
+        if self.hungry || self.seated.len() < wanted { wanted } else { 0 }
+    }
+
+    pub(crate) fn has_been_fed(&self) -> bool {
+        self.has_been_fed
+    }
+
+    fn wanted_dials(&self) -> usize {
+        if self.hungry { self.max_peers } else { FED_DIALS.min(self.max_peers.div_ceil(3)) }
+    }
+
+    fn is_starving(&self) -> bool {
+        self.hungry && self.seats().all(|(_, seat)| seat.standing != Standing::Useful)
+    }
+
+    fn seats(&self) -> impl Iterator<Item = (&Node, Seat)> {
+        self.seated.values().filter_map(|id| {
+            let node = self.nodes.get(id)?;
+            Some((node, node.seat?))
+        })
+    }
+
+    fn count_seats(&self, inbound: bool) -> usize {
+        self.seats().filter(|(_, seat)| seat.inbound == inbound).count()
+    }
+
+    fn evict(&mut self, now: Duration, peer: PeerId, goodbye: Goodbye) {
+        self.closed(now, peer);
+        self.actions.push(Action::Drop(peer, goodbye));
+    }
+
+    /// Our memory of `id`. If that is new and there are too many, the least promising is forgotten.
+    fn know(&mut self, now: Duration, id: NodeId) -> &mut Node {
+        if self.nodes.len() >= MAX_KNOWN && !self.nodes.contains_key(&id) {
+            let idle = self.nodes.iter().filter(|(_, node)| node.is_idle() && !node.is_static);
+            let least = idle.min_by_key(|(_, node)| {
+                (node.contact.is_some(), node.promise(), Reverse(node.idle_since))
+            });
+            if let Some((&least, _)) = least {
+                self.nodes.remove(&least);
+            }
+        }
+        self.nodes.entry(id).or_insert_with(|| Node { idle_since: now, ..Node::default() })
+    }
+}

@@ -1,0 +1,185 @@
+//! Who gets a place, and who gives way.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use super::node::{Merit, Node, Seat};
+use super::{Arrival, Roster, Standing};
+use crate::rlpx::Goodbye;
+
+/// Two connections to one node that begin within this time are taken for dials that crossed.
+const CROSSING: Duration = Duration::from_secs(2);
+
+/// How long even a useless peer stays, which paces the swapping.
+const TENURE: Duration = Duration::from_secs(5);
+
+/// The same while we starve: a few round trips, in which a good peer can show itself.
+const STARVING_TENURE: Duration = Duration::from_secs(1);
+
+/// A peer that has not shown its worth to a hungry node in this time is taken for useless.
+const PROBATION: Duration = Duration::from_secs(20);
+
+/// A peer that dialled us has had a fair turn after this, when others wait for its place.
+const GUEST_TURN: Duration = Duration::from_secs(10);
+
+/// A full node makes room this often. Each time the replies in flight to one peer are lost.
+const ROOM_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A node keeps its surplus of dialled peers for this long once it is fed, in case it was early.
+const DIGESTION: Duration = Duration::from_secs(10);
+
+/// A connection, as seen by one who wants its place.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Place {
+    pub(super) seat: Seat,
+    pub(super) merit: Merit,
+    /// Whether it has been here long enough to be dropped for being useless.
+    settled: bool,
+    /// Whether its address has more than half of all slots.
+    crowded: bool,
+}
+
+impl Place {
+    /// Whether it gives way to a node of `merit` at `ip`.
+    pub(super) fn yields_to(&self, merit: Merit, ip: IpAddr) -> bool {
+        match self.merit {
+            Merit::Useful | Merit::Static => false,
+            _ if self.crowds_out(ip) => true,
+            Merit::Useless | Merit::Liar => self.settled || merit >= Merit::Useful,
+            Merit::Stranger | Merit::Holder => merit > self.merit,
+        }
+    }
+
+    fn crowds_out(&self, ip: IpAddr) -> bool {
+        self.crowded && host(self.seat.ip) != host(ip)
+    }
+}
+
+/// The part of an address that one machine has to itself: all of IPv4's, the first half of IPv6's.
+fn host(ip: IpAddr) -> u128 {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => ip.to_bits().into(),
+        IpAddr::V6(ip) => ip.to_bits() >> 64 << 64,
+    }
+}
+
+impl Roster {
+    /// Gives a connection a place, if need be that of another, or says why not.
+    pub(crate) fn admit(&mut self, now: Duration, arrival: Arrival) -> Result<(), Goodbye> {
+        let Arrival { peer, node: id, ip, inbound } = arrival;
+        if id == self.local {
+            return Err(Goodbye::OURSELVES);
+        }
+        let (starving, local) = (self.is_starving(), self.local);
+        let node = self.know(now, id);
+        let (promise, reputation, due) = (node.promise(), node.reputation, node.due(starving));
+        match node.seat.take_if(|old| !outlives(old, now, inbound, id < local)) {
+            // The node is back before we noticed that it had gone.
+            Some(old) => self.evict(now, old.peer, Goodbye::DUPLICATE),
+            None if node.seat.is_some() => return Err(Goodbye::DUPLICATE),
+            None if inbound && reputation == Standing::Liar && now < due => {
+                return Err(Goodbye::USELESS);
+            }
+            None if promise == Merit::Static => {}
+            None if inbound => self.make_room_for_guest(now, promise, ip)?,
+            None => self.make_room_for_dialled(now, promise, ip)?,
+        }
+        let seat = Seat { peer, ip, inbound, since: now, standing: Standing::Unknown };
+        self.know(now, id).seat = Some(seat);
+        self.seated.insert(peer, id);
+        Ok(())
+    }
+
+    /// Drops one of the dialled peers that a fed node has too many of, now and then.
+    pub(super) fn shed(&mut self, now: Duration) {
+        let is_time = now >= self.appetite_since + DIGESTION || self.is_full();
+        if self.hungry || !is_time || now < self.next_room {
+            return;
+        }
+        let mut dialled = self.places(now);
+        dialled.retain(|place| !place.seat.inbound && place.merit != Merit::Static);
+        if dialled.len() > self.wanted_dials() {
+            self.next_room = now + ROOM_INTERVAL;
+            self.displace(now, dialled[0]);
+        }
+    }
+
+    /// All places, from the first to be given up to the last.
+    pub(super) fn places(&self, now: Duration) -> Vec<Place> {
+        let mut hosts = BTreeMap::<u128, usize>::new();
+        self.seats().for_each(|(_, seat)| *hosts.entry(host(seat.ip)).or_default() += 1);
+        let tenure = if self.is_starving() { STARVING_TENURE } else { TENURE };
+        let place = |(node, seat): (&Node, Seat)| {
+            let overdue = self.hungry
+                && seat.standing == Standing::Unknown
+                && now >= seat.since.max(self.appetite_since) + PROBATION;
+            let merit = node.merit(if overdue { Standing::Useless } else { seat.standing });
+            let crowded = hosts[&host(seat.ip)] > (self.max_peers / 2).max(1);
+            Place { seat, merit, settled: now >= seat.since + tenure, crowded }
+        };
+        let mut places: Vec<_> = self.seats().map(place).collect();
+        places.sort_by_key(|place| {
+            let neighbours = std::cmp::Reverse(hosts[&host(place.seat.ip)]);
+            (place.merit, neighbours, place.seat.since)
+        });
+        places
+    }
+
+    fn is_full(&self) -> bool {
+        self.seated.len() >= self.max_peers
+    }
+
+    fn make_room_for_dialled(
+        &mut self,
+        now: Duration,
+        promise: Merit,
+        ip: IpAddr,
+    ) -> Result<(), Goodbye> {
+        if self.is_full() {
+            let place = self.places(now).into_iter().find(|place| place.yields_to(promise, ip));
+            self.displace(now, place.ok_or(Goodbye::FULL)?);
+        }
+        Ok(())
+    }
+
+    fn make_room_for_guest(
+        &mut self,
+        now: Duration,
+        promise: Merit,
+        ip: IpAddr,
+    ) -> Result<(), Goodbye> {
+        let kept_for_dials = if self.hungry { self.max_peers / 2 } else { self.wanted_dials() };
+        let too_many = self.count_seats(true) + kept_for_dials >= self.max_peers;
+        if !too_many && !self.is_full() {
+            return Ok(());
+        }
+        let gives_way = |place: &Place| {
+            let had_its_turn = place.seat.inbound && now >= place.seat.since + GUEST_TURN;
+            let is_time = now >= self.next_room;
+            place.merit < Merit::Useful
+                && (place.seat.inbound || !too_many)
+                && (place.crowds_out(ip)
+                    || is_time && (had_its_turn || place.yields_to(promise, ip)))
+        };
+        let place = self.places(now).into_iter().find(gives_way).ok_or(Goodbye::FULL)?;
+        self.next_room = now + ROOM_INTERVAL;
+        self.displace(now, place);
+        Ok(())
+    }
+
+    fn displace(&mut self, now: Duration, place: Place) {
+        let peer = place.seat.peer;
+        if place.merit == Merit::Useless {
+            // One whose probation ran out has had no verdict yet.
+            self.judge(now, peer, Standing::Useless);
+        }
+        self.evict(now, peer, Goodbye::FULL);
+    }
+}
+
+/// Whether `old` stays when the same node connects again. It does only if the two dials crossed
+/// and it is the one that the lower id made, which both sides work out alike.
+fn outlives(old: &Seat, now: Duration, inbound: bool, their_id_is_lower: bool) -> bool {
+    old.inbound != inbound && now < old.since + CROSSING && old.inbound == their_id_is_lower
+}

@@ -1,0 +1,90 @@
+//! What a hostile or broken peer cannot do.
+
+use std::io::Write;
+use std::net::TcpStream;
+
+use larkspur_net::rlpx::Goodbye;
+use larkspur_net::{Event, Standing};
+use larkspur_wire::Gossip;
+
+use crate::support::{Client, Node, PATIENCE, config, pair, reply, until};
+
+#[test]
+fn a_bomb_an_unknown_id_or_a_forged_frame_ends_the_connection() {
+    let node = Node::start(config());
+    let (bomb, unknown_id) = ([0x10, 0xff, 0xff, 0xff, 0x7f], [0x7f, 0x01, 0x00, 0xc0]);
+    for data in [&bomb[..], &unknown_id, &[]] {
+        let (mut client, mut bytes) = (Client::snap(&node), Vec::new());
+        let (peer, _) = node.connected();
+        client.sealer.seal_frame(data, &mut bytes);
+        bytes[0] ^= u8::from(data.is_empty());
+        client.stream.write_all(&bytes).unwrap();
+        assert_eq!(client.goodbye(), Goodbye::BREACH);
+        assert_eq!(node.disconnected(), peer);
+    }
+}
+
+#[test]
+fn a_message_that_is_cut_in_the_middle_is_never_handed_on() {
+    let [(node, peer), (cutter, victim)] = pair(config(), config());
+    cutter.network.close_with(victim, |sealer, layout| {
+        let (raw, mut bytes) = (reply(1, 100_000), Vec::new());
+        sealer.seal(layout.id(&raw).unwrap(), &raw.payload, &mut bytes);
+        bytes[..50_000].to_vec()
+    });
+    assert_eq!(node.disconnected(), peer);
+}
+
+#[test]
+fn a_silent_peer_is_dropped_while_an_idle_one_and_one_that_we_do_not_read_are_kept() {
+    let [(node, _), (_idle, _)] = pair(config(), config());
+    let [(deaf, _), (sender, to_deaf)] = pair(config(), config());
+    (0..8).for_each(|id| sender.network.send(to_deaf, reply(id, 1 << 20)));
+
+    // Two in a row, so that the others have outlasted the timeout by far.
+    for _ in 0..2 {
+        let mut silent = Client::snap(&node);
+        let (peer, _) = node.connected();
+        assert_eq!(silent.goodbye(), Goodbye::TIMEOUT);
+        assert_eq!(node.disconnected(), peer);
+    }
+    let waiting: Vec<_> = deaf.events.try_iter().collect();
+    assert_eq!(waiting.len(), 3, "a fast peer is read only as far as its budget");
+    drop(waiting);
+    (3..8).for_each(|_| drop(deaf.message()));
+    assert!(sender.events.try_recv().is_err());
+}
+
+#[test]
+fn a_peer_that_asks_without_reading_is_dropped() {
+    let node = Node::start(config());
+    let _client = Client::snap(&node);
+    let ((peer, _), raw) = (node.connected(), reply(1, 1 << 20));
+    (0..64).for_each(|_| node.network.send(peer, raw.clone()));
+    assert_eq!(node.network.backlog(peer), 0);
+    assert_eq!(node.disconnected(), peer);
+}
+
+#[test]
+fn handshakes_that_are_left_open_do_not_keep_a_newcomer_out() {
+    let node = Node::start(config());
+    let _open: Vec<_> = (0..200).map(|_| TcpStream::connect(node.contact().addr)).collect();
+    let _client = Client::snap(&node);
+    node.connected();
+}
+
+#[test]
+fn a_liar_is_dropped_and_let_back_in() {
+    let node = Node::start(config());
+    let mut liar = config();
+    liar.static_peers.push(node.network.enode());
+    let liar = Node::start(liar);
+    let (peer, info) = node.connected();
+    node.network.judge(peer, Standing::Liar);
+    assert_eq!(node.disconnected(), peer);
+    assert_eq!(node.connected().1.node, info.node);
+
+    until("the liar is connected", || !liar.network.peers().is_empty());
+    liar.network.send(liar.network.peers()[0].0, Gossip::Headers(Vec::new()).encode());
+    assert!(matches!(node.events.recv_timeout(PATIENCE), Ok(Event::Message { .. })));
+}

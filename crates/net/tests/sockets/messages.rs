@@ -1,0 +1,140 @@
+//! What honest peers can count on.
+
+use std::time::{Duration, Instant};
+
+use alloy_primitives::B256;
+use larkspur_net::rlpx::{Goodbye, PING, PONG};
+use larkspur_net::{Config, Error, Network, random_key};
+use larkspur_wire::{Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, eth};
+
+use crate::support::{Client, Node, config, pair, reply, until};
+
+const ETH: eth::Status = eth::Status {
+    network: 1,
+    genesis: B256::repeat_byte(1),
+    fork_hash: [2; 4],
+    fork_next: 0,
+    earliest: 0,
+    latest: 3,
+    latest_hash: B256::repeat_byte(4),
+};
+
+#[test]
+fn messages_of_every_size_arrive_in_order_with_and_without_lark_and_eth() {
+    for (lark, eth) in [(true, None), (false, None), (true, Some(ETH)), (false, Some(ETH))] {
+        let [(a, to_b), (b, to_a)] =
+            pair(Config { eth, ..config() }, Config { lark, eth, ..config() });
+        assert_eq!(a.network.peers()[0].1.lark, lark);
+        let replies = [0, 1, 5000, 1 << 20, MAX_MESSAGE_BYTES - 64].map(|bytes| reply(7, bytes));
+        for (from, peer, to) in [(&a, to_b, &b), (&b, to_a, &a)] {
+            replies.iter().for_each(|raw| from.network.send(peer, raw.clone()));
+            replies.iter().for_each(|raw| assert!(to.message().0 == *raw));
+            until("the backlog is empty", || from.network.backlog(peer) == 0);
+        }
+        assert!(a.network.received(to_b) > MAX_MESSAGE_BYTES as u64);
+    }
+}
+
+#[test]
+fn a_peer_that_offers_only_snap_is_served_and_hears_nothing_of_lark() {
+    let node = Node::start(Config { eth: Some(ETH), ..config() });
+    let mut client = Client::snap(&node);
+    let ((peer, info), raw) = (node.connected(), reply(1, 10));
+    assert!(info.inbound && !info.lark);
+    node.network.send(peer, Gossip::Headers(Vec::new()).encode());
+    node.network.send(peer, raw.clone());
+    assert_eq!(client.raw(), raw);
+}
+
+#[test]
+fn an_eth_peer_gets_our_latest_status_first_and_empty_answers() {
+    let node = Node::start(config());
+    node.network.set_eth(ETH);
+    let mut client = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
+    assert_eq!(client.raw(), ETH.encode(72));
+    client.send_raw(&eth::Status { latest: 9, ..ETH }.encode(72));
+    let message = |code, payload: &[u8]| Raw {
+        protocol: Protocol::Eth,
+        code,
+        payload: payload.to_vec().into(),
+    };
+    client.send_raw(&message(5, &[0xc2, 9, 0xc0]));
+    assert_eq!(client.raw(), message(6, &[0xc2, 9, 0xc0]));
+    node.connected();
+}
+
+#[test]
+fn a_peer_of_another_network_is_turned_away_unseen() {
+    let node = Node::start(Config { eth: Some(ETH), ..config() });
+    let other_genesis = eth::Status { genesis: B256::ZERO, ..ETH }.encode(72);
+    for status in [Gossip::Status { network: 2 }.encode(), other_genesis] {
+        let mut client = Client::connect(&node, &random_key(), &[status.protocol, Protocol::Snap]);
+        client.raw();
+        client.send_raw(&status);
+        assert_eq!(client.goodbye(), Goodbye::USELESS);
+    }
+    assert!(node.events.try_recv().is_err());
+}
+
+#[test]
+fn a_pong_overtakes_the_replies_that_are_queued() {
+    let node = Node::start(Config { upload_rate: Some(1 << 20), ..config() });
+    let mut client = Client::snap(&node);
+    let (peer, _) = node.connected();
+    (0..200).for_each(|id| node.network.send(peer, reply(id, 64 << 10)));
+    client.send(PING, &[0xc0]).unwrap();
+    while client.frame().id != PONG {}
+    assert!(node.network.backlog(peer) > 0);
+}
+
+#[test]
+fn either_cap_holds_a_transfer_back() {
+    let capped = [
+        (Config { upload_rate: Some(1 << 20), ..config() }, config()),
+        (config(), Config { download_rate: Some(1 << 20), ..config() }),
+    ];
+    for (sender, receiver) in capped {
+        let [(sender, peer), (receiver, _)] = pair(sender, receiver);
+        let start = Instant::now();
+        sender.network.send(peer, reply(1, 512 << 10));
+        receiver.message();
+        assert!(start.elapsed() > Duration::from_millis(400));
+    }
+}
+
+#[test]
+fn a_static_peer_is_dialled_again_when_it_comes_back() {
+    let mut server = config();
+    let first = Node::start(server.clone());
+    server.listen = first.network.local_addr();
+    let node = Node::start(Config { static_peers: vec![first.network.enode()], ..config() });
+    let (peer, _) = node.connected();
+    first.network.stop();
+    assert_eq!(node.disconnected(), peer);
+    let _second = Node::start(server);
+    assert_ne!(node.connected().0, peer);
+}
+
+#[test]
+fn the_connection_that_a_killed_node_left_behind_does_not_block_its_next() {
+    let (node, key) = (Node::start(config()), random_key());
+    let mut old = Client::connect(&node, &key, &[Protocol::Snap]);
+    let (old_peer, _) = node.connected();
+    let _new = Client::connect(&node, &key, &[Protocol::Snap]);
+    assert_eq!(old.goodbye(), Goodbye::DUPLICATE);
+    until(
+        "only the new one is left",
+        || matches!(node.network.peers()[..], [(peer, _)] if peer != old_peer),
+    );
+}
+
+#[test]
+fn a_port_in_use_and_a_broken_peer_list_are_errors() {
+    let (node, start) = (Node::start(config()), |config| Network::start(config, drop).err());
+    let taken = Config { listen: node.network.local_addr(), ..config() };
+    assert!(matches!(start(taken), Some(Error::Listen { .. })));
+    let broken = vec!["enr:nonsense".to_owned()];
+    let bootnodes = Config { bootnodes: broken.clone(), ..config() };
+    assert!(matches!(start(bootnodes), Some(Error::Record(_))));
+    assert!(matches!(start(Config { static_peers: broken, ..config() }), Some(Error::Enode(_))));
+}
