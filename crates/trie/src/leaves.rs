@@ -19,6 +19,14 @@ pub enum Tree {
 }
 
 impl Tree {
+    /// The key of the account whose storage it is.
+    pub fn account(&self) -> Option<B256> {
+        match self {
+            Self::Accounts => None,
+            Self::Storage(account) => Some(*account),
+        }
+    }
+
     /// What its leaves are.
     pub fn kind(&self) -> Kind {
         match self {
@@ -101,6 +109,11 @@ impl Leaves {
         self.keys.len() * 32 + self.values.len()
     }
 
+    /// The size of the keys and values at these indexes.
+    pub fn bytes_at(&self, at: Range<usize>) -> usize {
+        at.len() * 32 + self.start(at.end) - self.start(at.start)
+    }
+
     /// All keys.
     #[inline]
     pub fn keys(&self) -> &[B256] {
@@ -110,8 +123,12 @@ impl Leaves {
     /// The value at `index`.
     #[inline]
     pub fn value(&self, index: usize) -> &[u8] {
-        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
-        &self.values[start as usize..self.ends[index] as usize]
+        &self.values[self.start(index)..self.ends[index] as usize]
+    }
+
+    #[inline]
+    fn start(&self, index: usize) -> usize {
+        index.checked_sub(1).map_or(0, |before| self.ends[before] as usize)
     }
 
     /// All leaves.

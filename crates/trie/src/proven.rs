@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes};
 
 use crate::proof::Proof;
@@ -58,7 +59,7 @@ impl Proven {
                 if tree == Tree::Accounts { &mut proven.accounts } else { &mut proven.slots };
             let start = leaves.len();
             leaf.into_iter().for_each(|(key, value)| leaves.push(key, &value));
-            proven.ranges.push(ProvenRange::unhashed(tree, span, start..leaves.len()));
+            proven.ranges.push(ProvenRange::new(tree, span, start..leaves.len()));
         }
         proven
     }
@@ -91,7 +92,19 @@ impl Proven {
 }
 
 impl ProvenRange {
-    fn unhashed(tree: Tree, span: Span, at: Range<usize>) -> Self {
+    /// Its leaves that lie under none of its subtrees. `leaves` is the list that it indexes.
+    pub fn unhashed<'a>(&self, leaves: &'a Leaves) -> impl Iterator<Item = (&'a B256, &'a [u8])> {
+        let keys = &leaves.keys()[self.at.clone()];
+        let hashed = self.subtrees.first().zip(self.subtrees.last());
+        let (from, to) = hashed.map_or((0, 0), |(first, last)| {
+            let (first, last) = (first.path.span().first, last.path.span().last);
+            (keys.partition_point(|key| *key < first), keys.partition_point(|key| *key <= last))
+        });
+        let Range { start, end } = self.at;
+        leaves.slice(start..start + from).chain(leaves.slice(start + to..end))
+    }
+
+    fn new(tree: Tree, span: Span, at: Range<usize>) -> Self {
         Self { tree, span, at, root: None, subtrees: Vec::new(), branches: Vec::new() }
     }
 
@@ -166,7 +179,7 @@ pub fn verify_accounts(
         }
         whole.push(*key, &Account { storage_root: hashed.root(tree), ..account }.slim());
         if span.contains(key) {
-            let range = ProvenRange::unhashed(Tree::Storage(*key), Span::ALL, at);
+            let range = ProvenRange::new(Tree::Storage(*key), Span::ALL, at);
             storage.push(range.hashed(slots.keys(), &hashed, tree));
         }
     }
@@ -206,7 +219,7 @@ pub fn verify_storage(
         } else if index == 0 && span != Span::ALL {
             ranges.push(check_range(tree, root, span, &slots, at, &[])?);
         } else {
-            let range = ProvenRange::unhashed(tree, Span::ALL, at);
+            let range = ProvenRange::new(tree, Span::ALL, at);
             ranges.push(range.hashed(slots.keys(), &hashed, index));
         }
     }
@@ -283,7 +296,7 @@ fn check_range(
         ..asked
     };
     let at = at.start..at.start + keys.partition_point(|key| *key <= span.last);
-    Ok(ProvenRange::unhashed(tree, span, at).hashed(leaves.keys(), &hashed, 0))
+    Ok(ProvenRange::new(tree, span, at).hashed(leaves.keys(), &hashed, 0))
 }
 
 /// A node that has the hash which its parent, or a trusted root, gives for it.
@@ -303,13 +316,27 @@ pub struct Fact {
 }
 
 impl ProvenNode {
-    /// Checks each of `nodes` against the reference at the same index of `wanted`.
-    pub fn verify_all(wanted: &[(Tree, Path, NodeRef)], nodes: &[&[u8]]) -> Vec<Option<Self>> {
-        let check = |((&(tree, path, wanted), node), hash): ((_, &&[u8]), B256)| {
-            let node = (NodeRef::hash(&wanted) == hash).then_some(node)?;
-            Some(Self { tree, path, node: Node::decode(Tree::kind(&tree), path, node).ok()? })
-        };
-        wanted.iter().zip(nodes).zip(keccak_all(nodes)).map(check).collect()
+    /// Finds among `nodes` those that are `wanted`, by hash, since servers differ in how they leave
+    /// one out. An empty item stands for no node; any other that was not wanted is a forgery.
+    pub fn verify_all(
+        wanted: &[(Tree, Path, NodeRef)],
+        nodes: &[&[u8]],
+    ) -> Result<Vec<Self>, Forgery> {
+        let nodes: Vec<_> = nodes.iter().copied().filter(|node| !node.is_empty()).collect();
+        let mut by_hash: B256Map<_> =
+            keccak_all(&nodes).into_iter().zip(nodes.iter().map(|node| (*node, false))).collect();
+        let mut found = Vec::with_capacity(nodes.len());
+        for &(tree, path, node) in wanted {
+            if let Some((encoded, used)) = by_hash.get_mut(&node.hash()) {
+                *used = true;
+                found.push(Self { tree, path, node: Node::decode(tree.kind(), path, encoded)? });
+            }
+        }
+        match by_hash.values().all(|(_, used)| *used) {
+            _ if nodes.len() > wanted.len() => Err(Forgery::Surplus),
+            true => Ok(found),
+            false => Err(Forgery::Mismatch),
+        }
     }
 
     /// The node's tree and path.

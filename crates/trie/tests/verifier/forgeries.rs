@@ -202,9 +202,13 @@ fn a_key_is_not_shown_absent_by_a_proof_cut_short_or_by_that_of_another_key() {
 fn a_healed_node_is_accepted_only_where_its_hash_is_wanted() {
     let tree = hashed_tree(500);
     let [here, there] = [1, 2].map(|nibble| &tree.nodes[&Path::ROOT.child(nibble)][..]);
-    let wanted = [(tree.tree, Path::ROOT.child(1), keccak256(here).into()); 4];
-    let proven = ProvenNode::verify_all(&wanted, &[here, there, &here[1..], &[], here]);
-    assert_eq!(proven.iter().map(Option::is_some).collect::<Vec<_>>(), [true, false, false, false]);
+    let wanted = [(tree.tree, Path::ROOT.child(1), keccak256(here).into())];
+    let found = |nodes: &[&[u8]]| ProvenNode::verify_all(&wanted, nodes).map(|found| found.len());
+    assert_eq!(found(&[here]), Ok(1));
+    assert_eq!(found(&[&[]]), Ok(0));
+    assert_eq!(found(&[there]), Err(Forgery::Mismatch));
+    assert_eq!(found(&[&here[1..]]), Err(Forgery::Mismatch));
+    assert_eq!(found(&[here, here]), Err(Forgery::Surplus));
 }
 
 #[test]

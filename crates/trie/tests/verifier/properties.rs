@@ -136,7 +136,7 @@ proptest! {
         let mut facts = Vec::new();
         while let Some((path, reference)) = wanted.pop() {
             let place = [(tree.tree, path, reference)];
-            let node = ProvenNode::verify_all(&place, &[&tree.nodes[&path]]).remove(0).unwrap();
+            let node = ProvenNode::verify_all(&place, &[&tree.nodes[&path]]).unwrap().remove(0);
             wanted.extend(node.children());
             facts.extend(node.facts());
         }

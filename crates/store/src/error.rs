@@ -1,0 +1,67 @@
+//! The ways in which our own machine fails. No error here is ever a peer's doing.
+
+use alloy_primitives::B256;
+use larkspur_trie::Malformed;
+
+/// The result of anything that touches the disk.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Why the store could not do something.
+///
+/// After a write has failed, drop the [`Store`](crate::Store) and open it again: it is then as it
+/// was at its last checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// What was read is not what was written.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// There is no room to write.
+    #[error("the disk is full")]
+    Full,
+    /// Another process has the store open.
+    #[error("the store is locked: another process is using it")]
+    Locked,
+    /// The store was made for another network.
+    #[error("the store belongs to network {found}, not to network {expected}")]
+    OtherNetwork {
+        /// The store's network.
+        found: u64,
+        /// The one asked for.
+        expected: u64,
+    },
+    /// The store was made by an incompatible version.
+    #[error("the store has format {found}, and this version reads format {expected}")]
+    OtherFormat {
+        /// The store's format.
+        found: u64,
+        /// Ours.
+        expected: u64,
+    },
+    /// The store was asked to hold, or build on, a root that it does not have in full.
+    #[error("the store is not whole at root {0}")]
+    NotWhole(B256),
+    /// Any other failure of the disk.
+    #[error("{0}")]
+    Io(String),
+}
+
+impl From<Malformed> for Error {
+    fn from(_: Malformed) -> Self {
+        Self::Damaged("a record cannot be decoded".into())
+    }
+}
+
+impl From<alloy_rlp::Error> for Error {
+    fn from(_: alloy_rlp::Error) -> Self {
+        Malformed.into()
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The parts of a tree that are still to be downloaded.
+//!
+//! Gaps only say where to fetch ranges rather than heal. Nothing is declared whole on their word.
+
+use alloy_primitives::B256;
+use alloy_rlp::{BufMut, Decodable, Encodable};
+use larkspur_trie::Span;
+
+/// A set of keys, as ascending spans that neither overlap nor touch.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Gaps(Vec<Span>);
+
+impl Gaps {
+    /// Every key.
+    pub fn all() -> Self {
+        Self(vec![Span::ALL])
+    }
+
+    /// Its spans.
+    pub fn spans(&self) -> &[Span] {
+        &self.0
+    }
+
+    /// Whether it has no keys.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The share of all keys that it has.
+    pub fn share(&self) -> f64 {
+        self.0.iter().map(Span::share).sum()
+    }
+
+    /// Takes out the keys of `span`.
+    pub fn remove(&mut self, span: Span) {
+        let from = self.0.partition_point(|gap| gap.last < span.first);
+        let to = self.0.partition_point(|gap| gap.first <= span.last);
+        if from < to {
+            let ends = [self.0[from].before(&span.first), self.0[to - 1].after(&span.last)];
+            self.0.splice(from..to, ends.into_iter().flatten());
+        }
+    }
+
+    /// Adds the keys of `span`.
+    pub fn insert(&mut self, mut span: Span) {
+        let reach = |key: &B256| Span::ALL.after(key).map_or(*key, |rest| rest.first);
+        let from = self.0.partition_point(|gap| reach(&gap.last) < span.first);
+        let to = self.0.partition_point(|gap| gap.first <= reach(&span.last));
+        if from < to {
+            span.first = span.first.min(self.0[from].first);
+            span.last = span.last.max(self.0[to - 1].last);
+        }
+        self.0.splice(from..to, [span]);
+    }
+}
+
+impl Encodable for Gaps {
+    fn encode(&self, out: &mut dyn BufMut) {
+        self.0.iter().flat_map(|gap| [gap.first, gap.last]).collect::<Vec<_>>().encode(out);
+    }
+}
+
+impl Decodable for Gaps {
+    fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Self> {
+        let ends = Vec::<B256>::decode(input)?;
+        Ok(Self(ends.as_chunks().0.iter().map(|&[first, last]| Span { first, last }).collect()))
+    }
+}

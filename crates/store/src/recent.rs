@@ -1,0 +1,121 @@
+//! Recent changes, in memory and by version: how held roots stay readable without rewriting pages.
+//!
+//! Versions are only ever added, and a reader ignores those after its own, so what a view reads
+//! never changes. A branch is kept as patches of its changed children, a fifteenth of its size.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Branch, Malformed, Path, Tree};
+use parking_lot::RwLock;
+
+use crate::changes::Changes;
+use crate::keys::Position;
+
+/// Version zero is the disk itself.
+pub(crate) type Version = u32;
+
+/// About what an entry of a map costs beside its history.
+const ENTRY_BYTES: usize = 140;
+
+/// Every change since the disk was last brought up to date.
+#[derive(Debug, Default)]
+pub(crate) struct Recent {
+    pub leaves: RwLock<BTreeMap<Position, History>>,
+    pub branches: RwLock<BTreeMap<(Tree, Path), History>>,
+    pub wipes: RwLock<BTreeMap<B256, History>>,
+}
+
+impl Recent {
+    /// Adds a version, and returns about how much memory that took. Locks are held for one entry
+    /// at a time, so that a read never waits for a whole block.
+    pub(crate) fn add(&self, version: Version, changes: &Changes) -> usize {
+        let mut bytes = 0;
+        for account in &changes.wipes {
+            bytes += self.wipes.write().entry(*account).or_default().push(version, &[]);
+        }
+        for (at, value) in &changes.leaves {
+            bytes += self.leaves.write().entry(*at).or_default().push(version, value);
+        }
+        for change in &changes.branches {
+            let patch = change.branch.encode(change.mask);
+            bytes += self.branches.write().entry(change.place()).or_default().push(version, &patch);
+        }
+        bytes
+    }
+
+    /// The version that last wiped `tree`, as of `version`. Zero if the disk's part still counts.
+    pub(crate) fn wiped(&self, tree: Tree, version: Version) -> Version {
+        let (Tree::Storage(account), 1..) = (tree, version) else { return 0 };
+        let wipes = self.wipes.read();
+        wipes.get(&account).and_then(|wipes| wipes.between(0, version).next()).map_or(0, |v| v.0)
+    }
+
+    /// The first leaf at or after `from` that any version changes, and its last change as of
+    /// `version`, if it has one by then.
+    pub(crate) fn next_leaf(&self, from: Position, version: Version) -> Option<RecentLeaf> {
+        let leaves = self.leaves.read();
+        let (at, history) = leaves.range(from..).next()?;
+        let change = history.between(0, version).next();
+        Some(RecentLeaf { at: *at, change: change.map(|(made, value)| (made, value.to_vec())) })
+    }
+
+    /// Gives `branch` the children that versions `since..=version` set, and returns their mask.
+    pub(crate) fn patch(
+        &self,
+        tree: Tree,
+        branch: &mut Branch,
+        since: Version,
+        version: Version,
+    ) -> Result<u16, Malformed> {
+        let mut known = 0;
+        if let Some(history) = self.branches.read().get(&(tree, branch.path)) {
+            for (_, patch) in history.between(since, version) {
+                known = branch.fill(patch, known)?;
+                if known == Branch::ALL {
+                    break;
+                }
+            }
+        }
+        Ok(known)
+    }
+}
+
+/// See [`Recent::next_leaf`].
+#[derive(Debug)]
+pub(crate) struct RecentLeaf {
+    pub at: Position,
+    pub change: Option<(Version, Vec<u8>)>,
+}
+
+/// One key's values, oldest first, each followed by its length and version, in one allocation.
+#[derive(Debug, Default)]
+pub(crate) struct History(Vec<u8>);
+
+impl History {
+    fn push(&mut self, version: Version, value: &[u8]) -> usize {
+        let entry = if self.0.is_empty() { ENTRY_BYTES } else { 0 };
+        self.0.reserve(value.len() + 6);
+        self.0.extend_from_slice(value);
+        self.0.extend((value.len() as u16).to_le_bytes());
+        self.0.extend(version.to_le_bytes());
+        entry + value.len() + 6
+    }
+
+    /// The values of versions `since..=until`, newest first.
+    pub(crate) fn between(
+        &self,
+        since: Version,
+        until: Version,
+    ) -> impl Iterator<Item = (Version, &[u8])> {
+        let mut rest = &self.0[..];
+        let newest_first = std::iter::from_fn(move || {
+            let (before, version) = rest.split_last_chunk()?;
+            let (before, len) = before.split_last_chunk()?;
+            let value;
+            (rest, value) = before.split_at(before.len() - usize::from(u16::from_le_bytes(*len)));
+            Some((Version::from_le_bytes(*version), value))
+        });
+        newest_first.skip_while(move |(v, _)| *v > until).take_while(move |(v, _)| *v >= since)
+    }
+}

@@ -1,0 +1,200 @@
+//! The [`Disk`] on RocksDB. Nothing else knows that engine.
+//!
+//! Bulk writes skip its log and become durable by an atomic flush of all columns, and pages and
+//! code live in blob files, which compaction leaves alone. So downloaded data is written once.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use rocksdb::checkpoint::Checkpoint;
+use rocksdb::{
+    BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, ErrorKind,
+    FlushOptions, Options, WriteBatch, WriteOptions,
+};
+
+use crate::{Batch, Column, Disk, Error, Iter, Op, Result, Snapshot};
+
+/// Preallocation is off because it would count a hundred megabytes of empty log as used.
+const SETTINGS: &str = "create_if_missing=true; create_missing_column_families=true; \
+    atomic_flush=true; avoid_flush_during_shutdown=true; allow_fallocate=false; \
+    max_background_jobs=3; max_open_files=4096; max_file_opening_threads=4; \
+    max_bgerror_resume_count=0; allow_concurrent_memtable_write=false; \
+    info_log_level=WARN_LEVEL; keep_log_file_num=2; max_log_file_size=1048576; \
+    stats_dump_period_sec=0; stats_persist_period_sec=0";
+
+/// Memtables are larger than a checkpoint, so that the checkpoints decide when they are flushed.
+/// Keys and hashes do not compress.
+const COLUMN_SETTINGS: &str = "compression=kNoCompression; write_buffer_size=134217728; \
+    max_write_buffer_number=4; arena_block_size=1048576; target_file_size_base=33554432; \
+    level0_slowdown_writes_trigger=40; level0_stop_writes_trigger=60";
+
+/// A record in a blob file costs about 100 bytes more than one in a table.
+const BLOB_SETTINGS: &str = "enable_blob_files=true; min_blob_size=1024";
+
+/// Blob files are rewritten only while more than this share of them is dead. Collection rewrites
+/// live pages too, so it must not run during a download, or for a few replaced pages.
+const GARBAGE_SHARE: f64 = 0.3;
+
+/// A RocksDB database.
+#[derive(Debug)]
+pub struct Rocks(Arc<DB>);
+
+impl Rocks {
+    /// Opens the database in `dir`, or makes one. It caches at most `cache_bytes` of its tables.
+    pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self> {
+        let cache = Cache::new_lru_cache(cache_bytes);
+        let columns = Column::ALL.into_iter().map(|column| {
+            Ok(ColumnFamilyDescriptor::new(name(column), column_options(column, &cache)?))
+        });
+        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let options = Options::default().get_options_from_string(SETTINGS)?;
+        Ok(Self(Arc::new(DB::open_cf_descriptors(&options, dir, columns)?)))
+    }
+
+    fn apply(&self, batch: Batch, durably: bool) -> Result<()> {
+        let size = |op: &Op| match op {
+            Op::Put(_, a, b) | Op::DeleteRange(_, a, b) => a.len() + b.len() + 12,
+            Op::Delete(_, key) => key.len() + 12,
+        };
+        let mut steps = WriteBatch::with_capacity_bytes(batch.iter().map(size).sum());
+        let handles = Column::ALL.map(|column| handle(&self.0, column));
+        for op in batch {
+            match op {
+                Op::Put(column, key, value) => steps.put_cf(handles[column as usize], key, value),
+                Op::Delete(column, key) => steps.delete_cf(handles[column as usize], key),
+                Op::DeleteRange(column, from, to) => {
+                    steps.delete_range_cf(handles[column as usize], from, to);
+                }
+            }
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(!durably);
+        options.set_sync(durably);
+        Ok(self.0.write_opt(steps, &options)?)
+    }
+
+    fn property(&self, column: Column, name: &str) -> u64 {
+        self.0.property_int_value_cf(handle(&self.0, column), name).ok().flatten().unwrap_or(0)
+    }
+
+    fn steer_garbage_collection(&self) -> Result<()> {
+        let all = self.property(Column::Pages, "rocksdb.live-blob-file-size");
+        let dead = self.property(Column::Pages, "rocksdb.live-blob-file-garbage-size");
+        // Each change writes a settings file, so a download, which has no garbage, makes none.
+        if dead as f64 > all as f64 * GARBAGE_SHARE / 2.0 {
+            let collect = (dead as f64 > all as f64 * GARBAGE_SHARE).to_string();
+            let setting = [("enable_blob_garbage_collection", collect.as_str())];
+            self.0.set_options_cf(handle(&self.0, Column::Pages), &setting)?;
+        }
+        Ok(())
+    }
+}
+
+fn name(column: Column) -> &'static str {
+    ["default", "pages", "deltas", "branches", "code", "debts", "log"][column as usize]
+}
+
+fn handle(db: &DB, column: Column) -> &ColumnFamily {
+    db.cf_handle(name(column)).expect("every column is opened with the database")
+}
+
+fn column_options(column: Column, cache: &Cache) -> Result<Options> {
+    let mut options = Options::default().get_options_from_string(COLUMN_SETTINGS)?;
+    if matches!(column, Column::Pages | Column::Code) {
+        options = options.get_options_from_string(BLOB_SETTINGS)?;
+    }
+    let mut tables = BlockBasedOptions::default();
+    tables.set_block_cache(cache);
+    tables.set_cache_index_and_filter_blocks(true);
+    tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    if matches!(column, Column::Branches | Column::Code) {
+        tables.set_bloom_filter(10.0, false);
+    }
+    options.set_block_based_table_factory(&tables);
+    Ok(options)
+}
+
+impl Disk for Rocks {
+    fn write(&self, batch: Batch) -> Result<()> {
+        self.apply(batch, false)
+    }
+
+    fn write_durably(&self, batch: Batch) -> Result<()> {
+        self.apply(batch, true)
+    }
+
+    fn checkpoint(&self) -> Result<()> {
+        let handles = Column::ALL.map(|column| handle(&self.0, column));
+        self.0.flush_cfs_opt(&handles, &FlushOptions::default())?;
+        self.steer_garbage_collection()
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        Arc::new(Frozen::new(self.0.clone(), |db| db.snapshot()))
+    }
+
+    fn clone_to(&self, dir: &Path) -> Result<()> {
+        Ok(Checkpoint::new(&*self.0)?.create_checkpoint(dir)?)
+    }
+
+    fn size(&self, column: Column) -> u64 {
+        self.property(column, "rocksdb.live-sst-files-size")
+            + self.property(column, "rocksdb.live-blob-file-size")
+    }
+}
+
+type Borrowed<'db> = rocksdb::Snapshot<'db>;
+
+self_cell::self_cell! {
+    /// A snapshot that keeps its database open.
+    struct Frozen {
+        owner: Arc<DB>,
+        #[covariant]
+        dependent: Borrowed,
+    }
+}
+
+impl Snapshot for Frozen {
+    fn get(&self, column: Column, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.borrow_dependent().get_cf(handle(self.borrow_owner(), column), key)?)
+    }
+
+    fn iter(&self, column: Column) -> Box<dyn Iter + '_> {
+        Box::new(self.borrow_dependent().raw_iterator_cf(handle(self.borrow_owner(), column)))
+    }
+}
+
+impl Iter for DBRawIterator<'_> {
+    fn seek(&mut self, key: &[u8]) -> Result<()> {
+        DBRawIterator::seek(self, key);
+        Ok(self.status()?)
+    }
+
+    fn next(&mut self) -> Result<()> {
+        DBRawIterator::next(self);
+        Ok(self.status()?)
+    }
+
+    fn item(&self) -> Option<(&[u8], &[u8])> {
+        DBRawIterator::item(self)
+    }
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Self {
+        let (kind, text) = (error.kind(), error.into_string());
+        let says = |words: &str| text.contains(words);
+        if says("No space left") || says("quota exceeded") {
+            Self::Full
+        } else if says("LOCK") && (says("lock file") || says("lock hold")) {
+            Self::Locked
+        } else if matches!(kind, ErrorKind::Corruption | ErrorKind::NotSupported)
+            || says("No such file")
+            || says("Input/output error") && says("read")
+        {
+            Self::Damaged(text)
+        } else {
+            Self::Io(text)
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! The store against a plain model of the state, under random ranges, heals, blocks and restarts.
+
+mod world;
+
+use larkspur_store::{Options, Store};
+use larkspur_trie::{Span, Tree};
+use rand::Rng;
+use world::World;
+
+fn options() -> Options {
+    Options { network: 1, retained_roots: 6, page_bytes: 600, fold_after: 4, ..Options::default() }
+}
+
+#[test]
+fn every_held_root_reads_as_the_model_does_while_blocks_fold_and_the_store_reopens() {
+    for seed in 0..6 {
+        let (mut world, dir) = (World::new(seed), tempfile::tempdir().unwrap());
+        let mut store = world.import(dir.path(), options());
+        let mut states = vec![world.state.clone()];
+        for _ in 0..24 {
+            let blocks: Vec<_> = (0..world.rng.random_range(1..3)).map(|_| world.block()).collect();
+            let prepared = store.prepare(&blocks).unwrap();
+            assert_eq!(prepared.root(), world.state.root());
+            store.commit(prepared, world.header()).unwrap();
+            states.push(world.state.clone());
+            if world.rng.random_ratio(1, 8) {
+                drop(store);
+                store = Store::open(dir.path(), options()).unwrap();
+            }
+            let held = store.reader().held();
+            for (header, state) in held.iter().rev().zip(states.iter().rev()) {
+                state.assert_read_by(&store.reader().at(&header.root).unwrap());
+            }
+            store.audit(|_| {}).unwrap();
+        }
+    }
+}
+
+#[test]
+fn ranges_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_of_its_leaves() {
+    for seed in 0..12 {
+        let mut world = World::new(seed);
+        let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let mut source = world.import(dirs[0].path(), options());
+        let mut store = Store::open(dirs[1].path(), options()).unwrap();
+        for step in 0..120 {
+            if step % 10 == 9 {
+                let prepared = source.prepare(&[world.block()]).unwrap();
+                source.commit(prepared, world.header()).unwrap();
+            }
+            let owed = store.debts().filter(|(_, debt)| debt.owes_storage()).map(|(key, _)| *key);
+            let owed: Vec<_> = owed.filter(|key| world.state.accounts.contains_key(key)).collect();
+            let tree = match owed.len() {
+                0 => Tree::Accounts,
+                _ if world.rng.random_ratio(1, 3) => Tree::Accounts,
+                count => Tree::Storage(owed[world.rng.random_range(0..count)]),
+            };
+            let span = if world.rng.random() { world.span(tree) } else { Span::ALL };
+            let most = world.rng.random_range(1..900);
+            store.write(&world.range(&source, tree, span, most)).unwrap();
+            world::assert_consistent(&store);
+        }
+        world.finish(&source, &mut store);
+        store.declare(world.header()).unwrap();
+        world.state.assert_read_by(&store.reader().latest().unwrap().1);
+        store.audit(|_| {}).unwrap();
+    }
+}
