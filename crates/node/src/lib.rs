@@ -1,14 +1,13 @@
 //! The Larkspur node: joins a network, follows it, serves other nodes and answers reads.
 
 mod datadir;
-mod progress;
 mod reason;
 mod settings;
 mod status;
 pub mod units;
 
 pub use datadir::{DataDir, DataDirError};
-pub use progress::{Cell, Giant, Phase, Progress};
+pub use larkspur_sync::{Cell, Giant, Phase, Progress, Standing};
 pub use reason::Reason;
 pub use settings::Settings;
-pub use status::{Peer, Standing, Status};
+pub use status::{Peer, Status};

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Progress, Reason};
+use crate::{Progress, Reason, Standing};
 
 /// A node at one moment. Counters start at zero with the process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -71,18 +71,4 @@ pub struct Peer {
     pub round_trip_ms: Option<f64>,
     /// Its proven lies.
     pub lies: u64,
-}
-
-/// What we think of a peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Standing {
-    /// It has not been tried.
-    Unknown,
-    /// Its answers verify.
-    Useful,
-    /// It refuses, or is too slow.
-    Useless,
-    /// It was caught lying.
-    Liar,
 }

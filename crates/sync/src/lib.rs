@@ -1,1 +1,47 @@
-//! The sync engine: pivots, tasks, healing and peers' shares.
+//! The sync engine: pivots, tasks, healing, following, and each peer's share of the work.
+//!
+//! The [`Engine`] has no sockets, disk, threads or clock. It is told [`Event`]s and asked for
+//! [`Action`]s. The two actions that are real work come as values for the caller to run where it
+//! likes: a [`Check`] verifies a reply, on any thread, and a [`Write`] changes the store, in order.
+//!
+//! Every request has the same life:
+//!
+//! 1. A peer with room is given a `Task`, which leaves the free work (`dispatch`, `work`).
+//! 2. Its reply is checked against the root that the request named (`check`).
+//! 3. What is proven and still open is accepted and written (`work`, `write`).
+//! 4. What is left of the task is released, as it is when the peer refuses, lies, leaves or lags.
+//!
+//! Nothing here decides what is true. Mistakes in scheduling cost time; a root is declared only by
+//! the store, when its own hashes say so.
+
+mod backlog;
+mod blocks;
+mod check;
+mod dispatch;
+mod engine;
+mod event;
+mod follow;
+mod fresh;
+mod gossip;
+mod headers;
+mod heal;
+mod owed;
+mod peer;
+mod pivot;
+mod progress;
+mod ranges;
+mod replies;
+mod report;
+mod task;
+mod work;
+mod write;
+
+pub use blocks::Blocks;
+pub use check::{Check, Checked};
+pub use engine::{Config, Engine, TICK};
+pub use event::{Action, Event, PeerId, Resume};
+pub use fresh::Freshness;
+pub use peer::Standing;
+pub use progress::{Cell, Giant, Phase, Progress};
+pub use report::{PeerReport, Report};
+pub use write::{Stored, Write};

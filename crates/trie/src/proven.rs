@@ -79,9 +79,11 @@ impl Proven {
         &self.codes
     }
 
-    /// Forgets the ranges that are no longer wanted.
-    pub fn retain(&mut self, wanted: impl FnMut(&ProvenRange) -> bool) {
-        self.ranges.retain(wanted);
+    /// Forgets the ranges that are no longer wanted. `wanted` is shown each, and its size.
+    pub fn retain(&mut self, mut wanted: impl FnMut(&ProvenRange, usize) -> bool) {
+        let mut ranges = std::mem::take(&mut self.ranges);
+        ranges.retain(|range| wanted(range, self.leaves(range.tree).bytes_at(range.at.clone())));
+        self.ranges = ranges;
     }
 
     /// The size of its keys, values and code.

@@ -1,0 +1,188 @@
+//! Giving work to peers, and taking it back from those who hold it up.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_wire::Encoding;
+
+use crate::task::{Assignment, Task};
+use crate::{Action, Engine, PeerId};
+
+/// A request is late after twice its expected time and this much more.
+const LATE_SLACK: Duration = Duration::from_millis(150);
+
+/// A late request is asked of another peer as soon as one is idle, and after this long in any case.
+const LATE_RELEASE: Duration = Duration::from_secs(3);
+
+/// How long past its due time a reply is still taken.
+const TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A request that is on time is asked of an idle peer too if that would be this many times faster.
+const HEDGE_GAIN: u32 = 3;
+
+/// Replies may be half as large again as asked, and several must fit within the checkpoint limit.
+const REQUESTS_IN_LIMIT: usize = 24;
+
+/// A request that has not been answered.
+#[derive(Debug)]
+pub(crate) struct Pending {
+    pub peer: PeerId,
+    pub assignment: Arc<Assignment>,
+    pub sent: Duration,
+    pub due: Duration,
+    /// Whether its task has been freed already, for another peer to take.
+    pub released: bool,
+}
+
+impl Pending {
+    fn late_at(&self) -> Duration {
+        self.due + (self.due - self.sent) + LATE_SLACK
+    }
+}
+
+impl Engine {
+    /// The rate of the peers that are delivering, in bytes a second.
+    pub(crate) fn total_rate(&self) -> f64 {
+        let busy =
+            self.peers.values().filter(|peer| peer.requests > 0 && peer.late_since.is_none());
+        busy.map(|peer| peer.rate()).sum()
+    }
+
+    /// Notes which requests are late, and gives up on those that are far too late.
+    pub(crate) fn expire(&mut self) {
+        let now = self.now;
+        self.peers.values_mut().for_each(|peer| peer.late_since = None);
+        let late = self.pending.iter().filter(|(_, pending)| now > pending.late_at());
+        for (id, peer, late_at) in
+            late.map(|(id, p)| (*id, p.peer, p.late_at())).collect::<Vec<_>>()
+        {
+            if now > late_at + TIMEOUT {
+                self.abandon(id);
+                self.peers.entry(peer).and_modify(|peer| peer.failed(now));
+                continue;
+            }
+            if now > late_at + LATE_RELEASE {
+                self.hedge(id);
+            }
+            self.peers
+                .entry(peer)
+                .and_modify(|peer| peer.late_since = peer.late_since.or(Some(late_at)));
+        }
+    }
+
+    /// Stops waiting for a request.
+    pub(crate) fn abandon(&mut self, id: u64) {
+        let Some(pending) = self.pending.remove(&id) else { return };
+        if let Some(peer) = self.peers.get_mut(&pending.peer) {
+            peer.forget(pending.assignment.expected_bytes, self.now);
+            peer.abandoned += 1;
+        }
+        self.release(&pending);
+    }
+
+    /// Frees what is open of a request's task, unless that was done before.
+    pub(crate) fn release(&mut self, pending: &Pending) {
+        if !pending.released {
+            self.release_task(&pending.assignment.task);
+        }
+    }
+
+    fn release_task(&mut self, task: &Task) {
+        match (task, &mut self.work) {
+            (Task::Blocks(numbers), _) => self.follow.release(numbers),
+            (task, Some(work)) => work.release(task),
+            (_, None) => {}
+        }
+    }
+
+    /// Frees a request's task while still waiting for it. Whoever answers first is believed.
+    fn hedge(&mut self, id: u64) {
+        if let Some(pending) = self.pending.get_mut(&id).filter(|pending| !pending.released) {
+            pending.released = true;
+            let assignment = pending.assignment.clone();
+            self.release_task(&assignment.task);
+        }
+    }
+
+    /// Fills every peer's pipeline. Returns whether the backlog's limit held any request back.
+    pub(crate) fn dispatch(&mut self) -> bool {
+        let Some(idle) = self.fill() else { return true };
+        let held_up = self.pending.iter().filter(|(_, pending)| self.is_held_up(pending, &idle));
+        let held_up: Vec<u64> = held_up.map(|(id, _)| *id).collect();
+        held_up.iter().for_each(|id| self.hedge(*id));
+        !held_up.is_empty() && self.fill().is_none()
+    }
+
+    /// Whether one of the `idle` peers should be asked for what `pending` is waiting for.
+    fn is_held_up(&self, pending: &Pending, idle: &[PeerId]) -> bool {
+        let Assignment { task, pivot, expected_bytes, .. } = &*pending.assignment;
+        let late = self.now > pending.late_at();
+        let others = idle.iter().filter(|id| **id != pending.peer).map(|id| &self.peers[id]);
+        let mut able = others.filter(|peer| match task {
+            Task::Blocks(numbers) => {
+                peer.blocks.as_ref().is_some_and(|all| all.contains(&numbers.start))
+            }
+            _ => peer.roots.is_some() && (pivot.root.is_zero() || late || peer.holds(pivot.number)),
+        });
+        let wait = pending.due.saturating_sub(self.now);
+        !pending.released
+            && able.any(|peer| {
+                let instead = peer.due(*expected_bytes, self.now) - self.now;
+                late || (peer.round_trip().is_some() && instead * HEDGE_GAIN + LATE_SLACK < wait)
+            })
+    }
+
+    /// Gives out work, each piece to the peer that would deliver it first. Returns the peers that
+    /// have room and got none, or nothing if the backlog's limit was reached first.
+    fn fill(&mut self) -> Option<Vec<PeerId>> {
+        let now = self.now;
+        let Some(work) = &self.work else { return Some(Vec::new()) };
+        let ending = work.accounts.total_bytes().is_some() || work.accounts.open().is_empty();
+        let seconds_left =
+            if ending { work.free_bytes() / self.total_rate().max(1.0) } else { f64::MAX };
+        let most =
+            self.config.most_request_bytes.min(self.config.checkpoint_bytes / REQUESTS_IN_LIMIT);
+        let on_time = self.pending.values().filter(|pending| now <= pending.late_at());
+        let mut coming: usize = on_time.map(|pending| pending.assignment.expected_bytes).sum();
+        coming += self.arrived.iter().map(|arrived| arrived.bytes).sum::<usize>();
+
+        let rank = |id: PeerId, peer: &crate::peer::Peer| {
+            peer.has_room(now)
+                .then(|| Reverse((peer.due(peer.brief_size().min(most) / 4, now), id)))
+        };
+        let mut ready: BinaryHeap<_> =
+            self.peers.iter().filter_map(|(id, peer)| rank(*id, peer)).collect();
+        let mut idle = Vec::new();
+        while let Some(Reverse((_, id))) = ready.pop() {
+            let (peer, work) = (&self.peers[&id], self.work.as_mut()?);
+            let size = peer.request_size(seconds_left).min(most).max(1);
+            if !work.backlog.has_room(coming + size) {
+                return None;
+            }
+            let blocks = self.follow.take(peer, &self.blocks, size);
+            let Some(assignment) = blocks.or_else(|| work.take(peer, size)) else {
+                idle.push(id);
+                continue;
+            };
+            coming += assignment.expected_bytes;
+            self.send(id, assignment);
+            ready.extend(rank(id, &self.peers[&id]));
+        }
+        Some(idle)
+    }
+
+    fn send(&mut self, id: PeerId, assignment: Assignment) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let encoding =
+            if peer.lark && self.config.packed { Encoding::Packed } else { Encoding::Snap };
+        self.requests_sent += 1;
+        self.actions
+            .push(Action::Send(id, assignment.request().encode(self.requests_sent, encoding)));
+        let (sent, due) = (self.now, peer.ask(assignment.expected_bytes, self.now));
+        let pending =
+            Pending { peer: id, assignment: Arc::new(assignment), sent, due, released: false };
+        self.pending.insert(self.requests_sent, pending);
+    }
+}

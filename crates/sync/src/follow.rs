@@ -1,0 +1,180 @@
+//! Deciding how the store gets to the next root: by blocks if it is whole and they can be had, and
+//! otherwise by ranges and healing toward a pivot.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use larkspur_chain::TrustedHeader;
+
+use crate::headers::is_signed;
+use crate::peer::Peer;
+use crate::task::{Assignment, Pivot, Ratio, Task};
+use crate::work::Work;
+use crate::write::Change;
+use crate::{Blocks, Engine, pivot};
+
+/// A whole store waits this many root intervals for its next block before it heals instead. It is
+/// half of what stays fresh by default, which leaves the other half for the heal.
+const PATIENCE_ROOTS: u32 = 4;
+
+/// It waits only this long when peers have later roots and none says that it has the block.
+const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// While catching up, blocks are applied together up to this size, which takes ten times as much
+/// memory to work out.
+const MERGED_BYTES: usize = 12 << 20;
+
+/// A guess for the first request: 2,000 changes.
+const BLOCK_BYTES: f64 = 200_000.0;
+
+/// Healing and fetching the blocks after the pivot start this long before the download ends.
+const LEAD_SECONDS: f64 = 1.0;
+
+/// The state of following.
+#[derive(Debug, Default)]
+pub(crate) struct Follow {
+    /// The blocks that are to be fetched, and those that somebody is counted on to send.
+    wanted: Range<u64>,
+    asked: BTreeSet<u64>,
+    pub block_bytes: Ratio,
+    /// The header that the store was whole at when a declaration or blocks were sent to it.
+    pub moving_from: Option<Option<TrustedHeader>>,
+    /// Since when the store has been whole at a root that is not the newest.
+    pub behind_since: Option<Duration>,
+    /// The root number whose next block did not fit.
+    pub unfit_after: Option<u64>,
+    /// Whether the newest root has been reached since the last heal. From then on each block is
+    /// applied by itself, so that every root is held.
+    pub caught_up: bool,
+}
+
+impl Follow {
+    /// Blocks for `peer` to send.
+    pub(crate) fn take(&mut self, peer: &Peer, blocks: &Blocks, size: usize) -> Option<Assignment> {
+        let offered = peer.blocks.as_ref()?;
+        let free = |number: &u64| {
+            offered.contains(number) && !self.asked.contains(number) && !blocks.contains(*number)
+        };
+        let first = self.wanted.clone().find(free)?;
+        let (most, each) = self.block_bytes.fit(size, BLOCK_BYTES, 64);
+        let count = (first..self.wanted.end).take(most).take_while(free).count();
+        let numbers = first..first + count as u64;
+        self.asked.extend(numbers.clone());
+        Some(Assignment::new(Task::Blocks(numbers), Pivot::default(), count * each, size.max(each)))
+    }
+
+    pub(crate) fn release(&mut self, numbers: &Range<u64>) {
+        self.asked.retain(|number| !numbers.contains(number));
+    }
+}
+
+impl Engine {
+    /// Takes the store one step further, if it can go without a peer's reply.
+    pub(crate) fn advance(&mut self) {
+        let Some(work) = &self.work else { return };
+        if self.follow.moving_from.is_some() {
+            return;
+        }
+        let whole = work.whole.clone();
+        if let Some(head) = &whole {
+            self.want_blocks_after(Some(head.number));
+            if self.apply_blocks(head) || !self.must_heal(head) {
+                return self.work.iter_mut().for_each(Work::drop_all);
+            }
+        }
+        if !self.declare(whole.as_ref()) {
+            self.reconcile(whole.as_ref());
+        }
+    }
+
+    fn want_blocks_after(&mut self, number: Option<u64>) {
+        let (oldest, newest) = (self.headers.oldest_number(), self.headers.newest());
+        let next = number.map_or(u64::MAX, |number| number.saturating_add(1));
+        let end =
+            newest.filter(|_| next >= oldest).map_or(0, |newest| newest.number.saturating_add(1));
+        let room = self.blocks.trim(oldest, next);
+        self.follow.wanted = next..if room { end } else { end.min(next.saturating_add(1)) };
+    }
+
+    fn apply_blocks(&mut self, head: &TrustedHeader) -> bool {
+        let most = if self.follow.caught_up { 1 } else { usize::MAX };
+        let run = self.blocks.run(head.number.saturating_add(1), most, MERGED_BYTES);
+        let Some((last, _)) = run.last().filter(|_| self.follow.unfit_after != Some(head.number))
+        else {
+            return false;
+        };
+        let last = last.clone();
+        self.move_store(Change::Blocks(run.into_iter().map(|(_, block)| block).collect(), last));
+        true
+    }
+
+    fn move_store(&mut self, change: Change) {
+        let Some(work) = &mut self.work else { return };
+        work.drop_all();
+        self.follow.moving_from = Some(work.whole.clone());
+        self.actions.push(work.write(change, 0, None));
+    }
+
+    /// Whether a store that is whole at `head` should give up waiting for the next block.
+    fn must_heal(&mut self, head: &TrustedHeader) -> bool {
+        let Some(newest) = self.headers.newest().filter(|newest| is_ahead(newest, head)) else {
+            (self.follow.behind_since, self.follow.caught_up) = (None, true);
+            return false;
+        };
+        let waited = self.now - *self.follow.behind_since.get_or_insert(self.now);
+        let next = head.number.saturating_add(1);
+        let peers = || self.peers.values();
+        let offered =
+            peers().any(|peer| peer.blocks.as_ref().is_some_and(|all| all.contains(&next)));
+        let passed = peers().any(|peer| peer.roots.as_ref().is_some_and(|all| *all.end() > next));
+        !is_signed(newest)
+            || self.follow.unfit_after == Some(head.number)
+            || next < self.headers.oldest_number()
+            || (passed && !offered && waited > SHORT_PATIENCE)
+            || waited > SHORT_PATIENCE + self.config.network.root_interval * PATIENCE_ROOTS
+    }
+
+    /// Declares the local root, if nothing is owed and it is a trusted header's.
+    fn declare(&mut self, whole: Option<&TrustedHeader>) -> bool {
+        let paid = self.work.as_ref().filter(|work| work.is_settled() && work.owed.len() == 0);
+        let header = paid.and_then(|work| self.headers.with_root(work.root));
+        let Some(header) = header.filter(|header| whole.is_none_or(|head| is_ahead(header, head)))
+        else {
+            return false;
+        };
+        self.move_store(Change::Declare(header.clone()));
+        true
+    }
+
+    fn reconcile(&mut self, whole: Option<&TrustedHeader>) {
+        let lead_bytes = self.total_rate() * LEAD_SECONDS;
+        let Some(work) = &mut self.work else { return };
+        if std::mem::take(&mut self.pivot_in_doubt) || work.pivot.is_none() {
+            let wanted = |header: &TrustedHeader| match whole {
+                Some(head) if !is_signed(header) => {
+                    self.headers.newest() == Some(header) || header.number > head.number
+                }
+                Some(head) => header.number > head.number,
+                None => true,
+            };
+            let pivot = pivot::choose(work.pivot, &self.headers, wanted, self.peers.values());
+            self.actions.extend(work.aim(pivot));
+        }
+        let passes = work.heal.pass;
+        work.advance_heal(lead_bytes);
+        self.progress.heal_passes += work.heal.pass - passes;
+        self.actions.extend(work.write_facts());
+        if whole.is_none() {
+            self.follow.caught_up = false;
+            let ending = work.accounts.free().is_empty() && work.free_bytes() <= lead_bytes;
+            let after = work.pivot.filter(|_| ending).map(|pivot| pivot.number);
+            self.want_blocks_after(after);
+        }
+    }
+}
+
+/// Whether going from `head` to `header` is progress. A root source may also step back or aside.
+fn is_ahead(header: &TrustedHeader, head: &TrustedHeader) -> bool {
+    header.number > head.number || (!is_signed(header) && header.hash() != head.hash())
+}

@@ -1,0 +1,319 @@
+//! Paying debts: which storage and code to ask for next, and at which pivot.
+//!
+//! The store says what is owed after each write; this adds who has been asked. A storage reply is
+//! checked against the storage root that its account was last *proven* to have. Untouched trees
+//! travel in batches, and may be asked for at any pivot, since nearly all of them do not change.
+//! A tree that takes many requests is asked for only where its account is proven, and the account
+//! is proven again whenever the pivot moves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::B256;
+use larkspur_store::{Debt, DebtChange};
+use larkspur_trie::Span;
+
+use crate::peer::Peer;
+use crate::ranges::Ranges;
+use crate::task::{Assignment, Pivot, Ratio, Task};
+
+/// go-ethereum answers at most this many codes at once; more trees would make a request of more
+/// than 100 KB.
+const MOST_CODES: usize = 1024;
+const MOST_TREES: usize = 3072;
+
+/// Guesses for the first requests, from Ethereum's main network.
+const CODE_BYTES: f64 = 6000.0;
+const TREE_BYTES: f64 = 1000.0;
+
+/// All that is owed.
+#[derive(Debug, Default)]
+pub(crate) struct Owed {
+    accounts: BTreeMap<B256, Entry>,
+    /// Accounts none of whose storage has been asked for.
+    whole: BTreeSet<B256>,
+    /// Accounts whose storage is fetched span by span.
+    large: BTreeSet<B256>,
+    /// Accounts that are to be proven again, and that nobody has been asked for.
+    unproven: BTreeSet<B256>,
+    /// Accounts whose storage has no gaps, does not match, and is in no heal pass.
+    unhealed: BTreeSet<B256>,
+    /// Each missing code, and how many accounts name it.
+    codes: BTreeMap<B256, usize>,
+    /// Those not yet accepted, and of these, those that nobody has been asked for.
+    open_codes: BTreeSet<B256>,
+    free_codes: BTreeSet<B256>,
+    tree_bytes: Ratio,
+    code_bytes: Ratio,
+    /// How many accounts have open ranges.
+    downloading: usize,
+}
+
+#[derive(Debug, Default)]
+struct Entry {
+    storage_root: B256,
+    code: Option<B256>,
+    /// Where the account was proven to have that storage root. Unknown after a restart.
+    proven: Option<Pivot>,
+    reproving: Reproving,
+    ranges: Ranges,
+    /// The number of the last write of its storage. Reports of earlier ones are out of date.
+    last_write: u64,
+    /// Whether its storage is in the current heal pass.
+    healing: bool,
+}
+
+/// How far a call for a new proof of an account has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Reproving {
+    #[default]
+    No,
+    Open,
+    Accepted,
+}
+
+impl Owed {
+    pub(crate) fn len(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// How many debts can be paid without healing.
+    pub(crate) fn payable(&self) -> usize {
+        self.accounts.len() - self.unhealed.len()
+    }
+
+    /// Whether any storage range is open.
+    pub(crate) fn is_downloading(&self) -> bool {
+        self.downloading > 0
+    }
+
+    /// The trees that are fetched span by span.
+    pub(crate) fn large(&self) -> impl Iterator<Item = (&B256, &Ranges)> {
+        self.large.iter().map(|account| (account, &self.accounts[account].ranges))
+    }
+
+    /// About how many bytes have yet to be asked for.
+    pub(crate) fn free_bytes(&self) -> f64 {
+        self.large().map(|(_, ranges)| ranges.free_bytes()).sum::<f64>()
+            + self.whole.len() as f64 * self.tree_bytes.get().unwrap_or(TREE_BYTES)
+            + self.free_codes.len() as f64 * self.code_bytes.get().unwrap_or(CODE_BYTES)
+    }
+
+    /// Takes in what the store says that an account owes after write number `write`.
+    pub(crate) fn update(&mut self, change: DebtChange, pivot: Option<Pivot>, write: u64) {
+        let DebtChange { account, debt, proven } = change;
+        let old_code = self.accounts.get(&account).and_then(|entry| entry.code);
+        self.name_code(old_code, debt.as_ref().and_then(|debt| debt.code));
+        self.accounts.entry(account).or_default();
+        self.unhealed.remove(&account);
+        let mut unhealed = false;
+        self.edit(account, |entry| {
+            let Some(debt) = debt.as_ref().filter(|debt| debt.owes_storage()) else {
+                let code = debt.as_ref().and_then(|debt| debt.code);
+                return *entry = Entry { code, ..Entry::default() };
+            };
+            let Debt { storage_root, code, gaps, .. } = debt;
+            (entry.storage_root, entry.code) = (*storage_root, *code);
+            if proven {
+                (entry.proven, entry.reproving) = (pivot, Reproving::No);
+            }
+            if entry.ranges.open().is_empty() && write >= entry.last_write {
+                gaps.spans().iter().for_each(|gap| entry.ranges.add(*gap));
+                unhealed = gaps.is_empty() && !entry.healing;
+            }
+        });
+        if self.accounts[&account].reproving == Reproving::No {
+            self.unproven.remove(&account);
+        }
+        self.unhealed.extend(unhealed.then_some(account));
+        if debt.is_none() {
+            self.accounts.remove(&account);
+        }
+    }
+
+    fn name_code(&mut self, old: Option<B256>, new: Option<B256>) {
+        if let Some(code) = new {
+            let naming = self.codes.entry(code).or_default();
+            *naming += 1;
+            if *naming == 1 {
+                self.open_codes.insert(code);
+                self.free_codes.insert(code);
+            }
+        }
+        if let Some((code, naming)) = old.and_then(|code| Some((code, self.codes.get_mut(&code)?)))
+        {
+            *naming -= 1;
+            if *naming == 0 {
+                self.codes.remove(&code);
+                self.accept_code(&code);
+            }
+        }
+    }
+
+    /// Changes an account's entry, and files it where its ranges now belong.
+    fn edit<R>(&mut self, account: B256, change: impl FnOnce(&mut Entry) -> R) -> Option<R> {
+        let entry = self.accounts.get_mut(&account)?;
+        self.downloading -= usize::from(!entry.ranges.open().is_empty());
+        let result = change(entry);
+        let (open, free) = (entry.ranges.open().spans(), entry.ranges.free().spans());
+        self.downloading += usize::from(!open.is_empty());
+        let whole = free == [Span::ALL] && entry.reproving == Reproving::No;
+        let large = !open.is_empty() && open != [Span::ALL];
+        for (set, member) in [(&mut self.whole, whole), (&mut self.large, large)] {
+            let _ = if member { set.insert(account) } else { set.remove(&account) };
+        }
+        Some(result)
+    }
+
+    /// Calls for an account to be proven again.
+    pub(crate) fn reprove(&mut self, account: B256) {
+        let idle =
+            |entry: &Entry| entry.reproving == Reproving::No && !entry.ranges.open().is_empty();
+        if self.accounts.get(&account).is_some_and(idle) {
+            self.edit(account, |entry| entry.reproving = Reproving::Open);
+            self.unproven.insert(account);
+        }
+    }
+
+    /// Accepts a new proof of an account. False if none was called for.
+    pub(crate) fn accept_reprove(&mut self, account: B256) -> bool {
+        self.unproven.remove(&account);
+        let entry =
+            self.accounts.get_mut(&account).filter(|entry| entry.reproving == Reproving::Open);
+        entry.map(|entry| entry.reproving = Reproving::Accepted).is_some()
+    }
+
+    /// Work for `peer`, which holds `pivot`.
+    pub(crate) fn take(&mut self, peer: &Peer, pivot: Pivot, size: usize) -> Option<Assignment> {
+        let behind =
+            self.large.iter().filter(|account| self.accounts[*account].proven != Some(pivot));
+        for account in behind.copied().collect::<Vec<_>>() {
+            self.reprove(account);
+        }
+        if let Some(account) = self.unproven.pop_first() {
+            return Some(Assignment::new(Task::Reprove(account), pivot, 0, size));
+        }
+        self.take_codes(peer, size)
+            .or_else(|| self.take_whole(peer, pivot, size))
+            .or_else(|| self.take_span(peer, size))
+    }
+
+    fn take_codes(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
+        if self.free_codes.is_empty() || peer.lacks_code() {
+            return None;
+        }
+        let (count, each) = self.code_bytes.fit(size, CODE_BYTES, MOST_CODES);
+        let codes: Vec<_> =
+            std::iter::from_fn(|| self.free_codes.pop_first()).take(count).collect();
+        let expected = codes.len() * each;
+        Some(Assignment::new(Task::Codes(codes), Pivot::default(), expected, size))
+    }
+
+    fn take_whole(&mut self, peer: &Peer, pivot: Pivot, size: usize) -> Option<Assignment> {
+        let usable =
+            |account: &B256| self.accounts[account].proven.filter(|at| peer.holds(at.number));
+        let proven = usable(self.whole.first()?);
+        let (count, each) = self.tree_bytes.fit(size, TREE_BYTES, MOST_TREES);
+        let batch = self.whole.iter().take(count).take_while(|account| usable(account) == proven);
+        let trees: Vec<_> = batch.map(|key| (*key, self.accounts[key].storage_root)).collect();
+        for (account, _) in &trees {
+            self.edit(*account, |entry| entry.ranges.take_all());
+        }
+        let expected = trees.len() * each;
+        let task = Task::Storage { trees, span: Span::ALL, proven: proven.is_some() };
+        Some(Assignment::new(task, proven.unwrap_or(pivot), expected, size))
+    }
+
+    fn take_span(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
+        self.large.iter().find_map(|account| {
+            let entry = self.accounts.get_mut(account)?;
+            let pivot = entry.proven.filter(|at| peer.holds(at.number))?;
+            let (span, expected) = entry.ranges.take(size)?;
+            let task =
+                Task::Storage { trees: vec![(*account, entry.storage_root)], span, proven: true };
+            Some(Assignment::new(task, pivot, expected, size))
+        })
+    }
+
+    pub(crate) fn release_reprove(&mut self, account: B256) {
+        if self.accounts.get(&account).is_some_and(|entry| entry.reproving == Reproving::Open) {
+            self.unproven.insert(account);
+        }
+    }
+
+    pub(crate) fn release_storage(&mut self, account: B256, span: Span) {
+        self.edit(account, |entry| entry.ranges.release(span));
+    }
+
+    pub(crate) fn release_codes(&mut self, codes: impl Iterator<Item = B256>) {
+        self.free_codes.extend(codes.filter(|code| self.open_codes.contains(code)));
+    }
+
+    /// Accepts a span of storage into write number `write`. False if none of it was open.
+    pub(crate) fn accept_storage(
+        &mut self,
+        account: B256,
+        span: Span,
+        bytes: usize,
+        write: u64,
+    ) -> bool {
+        let accept = |entry: &mut Entry| {
+            let wanted = entry.ranges.accept(span, bytes);
+            entry.last_write = if wanted { write } else { entry.last_write };
+            wanted
+        };
+        self.edit(account, accept) == Some(true)
+    }
+
+    /// Learns how large the trees of a batch and the codes of a reply were.
+    pub(crate) fn measure(&mut self, task: &Task, items: usize, bytes: usize) {
+        match task {
+            Task::Storage { span: Span::ALL, .. } => {
+                self.tree_bytes.add(bytes as f64, items as f64)
+            }
+            Task::Codes(_) => self.code_bytes.add(bytes as f64, items as f64),
+            _ => {}
+        }
+    }
+
+    /// Accepts a code. False if it was not open.
+    pub(crate) fn accept_code(&mut self, code: &B256) -> bool {
+        self.free_codes.remove(code);
+        self.open_codes.remove(code)
+    }
+
+    /// Has a subtree that healing found to be missing downloaded as ranges.
+    pub(crate) fn add_range(&mut self, account: B256, span: Span) {
+        self.edit(account, |entry| entry.ranges.add(span));
+    }
+
+    /// Takes into the heal pass the storage that is proven at its pivot, and gives its roots.
+    /// With `all_proven`, the account tree is the pivot's, which proves every account in it.
+    pub(crate) fn start_healing(&mut self, pivot: Pivot, all_proven: bool) -> Vec<(B256, B256)> {
+        let mut started = Vec::new();
+        self.unhealed.retain(|account| {
+            let entry = self.accounts.get_mut(account);
+            let Some(entry) = entry.filter(|entry| all_proven || entry.proven == Some(pivot))
+            else {
+                return true;
+            };
+            (entry.proven, entry.healing) = (Some(pivot), true);
+            started.push((*account, entry.storage_root));
+            false
+        });
+        started
+    }
+
+    /// The heal pass is over: what it did not finish waits for the next.
+    pub(crate) fn stop_healing(&mut self) {
+        for (account, entry) in &mut self.accounts {
+            if std::mem::take(&mut entry.healing) && entry.ranges.open().is_empty() {
+                self.unhealed.insert(*account);
+            }
+        }
+    }
+
+    /// Whether any storage waits for a heal pass.
+    pub(crate) fn needs_healing(&self) -> bool {
+        !self.unhealed.is_empty()
+    }
+}

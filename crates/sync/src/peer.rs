@@ -1,0 +1,219 @@
+//! What we know of one peer, and the share of the work that follows from it.
+//!
+//! A peer is sized and paced by what it has been seen to deliver, never by what it claims. Nobody is
+//! benched for good: each failure doubles a rest, up to a few seconds, and one good answer ends it.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::task::Ratio;
+
+/// What a peer is assumed to do until it has been measured. Its first request then has 64 KB.
+const FIRST_RATE: f64 = 32_000.0;
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// A reply carries about 5 KB of proof, which is 1% of this. A request grows toward this size
+/// while it takes no longer than [`LONG_REQUEST`], and beyond it to take [`SHORT_REQUEST`].
+const EFFICIENT_BYTES: f64 = 512_000.0;
+const LONG_REQUEST: f64 = 2.0;
+const SHORT_REQUEST: f64 = 0.25;
+
+/// The least that is worth a request, and a little under the most that go-ethereum answers.
+const LEAST_BYTES: f64 = 16_000.0;
+const MOST_BYTES: f64 = 1_300_000.0;
+
+/// The next request goes out this long, plus two round trips, before the last is due.
+const PIPELINE_SLACK: Duration = Duration::from_millis(100);
+
+/// Small requests count too, so that a peer's queue of them stays short.
+const MOST_REQUESTS: usize = 12;
+
+/// The rest after a first failure, and the longest.
+const FIRST_REST: Duration = Duration::from_millis(100);
+const LONGEST_REST: Duration = Duration::from_secs(8);
+
+/// A peer that keeps us waiting this long, for an answer or for a root, may as well be replaced.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// What we think of a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It has not been tried.
+    #[default]
+    Unknown,
+    /// Its answers verify.
+    Useful,
+    /// It refuses, or is too slow.
+    Useless,
+    /// It was caught lying.
+    Liar,
+}
+
+/// One connected peer.
+#[derive(Debug, Default)]
+pub(crate) struct Peer {
+    pub lark: bool,
+    /// The roots and blocks that it says it has.
+    pub roots: Option<RangeInclusive<u64>>,
+    pub blocks: Option<RangeInclusive<u64>>,
+    /// Whether its oldest root has been seen to move, so that its window is known to be full.
+    pub sliding: bool,
+    /// The newest header that it is known to have.
+    pub knows: Option<u64>,
+    /// Whether it has been told what we hold.
+    pub greeted: bool,
+    pub standing: Standing,
+    pub lies: u64,
+    pub connected_at: Duration,
+    /// Requests that it has not answered, and the bytes expected of them.
+    pub requests: usize,
+    pub expected_bytes: usize,
+    /// When the last of them should be answered.
+    pub busy_until: Duration,
+    /// Since when one of them has been late.
+    pub late_since: Option<Duration>,
+    /// Requests that we stopped waiting for, and whose replies are therefore no offence.
+    pub abandoned: usize,
+    rate: Ratio,
+    round_trip: Option<Duration>,
+    last_reply: Duration,
+    failures: u32,
+    rest_until: Duration,
+    /// Until when it is not asked for code, having lacked some.
+    code_rest_until: Option<Duration>,
+}
+
+impl Peer {
+    pub(crate) fn new(lark: bool, now: Duration) -> Self {
+        Self { lark, connected_at: now, ..Self::default() }
+    }
+
+    pub(crate) fn holds(&self, number: u64) -> bool {
+        self.roots.as_ref().is_some_and(|roots| roots.contains(&number))
+    }
+
+    pub(crate) fn lacks_code(&self) -> bool {
+        self.code_rest_until.is_some()
+    }
+
+    pub(crate) fn measured_rate(&self) -> Option<f64> {
+        self.rate.get()
+    }
+
+    /// The useful bytes that it delivers in a second.
+    pub(crate) fn rate(&self) -> f64 {
+        self.rate.get().unwrap_or(FIRST_RATE).max(1000.0)
+    }
+
+    /// The least time that it has taken to answer.
+    pub(crate) fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    /// How much its holding a root speaks for that root as the pivot.
+    pub(crate) fn weight(&self) -> f64 {
+        self.rate() * 0.25f64.powi(self.failures.min(8) as i32)
+    }
+
+    /// How many bytes to ask of it at once, with `seconds_left` of the download to go. Requests
+    /// shrink toward the end, so that all peers finish together.
+    pub(crate) fn request_size(&self, seconds_left: f64) -> usize {
+        let seconds = (EFFICIENT_BYTES / self.rate()).clamp(SHORT_REQUEST, LONG_REQUEST);
+        let seconds = seconds.min(seconds_left.max(SHORT_REQUEST));
+        (self.rate() * seconds).clamp(LEAST_BYTES, MOST_BYTES) as usize
+    }
+
+    /// A size for requests that others wait on, such as one level of a heal.
+    pub(crate) fn brief_size(&self) -> usize {
+        self.request_size(0.0)
+    }
+
+    /// When it would have answered a request for `bytes` sent now.
+    pub(crate) fn due(&self, bytes: usize, now: Duration) -> Duration {
+        let start = self.busy_until.max(now + self.round_trip.unwrap_or(FIRST_ROUND_TRIP));
+        start + Duration::from_secs_f64(bytes as f64 / self.rate())
+    }
+
+    /// Whether it should be sent another request now.
+    pub(crate) fn has_room(&self, now: Duration) -> bool {
+        let (Some(round_trip), Some(rate), 0) = (self.round_trip, self.rate.get(), self.failures)
+        else {
+            return self.requests == 0 && now >= self.rest_until;
+        };
+        let ahead = round_trip * 2 + PIPELINE_SLACK;
+        let most_bytes = self.request_size(f64::MAX) as f64 + rate * ahead.as_secs_f64();
+        self.late_since.is_none()
+            && self.requests < MOST_REQUESTS
+            && self.busy_until < now + ahead
+            && (self.expected_bytes as f64) < most_bytes
+    }
+
+    /// Notes a request, and returns when its answer is due.
+    pub(crate) fn ask(&mut self, expected_bytes: usize, now: Duration) -> Duration {
+        self.busy_until = self.due(expected_bytes, now);
+        self.requests += 1;
+        self.expected_bytes += expected_bytes;
+        self.busy_until
+    }
+
+    /// Notes that a request is no longer awaited.
+    pub(crate) fn forget(&mut self, expected_bytes: usize, now: Duration) {
+        self.requests -= 1;
+        self.expected_bytes -= expected_bytes;
+        self.busy_until = now + Duration::from_secs_f64(self.expected_bytes as f64 / self.rate());
+    }
+
+    /// Notes a reply to a request sent at `sent`, and returns how long the peer worked on it alone.
+    pub(crate) fn replied(&mut self, sent: Duration, now: Duration) -> Duration {
+        self.round_trip = Some(self.round_trip.map_or(now - sent, |least| least.min(now - sent)));
+        now - sent.max(std::mem::replace(&mut self.last_reply, now))
+    }
+
+    /// Credits it with `bytes` that verified, of `expected_bytes`, which took it `took`.
+    pub(crate) fn delivered(&mut self, bytes: usize, expected_bytes: usize, took: Duration) {
+        // A small request says little about the rate: its time is mostly the round trip.
+        let weight =
+            (expected_bytes.max(bytes) as f64 / self.request_size(f64::MAX) as f64).min(1.0);
+        if self.rate.get().is_some() || weight > 0.25 {
+            self.rate.add_weighted(bytes as f64, took.as_secs_f64().max(1e-4), weight * weight);
+        }
+    }
+
+    pub(crate) fn succeeded(&mut self) {
+        (self.failures, self.rest_until) = (0, Duration::ZERO);
+    }
+
+    pub(crate) fn failed(&mut self, now: Duration) {
+        self.rest_until = now + (FIRST_REST * (1 << self.failures.min(16))).min(LONGEST_REST);
+        self.failures = self.failures.saturating_add(1);
+    }
+
+    pub(crate) fn lied(&mut self, now: Duration) {
+        self.lies += 1;
+        self.failures = self.failures.saturating_add(4);
+        self.failed(now);
+    }
+
+    /// Code that no live account names may be gone from every peer. That is no failure of theirs,
+    /// and must not keep them from the healing that will show it.
+    pub(crate) fn lacked_code(&mut self, now: Duration) {
+        self.code_rest_until = Some(now + PATIENCE);
+    }
+
+    /// Lets time pass, and returns the standing that it has earned.
+    pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Standing {
+        self.code_rest_until.take_if(|until| now >= *until);
+        let useless = self.failures >= 2
+            || self.late_since.is_some_and(|since| now > since + PATIENCE)
+            || self.round_trip.is_some_and(|least| least > PATIENCE)
+            || (!has_something && now > self.connected_at + PATIENCE);
+        match self.round_trip {
+            _ if useless => Standing::Useless,
+            Some(_) if self.failures == 0 => Standing::Useful,
+            _ => Standing::Unknown,
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! The keys of one tree that are still to be downloaded, cut to size as peers ask for work.
+//!
+//! Keys are hashes, so the bytes in a span follow from its width. Each peer gets the next span
+//! that should fill its reply; no tree is divided in advance, and any tree can occupy every peer.
+
+use larkspur_store::Gaps;
+use larkspur_trie::Span;
+
+use crate::task::Ratio;
+
+/// The share of the keys that a request covers while nothing is known of their density: enough
+/// first requests for a full set of peers.
+const FIRST_CUT: f64 = 1.0 / 64.0;
+
+/// What is missing of a tree.
+#[derive(Debug, Default)]
+pub(crate) struct Ranges {
+    /// Not yet accepted.
+    open: Gaps,
+    /// The part of that which nobody is counted on to send.
+    free: Gaps,
+    /// Bytes to share of the keys.
+    density: Ratio,
+}
+
+impl Ranges {
+    pub(crate) fn open(&self) -> &Gaps {
+        &self.open
+    }
+
+    pub(crate) fn free(&self) -> &Gaps {
+        &self.free
+    }
+
+    /// The size of the whole tree, going by recent replies.
+    pub(crate) fn total_bytes(&self) -> Option<f64> {
+        self.density.get()
+    }
+
+    /// About how many bytes have yet to be asked for.
+    pub(crate) fn free_bytes(&self) -> f64 {
+        self.total_bytes().unwrap_or(0.0) * self.free.share()
+    }
+
+    pub(crate) fn add(&mut self, span: Span) {
+        self.open.insert(span);
+        self.free.insert(span);
+    }
+
+    /// Takes a span of about `size` bytes, and says what is expected of it.
+    pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
+        let gap = *self.free.spans().first()?;
+        let share = self.total_bytes().map_or(FIRST_CUT, |total| size as f64 / total.max(1.0));
+        // A sliver left over would cost a request and two proofs of its own.
+        let span = if gap.share() < share * 1.25 { gap } else { gap.cut(share) };
+        self.free.remove(span);
+        Some((span, self.total_bytes().map_or(size, |total| (total * span.share()) as usize)))
+    }
+
+    pub(crate) fn take_all(&mut self) {
+        self.free = Gaps::default();
+    }
+
+    /// Frees what is still open of `span`.
+    pub(crate) fn release(&mut self, span: Span) {
+        for gap in self.open.spans().iter().filter(|gap| gap.overlaps(&span)) {
+            self.free
+                .insert(Span { first: gap.first.max(span.first), last: gap.last.min(span.last) });
+        }
+    }
+
+    /// Closes a span that was proven to hold `bytes`. False if none of it was open.
+    pub(crate) fn accept(&mut self, span: Span, bytes: usize) -> bool {
+        let wanted = self.open.spans().iter().any(|gap| gap.overlaps(&span));
+        if wanted {
+            self.open.remove(span);
+            self.free.remove(span);
+            self.density.add(bytes as f64, span.share());
+        }
+        wanted
+    }
+}

@@ -1,0 +1,155 @@
+//! A reply's way in: matched to its request, checked when there is room, then accepted or released.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use larkspur_trie::Proven;
+use larkspur_wire::Raw;
+
+use crate::check::Verdict;
+use crate::dispatch::Pending;
+use crate::task::{Assignment, Task};
+use crate::{Action, Check, Checked, Engine, PeerId, Standing};
+
+/// What a reply may have beyond twice its budget: proofs, and one large item.
+const OVERSHOOT_BYTES: usize = 1 << 20;
+
+/// An unfinished answer this many times smaller than expected is a failure: its proof and its
+/// round trip cost us more than it brought.
+const MEAGRE: usize = 16;
+
+/// A reply whose request is known.
+#[derive(Debug)]
+pub(crate) struct Arrived {
+    id: u64,
+    pending: Pending,
+    /// What it counts for in the backlog.
+    pub bytes: usize,
+    /// How long the peer worked on it.
+    took: Duration,
+    reply: Option<Raw>,
+}
+
+impl Engine {
+    /// Matches a reply to its request, by id and by peer, before any of it is decoded.
+    pub(crate) fn receive(&mut self, from: PeerId, id: u64, reply: Raw) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let asked = self.pending.get(&id).is_some_and(|pending| pending.peer == from);
+        let Some(pending) = asked.then(|| self.pending.remove(&id)).flatten() else {
+            match peer.abandoned.checked_sub(1) {
+                Some(rest) => peer.abandoned = rest,
+                None => self.accuse(from, &"a reply that was not asked for"),
+            }
+            return;
+        };
+        let Assignment { task, expected_bytes, budget_bytes, .. } = &*pending.assignment;
+        peer.forget(*expected_bytes, self.now);
+        let took = peer.replied(pending.sent, self.now);
+        // Keys that share leading bytes are a little larger unpacked.
+        let bytes = reply.payload.len() + reply.payload.len() / 16;
+        if reply.payload.len() > budget_bytes * 2 + OVERSHOOT_BYTES
+            && !matches!(task, Task::Blocks(_))
+        {
+            self.release(&pending);
+            return self.accuse(from, &"a reply far larger than was asked for");
+        }
+        self.arrived.push_back(Arrived { id, pending, bytes, took, reply: Some(reply) });
+    }
+
+    /// Hands out the checks that the backlog has room for. Returns whether any has to wait.
+    pub(crate) fn start_checks(&mut self) -> bool {
+        let Some(work) = &mut self.work else { return false };
+        while let Some(next) = self.arrived.front()
+            && (work.backlog.has_room(next.bytes) || work.backlog.bytes() == 0)
+            && let Some(mut arrived) = self.arrived.pop_front()
+            && let Some(reply) = arrived.reply.take()
+        {
+            work.backlog.checking_bytes += arrived.bytes;
+            let (assignment, network) =
+                (arrived.pending.assignment.clone(), self.config.network.clone());
+            self.actions.push(Action::Check(Check { id: arrived.id, assignment, reply, network }));
+            self.checking.insert(arrived.id, arrived);
+        }
+        !self.arrived.is_empty()
+    }
+
+    pub(crate) fn checked(&mut self, Checked { id, verdict }: Checked) {
+        let (Some(arrived), Some(work)) = (self.checking.remove(&id), &mut self.work) else {
+            return;
+        };
+        work.backlog.checking_bytes -= arrived.bytes;
+        let assignment = &*arrived.pending.assignment;
+        self.score(&arrived, &verdict);
+        match (verdict, &assignment.task, &mut self.work) {
+            (Verdict::Proven(proven, changed), _, Some(work)) => {
+                changed.into_iter().for_each(|account| work.owed.reprove(account));
+                self.accept(assignment, proven, arrived.bytes);
+            }
+            (Verdict::Compared(nodes, bytes), Task::Nodes { pass, .. }, Some(work)) => {
+                work.accept_nodes(*pass, nodes, bytes);
+                self.progress.heal_bytes += bytes as u64;
+            }
+            (Verdict::Blocks(blocks), ..) => {
+                for (header, block) in blocks {
+                    self.follow.block_bytes.add(block.len() as f64, 1.0);
+                    self.blocks.insert(header.clone(), block);
+                    self.learn(header);
+                }
+            }
+            _ => {}
+        }
+        self.release(&arrived.pending);
+    }
+
+    fn accept(&mut self, assignment: &Assignment, proven: Proven, reply_bytes: usize) {
+        let Some(work) = &mut self.work else { return };
+        let (bytes, span) = (proven.bytes(), proven.ranges().first().map(|range| range.span));
+        let Some(write) = work.accept(assignment, proven) else { return };
+        self.actions.push(write);
+        if work.heal.pivot.is_some() && matches!(assignment.task, Task::Accounts(_)) {
+            self.progress.heal_bytes += reply_bytes as u64;
+        }
+        self.tally(assignment, span, bytes);
+    }
+
+    /// Credits or blames the peer.
+    fn score(&mut self, arrived: &Arrived, verdict: &Verdict) {
+        let Pending { peer: id, assignment, .. } = &arrived.pending;
+        if let Verdict::Lie(forgery) = verdict {
+            return self.accuse(*id, forgery);
+        }
+        let Some(peer) = self.peers.get_mut(id) else { return };
+        let (bytes, complete) = verdict.extent(&assignment.task);
+        match (verdict, &assignment.task) {
+            (Verdict::Refusal, Task::Codes(_)) => return peer.lacked_code(self.now),
+            (Verdict::Refusal, _) => {
+                // A peer that cannot say what it holds shows it this way.
+                if let Some(roots) = peer
+                    .roots
+                    .as_mut()
+                    .filter(|roots| !peer.lark && assignment.pivot.number < *roots.end())
+                {
+                    *roots = (assignment.pivot.number + 1).max(*roots.start())..=*roots.end();
+                }
+                self.pivot_in_doubt = true;
+                return peer.failed(self.now);
+            }
+            _ if !complete && bytes * MEAGRE < assignment.expected_bytes => peer.failed(self.now),
+            _ if bytes == 0 && matches!(verdict, Verdict::Proven(_, Some(_))) => return,
+            _ => peer.succeeded(),
+        }
+        peer.delivered(bytes, assignment.expected_bytes, arrived.took);
+        self.served_at = Some(self.now);
+    }
+
+    /// Records a proven lie.
+    pub(crate) fn accuse(&mut self, id: PeerId, lie: &dyn Display) {
+        tracing::debug!(peer = id, %lie, "a peer lied");
+        self.lies += 1;
+        if let Some(peer) = self.peers.get_mut(&id) {
+            peer.lied(self.now);
+            peer.standing = Standing::Liar;
+            self.actions.push(Action::Judge(id, Standing::Liar));
+        }
+    }
+}

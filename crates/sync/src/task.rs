@@ -1,0 +1,126 @@
+//! The pieces of work that a request can carry.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use larkspur_trie::{NodeRef, Path, Span, Tree};
+use larkspur_wire::Request;
+
+/// A trusted root that state is asked for at.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Pivot {
+    pub number: u64,
+    pub root: B256,
+}
+
+/// A node that healing needs, and how its parent names it.
+pub(crate) type Wanted = (Tree, Path, NodeRef);
+
+/// What one request is for.
+#[derive(Debug)]
+pub(crate) enum Task {
+    /// A range of accounts.
+    Accounts(Span),
+    /// One account again, to learn its storage root at a newer pivot.
+    Reprove(B256),
+    /// Whole storage trees, or a span of one.
+    Storage {
+        /// Each account, and the storage root that it was last proven to have.
+        trees: Vec<(B256, B256)>,
+        span: Span,
+        /// Whether that was at the request's own pivot. If not, a mismatch is no lie.
+        proven: bool,
+    },
+    Codes(Vec<B256>),
+    Nodes {
+        pass: u64,
+        nodes: Vec<Wanted>,
+    },
+    Blocks(Range<u64>),
+}
+
+/// A task, as given to one peer.
+#[derive(Debug)]
+pub(crate) struct Assignment {
+    pub task: Task,
+    /// A pivot belongs to a request: its reply counts however far the sync has moved on.
+    /// Code and blocks have no use for one.
+    pub pivot: Pivot,
+    /// About how large the whole answer is.
+    pub expected_bytes: usize,
+    /// Where the peer is told to stop.
+    pub budget_bytes: usize,
+}
+
+impl Assignment {
+    /// An assignment for a peer that should be asked for about `size` bytes at a time.
+    pub(crate) fn new(task: Task, pivot: Pivot, expected_bytes: usize, size: usize) -> Self {
+        // With room to spare most answers are complete, and leave no crumbs to ask for.
+        Self {
+            task,
+            pivot,
+            expected_bytes: expected_bytes.min(size * 3 / 2),
+            budget_bytes: size * 3 / 2,
+        }
+    }
+
+    pub(crate) fn request(&self) -> Request {
+        let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
+        match &self.task {
+            Task::Accounts(span) => Request::Accounts { root, span: *span, bytes },
+            Task::Reprove(account) => Request::Accounts { root, span: Span::only(*account), bytes },
+            Task::Storage { trees, span, .. } => {
+                let accounts = trees.iter().map(|(account, _)| *account).collect();
+                Request::Storage { root, accounts, span: storage_span(*span), bytes }
+            }
+            Task::Codes(hashes) => Request::Codes { hashes: hashes.clone(), bytes },
+            Task::Nodes { nodes, .. } => {
+                let paths = nodes.iter().map(|(tree, path, _)| Some((*tree, *path))).collect();
+                Request::Nodes { root, paths, bytes }
+            }
+            Task::Blocks(numbers) => {
+                let count = (numbers.end - numbers.start) as u32;
+                Request::Blocks { first: numbers.start, count, bytes }
+            }
+        }
+    }
+}
+
+/// go-ethereum leaves out the proof of a storage range that starts at zero and stops at its limit,
+/// so a range that starts at zero is asked for without one.
+fn storage_span(span: Span) -> Span {
+    if span.first.is_zero() { Span::ALL } else { span }
+}
+
+/// The recent ratio of two amounts, such as bytes to items.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Ratio {
+    above: f64,
+    below: f64,
+}
+
+impl Ratio {
+    /// Each sample leaves this much weight to those before it, so about the last five count.
+    const MEMORY: f64 = 0.8;
+
+    pub(crate) fn add(&mut self, above: f64, below: f64) {
+        self.add_weighted(above, below, 1.0);
+    }
+
+    /// Adds a sample that counts for `weight`, from 0 to 1, of a full one.
+    pub(crate) fn add_weighted(&mut self, above: f64, below: f64, weight: f64) {
+        let memory = 1.0 - (1.0 - Self::MEMORY) * weight;
+        self.above = self.above * memory + above * weight;
+        self.below = self.below * memory + below * weight;
+    }
+
+    pub(crate) fn get(&self) -> Option<f64> {
+        (self.below > 0.0).then(|| self.above / self.below)
+    }
+
+    /// How many items make `size` bytes, and how many bytes each has, going by `guess` at first.
+    pub(crate) fn fit(&self, size: usize, guess: f64, most: usize) -> (usize, usize) {
+        let each = self.get().unwrap_or(guess).max(1.0) as usize;
+        ((size / each).clamp(1, most), each)
+    }
+}
