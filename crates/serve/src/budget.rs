@@ -1,12 +1,69 @@
 //! What one answer may cost, and what it did cost.
+//!
+//! Bytes alone are no bound: a request can name thousands of things that each take a read and yield
+//! nothing. So lookups are counted as well, and on a slow disk the time is.
+
+use std::time::Instant;
 
 use larkspur_wire::{Request, Response};
+
+/// The most that a request's soft limit counts for. It is what other snap/1 servers allow.
+const MAX_BYTES: u64 = 2 << 20;
+
+/// The most trees that one answer opens, and the most nodes that it looks for. From memory that is
+/// about the work of a range of `MAX_BYTES`.
+pub(crate) const MAX_LOOKUPS: usize = 4096;
 
 /// The most codes that one request may look up. Each is a read at a random place on the disk.
 pub(crate) const MAX_CODE_LOOKUPS: usize = 1024;
 
 /// What a lookup costs in bytes served. It reads about a page, however little it yields.
 const LOOKUP_COST: usize = 4096;
+
+/// What one answer has used of what it may.
+#[derive(Debug)]
+pub(crate) struct Budget {
+    limit: usize,
+    bytes: usize,
+    lookups: usize,
+    deadline: Option<Instant>,
+    /// Whether lookups or time have run out.
+    tired: bool,
+}
+
+impl Budget {
+    pub(crate) fn new(request: &Request, deadline: Option<Instant>) -> Self {
+        let limit = request.bytes().min(MAX_BYTES) as usize;
+        Self { limit, bytes: 0, lookups: 0, deadline, tired: false }
+    }
+
+    /// Counts bytes that go into the answer.
+    #[inline]
+    pub(crate) fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
+    /// Counts a lookup that has been made.
+    pub(crate) fn looked_up(&mut self) {
+        self.lookups += 1;
+        let late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
+        self.tired = late || self.lookups >= MAX_LOOKUPS;
+    }
+
+    /// Whether the answer must end. It never must before its first item, and as in other snap/1
+    /// servers, the item that passes the limit is the last.
+    #[inline]
+    pub(crate) fn is_spent(&self) -> bool {
+        self.bytes > self.limit || self.tired
+    }
+
+    /// Whether even a tree that has been begun must be cut. One that ends within a tenth more is
+    /// finished, which spares a proof and a request for its last few slots.
+    #[inline]
+    pub(crate) fn is_overdrawn(&self) -> bool {
+        self.bytes > self.limit + self.limit / 10
+    }
+}
 
 /// What it cost to answer `request` with `response`, in bytes served or their like in work.
 pub fn cost(request: &Request, response: &Response) -> u64 {

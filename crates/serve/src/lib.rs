@@ -1,12 +1,15 @@
 //! Answers to other nodes' requests.
 //!
-//! A request waits its turn in the [`Queue`], and its [`cost`] decides when the same peer's next
-//! turn comes. The [`RequestLog`] can record what each peer was given.
+//! A request waits its turn in the [`Queue`] and gets its [`answer`], whose [`cost`] decides when the
+//! same peer's next turn comes. The [`RequestLog`] can record what each peer was given.
 
+mod answer;
 mod budget;
 mod log;
 mod queue;
+mod ranges;
 
+pub use answer::{answer, answer_within};
 pub use budget::cost;
 pub use log::{Entry, Piece, RequestLog, Subject};
 pub use queue::Queue;

@@ -1,0 +1,98 @@
+//! A request and a store in, an answer out.
+//!
+//! All of an answer is read from one view of one root, which stays whole even if the root leaves the
+//! window meanwhile. A root that is not held is refused. A root that is held never is, however small
+//! the budget: other clients stop asking a peer that refuses.
+
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_store::{Error, Reader, View};
+use larkspur_trie::{EMPTY_CODE, Path, Tree};
+use larkspur_wire::{Encoding, Request, Response};
+
+use crate::budget::{Budget, MAX_CODE_LOOKUPS};
+use crate::ranges;
+
+/// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
+///
+/// Blocks are not in the store, so a request for them is refused.
+pub fn answer(reader: &Reader, request: &Request, encoding: Encoding) -> Result<Response, Error> {
+    answer_on(Budget::new(request, None), reader, request, encoding)
+}
+
+/// Answers like [`answer`], but starts no new lookup once `time` has passed.
+pub fn answer_within(
+    reader: &Reader,
+    request: &Request,
+    encoding: Encoding,
+    time: Duration,
+) -> Result<Response, Error> {
+    answer_on(Budget::new(request, Instant::now().checked_add(time)), reader, request, encoding)
+}
+
+fn answer_on(
+    budget: Budget,
+    reader: &Reader,
+    request: &Request,
+    encoding: Encoding,
+) -> Result<Response, Error> {
+    match (request, request.root().and_then(|root| reader.at(&root))) {
+        (Request::Accounts { span, .. }, Some(view)) => {
+            ranges::accounts(&view, *span, encoding, budget)
+        }
+        (Request::Storage { accounts, span, .. }, Some(view)) => {
+            ranges::storage(&view, accounts, *span, budget)
+        }
+        (Request::Nodes { paths, .. }, Some(view)) => nodes(&view, paths, budget),
+        (Request::Codes { hashes, .. }, _) => codes(reader, hashes, budget),
+        _ => Ok(Response::refusal(request)),
+    }
+}
+
+fn codes(reader: &Reader, hashes: &[B256], mut budget: Budget) -> Result<Response, Error> {
+    let mut codes = Vec::new();
+    for hash in hashes.iter().take(MAX_CODE_LOOKUPS) {
+        let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { reader.code(hash)? };
+        budget.looked_up();
+        if let Some(code) = code {
+            budget.add(code.len());
+            codes.push(code);
+        }
+        if budget.is_spent() {
+            break;
+        }
+    }
+    Ok(Response::Codes(codes))
+}
+
+fn nodes(
+    view: &View,
+    paths: &[Option<(Tree, Path)>],
+    mut budget: Budget,
+) -> Result<Response, Error> {
+    let mut cursor = view.cursor();
+    let mut nodes = Vec::new();
+    for place in paths {
+        let node = match place {
+            Some((tree, path)) => cursor.node(*tree, path)?,
+            None => None,
+        };
+        // snap/1 has no item for a path under a missing account. Ending here keeps every node in
+        // the position of its path.
+        if let (None, Some((Tree::Storage(account), _))) = (&node, place) {
+            budget.looked_up();
+            if cursor.account(account)?.is_none() {
+                break;
+            }
+        }
+        let node = node.unwrap_or_default();
+        budget.looked_up();
+        budget.add(node.len());
+        nodes.push(node);
+        if budget.is_spent() {
+            break;
+        }
+    }
+    Ok(Response::Nodes(nodes))
+}

@@ -1,0 +1,117 @@
+//! Ranges of accounts and of slots, with their proofs.
+//!
+//! A range ends with the first leaf at or past the end of its span, or with its tree, or where the
+//! budget does. Its proof covers the key at which it was asked to start and its last leaf.
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_store::{Cursor, Error, View};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree};
+use larkspur_wire::{Encoding, Inline, Response};
+
+use crate::budget::Budget;
+
+/// The largest storage tree that travels with its account. At about 12 KB, asking for it apart would
+/// cost under 1% more, and a larger one would be read this far in vain.
+const MAX_INLINE_SLOTS: usize = 256;
+
+pub(crate) fn accounts(
+    view: &View,
+    span: Span,
+    encoding: Encoding,
+    mut budget: Budget,
+) -> Result<Response, Error> {
+    let mut cursor = view.cursor();
+    let mut small = SmallTrees { cursor: view.cursor(), slots: Leaves::default() };
+    let (mut accounts, mut inline) = (Leaves::default(), Vec::new());
+    let mut failure = None;
+    cursor.scan(Tree::Accounts, &span.first, |key, slim| {
+        let wanted = encoding == Encoding::Packed && *key <= span.last;
+        let count = if wanted && Account::links(slim).0 != EMPTY_ROOT {
+            small.take(key, &mut budget).map_err(|error| failure = Some(error)).unwrap_or(0)
+        } else {
+            0
+        };
+        if count > 0 {
+            inline.push(Inline { account: accounts.len() as u32, slots: count as u32 });
+            accounts.push(*key, &without_storage_root(slim));
+        } else {
+            accounts.push(*key, slim);
+        }
+        budget.add(key.len() + accounts.value(accounts.len() - 1).len());
+        *key < span.last && !budget.is_spent() && failure.is_none()
+    })?;
+    if let Some(error) = failure {
+        return Err(error);
+    }
+    // A whole tree would need no proof, but go-ethereum takes no accounts without one.
+    let proof = prove(&mut cursor, Tree::Accounts, span.first, accounts.keys())?;
+    Ok(Response::Accounts { accounts, inline, slots: small.slots, proof })
+}
+
+/// The storage that travels with a range of accounts.
+struct SmallTrees<'a> {
+    cursor: Cursor<'a>,
+    slots: Leaves,
+}
+
+impl SmallTrees<'_> {
+    /// Adds the storage of `account` if it is small, and counts the slots added.
+    fn take(&mut self, account: &B256, budget: &mut Budget) -> Result<usize, Error> {
+        let (start, start_bytes) = (self.slots.len(), self.slots.bytes());
+        let whole = self.cursor.scan(Tree::Storage(*account), &B256::ZERO, |key, value| {
+            self.slots.push(*key, value);
+            self.slots.len() - start <= MAX_INLINE_SLOTS
+        })?;
+        if !whole {
+            self.slots.truncate(start);
+        }
+        budget.looked_up();
+        budget.add(self.slots.bytes() - start_bytes);
+        Ok(self.slots.len() - start)
+    }
+}
+
+fn without_storage_root(slim: &[u8]) -> Vec<u8> {
+    let account = Account::from_slim(slim).expect("the store holds only well-formed accounts");
+    Account { storage_root: EMPTY_ROOT, ..account }.slim()
+}
+
+pub(crate) fn storage(
+    view: &View,
+    accounts: &[B256],
+    mut span: Span,
+    mut budget: Budget,
+) -> Result<Response, Error> {
+    let mut cursor = view.cursor();
+    let (mut slots, mut counts, mut proof) = (Leaves::default(), Vec::new(), Vec::new());
+    for account in accounts {
+        let (tree, start) = (Tree::Storage(*account), slots.len());
+        let mut cut = false;
+        cursor.scan(tree, &span.first, |key, value| {
+            // Looking at one slot more than is sent spares the proof of a tree that just fits.
+            if budget.is_overdrawn() {
+                cut = true;
+                return false;
+            }
+            slots.push(*key, value);
+            budget.add(key.len() + value.len());
+            cut = *key >= span.last;
+            !cut
+        })?;
+        budget.looked_up();
+        counts.push((slots.len() - start) as u32);
+        if cut || span.first != B256::ZERO {
+            proof = prove(&mut cursor, tree, span.first, &slots.keys()[start..])?;
+            break;
+        }
+        if budget.is_spent() {
+            break;
+        }
+        span = Span::ALL;
+    }
+    Ok(Response::Storage { slots, counts, proof })
+}
+
+fn prove(cursor: &mut Cursor, tree: Tree, first: B256, sent: &[B256]) -> Result<Vec<Bytes>, Error> {
+    cursor.prove(tree, &[first, *sent.last().unwrap_or(&first)])
+}

@@ -1,0 +1,62 @@
+//! No request costs more than its bounds, whatever it asks for and however little it yields.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_serve::{answer_within, cost};
+use larkspur_trie::{Path, Span, Tree};
+use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
+
+use crate::world::{CODES, ROOMY, World};
+
+#[test]
+fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
+    let world = World::new(&[0; MAX_ITEMS]);
+    let (root, span) = (world.root(), Span::ALL);
+    let empty = Request::Storage { root, accounts: world.keys.clone(), span, bytes: ROOMY };
+    let response = world.ask(&empty, Encoding::Snap);
+    let Response::Storage { counts, .. } = &response else { panic!() };
+    assert_eq!((counts.len(), response.bytes()), (4096, 0));
+
+    let full = Request::Accounts { root, span, bytes: ROOMY };
+    assert!(cost(&empty, &response) > cost(&full, &world.ask(&full, Encoding::Snap)));
+}
+
+#[test]
+fn thousands_of_paths_or_hashes_that_lead_nowhere_are_cut_short() {
+    let world = World::new(&[1]);
+    let paths = vec![Some((Tree::Accounts, Path::ROOT.child(1))); MAX_ITEMS];
+    let nodes = world.nodes_or_codes(&Request::Nodes { root: world.root(), paths, bytes: ROOMY });
+    assert_eq!(nodes.len(), 4096);
+
+    let hashes = [vec![B256::ZERO; 1023], CODES.map(keccak256).to_vec()].concat();
+    assert_eq!(world.nodes_or_codes(&Request::Codes { hashes, bytes: ROOMY }), [CODES[0]]);
+}
+
+#[test]
+fn no_answer_is_much_over_two_mebibytes_whatever_is_asked() {
+    let world = World::new(&[&[70_000], &[250; 300][..]].concat());
+    let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
+    let storage = Request::Storage { root, accounts: world.keys.clone(), span, bytes };
+    for request in [storage, Request::Accounts { root, span, bytes }] {
+        let size = world.ask(&request, Encoding::Packed).bytes();
+        assert!((2 << 20..(2 << 20) * 12 / 10).contains(&size), "{size}");
+    }
+}
+
+#[test]
+fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
+    let world = World::new(&[5; 10]);
+    let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
+    for request in [
+        Request::Accounts { root, span, bytes },
+        Request::Storage { root, accounts: world.keys.clone(), span, bytes },
+        Request::Codes { hashes: CODES.map(keccak256).to_vec(), bytes },
+        Request::Nodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT)); 2], bytes },
+    ] {
+        let within =
+            |time| answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();
+        let (hurried, whole) = (within(Duration::ZERO), within(Duration::MAX));
+        assert!(!hurried.is_refusal() && hurried.bytes() < whole.bytes(), "{request:?}");
+    }
+}

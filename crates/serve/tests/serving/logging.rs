@@ -1,0 +1,60 @@
+//! The request log says what was served.
+
+use alloy_primitives::keccak256;
+use larkspur_serve::{Entry, Piece, RequestLog, Subject};
+use larkspur_trie::{Path, Span, Tree};
+use larkspur_wire::{Encoding, Request};
+
+use crate::world::{CODES, ROOMY, SLOT_BYTES, World};
+
+/// Serves each request with the log opened anew, as after a restart, and reads the log back.
+fn logged(world: &World, requests: &[Request]) -> Vec<Entry> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for request in requests {
+        let response = world.ask(request, Encoding::Packed);
+        RequestLog::open(file.path()).unwrap().record("peer", request, &response).unwrap();
+    }
+    let text = std::fs::read_to_string(file.path()).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn a_range_is_logged_as_far_as_it_was_served() {
+    let world = World::new(&[10, 1000, 10]);
+    let (root, keys, all) = (world.root(), &world.keys, Span::ALL);
+    let span = all.before(&keys[1]).unwrap();
+    let entries = logged(
+        &world,
+        &[
+            Request::Accounts { root, span, bytes: ROOMY },
+            Request::Storage { root, accounts: keys.clone(), span: all, bytes: 100 * SLOT_BYTES },
+        ],
+    );
+    let Span { first, last } = span;
+    let bytes = 32 + 37 + 10 * SLOT_BYTES;
+    assert_eq!(entries[0].pieces, [Piece::Range { account: None, first, last, bytes }]);
+
+    let last = world.storage[&keys[1]].keys()[100];
+    let whole = Piece::Tree { account: keys[0], bytes: 10 * SLOT_BYTES };
+    let part = Piece::Range { account: Some(keys[1]), first, last, bytes: 101 * SLOT_BYTES };
+    assert_eq!(entries[1].pieces, [whole, part]);
+    assert_eq!((entries[1].kind, entries[1].root), (Subject::Storage, Some(root)));
+}
+
+#[test]
+fn what_was_not_served_is_not_logged_as_served() {
+    let world = World::new(&[1]);
+    let (root, hash, bytes) = (world.root(), keccak256(CODES[1]), ROOMY);
+    let entries = logged(
+        &world,
+        &[
+            Request::Blocks { first: 0, count: 1, bytes },
+            Request::Accounts { root: hash, span: Span::ALL, bytes },
+            Request::Codes { hashes: vec![root, hash], bytes },
+            Request::Nodes { root, paths: vec![None, Some((Tree::Accounts, Path::ROOT))], bytes },
+        ],
+    );
+    assert_eq!(entries[0].pieces, []);
+    assert_eq!(entries[1].pieces, [Piece::Code { hash, bytes: 200 }]);
+    assert!(matches!(entries[2].pieces[..], [Piece::Node { hash, .. }] if hash == root));
+}

@@ -1,0 +1,8 @@
+//! What a real store answers, held against the verifier and against the state that was put in.
+
+mod bounds;
+mod logging;
+mod lookups;
+mod ranges;
+mod roots;
+mod world;
