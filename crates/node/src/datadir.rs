@@ -41,6 +41,16 @@ impl DataDir {
         self.0.join("state")
     }
 
+    /// Where the speed of a join is noted, so that its estimate survives a restart.
+    pub(crate) fn pace(&self) -> PathBuf {
+        self.0.join("pace.json")
+    }
+
+    /// Where a running node clones its store for this ticket, and the file that asks it to.
+    pub fn clone_paths(&self, ticket: u32) -> (PathBuf, PathBuf) {
+        (self.0.join(format!("clone-{ticket}")), self.0.join(format!("clone-{ticket}.wanted")))
+    }
+
     /// Reads the node's key. The folder and the key are made if they are missing.
     pub fn key(&self) -> Result<SecretKey, DataDirError> {
         let path = self.0.join("node.key");
@@ -59,14 +69,16 @@ impl DataDir {
 
     fn make_key(&self, path: &Path) -> io::Result<Vec<u8>> {
         fs::create_dir_all(&self.0)?;
-        // All but one in 2^128 of these numbers are valid keys.
-        let text = alloy_primitives::hex::encode(rand::random::<[u8; 32]>());
+        let text = larkspur_net::random_key().display_secret().to_string();
         // A temporary file is born readable by its owner only.
         let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
-        File::open(&self.0)?.sync_all()?;
+        // The folder may be as new as the key, and then its own name must last too.
+        for folder in [self.0.clone(), self.0.join("..")] {
+            File::open(folder)?.sync_all()?;
+        }
         Ok(text.into_bytes())
     }
 }

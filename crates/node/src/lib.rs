@@ -1,13 +1,18 @@
 //! The Larkspur node: joins a network, follows it, serves other nodes and answers reads.
 
+mod backend;
 mod datadir;
+pub mod http;
+mod monitor;
 mod reason;
 mod settings;
 mod status;
 pub mod units;
 
+pub use backend::Backend;
 pub use datadir::{DataDir, DataDirError};
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Standing};
+pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;
 pub use settings::Settings;
 pub use status::{Peer, Status};

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Parser, value_parser};
+use larkspur_net::Contact;
 
 use crate::units;
 
@@ -26,10 +27,11 @@ pub struct Settings {
 
     /// A node to stay connected to, besides those that discovery finds; may be repeated
     #[arg(long = "peer", value_name = "ENODE", value_delimiter = ',')]
+    #[arg(value_parser = |url: &str| url.parse::<Contact>().map(|_| url.to_owned()))]
     pub peers: Vec<String>,
 
-    /// How many peers to keep
-    #[arg(long, value_name = "N", default_value = "50")]
+    /// The most peers to keep, those that join from us included
+    #[arg(long, value_name = "N", default_value = "150")]
     #[arg(value_parser = value_parser!(u16).range(1..))]
     pub max_peers: u16,
 

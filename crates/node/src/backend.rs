@@ -1,0 +1,22 @@
+//! What the monitor and the HTTP interface need of a node.
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_store::{Reader, View};
+
+use crate::{Reason, Status};
+
+/// A node as seen from outside. Tests put one here whose status they choose.
+pub trait Backend: Send + Sync {
+    /// Its status. This never blocks.
+    fn status(&self) -> Status;
+
+    /// Its store, once that is open.
+    fn reader(&self) -> Option<Reader>;
+
+    /// Its newest root if it is synced at this very moment, and otherwise why it is not.
+    fn readable(&self) -> Result<(TrustedHeader, View), Reason>;
+
+    /// Takes a block from a validator, or says why not.
+    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String>;
+}

@@ -1,0 +1,100 @@
+//! A report in Prometheus's format.
+//!
+//! Every scrape is made afresh from one [`Report`], so metrics cannot disagree with `/status`,
+//! and no other part of the node knows of Prometheus. What is unknown is left out, not zero.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use prometheus::{Counter, Gauge, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
+
+use crate::{Report, Standing, State};
+
+pub(super) fn respond(report: &Report) -> Response {
+    match encode(report) {
+        Ok(text) => ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
+        Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
+    }
+}
+
+fn encode(report: &Report) -> Result<String> {
+    let registry = Registry::new();
+    #[cfg(target_os = "linux")]
+    registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
+    for (opts, value) in gauges(report).into_iter().chain(labelled(report)) {
+        if let Some(value) = value {
+            let gauge = Gauge::with_opts(opts)?;
+            gauge.set(value);
+            registry.register(Box::new(gauge))?;
+        }
+    }
+    for (opts, value) in counters(report) {
+        let counter = Counter::with_opts(opts)?;
+        counter.inc_by(value);
+        registry.register(Box::new(counter))?;
+    }
+    TextEncoder::new().encode_to_string(&registry.gather())
+}
+
+fn named(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("larkspur")
+}
+
+fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
+    let (status, progress) = (&report.status, &report.status.progress);
+    let flag = |flag: bool| Some(f64::from(flag));
+    let count = |count: u64| Some(count as f64);
+    [
+        ("synced", "1 if the node answers reads.", flag(report.state == State::Synced)),
+        ("stuck", "1 if the node cannot go on as things are.", flag(report.advice.is_some())),
+        ("progress_ratio", "How much of the join is done.", Some(report.progress)),
+        ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
+        ("root_number", "The newest root held whole.", status.number.and_then(count)),
+        ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
+        ("stored_bytes", "Leaves and code downloaded.", count(progress.stored_bytes)),
+        ("remaining_bytes", "Leaves and code to come.", progress.remaining_bytes.and_then(count)),
+        ("undurable_bytes", "Verified data not yet durable.", count(status.undurable_bytes)),
+        ("debts", "Accounts that lack storage or code.", count(progress.debts)),
+        ("heal_pending_nodes", "Nodes that healing knows it needs.", count(progress.heal_pending)),
+        ("heal_gaining", "1 if healing outruns the chain.", report.heal_gaining.and_then(flag)),
+        ("disk_free_bytes", "Room on the disk.", report.disk_free_bytes.and_then(count)),
+    ]
+    .map(|(name, help, value)| (named(name, help), value))
+    .into()
+}
+
+fn labelled(report: &Report) -> Vec<(Opts, Option<f64>)> {
+    let reason = named("reason", "1 for what the node is doing or waiting for.");
+    let mut gauges = vec![(reason.const_label("reason", &report.reason_code), Some(1.0))];
+    if let Some(limit) = report.limit {
+        let opts = named("limit", "1 for what holds the join back.");
+        gauges.push((opts.const_label("limit", limit.to_string()), Some(1.0)));
+    }
+    for (standing, label) in [
+        (Standing::Unknown, "unknown"),
+        (Standing::Useful, "useful"),
+        (Standing::Useless, "useless"),
+        (Standing::Liar, "liar"),
+    ] {
+        let peers = report.status.peers.iter().filter(|peer| peer.standing == standing).count();
+        let opts = named("peers", "Connected peers.").const_label("standing", label);
+        gauges.push((opts, Some(peers as f64)));
+    }
+    gauges
+}
+
+fn counters(report: &Report) -> Vec<(Opts, f64)> {
+    let (status, progress) = (&report.status, &report.status.progress);
+    [
+        ("verified_bytes_total", "Leaves and code verified.", progress.verified_bytes as f64),
+        ("heal_bytes_total", "Bytes fetched by healing.", progress.heal_bytes as f64),
+        ("heal_seconds_total", "Time spent healing.", progress.heal_seconds),
+        ("heal_passes_total", "Heal passes begun.", progress.heal_passes as f64),
+        ("pivots_total", "Roots that ranges were verified against.", progress.pivots as f64),
+        ("checkpoints_total", "Checkpoints written.", status.checkpoints as f64),
+        ("disk_wait_seconds_total", "Time requests waited for the disk.", status.disk_wait_seconds),
+        ("served_bytes_total", "State and blocks sent to peers.", status.served_bytes as f64),
+        ("lies_total", "Proven lies from peers.", status.lies as f64),
+    ]
+    .map(|(name, help, value)| (named(name, help), value))
+    .into()
+}

@@ -1,0 +1,29 @@
+//! The two calls that change something. Neither trusts its caller for having reached the port:
+//! a block carries the validators' signatures, and a clone is asked for through the file system.
+
+use std::fs;
+
+use larkspur_chain::SignedHeader;
+use serde_json::{Value, json};
+
+use super::{Error, Params, Site, reads};
+
+/// Takes a signed header in RLP and its block, and returns the header's hash.
+pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Error> {
+    let (header, block) = (params.bytes("header")?, params.bytes("block")?);
+    let header: SignedHeader = alloy_rlp::decode_exact(header)
+        .map_err(|error| Error::Params(format!("the header is no signed header: {error}")))?;
+    let hash = header.header.hash();
+    site.node.submit(header, block).map_err(Error::Refused)?;
+    Ok(json!(hash))
+}
+
+/// Clones the store within the data folder, for a caller who has shown that they can write there.
+pub(super) fn clone_store(site: &Site, params: &mut Params) -> Result<Value, Error> {
+    let (clone, wanted) = site.datadir.clone_paths(params.plain("the ticket must be a number")?);
+    if fs::remove_file(wanted).is_err() {
+        return Err(Error::Refused("no such clone is wanted in this node's data folder".into()));
+    }
+    reads::reader(site)?.clone_to(&clone)?;
+    Ok(json!(true))
+}

@@ -1,0 +1,151 @@
+//! The parameters of a call. One that is wrong is named, with what is allowed.
+
+use std::fmt;
+
+use alloy_primitives::{Address, B256, Bytes, U256, hex};
+use serde::de::{self, DeserializeOwned, Deserializer, SeqAccess, Visitor};
+use serde_json::value::RawValue;
+use serde_json::{Value, from_str};
+
+use super::Error;
+
+/// What go-ethereum allows in one `eth_getProof`.
+const MAX_SLOTS: usize = 1_024;
+
+/// No method takes more.
+const MAX_PARAMS: usize = 3;
+
+/// No way to name a block is half as long.
+const MAX_BLOCK_BYTES: usize = 512;
+
+/// The parameters not yet taken. They stay text until their type is known, since a tree of JSON
+/// values can take thirty times the memory of the request.
+pub(super) struct Params<'a>(std::vec::IntoIter<&'a RawValue>);
+
+/// A block, as a call names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum BlockId {
+    Latest,
+    /// The newest block, provided that it cannot be undone.
+    Final,
+    Number(u64),
+    Hash(B256),
+}
+
+/// The number of a storage slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Slot {
+    pub number: U256,
+    /// Whether it was written with all 64 digits; a proof names it in the same way.
+    pub padded: bool,
+}
+
+impl<'a> Params<'a> {
+    pub(super) fn new(json: Option<&'a str>) -> Result<Self, Error> {
+        let params = list(json.unwrap_or("[]"), MAX_PARAMS).ok_or_else(|| {
+            Error::Params(format!("the parameters must be a list of at most {MAX_PARAMS}"))
+        })?;
+        Ok(Self(params.into_iter()))
+    }
+
+    pub(super) fn address(&mut self) -> Result<Address, Error> {
+        self.take("the address must be 0x and 40 hex digits", |json| {
+            Address::try_from(&bytes(json)?[..]).ok()
+        })
+    }
+
+    pub(super) fn slot(&mut self) -> Result<Slot, Error> {
+        self.take("the slot must be 0x and at most 64 hex digits", slot)
+    }
+
+    pub(super) fn slots(&mut self) -> Result<Vec<Slot>, Error> {
+        let rule = format!("the slots must be a list of at most {MAX_SLOTS} numbers in hex");
+        self.take(&rule, |json| list(json, MAX_SLOTS)?.iter().map(|s| slot(s.get())).collect())
+    }
+
+    pub(super) fn bytes(&mut self, name: &str) -> Result<Bytes, Error> {
+        self.take(&format!("the {name} must be 0x and bytes in hex"), bytes)
+    }
+
+    pub(super) fn plain<T: DeserializeOwned>(&mut self, rule: &str) -> Result<T, Error> {
+        self.take(rule, |json| from_str(json).ok())
+    }
+
+    /// A block; the newest, if it is left out.
+    pub(super) fn block(&mut self) -> Result<BlockId, Error> {
+        if self.0.len() == 0 {
+            return Ok(BlockId::Latest);
+        }
+        self.take("the block must be \"latest\", a number in hex or a block's hash", |json| {
+            block(&from_str(Some(json).filter(|json| json.len() <= MAX_BLOCK_BYTES)?).ok()?)
+        })
+    }
+
+    fn take<T>(&mut self, rule: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T, Error> {
+        self.0.next().and_then(|json| parse(json.get())).ok_or_else(|| Error::Params(rule.into()))
+    }
+}
+
+/// The items of a JSON list, unless there are more than `most`. `null` is an empty list.
+fn list(json: &str, most: usize) -> Option<Vec<&RawValue>> {
+    struct AtMost(usize);
+    impl<'de> Visitor<'de> for AtMost {
+        type Value = Vec<&'de RawValue>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a list")
+        }
+
+        fn visit_unit<E: de::Error>(self) -> Result<Self::Value, E> {
+            Ok(Vec::new())
+        }
+
+        // The parser reports an error for any item that is left unread.
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
+            std::iter::from_fn(|| items.next_element().transpose()).take(self.0).collect()
+        }
+    }
+    serde_json::Deserializer::from_str(json).deserialize_any(AtMost(most)).ok()
+}
+
+/// The digits of `0x…`, if all are hex.
+fn digits(text: &str) -> Option<&str> {
+    text.strip_prefix("0x").filter(|digits| digits.bytes().all(|digit| digit.is_ascii_hexdigit()))
+}
+
+fn bytes(json: &str) -> Option<Bytes> {
+    hex::decode(digits(from_str(json).ok()?)?).ok().map(Bytes::from)
+}
+
+fn slot(json: &str) -> Option<Slot> {
+    let digits = digits(from_str(json).ok()?).filter(|digits| (1..=64).contains(&digits.len()))?;
+    Some(Slot { number: U256::from_str_radix(digits, 16).ok()?, padded: digits.len() == 64 })
+}
+
+/// A tag, a number, a hash, or one of EIP-1898's objects.
+fn block(value: &Value) -> Option<BlockId> {
+    let text = match (value.get("blockNumber"), value.get("blockHash")) {
+        (None, None) if value.is_null() => "latest",
+        (None, None) => value.as_str()?,
+        (Some(inner), None) | (None, Some(inner)) => inner.as_str()?,
+        (Some(_), Some(_)) => return None,
+    };
+    match text {
+        "latest" | "pending" => Some(BlockId::Latest),
+        "safe" | "finalized" => Some(BlockId::Final),
+        "earliest" => Some(BlockId::Number(0)),
+        _ if text.len() == 66 => digits(text)?.parse().ok().map(BlockId::Hash),
+        _ => u64::from_str_radix(digits(text)?, 16).ok().map(BlockId::Number),
+    }
+}
+
+impl fmt::Display for BlockId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Latest => f.write_str("\"latest\""),
+            Self::Final => f.write_str("\"finalized\""),
+            Self::Number(number) => number.fmt(f),
+            Self::Hash(hash) => write!(f, "{hash}"),
+        }
+    }
+}

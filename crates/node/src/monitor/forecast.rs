@@ -1,0 +1,252 @@
+//! One progress figure and one estimate of the time left, for download and healing together.
+//!
+//! The figure comes from what is in the store, and the estimate from that and a small [`Pace`]
+//! that can be saved, so both survive a restart. Nothing here reads a clock.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Phase, Progress, Reason, Status};
+
+/// The part of a join that is set aside for healing until healing itself can be measured.
+const HEAL_PART: f64 = 0.03;
+
+/// The rate is averaged over about this part of the time worked so far: a short join forgets its
+/// slow start quickly, and a long one does not twitch.
+const MEMORY_PART: f64 = 0.2;
+
+/// The bounds of that time: a few replies from every peer, and short enough to notice a link
+/// that has changed for good.
+const MEMORY_SECONDS: (f64, f64) = (2.0, 120.0);
+
+/// A heal pass's own speed outweighs what was expected of it once it has done this share.
+const PRIOR_SHARE: f64 = 0.1;
+
+/// What has been learned about the speed of this join.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pace {
+    /// Bytes stored a second, lately.
+    rate: f64,
+    /// Time spent downloading, over all restarts.
+    seconds: f64,
+}
+
+/// A heal pass. It must repair what changed during the stage before it, so healing converges
+/// when each takes less time than the last.
+#[derive(Clone, Copy, Debug)]
+struct Pass {
+    number: u64,
+    seconds: f64,
+    share: f64,
+    /// How long it was expected to take.
+    expected_seconds: f64,
+    /// How long the stage before it took, or would have taken to finish.
+    previous_seconds: f64,
+}
+
+impl Pass {
+    /// How long it takes from beginning to end.
+    fn whole_seconds(&self) -> f64 {
+        let prior = PRIOR_SHARE * (1.0 - self.share);
+        (self.seconds + self.expected_seconds * prior) / (self.share + prior)
+    }
+
+    /// Unknown while it is too young to be judged, or if nothing came before it.
+    fn gaining(&self) -> Option<bool> {
+        (self.seconds >= MEMORY_SECONDS.0 && self.previous_seconds >= MEMORY_SECONDS.0)
+            .then(|| self.whole_seconds() < self.previous_seconds)
+    }
+}
+
+/// Turns a series of statuses into a forecast.
+#[derive(Debug, Default)]
+pub(crate) struct Forecast {
+    pace: Pace,
+    pass: Option<Pass>,
+    /// The furthest that any pass has come, so that a new one does not set the figure back.
+    healed: f64,
+}
+
+impl Forecast {
+    /// Goes on from the pace of an earlier process.
+    pub(crate) fn resume(pace: Pace) -> Self {
+        Self { pace, ..Self::default() }
+    }
+
+    pub(crate) fn pace(&self) -> Pace {
+        self.pace
+    }
+
+    /// Learns from `seconds` that led from one status to the next. Time spent stuck teaches
+    /// nothing about speed, and is left out.
+    pub(crate) fn observe(&mut self, before: &Status, now: &Status, seconds: f64) {
+        if now.synced() {
+            *self = Self::default();
+        } else if now.reason.advice().is_none() {
+            match now.progress.phase {
+                Phase::Download => self.download(&before.progress, &now.progress, seconds),
+                Phase::Heal => self.heal(&now.progress, seconds),
+                Phase::Follow => {}
+            }
+        }
+    }
+
+    fn download(&mut self, before: &Progress, now: &Progress, seconds: f64) {
+        if before.verified_bytes == 0 {
+            return;
+        }
+        let rate = now.stored_bytes.saturating_sub(before.stored_bytes) as f64 / seconds;
+        self.pace.seconds += seconds;
+        let memory = (self.pace.seconds * MEMORY_PART).clamp(MEMORY_SECONDS.0, MEMORY_SECONDS.1);
+        let weight = (seconds / memory.min(self.pace.seconds)).min(1.0);
+        self.pace.rate += (rate - self.pace.rate) * weight;
+    }
+
+    fn heal(&mut self, now: &Progress, seconds: f64) {
+        let begun = |expected_seconds, previous_seconds| Pass {
+            number: now.heal_passes,
+            seconds: 0.0,
+            share: 0.0,
+            expected_seconds,
+            previous_seconds,
+        };
+        let pass = match self.pass {
+            Some(pass) if pass.number == now.heal_passes => pass,
+            Some(last) => begun(last.whole_seconds() / 2.0, last.whole_seconds()),
+            None => begun(self.pace.seconds * HEAL_PART, self.pace.seconds),
+        };
+        let share = now.heal_share.clamp(0.0, 1.0);
+        self.pass = Some(Pass { seconds: pass.seconds + seconds, share, ..pass });
+        self.healed = self.healed.max(share);
+    }
+
+    /// How much of the join is done, from 0 to 1. It is 1 only when the node is synced.
+    pub(crate) fn done(&self, status: &Status) -> f64 {
+        const ALMOST: f64 = 0.999;
+        let Progress { stored_bytes, remaining_bytes, phase, .. } = status.progress;
+        match (phase, remaining_bytes) {
+            _ if status.synced() => 1.0,
+            (Phase::Download, None) => 0.0,
+            (Phase::Download, Some(remaining)) => {
+                let whole = (stored_bytes as f64 + remaining as f64).max(1.0);
+                (1.0 - HEAL_PART) * stored_bytes as f64 / whole
+            }
+            (Phase::Heal, _) => (1.0 - HEAL_PART * (1.0 - self.healed)).min(ALMOST),
+            (Phase::Follow, _) => ALMOST,
+        }
+    }
+
+    /// The time until the node is synced. There is none while it is stuck or losing ground.
+    pub(crate) fn seconds_left(&self, status: &Status) -> Option<f64> {
+        if status.reason.advice().is_some() || status.reason == Reason::Starting {
+            return None;
+        }
+        match status.progress.phase {
+            _ if status.synced() => Some(0.0),
+            Phase::Download if self.pace.rate >= 1.0 => {
+                let download = status.progress.remaining_bytes? as f64 / self.pace.rate;
+                Some(download + (self.pace.seconds + download) * HEAL_PART)
+            }
+            Phase::Download => None,
+            Phase::Heal => {
+                let pass = self.pass.filter(|pass| pass.gaining() != Some(false))?;
+                Some(pass.whole_seconds() * (1.0 - pass.share))
+            }
+            // What remains is at most a window of blocks, which takes moments.
+            Phase::Follow => Some(0.0),
+        }
+    }
+
+    /// Whether healing repairs the tree faster than the chain changes it, once that can be told.
+    pub(crate) fn gaining(&self, status: &Status) -> Option<bool> {
+        self.pass.filter(|_| status.progress.phase == Phase::Heal)?.gaining()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A join of 100 MB, observed once a second.
+    #[derive(Default)]
+    struct Join {
+        forecast: Forecast,
+        status: Status,
+    }
+
+    impl Join {
+        fn run(&mut self, seconds: u32, reason: Reason, step: impl Fn(&mut Progress)) {
+            for _ in 0..seconds {
+                let before = self.status.clone();
+                self.status.reason = reason.clone();
+                step(&mut self.status.progress);
+                self.forecast.observe(&before, &self.status, 1.0);
+            }
+        }
+
+        fn download(&mut self, seconds: u32, rate: u64) {
+            self.run(seconds, Reason::Downloading, |progress| {
+                progress.verified_bytes += rate;
+                progress.stored_bytes += rate;
+                progress.remaining_bytes = Some(100_000_000 - progress.stored_bytes);
+            });
+        }
+
+        /// A new pass, which has done `share` after `seconds`.
+        fn heal(&mut self, seconds: u32, share: f64) {
+            let progress = &mut self.status.progress;
+            (progress.phase, progress.heal_share) = (Phase::Heal, 0.0);
+            progress.heal_passes += 1;
+            self.run(seconds, Reason::Healing, |p| p.heal_share += share / f64::from(seconds));
+        }
+
+        fn assert_left(&self, seconds: f64) {
+            let left = self.forecast.seconds_left(&self.status).unwrap();
+            assert!((left / seconds - 1.0).abs() < 0.1, "{left} is not about {seconds}");
+        }
+    }
+
+    #[test]
+    fn a_slow_start_is_forgotten_a_quarter_of_the_way_in() {
+        let mut join = Join::default();
+        join.download(5, 100_000);
+        join.download(25, 1_000_000);
+        join.assert_left(77.0);
+    }
+
+    #[test]
+    fn there_is_no_estimate_while_stuck_and_the_old_one_afterwards() {
+        let mut join = Join::default();
+        join.download(50, 1_000_000);
+        join.run(600, Reason::NoPeers, |_| {});
+        assert_eq!(join.forecast.seconds_left(&join.status), None);
+        join.download(1, 1_000_000);
+        join.assert_left(52.0);
+    }
+
+    #[test]
+    fn the_figure_and_the_estimate_survive_a_restart() {
+        let mut join = Join::default();
+        join.download(50, 1_000_000);
+        let done = join.forecast.done(&join.status);
+        join.forecast = Forecast::resume(join.forecast.pace());
+        join.status.progress.verified_bytes = 0;
+        join.run(3, Reason::Downloading, |_| {});
+        assert_eq!(join.forecast.done(&join.status), done);
+        join.assert_left(53.0);
+    }
+
+    #[test]
+    fn healing_is_gaining_while_each_pass_is_shorter_than_the_last() {
+        let mut join = Join::default();
+        join.download(100, 1_000_000);
+        join.heal(20, 0.8);
+        assert_eq!(join.forecast.gaining(&join.status), Some(true));
+        join.assert_left(5.0);
+        let done = join.forecast.done(&join.status);
+
+        join.heal(20, 0.4);
+        assert_eq!(join.forecast.gaining(&join.status), Some(false));
+        assert_eq!(join.forecast.seconds_left(&join.status), None);
+        assert!(done < 1.0 && join.forecast.done(&join.status) == done);
+    }
+}

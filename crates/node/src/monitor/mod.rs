@@ -1,0 +1,188 @@
+//! Watches a node, to say how far it is, how long is left and what it is waiting for.
+//!
+//! A [`Report`] never waits for the disk: what needs the disk is done by a thread of its own.
+
+mod forecast;
+mod history;
+mod limit;
+mod report;
+
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use self::forecast::{Forecast, Pace};
+use self::history::{History, Point};
+pub use self::limit::Limit;
+use self::limit::{Gauge, Sample};
+pub use self::report::{Report, State};
+use crate::{Backend, DataDir, Phase, Reason, Settings, Status, units};
+
+/// How often the counters are read: as often as a person looks.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Disk taken by each byte of leaves and code, with the hashes above them and room to compact.
+const DISK_PER_BYTE: f64 = 1.25;
+
+/// Watches one node until it is dropped.
+pub struct Monitor {
+    node: Arc<dyn Backend>,
+    started: Instant,
+    watch: Mutex<Watch>,
+}
+
+struct Watch {
+    forecast: Forecast,
+    gauge: Gauge,
+    history: History,
+    disk_free_bytes: Option<u64>,
+}
+
+impl Monitor {
+    /// Starts watching, from the pace that an earlier process left in `datadir`.
+    pub fn start(
+        node: Arc<dyn Backend>,
+        datadir: &DataDir,
+        settings: &Settings,
+    ) -> io::Result<Arc<Self>> {
+        let watch = Watch {
+            forecast: Forecast::resume(load_pace(&datadir.pace()).unwrap_or_default()),
+            gauge: Gauge::new(settings.download_rate),
+            history: History::new(),
+            disk_free_bytes: None,
+        };
+        let monitor = Arc::new(Self { node, started: Instant::now(), watch: Mutex::new(watch) });
+
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        repeat("monitor", Arc::downgrade(&monitor), move |monitor| monitor.sample(cores))?;
+        let (datadir, mut saved) = (datadir.clone(), monitor.watch.lock().forecast.pace());
+        repeat("monitor-disk", Arc::downgrade(&monitor), move |monitor| {
+            monitor.visit_disk(&datadir, &mut saved);
+        })?;
+        Ok(monitor)
+    }
+
+    /// What the node has to say now.
+    pub fn report(&self) -> Report {
+        let status = self.node.status();
+        let watch = self.watch.lock();
+        let working = matches!(status.reason, Reason::Downloading | Reason::Healing);
+        let heal_gaining = watch.forecast.gaining(&status);
+        Report {
+            state: if status.synced() { State::Synced } else { State::Syncing },
+            reason: status.reason.to_string(),
+            reason_code: status.reason.code().to_owned(),
+            advice: status.reason.advice().map(str::to_owned),
+            warnings: warnings(&status, watch.disk_free_bytes, heal_gaining),
+            progress: watch.forecast.done(&status),
+            seconds_left: watch.forecast.seconds_left(&status),
+            rate: watch.gauge.rate(|sample| sample.status.progress.verified_bytes as f64),
+            limit: watch.gauge.limit().filter(|_| working),
+            heal_gaining,
+            disk_free_bytes: watch.disk_free_bytes,
+            uptime_seconds: self.started.elapsed().as_secs_f64(),
+            status,
+        }
+    }
+
+    pub(crate) fn history(&self) -> Vec<Point> {
+        self.watch.lock().history.points().to_vec()
+    }
+
+    fn sample(&self, cores: usize) {
+        let status = self.node.status();
+        let seconds = self.started.elapsed().as_secs_f64();
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+
+        let Watch { forecast, gauge, history, .. } = &mut *self.watch.lock();
+        if let Some(last) = gauge.last() {
+            forecast.observe(&last.status, &status, seconds - last.seconds);
+        }
+        history.offer(Point {
+            seconds,
+            verified: status.progress.verified_bytes,
+            healed: status.progress.heal_bytes,
+            served: status.served_bytes,
+        });
+        gauge.observe(Sample { seconds, busy_seconds: cpu.as_secs_f64() / cores as f64, status });
+    }
+
+    fn visit_disk(&self, datadir: &DataDir, saved: &mut Pace) {
+        let free = rustix::fs::statvfs(datadir.path()).ok();
+        let pace = {
+            let mut watch = self.watch.lock();
+            watch.disk_free_bytes = free.map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+            watch.forecast.pace()
+        };
+        // The pace is a convenience: if it is lost, it is measured again within seconds.
+        if pace != *saved && save_pace(&datadir.pace(), pace).is_ok() {
+            *saved = pace;
+        }
+    }
+}
+
+/// Runs `step` on a new thread once every interval, for as long as the monitor lives.
+fn repeat(
+    name: &str,
+    monitor: Weak<Monitor>,
+    mut step: impl FnMut(&Monitor) + Send + 'static,
+) -> io::Result<()> {
+    let run = move || {
+        while monitor.upgrade().map(|monitor| step(&monitor)).is_some() {
+            thread::sleep(SAMPLE_INTERVAL);
+        }
+    };
+    thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
+}
+
+fn load_pace(path: &Path) -> Option<Pace> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+fn save_pace(path: &Path, pace: Pace) -> io::Result<()> {
+    fs::write(path, serde_json::to_vec(&pace)?)
+}
+
+fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>) -> Vec<String> {
+    let mut warnings = Vec::new();
+    let remaining = status.progress.remaining_bytes.unwrap_or(0);
+    let needed = (remaining as f64 * DISK_PER_BYTE) as u64;
+    if let Some(free) = free_bytes.filter(|free| *free < needed)
+        && status.progress.phase == Phase::Download
+    {
+        warnings.push(format!(
+            "The state will not fit the disk: it needs about {} more, and {} is free. Make room; \
+             the node need not be stopped.",
+            units::size(needed),
+            units::size(free),
+        ));
+    }
+    if heal_gaining == Some(false) {
+        warnings.push(
+            "Healing is not gaining on the chain. It needs a faster link, nearer peers or a \
+             higher --download-rate."
+                .to_owned(),
+        );
+    }
+    warnings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_state_that_will_not_fit_is_warned_of_as_soon_as_its_size_is_known() {
+        let mut status = Status::default();
+        assert!(warnings(&status, Some(0), None).is_empty());
+        status.progress.remaining_bytes = Some(8_000_000_000);
+        assert!(warnings(&status, Some(11_000_000_000), None).is_empty());
+        let warned = warnings(&status, Some(9_000_000_000), None);
+        assert!(warned[0].contains("needs about 10.0 GB more, and 9.0 GB is free"));
+    }
+}

@@ -1,0 +1,81 @@
+//! All that a node says about itself: the body of `GET /status`.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Limit;
+use crate::{Status, units};
+
+/// Whether a node answers reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It does not.
+    Syncing,
+    /// It is whole at a fresh root.
+    Synced,
+}
+
+/// A node's status, with what follows from having watched it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether it answers reads.
+    pub state: State,
+    /// What it is doing or waiting for, in words.
+    pub reason: String,
+    /// The same, as a name that never changes.
+    pub reason_code: String,
+    /// What to do about it, if it is stuck.
+    pub advice: Option<String>,
+    /// Trouble ahead, each with what to do about it.
+    pub warnings: Vec<String>,
+    /// How much of the join is done, from 0 to 1.
+    pub progress: f64,
+    /// The time until it is synced, if that can be told.
+    pub seconds_left: Option<f64>,
+    /// Bytes verified a second, lately.
+    pub rate: f64,
+    /// What holds the join back.
+    pub limit: Option<Limit>,
+    /// Whether healing is faster than the chain, while it heals.
+    pub heal_gaining: Option<bool>,
+    /// Room on the data folder's disk.
+    pub disk_free_bytes: Option<u64>,
+    /// The age of this process.
+    pub uptime_seconds: f64,
+    /// The facts that all this rests on.
+    #[serde(flatten)]
+    pub status: Status,
+}
+
+impl Report {
+    /// The time left, in words.
+    pub fn time_left(&self) -> String {
+        match self.seconds_left.and_then(|left| Duration::try_from_secs_f64(left.ceil()).ok()) {
+            Some(left) => format!("{} left", units::time(left)),
+            None => "no estimate".to_owned(),
+        }
+    }
+}
+
+/// One line that says it all.
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let peers = self.status.peers.len();
+        if let (State::Synced, Some(number)) = (self.state, self.status.number) {
+            return write!(f, "synced at block {number}, {peers} peers");
+        }
+        write!(f, "{:.1}%, {}: {}", self.progress * 100.0, self.time_left(), self.reason)?;
+        if let Some(limit) = self.limit {
+            let rate = units::size(self.rate as u64);
+            write!(f, " ({rate}/s from {peers} peers, limited by {limit})")?;
+        }
+        match self.heal_gaining {
+            Some(true) => f.write_str(", gaining on the chain"),
+            Some(false) => f.write_str(", not gaining on the chain"),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The HTTP interface over a real store, for a node whose state each test chooses.
+
+mod common;
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
+use common::{CONTRACT, USER};
+use larkspur::http::{Access, Server, Site};
+use larkspur::{Backend, Monitor, Reason, Settings, Status};
+use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_store::{Reader, Store, View};
+use larkspur_trie::Account;
+use parking_lot::Mutex;
+use serde_json::{Value, from_value, json};
+
+struct Puppet {
+    reader: Reader,
+    reason: Mutex<Reason>,
+}
+
+impl Backend for Puppet {
+    fn status(&self) -> Status {
+        Status { reason: self.reason.lock().clone(), ..Status::default() }
+    }
+
+    fn reader(&self) -> Option<Reader> {
+        Some(self.reader.clone())
+    }
+
+    fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
+        match self.reason.lock().clone() {
+            Reason::Following => Ok(self.reader.latest().unwrap()),
+            reason => Err(reason),
+        }
+    }
+
+    fn submit(&self, _: SignedHeader, _: Bytes) -> Result<(), String> {
+        Err("this node takes no blocks".into())
+    }
+}
+
+/// A synced node that holds blocks 1 and 2.
+struct Served {
+    server: Server,
+    node: Arc<Puppet>,
+    store: Store,
+    dir: tempfile::TempDir,
+}
+
+impl Served {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = common::genesis(&dir.path().join("state"));
+        common::advance(&mut store);
+        common::advance(&mut store);
+        let node = Arc::new(Puppet { reader: store.reader(), reason: Reason::Following.into() });
+        let datadir = dir.path().into();
+        let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
+        let site = Site { node: node.clone(), monitor, network: 7, datadir };
+        let access =
+            Access { hosts: vec!["node.test".into()], origins: vec!["https://app.test".into()] };
+        let server =
+            Server::start(TcpListener::bind("127.0.0.1:0").unwrap(), access, site).unwrap();
+        Self { server, node, store, dir }
+    }
+
+    /// Sends a request as it is written, and returns the status and the whole response.
+    fn send(&self, head: &str, body: &str) -> (u16, String) {
+        let mut socket = TcpStream::connect(self.server.addr()).unwrap();
+        write!(socket, "{}\r\nconnection: close\r\n\r\n{body}", head.replace('\n', "\r\n"))
+            .unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).unwrap();
+        (response[9..12].parse().unwrap(), response)
+    }
+
+    fn get(&self, path: &str) -> (u16, String) {
+        self.send(&format!("GET {path} HTTP/1.1\nhost: localhost"), "")
+    }
+
+    fn post(&self, body: &str) -> Value {
+        let head = format!("{POST}\ncontent-length: {}", body.len());
+        serde_json::from_str(self.send(&head, body).1.split_once("\r\n\r\n").unwrap().1).unwrap()
+    }
+
+    fn result(&self, method: &str, params: Value) -> Value {
+        let answer = self.post(&call(method, params).to_string());
+        answer.get("result").unwrap_or_else(|| panic!("{answer}")).clone()
+    }
+
+    fn fails(&self, method: &str, params: Value, code: i64, words: &str) {
+        let answer = self.post(&call(method, params).to_string());
+        assert!(answer["error"]["code"] == code && answer.to_string().contains(words), "{answer}");
+    }
+}
+
+/// HTTP/1.0, so that the answer is not chunked.
+const POST: &str = "POST / HTTP/1.0\nhost: localhost\ncontent-type: application/json";
+
+fn call(method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params })
+}
+
+/// Each read of the state, at `block`.
+fn reads(block: &Value) -> [(&'static str, Value); 5] {
+    [
+        ("eth_getBalance", json!([USER, block])),
+        ("eth_getTransactionCount", json!([USER, block])),
+        ("eth_getCode", json!([CONTRACT, block])),
+        ("eth_getStorageAt", json!([CONTRACT, "0x1", block])),
+        ("eth_getProof", json!([CONTRACT, ["0x1"], block])),
+    ]
+}
+
+#[test]
+fn reads_return_the_values_of_the_state() {
+    let node = Served::new();
+    let nobody = Address::with_last_byte(1);
+    for (method, params, result) in [
+        ("eth_getBalance", json!([USER]), json!("0x66")),
+        ("eth_getBalance", json!([nobody, "latest"]), json!("0x0")),
+        ("eth_getTransactionCount", json!([USER, "pending"]), json!("0x3")),
+        ("eth_getCode", json!([CONTRACT, "finalized"]), json!("0x6000")),
+        ("eth_getCode", json!([USER]), json!("0x")),
+        ("eth_getStorageAt", json!([CONTRACT, "0x4"]), json!(B256::with_last_byte(5))),
+        ("eth_getStorageAt", json!([CONTRACT, B256::repeat_byte(9)]), json!(B256::ZERO)),
+        ("eth_blockNumber", json!([]), json!("0x2")),
+        ("eth_getBlockByNumber", json!(["0x3", false]), Value::Null),
+        ("eth_chainId", Value::Null, json!("0x7")),
+        ("net_version", json!([]), json!("7")),
+        ("eth_syncing", json!([]), json!(false)),
+    ] {
+        assert_eq!(node.result(method, params), result, "{method}");
+    }
+}
+
+#[test]
+fn an_older_block_is_read_by_its_number_or_its_hash() {
+    let node = Served::new();
+    let hash = node.result("eth_getBlockByNumber", json!(["latest", false]))["parentHash"].clone();
+    assert_eq!(node.result("eth_getBlockByHash", json!([hash, false]))["number"], "0x1");
+    let objects =
+        [json!({ "blockNumber": "0x1" }), json!({ "blockHash": hash, "requireCanonical": true })];
+    for block in [json!("0x1"), hash].into_iter().chain(objects) {
+        assert_eq!(node.result("eth_getBalance", json!([USER, block])), "0x65");
+    }
+}
+
+#[test]
+fn a_block_that_is_not_held_is_an_error_and_never_a_default() {
+    let node = Served::new();
+    for block in [json!("earliest"), json!("0x3"), json!(B256::ZERO)] {
+        for (method, params) in reads(&block) {
+            node.fails(method, params, -32001, "holds blocks 1 to 2");
+        }
+    }
+}
+
+#[test]
+fn reads_are_refused_from_the_moment_that_the_node_is_not_synced() {
+    let node = Served::new();
+    assert_eq!(node.get("/ready").0, 200);
+    *node.node.reason.lock() = Reason::NoFreshRoot { age: None };
+
+    for (method, params) in [json!("latest"), json!("0x1")].iter().flat_map(reads) {
+        node.fails(method, params, -32002, "no fresh root");
+    }
+    node.fails("eth_blockNumber", json!([]), -32002, "syncing");
+    assert_eq!(node.result("eth_syncing", json!([]))["currentBlock"], "0x0");
+    assert_eq!(node.get("/ready").0, 503);
+    let status = node.get("/status").1;
+    assert!(status.contains(r#""state":"syncing""#) && status.contains("clock is right"));
+    assert!(node.get("/metrics").1.contains("larkspur_stuck 1"));
+}
+
+#[test]
+fn proofs_of_presence_and_absence_satisfy_another_library() {
+    let node = Served::new();
+    let verify = |root: B256, key: &[u8], value: Option<Vec<u8>>, proof: &Value| {
+        let proof: Vec<Bytes> = from_value(proof.clone()).unwrap();
+        let path = alloy_trie::Nibbles::unpack(keccak256(key));
+        alloy_trie::proof::verify_proof(root, path, value, &proof).unwrap();
+    };
+    let slots = [B256::with_last_byte(199), B256::with_last_byte(200)];
+    let answer = node.result("eth_getProof", json!([CONTRACT, slots]));
+    let Account { nonce, balance, storage_root, code_hash } =
+        node.store.reader().latest().unwrap().1.account(&keccak256(CONTRACT)).unwrap().unwrap();
+    let fields = ["nonce", "balance", "storageHash", "codeHash"].map(|name| &answer[name]);
+    assert_eq!(json!(fields), json!([U256::from(nonce), balance, storage_root, code_hash]));
+
+    let account =
+        alloy_rlp::encode(alloy_trie::TrieAccount { nonce, balance, storage_root, code_hash });
+    verify(node.store.root(), &CONTRACT[..], Some(account), &answer["accountProof"]);
+    let storage = &answer["storageProof"];
+    verify(storage_root, &slots[0].0, Some(alloy_rlp::encode(200u8)), &storage[0]["proof"]);
+    verify(storage_root, &slots[1].0, None, &storage[1]["proof"]);
+    assert_eq!(json!([storage[0]["value"], storage[1]["value"]]), json!(["0xc8", "0x0"]));
+
+    let nobody = Address::with_last_byte(1);
+    let answer = node.result("eth_getProof", json!([nobody, ["0x01"]]));
+    verify(node.store.root(), &nobody[..], None, &answer["accountProof"]);
+    assert_eq!(answer["storageProof"], json!([{ "key": "0x1", "value": "0x0", "proof": [] }]));
+}
+
+#[test]
+fn a_malformed_call_is_told_what_is_wrong() {
+    let node = Served::new();
+    for (method, params, words) in [
+        ("eth_getBalance", json!([]), "address"),
+        ("eth_getBalance", json!(["0x12"]), "40 hex digits"),
+        ("eth_getBalance", json!({ "address": USER }), "list"),
+        ("eth_getBalance", json!([USER, 1, 2, 3]), "at most 3"),
+        ("eth_getBalance", json!([USER, 2]), "block"),
+        ("eth_getBalance", json!([USER, "0x+2"]), "block"),
+        ("eth_getBalance", json!([USER, "0x10000000000000000"]), "block"),
+        (
+            "eth_getBalance",
+            json!([USER, { "blockNumber": "0x1", "blockHash": B256::ZERO }]),
+            "block",
+        ),
+        ("eth_getStorageAt", json!([CONTRACT, format!("0x{:065}", 1)]), "slot"),
+        ("eth_getProof", json!([CONTRACT, vec!["0x1"; 1_025]]), "at most 1024"),
+        ("larkspur_submitBlock", json!(["0xc0", "0x"]), "header"),
+    ] {
+        node.fails(method, params, -32602, words);
+    }
+    node.fails("eth_call", json!([]), -32601, "Method not found");
+    assert_eq!(node.post("{ not json")["error"]["code"], -32700);
+}
+
+#[test]
+fn requests_and_batches_are_bounded() {
+    let node = Served::new();
+    let batch = |calls| json!(vec![call("eth_getBalance", json!([USER])); calls]).to_string();
+    assert_eq!(node.post(&batch(1_000))[999]["result"], "0x66");
+    assert_eq!(node.post(&batch(1_001))["error"]["code"], -32010);
+    assert_eq!(node.send(&format!("{POST}\ncontent-length: 9000000"), "").0, 413);
+}
+
+#[test]
+fn a_web_page_gets_in_only_by_an_allowed_host_and_origin() {
+    let node = Served::new();
+    let ask = |headers: &str| node.send(&format!("GET /status HTTP/1.1\n{headers}"), "");
+    for (headers, status) in [
+        ("host: [::1]:8545", 200),
+        ("host: NODE.test:8545", 200),
+        ("host: evil.test", 403),
+        ("host: localhost.evil.test", 403),
+        ("host: 127.0.0.1:8545\norigin: http://127.0.0.1:8545", 200),
+        ("host: 127.0.0.1:8545\norigin: http://127.0.0.1:3000", 403),
+        ("host: localhost\norigin: null", 403),
+    ] {
+        assert_eq!(ask(headers).0, status, "{headers}");
+    }
+    let allowed = ask("host: localhost\norigin: https://app.test").1;
+    assert!(allowed.contains("access-control-allow-origin: https://app.test"));
+}
+
+#[test]
+fn the_store_is_cloned_only_for_one_who_can_write_in_the_data_folder() {
+    let node = Served::new();
+    node.fails("larkspur_clone", json!([5]), -32003, "no such clone");
+    std::fs::write(node.dir.path().join("clone-5.wanted"), "").unwrap();
+    node.result("larkspur_clone", json!([5]));
+    assert!(node.dir.path().join("clone-5").is_dir());
+}
