@@ -1,7 +1,13 @@
 //! Test networks: synthetic state, bad peers, links, faults and their checker.
 
 pub mod chain;
+pub mod checker;
 pub mod disk;
 pub mod link;
 pub mod scenario;
 pub mod state;
+
+/// The time in milliseconds since 1970, as headers and logs have it.
+fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

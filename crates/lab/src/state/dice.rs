@@ -18,6 +18,7 @@ pub(crate) enum Topic {
     Shuffle,
     Block,
     Validator,
+    Visit,
 }
 
 /// The odd number nearest to 2^64 over the golden ratio: SplitMix64's step.

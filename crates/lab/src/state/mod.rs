@@ -5,6 +5,7 @@
 //! are needed, so a [`Model`] knows every value at every block while holding only a few bytes for
 //! each contract and each change. It never reads a store, which is why it can judge one.
 
+mod base;
 mod blocks;
 mod dice;
 pub mod dump;
@@ -19,6 +20,7 @@ mod stream;
 mod tests;
 mod zipf;
 
+pub use base::{Base, clone_store, generate};
 pub(crate) use dice::{Dice, Topic};
 pub use genesis::Genesis;
 pub use history::Leaf;

@@ -95,6 +95,11 @@ impl Model {
         change.map_or(first, |change| change.version)
     }
 
+    /// Whether there is such a leaf after block `number`.
+    pub fn exists(&self, leaf: Leaf, number: u64) -> bool {
+        self.version(leaf, narrow(number)).is_some()
+    }
+
     /// An account after block `number`.
     pub fn account(&self, account: u32, number: u64) -> Option<AccountState> {
         let version = self.version(Leaf::Account(account), narrow(number))?;

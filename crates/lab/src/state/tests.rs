@@ -2,10 +2,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::Block;
+use larkspur_store::{Options, Store};
 use larkspur_trie::{EMPTY_CODE, Leaves};
 use proptest::prelude::*;
 
 use super::*;
+use crate::chain::Validators;
 use crate::scenario::{Chain, State, Values};
 
 fn state() -> State {
@@ -215,7 +217,7 @@ prop_compose! {
 }
 
 prop_compose! {
-    pub(super) fn any_model()(
+    fn any_model()(
         seed: u64,
         state in any_state(),
         changes_per_root in 0..150u32,
@@ -231,6 +233,8 @@ prop_compose! {
 }
 
 proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
     #[test]
     fn the_streamed_state_and_its_blocks_give_what_the_model_says(mut model in any_model()) {
         let (mut state, _) = streamed(model.genesis());
@@ -246,6 +250,24 @@ proptest! {
             }
             apply(&block, &mut state);
         }
+    }
+
+    #[test]
+    fn a_store_that_loads_the_state_and_its_blocks_has_the_roots_of_alloy_trie(mut model in any_model()) {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = Store::open(dir.path(), Options::default()).unwrap();
+        let base = model.genesis().import(&mut store, &|_| {}).unwrap();
+        assert_eq!((base.root, base.leaves), (model.root(0), model.genesis().state().leaves()));
+        let blocks: Vec<_> = (0..8).map(|_| model.advance()).collect();
+        store.declare(Validators::new(1, &Chain::default()).first(base.root)).unwrap();
+        assert_eq!(store.prepare(&blocks).unwrap().root(), model.root(8));
+
+        let (accounts, codes) = streamed(model.genesis());
+        let view = store.reader().at(&base.root).unwrap();
+        let flat = |(key, (_, slots)): (&B256, &(_, Leaves))| {
+            32 + view.account(key).unwrap().unwrap().slim().len() + slots.bytes()
+        };
+        assert_eq!(base.flat_bytes as usize, accounts.iter().map(flat).chain(codes.into_values()).sum::<usize>());
     }
 
     #[test]

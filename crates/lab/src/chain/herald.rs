@@ -1,0 +1,160 @@
+//! The chain's end of lark/1: it announces headers, serves recent blocks, and refuses all state.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use larkspur_net::{Contact, Event, Network, PeerId};
+use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response};
+
+use super::audience::{Audience, Role, Step};
+use super::producer::Made;
+use crate::scenario;
+
+/// How often the audience is looked at: soon enough after a kill that no root is late.
+const TICK: Duration = Duration::from_millis(100);
+
+/// An answer ends with the block that passes this, and a peer with this much unread gets no more.
+const MAX_ANSWER_BYTES: u64 = 2 << 20;
+
+/// What the herald hears of.
+pub(super) enum News {
+    Made(Made),
+    Net(Event),
+}
+
+pub(super) struct Herald {
+    network: Network,
+    contacts: Vec<Contact>,
+    audience: Audience,
+    /// The index of the node at each connection.
+    peers: HashMap<PeerId, usize>,
+    /// Consecutive blocks, oldest first.
+    recent: VecDeque<Made>,
+    retained: usize,
+}
+
+impl Herald {
+    pub(super) fn new(
+        network: Network,
+        guests: Vec<(Role, Contact)>,
+        chain: &scenario::Chain,
+    ) -> Self {
+        let roles = guests.iter().map(|(role, _)| *role);
+        Self {
+            network,
+            audience: Audience::new(roles, chain.root_interval, Instant::now()),
+            contacts: guests.into_iter().map(|(_, contact)| contact).collect(),
+            peers: HashMap::new(),
+            recent: VecDeque::new(),
+            retained: chain.retained_roots as usize,
+        }
+    }
+
+    pub(super) fn run(mut self, news: &Receiver<News>) {
+        let mut tick = Instant::now();
+        loop {
+            match news.recv_timeout(tick.saturating_duration_since(Instant::now())) {
+                Ok(News::Made(made)) => self.add(made),
+                Ok(News::Net(event)) => self.hear(event),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= tick {
+                self.seat();
+                tick = Instant::now() + TICK;
+            }
+        }
+    }
+
+    fn seat(&mut self) {
+        for step in self.audience.steps(Instant::now()) {
+            match step {
+                Step::Dial(node) => self.network.dial(self.contacts[node]),
+                Step::Drop(node) => {
+                    let peers = self.peers.iter().filter(|(_, at)| **at == node);
+                    peers.for_each(|(peer, _)| self.network.disconnect(*peer));
+                }
+            }
+        }
+    }
+
+    fn head(&self) -> u64 {
+        self.recent.back().map_or(0, |(header, _)| header.number)
+    }
+
+    /// A producer that has started again tells of blocks that are known already.
+    fn add(&mut self, made: Made) {
+        if made.0.number > self.head() {
+            self.recent.push_back(made);
+            self.recent.drain(..self.recent.len().saturating_sub(self.retained));
+            self.peers.keys().for_each(|peer| self.announce(*peer, 1));
+        }
+    }
+
+    /// Tells `peer` of the newest `count` headers, and which blocks can be had.
+    fn announce(&self, peer: PeerId, count: usize) {
+        let Some((oldest, _)) = self.recent.front() else { return };
+        let newest = self.recent.range(self.recent.len().saturating_sub(count)..);
+        let headers = Gossip::Headers(newest.map(|(header, _)| header.signed().clone()).collect());
+        let holding = Gossip::Holding { roots: None, blocks: Some(oldest.number..=self.head()) };
+        self.network.send(peer, headers.encode());
+        self.network.send(peer, holding.encode());
+    }
+
+    fn hear(&mut self, event: Event) {
+        match event {
+            Event::Connected { peer, info } => {
+                let Some(node) = self.contacts.iter().position(|known| known.id() == info.node)
+                else {
+                    return self.network.disconnect(peer);
+                };
+                self.peers.insert(peer, node);
+                self.audience.seen(node, Instant::now());
+                self.announce(peer, MAX_HEADERS);
+            }
+            Event::Message { peer, raw, .. } => {
+                if self
+                    .answer(peer, &raw)
+                    .is_some_and(|number| number.saturating_add(1) >= self.head())
+                    && let Some(node) = self.peers.get(&peer)
+                {
+                    self.audience.seen(*node, Instant::now());
+                }
+            }
+            Event::Disconnected { peer } => {
+                let left = self.peers.remove(&peer);
+                if let Some(node) = left.filter(|node| !self.peers.values().any(|at| at == node)) {
+                    self.audience.gone(node);
+                }
+            }
+        }
+    }
+
+    /// Answers a request. Returns the newest block that the message shows its sender to have.
+    fn answer(&self, peer: PeerId, raw: &Raw) -> Option<u64> {
+        if let Ok(Gossip::Holding { blocks, .. }) = Gossip::decode(raw) {
+            return Some(*blocks?.end());
+        }
+        let (id, encoding, request) = Request::decode(raw).ok()?;
+        if self.network.backlog(peer) > MAX_ANSWER_BYTES {
+            return None;
+        }
+        let Request::Blocks { first, count, bytes } = request else {
+            self.network.send(peer, Response::refusal(&request).encode(id, encoding));
+            return None;
+        };
+        let (mut blocks, mut sent) = (Vec::new(), 0);
+        let wanted = self.recent.iter().skip_while(|(header, _)| header.number != first);
+        for (header, block) in wanted.take(count as usize) {
+            blocks.push((header.signed().clone(), block.clone()));
+            sent += block.len() as u64;
+            if sent >= bytes.min(MAX_ANSWER_BYTES) {
+                break;
+            }
+        }
+        let newest = blocks.last().map(|(signed, _)| signed.header.number);
+        self.network.send(peer, Response::Blocks(blocks).encode(id, encoding));
+        newest
+    }
+}

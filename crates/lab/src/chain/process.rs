@@ -1,0 +1,148 @@
+//! `larkspur-lab chain`: the process that makes a block each root interval.
+//!
+//! One thread makes blocks and another talks to peers, so a slow disk delays no answer.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use larkspur::DataDir;
+use larkspur_net::{Config, Contact, Network};
+
+use super::audience::Role;
+use super::herald::{Herald, News};
+use super::producer::Producer;
+use crate::scenario::{self, Scenario};
+use crate::state;
+
+/// Makes, signs and announces a scenario's blocks.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The scenario, already scaled.
+    #[arg(long)]
+    scenario: PathBuf,
+    /// The network file.
+    #[arg(long)]
+    network: PathBuf,
+    /// Its key, and its own clone of the base.
+    #[arg(long)]
+    datadir: PathBuf,
+    /// The base, which is cloned again if that clone is lost or damaged.
+    #[arg(long)]
+    base: Option<PathBuf>,
+    /// The log of roots, outside the data folder.
+    #[arg(long)]
+    log: PathBuf,
+    /// The address to dial from.
+    #[arg(long)]
+    listen: SocketAddr,
+    /// Where others reach it.
+    #[arg(long)]
+    advertise: Option<SocketAddr>,
+    /// A file with the enode URL of each honest peer, one a line.
+    #[arg(long)]
+    honest: Option<PathBuf>,
+    /// The same, of the bad peers.
+    #[arg(long)]
+    bad: Option<PathBuf>,
+    /// The same, of the joiners.
+    #[arg(long)]
+    joiners: Option<PathBuf>,
+}
+
+/// Why the chain cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The scenario is bad.
+    #[error(transparent)]
+    Scenario(#[from] scenario::Error),
+    /// The network file is bad.
+    #[error(transparent)]
+    NetworkFile(#[from] larkspur_chain::NetworkError),
+    /// Its key cannot be read.
+    #[error(transparent)]
+    Key(#[from] larkspur::DataDirError),
+    /// It cannot listen, or a peer's URL is malformed.
+    #[error(transparent)]
+    Network(#[from] larkspur_net::Error),
+    /// Its store failed.
+    #[error(transparent)]
+    Store(#[from] larkspur_store::Error),
+    /// Another of its files cannot be used.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// Its store holds no root.
+    #[error("the chain's store is empty")]
+    NoState,
+    /// Its store is at a root that its log lacks.
+    #[error("the chain's store and log are of different runs")]
+    OtherChain,
+}
+
+/// Runs the chain until it is killed.
+pub fn main(args: Args) -> Result<(), Error> {
+    let scenario = Scenario::load(&args.scenario, 1.0)?;
+    let datadir = DataDir::from(&args.datadir);
+    let lists =
+        [(Role::Honest, &args.honest), (Role::Bad, &args.bad), (Role::Joiner, &args.joiners)];
+    let mut guests = Vec::new();
+    for (role, list) in lists {
+        guests.extend(contacts(list.as_deref())?.into_iter().map(|contact| (role, contact)));
+    }
+
+    // It talks only to those whom it dials, and takes no part in discovery.
+    let id = larkspur_chain::Network::parse(&fs::read_to_string(&args.network)?)?.id;
+    let mut config = Config::new(datadir.key()?, id, args.listen);
+    (config.advertise, config.max_peers, config.hungry) = (args.advertise, 0, false);
+    let (news, heard) = channel();
+    let events = news.clone();
+    let network = Network::start(config, move |event| drop(events.send(News::Net(event))))?;
+    let herald = Herald::new(network, guests, &scenario.chain);
+    thread::spawn(move || herald.run(&heard));
+
+    loop {
+        let Err(error) = produce(&scenario, &datadir.state(), &args.log, &news);
+        eprintln!("{error}");
+        match (&error, &args.base) {
+            (Error::NoState | Error::Store(larkspur_store::Error::Damaged(_)), Some(base)) => {
+                fs::remove_dir_all(datadir.state())?;
+                state::clone_store(base, &datadir.state())?;
+            }
+            (Error::Store(_), _) => thread::sleep(scenario.chain.root_interval),
+            _ => return Err(error),
+        }
+    }
+}
+
+fn contacts(list: Option<&Path>) -> Result<Vec<Contact>, Error> {
+    let text = list.map(fs::read_to_string).transpose()?.unwrap_or_default();
+    let parse = |url: &str| url.parse().map_err(|_| larkspur_net::Error::Enode(url.into()).into());
+    text.split_whitespace().map(parse).collect()
+}
+
+/// Makes blocks until the store fails.
+fn produce(
+    scenario: &Scenario,
+    dir: &Path,
+    log: &Path,
+    news: &Sender<News>,
+) -> Result<std::convert::Infallible, Error> {
+    let announce = |made| drop(news.send(News::Made(made)));
+    let mut producer = Producer::open(scenario, dir, log)?;
+    producer.recent(scenario.chain.retained_roots).for_each(announce);
+
+    let interval = scenario.chain.root_interval;
+    let age = Duration::from_millis(crate::now_ms().saturating_sub(producer.head().timestamp_ms));
+    let mut due = Instant::now() + interval.saturating_sub(age);
+    loop {
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        // A pause means no new roots, not a burst of them when it ends.
+        if due.elapsed() > interval / 2 {
+            due = Instant::now();
+        }
+        producer.make(announce)?;
+        due += interval;
+    }
+}

@@ -1,0 +1,244 @@
+//! What a joiner was sent twice, by the request logs of those who served it: promise 3.
+//!
+//! Each piece of each answer is compared with the last that covered the same keys, code or node:
+//!
+//! - With no fault between the two, the second was **hedged**.
+//! - If the first was served as a fault struck, or during it, it was **in flight**: never verified.
+//! - A small piece in which the chain has changed a leaf is healing, and is not counted.
+//! - All else was **refetched**, and is charged to the fault.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, ErrorKind};
+use std::path::Path;
+
+use alloy_primitives::B256;
+use larkspur_serve::{Entry, Piece};
+use larkspur_trie::Span;
+use serde::{Deserialize, Serialize};
+
+use super::Violation;
+use crate::scenario::{Action, Scenario};
+use crate::state::Model;
+
+/// The checkpoint interval that the promise names, unless the scenario sets another.
+const CHECKPOINT_BYTES: u64 = 128 << 20;
+
+/// A log says when an answer left, not when it arrived. It is taken to be in flight for this long.
+const FLIGHT_MS: u64 = 1_000;
+
+/// Healing fetches a changed leaf with its neighbours, a few pages at most. In a larger piece nearly
+/// all leaves are unchanged whatever else it holds.
+const HEALED_PIECE_BYTES: u64 = 16 << 10;
+
+/// A joiner, and the faults that it met with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Joiner {
+    /// What violations call it.
+    pub name: String,
+    /// Its node id, in hex.
+    pub id: String,
+    /// Its checkpoint interval, if not the default.
+    pub checkpoint_bytes: Option<u64>,
+    /// The faults, in the order in which they struck.
+    pub outages: Vec<Outage>,
+}
+
+/// One fault on one node. Times are in milliseconds since 1970.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outage {
+    /// What was done.
+    pub action: Action,
+    /// When it struck.
+    pub from_ms: u64,
+    /// When it was undone, if it was.
+    pub until_ms: Option<u64>,
+}
+
+/// What one joiner was sent more than once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refetch {
+    /// Verified data that was fetched again after a fault although it had not changed.
+    pub refetched_bytes: u64,
+    /// The same, for each outage.
+    pub by_outage: Vec<u64>,
+    /// Data that was on its way when a fault struck.
+    pub in_flight_bytes: u64,
+    /// Data that was asked for twice with no fault between.
+    pub hedged_bytes: u64,
+    /// The outages that cost more than one checkpoint interval, and destroyed no data.
+    pub violations: Vec<Violation>,
+}
+
+/// Works out from `logs` what each of `joiners` was sent again, while the chain ran up to block
+/// `head`. A log that does not exist is of a node that never started.
+pub fn refetched(
+    scenario: &Scenario,
+    head: u64,
+    logs: &[impl AsRef<Path>],
+    joiners: &[Joiner],
+) -> io::Result<Vec<Refetch>> {
+    let hex = |id: &str| id.trim_start_matches("0x").to_ascii_lowercase();
+    let mut served: HashMap<_, Vec<Entry>> =
+        joiners.iter().map(|joiner| (hex(&joiner.id), Vec::new())).collect();
+    for path in logs {
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            opened => opened?,
+        };
+        for line in BufReader::new(file).split(b'\n') {
+            // A kill can tear a line, whose answer was then never sent.
+            if let Ok(entry) = serde_json::from_slice::<Entry>(&line?)
+                && let Some(entries) = served.get_mut(&hex(&entry.peer))
+            {
+                entries.push(entry);
+            }
+        }
+    }
+    let idle = served.values().all(Vec::is_empty);
+    let changed = if idle { Changed::default() } else { Changed::up_to(Model::of(scenario), head) };
+    let count = |joiner: &Joiner| {
+        joiner.count(served.remove(&hex(&joiner.id)).unwrap_or_default(), &changed)
+    };
+    Ok(joiners.iter().map(count).collect())
+}
+
+/// The keys that blocks have changed, each with the account whose storage it is in.
+#[derive(Default)]
+pub(super) struct Changed(BTreeSet<(Option<B256>, B256)>);
+
+impl Changed {
+    pub(super) fn up_to(mut model: Model, head: u64) -> Self {
+        let mut keys = BTreeSet::new();
+        for change in (1..=head).flat_map(|_| model.advance().accounts) {
+            keys.insert((None, change.key));
+            keys.extend(change.slots.keys().iter().map(|slot| (Some(change.key), *slot)));
+        }
+        Self(keys)
+    }
+
+    fn within(&self, account: Option<B256>, span: Span) -> bool {
+        self.0.range((account, span.first)..=(account, span.last)).next().is_some()
+    }
+}
+
+/// What a piece is a part of. A code or a node is always sent whole.
+#[derive(PartialEq, Eq, Hash)]
+enum Whole {
+    Tree(Option<B256>),
+    Code(B256),
+    Node(Option<B256>, alloy_primitives::Bytes, B256),
+}
+
+/// The last time that a span of keys was served.
+#[derive(Clone, Copy)]
+struct Serving {
+    span: Span,
+    /// Its bytes for each share of all keys. Keys are hashes, so they lie evenly.
+    density: f64,
+    time_ms: u64,
+    root: Option<B256>,
+}
+
+/// The servings of one whole, by their first keys. They do not overlap.
+#[derive(Default)]
+struct Cover(BTreeMap<B256, Serving>);
+
+impl Cover {
+    /// Lays `new` over the others, and returns each that it hides with the bytes that they share.
+    fn lay(&mut self, new: Serving) -> Vec<(Serving, u64)> {
+        let before_end = self.0.range(..=new.span.last).rev().map(|(_, old)| *old);
+        let hidden: Vec<_> = before_end.take_while(|old| old.span.overlaps(&new.span)).collect();
+        let hide = |old: Serving| {
+            self.0.remove(&old.span.first);
+            let rests = [old.span.before(&new.span.first), old.span.after(&new.span.last)];
+            self.0.extend(
+                rests.into_iter().flatten().map(|span| (span.first, Serving { span, ..old })),
+            );
+            let (first, last) =
+                (old.span.first.max(new.span.first), old.span.last.min(new.span.last));
+            (old, (Span { first, last }.share() * old.density.min(new.density)).round() as u64)
+        };
+        let shared = hidden.into_iter().map(hide).collect();
+        self.0.insert(new.span.first, new);
+        shared
+    }
+}
+
+impl Joiner {
+    pub(super) fn count(&self, mut entries: Vec<Entry>, changed: &Changed) -> Refetch {
+        let mut total = Refetch { by_outage: vec![0; self.outages.len()], ..Refetch::default() };
+        let mut covers = HashMap::<Whole, Cover>::new();
+        entries.sort_by_key(|entry| entry.time_ms);
+        for Entry { time_ms, root, pieces, .. } in entries {
+            for (whole, span, bytes) in
+                pieces.into_iter().map(place).filter(|p| p.1.first <= p.1.last)
+            {
+                let healed = bytes <= HEALED_PIECE_BYTES
+                    && matches!(whole, Whole::Tree(account) if changed.within(account, span));
+                let new = Serving { span, density: bytes as f64 / span.share(), time_ms, root };
+                for (old, bytes) in covers.entry(whole).or_default().lay(new) {
+                    if !healed || old.root == root {
+                        self.charge(old.time_ms, time_ms, bytes, &mut total);
+                    }
+                }
+            }
+        }
+        total.refetched_bytes = total.by_outage.iter().sum();
+        total.violations = self.violations(&total.by_outage);
+        total
+    }
+
+    /// Accounts for `bytes` that were served at `first_ms`, and again at `again_ms`.
+    fn charge(&self, first_ms: u64, again_ms: u64, bytes: u64, total: &mut Refetch) {
+        let mut between = self.outages.iter().enumerate().filter(|(_, outage)| {
+            outage.from_ms <= again_ms && outage.until_ms.is_none_or(|until_ms| first_ms < until_ms)
+        });
+        // A fault that destroys data loses it for certain. Else one that kills is the likelier, and
+        // of those the first: what came through one crash was durable.
+        let blame = |(_, outage): &(usize, &Outage)| {
+            (!outage.action.destroys_data(), !outage.action.kills())
+        };
+        let Some((culprit, _)) = between.clone().min_by_key(blame) else {
+            return total.hedged_bytes += bytes;
+        };
+        // A node whose disk fails still receives what is sent to it.
+        let severs = |action| !matches!(action, Action::DiskStall | Action::DiskFull);
+        if between
+            .any(|(_, outage)| severs(outage.action) && outage.from_ms <= first_ms + FLIGHT_MS)
+        {
+            total.in_flight_bytes += bytes;
+        } else {
+            total.by_outage[culprit] += bytes;
+        }
+    }
+
+    fn violations(&self, by_outage: &[u64]) -> Vec<Violation> {
+        let limit = self.checkpoint_bytes.unwrap_or(CHECKPOINT_BYTES);
+        let outages = self.outages.iter().zip(by_outage);
+        let over =
+            outages.filter(|(outage, bytes)| **bytes > limit && !outage.action.destroys_data());
+        let violation = |(outage, bytes): (&Outage, _)| Violation {
+            promise: 3,
+            node: self.name.clone(),
+            what: format!(
+                "fetched {bytes} verified bytes again after a {}; its checkpoint interval is {limit}",
+                outage.action
+            ),
+        };
+        over.map(violation).collect()
+    }
+}
+
+fn place(piece: Piece) -> (Whole, Span, u64) {
+    match piece {
+        Piece::Range { account, first, last, bytes } => {
+            (Whole::Tree(account), Span { first, last }, bytes)
+        }
+        Piece::Tree { account, bytes } => (Whole::Tree(Some(account)), Span::ALL, bytes),
+        Piece::Code { hash, bytes } => (Whole::Code(hash), Span::ALL, bytes),
+        Piece::Node { account, path, hash, bytes } => {
+            (Whole::Node(account, path, hash), Span::ALL, bytes)
+        }
+    }
+}

@@ -1,0 +1,118 @@
+use alloy_primitives::B256;
+use larkspur_serve::{Entry, Piece, Subject};
+
+use crate::checker::{Joiner, Outage, Refetch, refetched};
+use crate::scenario::{Action, Scenario};
+use crate::state::Model;
+
+const MB: u64 = 1_000_000;
+
+fn scenario() -> Scenario {
+    let text = "state = { accounts = 50, contracts = 5, slots = 100 }\nchain.wipes_per_root = 0";
+    Scenario::parse(text, 1.0).unwrap()
+}
+
+/// The accounts whose first byte is from `first` to `last`, of which each has a megabyte.
+fn accounts(first: u8, last: u8) -> Piece {
+    let (mut first_key, mut last_key) = (B256::ZERO, B256::repeat_byte(0xff));
+    (first_key[0], last_key[0]) = (first, last);
+    Piece::Range {
+        account: None,
+        first: first_key,
+        last: last_key,
+        bytes: u64::from(last - first + 1) * MB,
+    }
+}
+
+/// What a joiner with a checkpoint interval of 4 MB refetched, when it was served each piece at its
+/// second, at that second's root, and each fault lasted five seconds.
+fn count(faults: &[(u64, Action)], served: &[(u64, Piece)]) -> Refetch {
+    let dir = tempfile::tempdir().unwrap();
+    let line = |peer: &str, (second, piece): &(u64, Piece)| {
+        let (root, pieces) = (Some(B256::repeat_byte(*second as u8)), vec![piece.clone()]);
+        let entry = Entry {
+            time_ms: second * 1_000,
+            peer: peer.into(),
+            kind: Subject::Accounts,
+            root,
+            bytes: 0,
+            pieces,
+        };
+        serde_json::to_string(&entry).unwrap() + "\n"
+    };
+    // Two nodes served it, and another joiner too; one was killed in mid-line; one never ran.
+    let logs = ["a", "b", "c"].map(|name| dir.path().join(name));
+    for (log, parity) in logs.iter().zip([1, 0]) {
+        let own = served.iter().skip(parity).step_by(2);
+        let lines: String =
+            own.flat_map(|served| [line("0xab", served), line("0xcd", served)]).collect();
+        std::fs::write(log, lines + "{\"time_").unwrap();
+    }
+    let outage = |&(second, action): &(u64, Action)| Outage {
+        action,
+        from_ms: second * 1_000,
+        until_ms: Some(second * 1_000 + 5_000),
+    };
+    let outages = faults.iter().map(outage).collect();
+    let joiner =
+        Joiner { name: "new-0".into(), id: "AB".into(), checkpoint_bytes: Some(4 * MB), outages };
+    refetched(&scenario(), 1, &logs, &[joiner]).unwrap().remove(0)
+}
+
+#[test]
+fn only_the_keys_that_are_served_again_count_and_the_interval_is_their_limit() {
+    let again_from = |first| {
+        count(
+            &[(10, Action::Kill)],
+            &[(1, accounts(0, 4)), (2, accounts(5, 9)), (20, accounts(first, 30))],
+        )
+    };
+    assert_eq!(again_from(10), Refetch { by_outage: vec![0], ..Refetch::default() });
+    assert_eq!((again_from(6).refetched_bytes, again_from(6).violations.len()), (4 * MB, 0));
+    assert_eq!((again_from(3).refetched_bytes, again_from(3).violations[0].promise), (7 * MB, 3));
+}
+
+#[test]
+fn hedged_requests_and_replies_in_flight_are_counted_apart() {
+    let served =
+        [(1, accounts(0, 9)), (3, accounts(2, 3)), (12, accounts(10, 19)), (20, accounts(10, 19))];
+    let total = count(&[(10, Action::Cut)], &served);
+    assert_eq!(
+        [total.hedged_bytes, total.in_flight_bytes, total.refetched_bytes],
+        [2 * MB, 10 * MB, 0]
+    );
+    assert_eq!(count(&[(10, Action::DiskFull)], &served).refetched_bytes, 10 * MB);
+}
+
+#[test]
+fn each_fault_has_its_own_limit_and_those_that_destroy_data_have_none() {
+    let served = [
+        (1, accounts(0, 2)),
+        (20, accounts(0, 2)),
+        (40, accounts(0, 2)),
+        (41, accounts(3, 9)),
+        (60, accounts(0, 9)),
+    ];
+    let total = count(
+        &[(10, Action::Kill), (30, Action::PowerLoss), (44, Action::Kill), (50, Action::Wipe)],
+        &served,
+    );
+    assert_eq!((total.by_outage, total.violations), (vec![3 * MB, 3 * MB, 0, 10 * MB], vec![]));
+}
+
+#[test]
+fn a_small_tree_that_the_chain_has_changed_is_not_refetched_but_code_and_other_trees_are() {
+    let block = Model::of(&scenario()).advance();
+    let changed = block.accounts.iter().find(|change| !change.slots.is_empty()).unwrap().key;
+    for (piece, expected) in [
+        (Piece::Tree { account: changed, bytes: 500 }, 0),
+        (Piece::Tree { account: changed, bytes: MB }, MB),
+        (Piece::Tree { account: B256::ZERO, bytes: 500 }, 500),
+        (Piece::Code { hash: B256::ZERO, bytes: 700 }, 700),
+    ] {
+        assert_eq!(
+            count(&[(10, Action::Kill)], &[(1, piece.clone()), (20, piece)]).refetched_bytes,
+            expected
+        );
+    }
+}

@@ -1,0 +1,236 @@
+//! Paying the visits: a thread for each node, so that one that hangs holds up no other.
+//!
+//! The load is fixed for the whole machine. The more nodes there are, the more rarely each is seen.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use alloy_primitives::U256;
+use larkspur_net::Contact;
+use larkspur_wire::Encoding;
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use super::client::Client;
+use super::judge::Judge;
+use super::plan::{self, Window};
+use super::snap::Prober;
+use super::visit::{Answer, Probe, State, Status, Visit};
+use super::{Findings, Note, Target, ranges};
+use crate::now_ms;
+use crate::scenario::Scenario;
+use crate::state::{Dice, Genesis, Topic};
+
+/// The time from one visit to the next, over all joiners and over all servers.
+const JOINER_PACE: Duration = Duration::from_millis(50);
+const SERVER_PACE: Duration = Duration::from_millis(150);
+
+/// No node is seen more often than this, so that what it is measured to cost is its own work.
+const LEAST_PERIOD: Duration = Duration::from_millis(300);
+
+/// A node that restarts can answer too soon for only a moment. So it is seen this often, this many
+/// times, unless it is synced sooner.
+const EAGER_PERIOD: Duration = Duration::from_millis(50);
+const EAGER_VISITS: u32 = 60;
+
+/// One visit in so many also calls as a peer, which costs a handshake.
+const PROBE_EVERY: u32 = 4;
+
+/// Why the checker cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A target's enode URL is malformed.
+    #[error("{0} is not an enode URL")]
+    Enode(String),
+    /// Its own end of the network cannot start.
+    #[error(transparent)]
+    Network(#[from] larkspur_net::Error),
+}
+
+/// Visits nodes until it is finished or dropped.
+pub struct Checker {
+    shared: Arc<Shared>,
+    /// Wakes each node's thread when the node restarts. Dropping it ends the thread.
+    restarts: Vec<Sender<()>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    nodes: Vec<Node>,
+    genesis: Genesis,
+    judge: Mutex<Judge>,
+    prober: Prober,
+    seed: u64,
+}
+
+struct Node {
+    name: String,
+    client: Client,
+    contact: Contact,
+}
+
+impl Checker {
+    /// Starts to visit `targets`, each from when it is noted as started.
+    pub fn start(scenario: &Scenario, targets: Vec<Target>) -> Result<Self, Error> {
+        let node = |Target { name, http, enode, .. }: &Target| {
+            let contact = enode.parse().map_err(|_| Error::Enode(enode.clone()))?;
+            Ok(Node { name: name.clone(), client: Client::new(*http), contact })
+        };
+        let cases = targets.iter().map(|target| (target.name.clone(), target.joiner)).collect();
+        let judge = Judge::new(scenario, cases, now_ms());
+        let shared = Arc::new(Shared {
+            nodes: targets.iter().map(node).collect::<Result<_, Error>>()?,
+            genesis: judge.model.genesis().clone(),
+            judge: Mutex::new(judge),
+            prober: Prober::start()?,
+            seed: scenario.seed,
+        });
+        let spawn = |(node, target): (usize, &Target)| {
+            let pace = if target.joiner { JOINER_PACE } else { SERVER_PACE };
+            let alike = targets.iter().filter(|other| other.joiner == target.joiner).count();
+            let period = (pace * alike as u32).max(LEAST_PERIOD);
+            let (shared, (restart, restarts)) = (shared.clone(), channel());
+            (restart, std::thread::spawn(move || shared.watch(node, period, &restarts)))
+        };
+        let (restarts, threads) = targets.iter().enumerate().map(spawn).unzip();
+        Ok(Self { shared, restarts, threads })
+    }
+
+    fn find(&self, name: &str) -> Option<usize> {
+        self.shared.nodes.iter().position(|node| node.name == name)
+    }
+
+    /// Takes note of what is done to a node. One that is not a target is ignored.
+    pub fn note(&self, name: &str, note: Note) {
+        let Some(node) = self.find(name) else { return };
+        let mut judge = self.shared.judge.lock();
+        judge.note(node, note, now_ms());
+        if note == Note::Started && judge.model.number() > 0 {
+            self.restarts[node].send(()).ok();
+        }
+    }
+
+    /// Visits a node now. If it answers a read rightly, returns that read in words.
+    pub fn first_read(&self, name: &str) -> Option<String> {
+        let node = self.find(name)?;
+        let mut dice = Dice::new(self.shared.seed, Topic::Visit, node as u32, 1);
+        let visit = self.shared.visit(node, false, &mut dice);
+        let number = self.shared.judge.lock().hear(node, &visit)?;
+        let (read, Answer::Result(balance)) = visit.reads.first()? else { return None };
+        let (address, balance) =
+            (self.shared.genesis.address(read.account), U256::deserialize(balance).ok()?);
+        Some(format!("{}({address}) at block {number} = {balance}", read.method.name()))
+    }
+
+    /// Waits for the visits under way, and says what was found. Call it before nodes are stopped.
+    pub fn finish(self) -> Findings {
+        drop(self.restarts);
+        for thread in self.threads {
+            // A checker that has crashed must not pass for one that found nothing.
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        }
+        self.shared.judge.lock().findings()
+    }
+}
+
+impl Shared {
+    fn watch(&self, node: usize, period: Duration, restarts: &Receiver<()>) {
+        let mut dice = Dice::new(self.seed, Topic::Visit, node as u32, 0);
+        let mut eager_visits = 0;
+        loop {
+            // Uneven waits keep the visits out of step with the roots, and with each other.
+            let wait = if eager_visits > 0 { EAGER_PERIOD } else { period };
+            match restarts.recv_timeout(wait.mul_f64(0.5 + dice.unit())) {
+                Ok(()) => eager_visits = EAGER_VISITS,
+                Err(RecvTimeoutError::Timeout) => eager_visits = eager_visits.saturating_sub(1),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if self.judge.lock().started_ms(node).is_none() {
+                continue;
+            }
+            let as_peer = eager_visits > 0 || dice.below(PROBE_EVERY) == 0;
+            let visit = self.visit(node, as_peer, &mut dice);
+            self.judge.lock().hear(node, &visit);
+            if visit.synced_at().next().is_some() {
+                eager_visits = 0;
+            }
+        }
+    }
+
+    fn visit(&self, node: usize, as_peer: bool, dice: &mut Dice) -> Visit {
+        let Node { client, contact, .. } = &self.nodes[node];
+        let mut visit = Visit { sent_ms: now_ms(), ..Visit::default() };
+        visit.before = client.status();
+        visit.status_ms = now_ms().saturating_sub(visit.sent_ms);
+        let Some(status) = visit.before.clone() else { return visit };
+        let window = Window { oldest: visit.oldest(), newest: status.number.unwrap_or(0) };
+
+        visit.first = client.number();
+        visit.ready = client.ready();
+        if status.state == State::Synced {
+            let number = window.any(dice);
+            visit.named = client.hash(number).map(|hash| (number, hash));
+        }
+        let mut reads = {
+            let mut judge = self.judge.lock();
+            judge.reach(window.newest, visit.sent_ms);
+            plan::reads(&judge.model, window, visit.named, dice)
+        };
+        if visit.synced_at().next().is_none() {
+            // Refusals are all alike, and a joiner's time is being measured.
+            reads.truncate(2);
+        }
+        for read in reads {
+            let answer = client.call(read.method.name(), &read.params(&self.genesis));
+            visit.reads.push((read, answer));
+            if matches!(visit.reads.last(), Some((_, Answer::Lost))) {
+                break;
+            }
+        }
+        visit.last = client.number();
+
+        // A node that holds no root yet has nothing to mix up, and needs every slot for its sources.
+        if as_peer && status.root.is_some() {
+            visit.probes = self.probe(contact, &status, window, dice);
+        }
+        visit.after = client.status();
+        visit
+    }
+
+    /// Asks for a root that the node holds, one that it has dropped, and one that never was.
+    fn probe(
+        &self,
+        contact: &Contact,
+        status: &Status,
+        window: Window,
+        dice: &mut Dice,
+    ) -> Vec<Probe> {
+        let mut plans = Vec::new();
+        {
+            let judge = self.judge.lock();
+            let newest_before =
+                |end| judge.roots.range(..end).next_back().map(|(n, root)| (Some(*n), *root));
+            let held = newest_before(window.any(dice).saturating_add(1))
+                .filter(|(n, _)| *n >= status.oldest);
+            let held = held.or(status.root.map(|root| (status.number, root)));
+            let invented = (None, dice.bytes().into());
+            for (number, root) in
+                held.into_iter().chain(newest_before(window.oldest)).chain([invented])
+            {
+                let leaf = plan::leaf(&judge.model, window, dice);
+                let requests = ranges::requests(&judge.model, leaf, root, number.unwrap_or(0));
+                plans.push((number, root, requests));
+            }
+        }
+        let Some(mut call) = self.prober.call(contact) else { return Vec::new() };
+        let encoding = if dice.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
+        let probe = |(number, root, requests)| Probe {
+            number,
+            root,
+            exchanges: call.ask(requests, encoding),
+        };
+        plans.into_iter().map(probe).collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! The first state in a store: the base that a scenario's peers share.
+
+use std::path::Path;
+use std::{fs, io};
+
+use alloy_primitives::B256;
+use larkspur_chain::AccountState;
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Account, EMPTY_ROOT};
+use serde::{Deserialize, Serialize};
+
+use super::{Genesis, Part};
+use crate::chain::{NETWORK_ID, Validators};
+use crate::scenario::Scenario;
+
+/// Progress is told once in this many leaves: a few times a second.
+const PROGRESS_LEAVES: u64 = 1 << 18;
+
+/// What is known of the first state once it has been made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// Its root.
+    pub root: B256,
+    /// Its accounts and slots.
+    pub leaves: u64,
+    /// Its size with nothing else: 32 bytes a key, each slot's value without leading zeros, each
+    /// account in the slim encoding, and each distinct code once.
+    pub flat_bytes: u64,
+}
+
+/// Makes a store in `dir` that holds the scenario's first state as header zero, and closes it. It
+/// depends only on the seed and `[state]`. `progress` is told how many leaves are done.
+pub fn generate(scenario: &Scenario, dir: &Path, progress: &dyn Fn(u64)) -> Result<Base, Error> {
+    let mut store = Store::open(dir, Options { network: NETWORK_ID, ..Options::default() })?;
+    let base = Genesis::new(scenario.seed, &scenario.state).import(&mut store, progress)?;
+    store.declare(Validators::new(scenario.seed, &scenario.chain).first(base.root))?;
+    Ok(base)
+}
+
+/// Copies the folder of a store that nobody is writing to, as a crash would leave it. The files
+/// that hold the data are never changed once written, so they are shared.
+pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in from.read_dir()? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            clone_store(&from, &to)?;
+        } else if from.extension().is_some_and(|ending| ending == "sst" || ending == "blob") {
+            fs::hard_link(from, to)?;
+        } else {
+            fs::copy(from, to)?;
+        }
+    }
+    Ok(())
+}
+
+impl Genesis {
+    /// Loads the state into an empty store. `progress` is told how many leaves are done.
+    pub fn import(&self, store: &mut Store, progress: &dyn Fn(u64)) -> Result<Base, Error> {
+        let mut import = store.import();
+        let (mut leaves, mut told, mut flat_bytes) = (0, 0, 0);
+        // Any hash is as long as any other, so the true storage root is not needed.
+        let mut storage_root = EMPTY_ROOT;
+        self.stream(|part| {
+            if leaves >= told + PROGRESS_LEAVES {
+                told = leaves;
+                progress(leaves);
+            }
+            match part {
+                Part::Code(code) => {
+                    flat_bytes += code.len();
+                    import.code(code)
+                }
+                Part::Slots(account, slots) => {
+                    storage_root = B256::ZERO;
+                    leaves += slots.len() as u64;
+                    flat_bytes += slots.bytes();
+                    slots.iter().try_for_each(|(key, value)| import.slot(*account, *key, value))
+                }
+                Part::Account(key, &AccountState { nonce, balance, code_hash }) => {
+                    let storage_root = std::mem::replace(&mut storage_root, EMPTY_ROOT);
+                    leaves += 1;
+                    flat_bytes += key.len()
+                        + Account { nonce, balance, storage_root, code_hash }.slim().len();
+                    import.account(*key, nonce, balance, code_hash)
+                }
+            }
+        })?;
+        progress(leaves);
+        Ok(Base { root: import.finish()?, leaves, flat_bytes: flat_bytes as u64 })
+    }
+}
