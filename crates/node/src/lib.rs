@@ -2,6 +2,7 @@
 
 mod backend;
 mod datadir;
+pub mod dump;
 pub mod http;
 mod monitor;
 mod reason;

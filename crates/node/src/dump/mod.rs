@@ -1,0 +1,160 @@
+//! A state as a file: go-ethereum's genesis files and dumps in, and a dump out.
+//!
+//! Both directions stream, so memory does not grow with the state. A load is all or nothing: the
+//! store gets its name only once it is whole, and an existing one is never touched.
+
+mod read;
+mod sort;
+mod write;
+
+use std::fs::{self, File};
+use std::io::{self, BufRead};
+use std::path::Path;
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_chain::{AccountState, Block, Header, TrustedHeader};
+use larkspur_store::{Import, Options, Store};
+use larkspur_trie::Account;
+
+use self::read::{Claims, Item};
+use self::sort::{RUN_RECORDS, Sorter};
+pub use self::write::export;
+use crate::DataDir;
+
+/// Why a state could not be loaded or written out.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The file is not a genesis or a dump.
+    #[error(transparent)]
+    Malformed(serde_json::Error),
+    /// An account, or one of its slots, is listed twice.
+    #[error("the account with key {0}, or one of its slots, is listed twice")]
+    Repeated(B256),
+    /// An account names code that is nowhere in the file.
+    #[error("the code of the account with key {0} is missing; was the dump made with --nocode?")]
+    MissingCode(B256),
+    /// The leaves do not have the root that the dump names.
+    #[error(
+        "the dump names the root {stated}, but its leaves give {computed}: it is cut short, or was \
+         made with --nostorage, or by a geth that ran without --cache.preimages"
+    )]
+    OtherRoot {
+        /// What the dump says.
+        stated: B256,
+        /// What its leaves hash to.
+        computed: B256,
+    },
+    /// The genesis is another chain's.
+    #[error("the genesis is for chain {stated}, and the network file for chain {ours}")]
+    OtherChain {
+        /// The genesis file's chain id.
+        stated: u64,
+        /// The network's id.
+        ours: u64,
+    },
+    /// The data folder is taken.
+    #[error("the data folder already has a state, or is being given one")]
+    Occupied,
+    /// There is nothing to export.
+    #[error("the store holds no whole root yet")]
+    NoRoot,
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] larkspur_store::Error),
+    /// A file could not be used.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Makes `datadir`'s store from a genesis file or dump, and returns the header that it holds it as.
+///
+/// That is header 0 of `network`. It follows from the arguments alone, so all who load the same
+/// file agree on it without signatures.
+pub fn load(
+    input: impl BufRead,
+    datadir: &DataDir,
+    network: u64,
+    timestamp_ms: u64,
+) -> Result<TrustedHeader, Error> {
+    fs::create_dir_all(datadir.path())?;
+    let folder = File::open(datadir.path())?;
+    if folder.try_lock().is_err() || datadir.state().exists() {
+        return Err(Error::Occupied);
+    }
+    // A load that was killed may have left this behind.
+    let draft = datadir.path().join("state.loading");
+    fs::remove_dir_all(&draft).ok();
+    let header = Header { network, timestamp_ms, ..Header::default() };
+    let header = build(input, &draft, header).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
+    fs::rename(&draft, datadir.state())?;
+    folder.sync_all()?;
+    Ok(header)
+}
+
+fn build(input: impl BufRead, dir: &Path, mut header: Header) -> Result<TrustedHeader, Error> {
+    let mut store = Store::open(dir, Options { network: header.network, ..Options::default() })?;
+    let mut import = store.import();
+    let mut leaves = Sorter::new(dir, RUN_RECORDS);
+    let claims = gather(input, dir, &mut import, &mut leaves)?;
+    if let Some(stated) = claims.chain_id.filter(|stated| *stated != header.network) {
+        return Err(Error::OtherChain { stated, ours: header.network });
+    }
+    import_in_order(leaves, &mut import)?;
+    header.root = import.finish()?;
+    if let Some(stated) = claims.root.filter(|stated| *stated != header.root) {
+        return Err(Error::OtherRoot { stated, computed: header.root });
+    }
+    if let Some((account, _)) = store.debts().next() {
+        return Err(Error::MissingCode(*account));
+    }
+    header.block_hash = keccak256(Block::default().encode());
+    let header = TrustedHeader::vouched(header, header.hash());
+    store.declare(header.clone())?;
+    Ok(header)
+}
+
+/// A leaf's record is its account's key, one of these tags, and then a slot's key and value or
+/// the slim account. So records sort as the store wants them: each account after its slots.
+const SLOT: u8 = 0;
+const ACCOUNT: u8 = 1;
+
+/// Reads the whole file: code goes to the store at once, and leaves to the sorter.
+fn gather(
+    input: impl BufRead,
+    dir: &Path,
+    import: &mut Import,
+    leaves: &mut Sorter,
+) -> Result<Claims, Error> {
+    // A dump gives an account's address after its slots, of which there may be any number.
+    let mut slots = Sorter::new(dir, RUN_RECORDS);
+    read::read(input, &mut |item| match item {
+        Item::Slot(key, value) => {
+            let zeros = value.iter().take_while(|byte| **byte == 0).count();
+            Ok(slots.push([&key[..], &value[zeros..]].concat())?)
+        }
+        Item::Account(key, AccountState { nonce, balance, code_hash }, code) => {
+            if !code.is_empty() {
+                import.code(&code)?;
+            }
+            slots.drain(|slot| leaves.push([&key[..], &[SLOT], &slot].concat()))?;
+            let account = Account { nonce, balance, code_hash, ..Account::default() };
+            Ok(leaves.push([&key[..], &[ACCOUNT], &account.slim()].concat())?)
+        }
+    })
+}
+
+fn import_in_order(mut leaves: Sorter, import: &mut Import) -> Result<(), Error> {
+    let mut last = None;
+    leaves.drain(|record| {
+        let (account, tag, rest) = (B256::from_slice(&record[..32]), record[32], &record[33..]);
+        let slot = (tag == SLOT).then(|| B256::from_slice(&rest[..32]));
+        if last.replace((account, slot)) == Some((account, slot)) {
+            return Err(Error::Repeated(account));
+        }
+        if let Some(key) = slot {
+            return Ok(import.slot(account, key, &rest[32..])?);
+        }
+        let state = Account::from_slim(rest).map_err(larkspur_store::Error::from)?;
+        Ok(import.account(account, state.nonce, state.balance, state.code_hash)?)
+    })
+}

@@ -1,0 +1,248 @@
+//! Reads go-ethereum's three JSON forms of a state, one leaf at a time.
+//!
+//! A file is a sequence of objects. A genesis file has its accounts under `alloc` and a dump under
+//! `accounts`; in a dump by lines, each account is an object of its own. No more than one slot and
+//! one code are held at once.
+
+use std::fmt;
+use std::io::BufRead;
+
+use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
+use larkspur_chain::AccountState;
+use larkspur_trie::EMPTY_CODE;
+use serde::Deserialize;
+use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
+
+use super::Error;
+
+/// A part of the state. Keys are hashed.
+pub(super) enum Item {
+    /// A slot of the next account. Its value is not zero.
+    Slot(B256, B256),
+    /// An account, with its code if the file has that here.
+    Account(B256, AccountState, Bytes),
+}
+
+/// What a file says about itself, to be checked.
+#[derive(Default)]
+pub(super) struct Claims {
+    pub root: Option<B256>,
+    pub chain_id: Option<u64>,
+}
+
+/// Gives `sink` every item of a file, in the file's order.
+pub(super) fn read(
+    mut input: impl BufRead,
+    sink: &mut dyn FnMut(Item) -> Result<(), Error>,
+) -> Result<Claims, Error> {
+    let mut file = File { sink, claims: Claims::default(), failure: None };
+    let mut json = serde_json::Deserializer::from_reader(&mut input);
+    loop {
+        if let Err(error) = json.deserialize_map(Object { file: &mut file, name: None }) {
+            return Err(file.failure.unwrap_or(Error::Malformed(error)));
+        }
+        // This consumes only white space, so another object can follow.
+        if json.end().is_ok() {
+            return Ok(file.claims);
+        }
+    }
+}
+
+struct File<'a> {
+    sink: &'a mut dyn FnMut(Item) -> Result<(), Error>,
+    claims: Claims,
+    /// The sink's error, which cannot travel through serde.
+    failure: Option<Error>,
+}
+
+impl File<'_> {
+    fn emit<E: de::Error>(&mut self, item: Item) -> Result<(), E> {
+        (self.sink)(item).map_err(|error| E::custom(self.failure.insert(error)))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(field_identifier, rename_all = "camelCase")]
+enum Field {
+    Alloc,
+    Accounts,
+    Config,
+    Next,
+    Root,
+    Address,
+    Key,
+    Nonce,
+    Balance,
+    Code,
+    CodeHash,
+    Storage,
+    HashedStorage,
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Config {
+    chain_id: Option<u64>,
+}
+
+/// An account, or at the top of the file also a genesis or the head of a dump.
+struct Object<'a, 'b> {
+    file: &'a mut File<'b>,
+    /// What it is listed under, unless it is at the top.
+    name: Option<String>,
+}
+
+impl<'de> Visitor<'de> for Object<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(if self.name.is_some() { "an account" } else { "a genesis or a state dump" })
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        let Self { file, name } = self;
+        let (mut draft, mut root, mut has_list) = (Draft::default(), None, false);
+        // A dump lists an account whose address it does not know as `pre(key)`, and repeats the key.
+        if let Some(name) = name.as_ref().filter(|name| !name.starts_with("pre(")) {
+            let bad = |_| de::Error::custom(format!("`{name}` is not an address"));
+            draft.address = Some(name.parse().map_err(bad)?);
+        }
+        while let Some(field) = map.next_key()? {
+            match field {
+                Field::Alloc | Field::Accounts if name.is_none() && !draft.has_slots => {
+                    map.next_value_seed(Map(Accounts(file)))?;
+                    has_list = true;
+                }
+                Field::Config => file.claims.chain_id = map.next_value::<Config>()?.chain_id,
+                Field::Next => return Err(de::Error::custom("this is only one page of a dump")),
+                Field::Root => root = Some(map.next_value()?),
+                Field::Address => draft.address = map.next_value()?,
+                Field::Key => draft.key = map.next_value()?,
+                Field::Nonce => draft.nonce = map.next_value()?,
+                Field::Balance => draft.balance = map.next_value()?,
+                Field::Code => draft.code = map.next_value()?,
+                Field::CodeHash => draft.code_hash = map.next_value()?,
+                Field::Storage | Field::HashedStorage => {
+                    let hashed = matches!(field, Field::HashedStorage);
+                    map.next_value_seed(Map(Slots { file, hashed }))?;
+                    draft.has_slots = true;
+                }
+                _ => drop(map.next_value::<IgnoredAny>()?),
+            }
+        }
+        if draft.is_account() || name.is_some() {
+            return file.emit(draft.finish().map_err(de::Error::custom)?);
+        }
+        if root.is_none() && !has_list {
+            return Err(de::Error::custom("expected `alloc`, `accounts`, `root` or an account"));
+        }
+        file.claims.root = root.or(file.claims.root);
+        Ok(())
+    }
+}
+
+/// An account's fields, which come in any order.
+#[derive(Default)]
+struct Draft {
+    address: Option<Address>,
+    key: Option<B256>,
+    nonce: U64,
+    balance: Option<U256>,
+    code: Bytes,
+    code_hash: Option<B256>,
+    has_slots: bool,
+}
+
+impl Draft {
+    /// A nonce is no sign of one: a genesis has that too.
+    fn is_account(&self) -> bool {
+        self.address.is_some() || self.key.is_some() || self.balance.is_some() || self.has_slots
+    }
+
+    fn finish(self) -> Result<Item, &'static str> {
+        let key = agreed(self.key, self.address.map(keccak256))
+            .ok_or("an account's `key` is not the hash of its address")?
+            .ok_or("an account has neither `address` nor `key`")?;
+        let code_hash =
+            agreed(self.code_hash, (!self.code.is_empty()).then(|| keccak256(&self.code)))
+                .ok_or("an account's `codeHash` is not the hash of its code")?
+                .unwrap_or(EMPTY_CODE);
+        let balance = self.balance.ok_or("an account has no `balance`")?;
+        let state = AccountState { nonce: self.nonce.to(), balance, code_hash };
+        Ok(Item::Account(key, state, self.code))
+    }
+}
+
+/// Whichever hash is known, or `None` if both are and they differ.
+fn agreed(stated: Option<B256>, computed: Option<B256>) -> Option<Option<B256>> {
+    stated.zip(computed).is_none_or(|(a, b)| a == b).then_some(stated.or(computed))
+}
+
+/// Accounts by address.
+struct Accounts<'a, 'b>(&'a mut File<'b>);
+
+impl<'de> Visitor<'de> for Accounts<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("accounts by address")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        while let Some(name) = map.next_key()? {
+            map.next_value_seed(Map(Object { file: self.0, name: Some(name) }))?;
+        }
+        Ok(())
+    }
+}
+
+/// Values by slot number, or by its hash.
+struct Slots<'a, 'b> {
+    file: &'a mut File<'b>,
+    hashed: bool,
+}
+
+impl<'de> Visitor<'de> for Slots<'_, '_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("values by slot")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
+        while let Some((Word(key), Word(value))) = map.next_entry()? {
+            if !value.is_zero() {
+                self.file
+                    .emit(Item::Slot(if self.hashed { key } else { keccak256(key) }, value))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Up to 32 bytes in hex, with or without `0x` and leading zeros.
+#[derive(Deserialize)]
+#[serde(try_from = "Bytes")]
+struct Word(B256);
+
+impl TryFrom<Bytes> for Word {
+    type Error = &'static str;
+
+    fn try_from(bytes: Bytes) -> Result<Self, Self::Error> {
+        let word = (bytes.len() <= B256::len_bytes()).then(|| B256::left_padding_from(&bytes));
+        word.map(Self).ok_or("a slot's key or value is longer than 32 bytes")
+    }
+}
+
+/// Has a visitor read the next value, which must be an object.
+struct Map<V>(V);
+
+impl<'de, V: Visitor<'de>> DeserializeSeed<'de> for Map<V> {
+    type Value = V::Value;
+
+    fn deserialize<D: Deserializer<'de>>(self, json: D) -> Result<V::Value, D::Error> {
+        json.deserialize_map(self.0)
+    }
+}

@@ -1,0 +1,107 @@
+//! Loading genesis files and dumps, and writing a state back out.
+
+use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_trie::TrieAccount;
+use alloy_trie::root::{state_root_unhashed, storage_root_unhashed};
+use larkspur::DataDir;
+use larkspur::dump::{self, Error};
+use larkspur_store::{Options, Store};
+
+const NETWORK: u64 = 5;
+const ONE: Address = Address::repeat_byte(1);
+const TWO: Address = Address::repeat_byte(2);
+
+/// Loads `text` into a new data folder, and checks that a failure leaves nothing in it.
+fn root_of(text: &str) -> Result<B256, Error> {
+    let dir = tempfile::tempdir()?;
+    let loaded = dump::load(text.as_bytes(), &dir.path().into(), NETWORK, 0);
+    assert_eq!(dir.path().read_dir()?.count(), usize::from(loaded.is_ok()));
+    loaded.map(|header| header.root)
+}
+
+fn genesis() -> String {
+    format!(
+        r#"{{"config": {{"chainId": 5}}, "nonce": "0x0000000000000042", "alloc": {{
+            "{TWO}": {{"balance": "0x10", "nonce": "0x2", "code": "0x6001",
+                       "storage": {{"0x01": "0x0007", "02": "00"}}}},
+            "{ONE:x}": {{"balance": "0"}}
+        }}}}"#
+    )
+}
+
+fn expected_root() -> B256 {
+    let contract = TrieAccount {
+        nonce: 2,
+        balance: U256::from(16),
+        storage_root: storage_root_unhashed([(B256::with_last_byte(1), U256::from(7))]),
+        code_hash: keccak256([0x60, 0x01]),
+    };
+    state_root_unhashed([(ONE, TrieAccount::default()), (TWO, contract)])
+}
+
+#[test]
+fn a_genesis_keeps_its_empty_accounts_and_drops_its_zero_slots() {
+    assert_eq!(root_of(&genesis()).unwrap(), expected_root());
+}
+
+#[test]
+fn a_dump_may_name_an_account_after_its_slots_or_by_its_key_alone() {
+    let (root, key) = (expected_root(), keccak256(ONE));
+    let contract = r#""balance": "16", "nonce": 2, "code": "0x6001", "storage": {"0x01": "07"}"#;
+    let empty = format!(r#""balance": "0", "key": "{key}""#);
+    let lines = format!(r#"{{"root": "{root}"}} {{{contract}, "address": "{TWO}"}} {{{empty}}}"#);
+    let object = format!(
+        r#"{{"root": "{root:x}", "accounts": {{"pre({key})": {{{empty}}}, "{TWO}": {{{contract}}}}}}}"#
+    );
+    assert_eq!([root_of(&lines).unwrap(), root_of(&object).unwrap()], [root; 2]);
+}
+
+#[test]
+fn an_export_loads_again_and_a_second_load_harms_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    let datadir = DataDir::from(dir.path());
+    dump::load(genesis().as_bytes(), &datadir, NETWORK, 0).unwrap();
+    let again = dump::load(&br#"{"alloc": {}}"#[..], &datadir, NETWORK, 0);
+    assert!(matches!(again, Err(Error::Occupied)));
+
+    let mut exported = Vec::new();
+    let store = Store::open(datadir.state(), Options::default()).unwrap();
+    dump::export(&store.reader(), &mut exported).unwrap();
+    assert_eq!(root_of(str::from_utf8(&exported).unwrap()).unwrap(), expected_root());
+}
+
+#[test]
+fn a_genesis_cut_short_anywhere_is_refused() {
+    let text = genesis();
+    for len in (0..text.len()).step_by(23) {
+        assert!(matches!(root_of(&text[..len]), Err(Error::Malformed(_))), "cut at {len}");
+    }
+}
+
+#[test]
+fn a_wrong_file_is_refused_with_what_is_wrong() {
+    let account = |fields: &str| format!(r#"{{"address": "{ONE}", "balance": "1"{fields}}}"#);
+    let (zero, long) = (B256::ZERO, "11".repeat(33));
+    for (text, complaint) in [
+        ("[]".into(), "expected a genesis or a state dump at line 1"),
+        (r#"{"config": {}}"#.into(), "expected `alloc`"),
+        (r#"{"config": {"chainId": 6}, "alloc": {}}"#.into(), "for chain 6"),
+        (r#"{"alloc": {"0x12": {"balance": "1"}}}"#.into(), "`0x12` is not an address"),
+        (r#"{"accounts": {}, "next": "0x01"}"#.into(), "only one page"),
+        (r#"{"balance": "1"}"#.into(), "neither `address` nor `key`"),
+        (format!(r#"{{"alloc": {{"{ONE}": {{}}}}}}"#), "no `balance`"),
+        (format!(r#"{{"root": "{zero}"}} {}"#, account("")), "cut short"),
+        (account("").repeat(2), "listed twice"),
+        (account(r#", "storage": {"0x01": "01", "0x0001": "02"}"#), "listed twice"),
+        (account(&format!(r#", "storage": {{"0x01": "{long}"}}"#)), "longer than 32 bytes"),
+        (account(&format!(r#", "key": "{zero}""#)), "not the hash of its address"),
+        (
+            account(&format!(r#", "codeHash": "{zero}", "code": "0x00""#)),
+            "not the hash of its code",
+        ),
+        (account(&format!(r#", "codeHash": "{zero}""#)), "--nocode"),
+    ] {
+        let error = root_of(&text).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{text}: {error}");
+    }
+}
