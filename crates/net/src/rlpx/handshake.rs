@@ -113,8 +113,13 @@ fn derive(ephemeral: B256, initiator_nonce: B256, recipient_nonce: B256) -> Secr
 fn seal(to: &PublicKey, fields: &[&dyn Encodable]) -> Vec<u8> {
     let mut body = list(fields);
     body.resize(body.len() + PADDING_BYTES, 0);
+    packet(to, &body)
+}
+
+/// The handshake packet that carries `body` as it is.
+pub fn packet(to: &PublicKey, body: &[u8]) -> Vec<u8> {
     let prefix = ((body.len() + ecies::OVERHEAD_BYTES) as u16).to_be_bytes();
-    [&prefix[..], &ecies::encrypt(to, &body, &prefix)].concat()
+    [&prefix[..], &ecies::encrypt(to, body, &prefix)].concat()
 }
 
 fn open(key: &SecretKey, packet: &[u8]) -> Result<Vec<u8>, Breach> {

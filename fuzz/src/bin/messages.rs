@@ -1,0 +1,55 @@
+//! Every message of snap/1 and lark/1. What decodes is of the class that its first bytes promised,
+//! is not much larger than its payload, encodes to the same again, and is safe to verify.
+
+#![no_main]
+
+use alloy_primitives::B256;
+use larkspur_fuzz::Item;
+use larkspur_trie::{Span, verify_accounts, verify_storage};
+use larkspur_wire::{Class, Encoding, Gossip, Protocol, Raw, Request, Response};
+
+libfuzzer_sys::fuzz_target!(|payload: Item| {
+    let payload = alloy_primitives::Bytes::from(payload.encode());
+    for protocol in [Protocol::Snap, Protocol::Lark] {
+        for code in 0..=Protocol::LARK_MESSAGES {
+            check(&Raw { protocol, code, payload: payload.clone() });
+        }
+    }
+});
+
+fn check(raw: &Raw) {
+    if let Ok(gossip) = Gossip::decode(raw) {
+        assert_eq!(raw.class(), Ok(Class::Gossip));
+        assert_eq!(gossip.encode(), *raw);
+    }
+    if let Ok((id, encoding, request)) = Request::decode(raw) {
+        assert_eq!(raw.class(), Ok(Class::Request));
+        assert_eq!(Request::decode(&request.encode(id, encoding)), Ok((id, encoding, request)));
+    }
+    if let Ok(response) = Response::decode(raw) {
+        let Ok(Class::Response { id }) = raw.class() else { panic!("{:?}", raw.class()) };
+        let encoding =
+            if raw.protocol == Protocol::Snap { Encoding::Snap } else { Encoding::Packed };
+        assert!(response.bytes() <= 2 * raw.payload.len());
+        assert_eq!(Response::decode(&response.encode(id, encoding)).as_ref(), Ok(&response));
+        assert_proves_nothing(response);
+    }
+}
+
+/// No reply can fit a root of which nobody knows the tree.
+fn assert_proves_nothing(response: Response) {
+    const ROOT: B256 = B256::repeat_byte(1);
+    match response {
+        Response::Accounts { accounts, inline, slots, proof } => {
+            let inline: Vec<_> = inline.iter().map(|tree| (tree.account, tree.slots)).collect();
+            assert!(verify_accounts(ROOT, Span::ALL, &accounts, &inline, slots, &proof).is_err());
+        }
+        Response::Storage { slots, counts, proof } => {
+            let trees = [1, 2, 3].map(|account| (B256::repeat_byte(account), ROOT));
+            if let Ok((proven, _)) = verify_storage(&trees, Span::ALL, slots, &counts, &proof) {
+                assert!(proven.ranges().is_empty());
+            }
+        }
+        Response::Codes(_) | Response::Nodes(_) | Response::Blocks(_) => {}
+    }
+}
