@@ -10,6 +10,8 @@
 mod dialling;
 mod node;
 mod places;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
