@@ -5,11 +5,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use larkspur_wire::eth;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::connection::{self, Link, Throttle};
 use crate::rlpx::Goodbye;
@@ -59,6 +60,7 @@ impl Hub {
 
     /// Does what the roster decides, for ever.
     pub(crate) async fn run(self: Arc<Self>) {
+        let mut ticks = self.ticks(POLL_INTERVAL);
         loop {
             let actions = self.roster.lock().poll(self.started.elapsed());
             for action in actions {
@@ -71,8 +73,19 @@ impl Hub {
                     }
                 }
             }
-            let _ = tokio::time::timeout(POLL_INTERVAL, self.roster_changed.notified()).await;
+            tokio::select! {
+                _ = ticks.tick() => {}
+                () = self.roster_changed.notified() => {}
+            }
         }
+    }
+
+    /// Ticks at once, and then in step with all other timers, so that an idle node wakes seldom.
+    /// Ticks that fall into a pause of this process are skipped.
+    pub(crate) fn ticks(&self, period: Duration) -> Interval {
+        let mut ticks = interval_at(self.started, period);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        ticks
     }
 
     /// Tells the roster something, with the time, and has its decisions carried out.

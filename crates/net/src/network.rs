@@ -84,7 +84,10 @@ impl Network {
 
     /// Says what `peer` is worth, which decides whether it keeps its place.
     pub fn judge(&self, peer: PeerId, standing: Standing) {
-        self.hub.update(|roster, now| roster.judge(now, peer, standing));
+        // A verdict may be repeated with every reply, and then must not cost a round of decisions.
+        if self.hub.inspect(|roster| roster.standing(peer)) != Some(standing) {
+            self.hub.update(|roster, now| roster.judge(now, peer, standing));
+        }
     }
 
     /// A hungry node needs state: it fills all its slots, and swaps useless peers quickly. A fed

@@ -16,8 +16,8 @@ use crate::hub::{Admission, Hub};
 use crate::rlpx::{Breach, DISCONNECT, Frame, Goodbye, HELLO, Hello, Layout};
 use crate::{Contact, PeerInfo, node_id};
 
-/// Three round trips of up to two seconds each, as on a downlink whose queue is full.
-const TIMEOUT_SECONDS: u32 = 6;
+/// Three round trips on a downlink whose queue is full. Other clients allow the same.
+const TIMEOUT_SECONDS: u32 = 5;
 
 /// A connection that is ready for messages.
 pub(super) struct Greeted {
@@ -28,7 +28,7 @@ pub(super) struct Greeted {
 }
 
 pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Greeted, End> {
-    in_time(async {
+    in_time(hub, async {
         let (reader, writer) = socket::dial(hub, contact).await?;
         let greeting = Greeting::new(hub, reader, writer, false);
         greeting.finish(contact.key, contact.addr).await
@@ -37,7 +37,7 @@ pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Greeted, En
 }
 
 pub(super) async fn answer(hub: &Arc<Hub>, stream: TcpStream) -> Result<Greeted, End> {
-    in_time(async {
+    in_time(hub, async {
         let addr = stream.peer_addr()?;
         let (remote, reader, writer) = socket::answer(hub, stream).await?;
         Greeting::new(hub, reader, writer, true).finish(remote, addr).await
@@ -45,10 +45,13 @@ pub(super) async fn answer(hub: &Arc<Hub>, stream: TcpStream) -> Result<Greeted,
     .await
 }
 
-async fn in_time(greeting: impl Future<Output = Result<Greeted, End>>) -> Result<Greeted, End> {
+async fn in_time(
+    hub: &Hub,
+    greeting: impl Future<Output = Result<Greeted, End>>,
+) -> Result<Greeted, End> {
     tokio::select! {
         greeted = greeting => greeted,
-        () = pulse::awake_for(TIMEOUT_SECONDS) => Err(End::Silent),
+        () = pulse::awake_for(hub, TIMEOUT_SECONDS) => Err(End::Silent),
     }
 }
 

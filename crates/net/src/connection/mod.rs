@@ -87,7 +87,7 @@ async fn serve(hub: Arc<Hub>, greeted: Greeted) {
     let mut writing = pin!(write(writer, &link.outbox));
     let (end, may_write) = tokio::select! {
         Err(end) = read(&hub, peer, &link, &mut reader) => (end, true),
-        () = pulse::until_silent(&link) => (End::Silent, true),
+        () = pulse::until_silent(&hub, &link) => (End::Silent, true),
         () = link.outbox.closed() => (End::Closed, true),
         written = &mut writing => (written.map_or_else(End::from, |()| End::Closed), false),
     };

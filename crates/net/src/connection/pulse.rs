@@ -1,13 +1,14 @@
 //! Tells a connection that was cut from one that is only slow.
 //!
 //! Any byte is a sign of life, even in the middle of a message. Time is counted in beats that we
-//! were awake for, so a pause of our own, however long, is one beat. Beats in which we had stopped
+//! were awake for, so a pause of our own, however long, is two at most. Beats in which we had stopped
 //! reading are not counted at all.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::Link;
+use crate::hub::Hub;
 use crate::rlpx::PING;
 
 const BEAT: Duration = Duration::from_secs(1);
@@ -50,10 +51,10 @@ impl Traffic {
 }
 
 /// Pings when needed, and returns when the peer is given up.
-pub(super) async fn until_silent(link: &Link) {
-    let mut pulse = Pulse::default();
+pub(super) async fn until_silent(hub: &Hub, link: &Link) {
+    let (mut pulse, mut beats) = (Pulse::default(), hub.ticks(BEAT));
     loop {
-        awake_for(1).await;
+        beats.tick().await;
         match pulse.beat(&link.traffic) {
             Verdict::Fine => {}
             Verdict::Ping => link.outbox.signal(PING),
@@ -62,10 +63,11 @@ pub(super) async fn until_silent(link: &Link) {
     }
 }
 
-/// Sleeps for `seconds` in which this process was running.
-pub(super) async fn awake_for(seconds: u32) {
-    for _ in 0..seconds {
-        tokio::time::sleep(BEAT).await;
+/// Sleeps for `seconds` in which this process was running, and up to one more.
+pub(super) async fn awake_for(hub: &Hub, seconds: u32) {
+    let mut beats = hub.ticks(BEAT);
+    for _ in 0..seconds + 2 {
+        beats.tick().await;
     }
 }
 

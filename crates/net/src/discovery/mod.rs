@@ -1,10 +1,10 @@
 //! Hears of nodes by discv5, and tells the roster of each at once.
 //!
 //! The `discv5` crate speaks the protocol and keeps the table from which we answer others. Whom we
-//! ask is up to `crawl`: in a burst when the roster wants peers, then ever more slowly while
-//! nothing new turns up, and once a minute when it wants none.
+//! ask is up to `crawl`, and how often to `pace`.
 
 mod crawl;
+mod pace;
 mod record;
 
 use std::collections::HashSet;
@@ -17,27 +17,15 @@ use enr::NodeId;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::Instant;
 use tracing::warn;
 
 use self::crawl::{Crawl, Visit};
+use self::pace::Pace;
 pub use self::record::record;
 use crate::Error;
 use crate::hub::Hub;
 use crate::roster::Sighting;
-
-/// The shortest pause between visits once the burst is spent.
-const TICK: Duration = Duration::from_millis(250);
-
-/// The longest pause while the roster wants peers.
-const SEARCHING_PAUSE: Duration = Duration::from_secs(4);
-
-/// The pause while it wants none.
-const RESTING_PAUSE: Duration = Duration::from_secs(60);
-
-/// Our neighbours are the ones who keep our record. We call on them again after pauses that double
-/// up to this, because nodes that start together miss each other at first.
-const NEIGHBOURS_PAUSE: Duration = Duration::from_secs(600);
 
 /// Requests in flight. Their answers fit a socket's default receive buffer many times over.
 const MAX_QUESTIONS: usize = 64;
@@ -83,12 +71,8 @@ impl Discovery {
             crawl: Crawl::new(local.node_id(), bootnodes),
             recommended,
             says_it_holds_state: !config.hungry,
-            appetite: 0,
-            burst: 0,
-            pause: TICK,
-            last_visit: Instant::now(),
+            pace: Pace::default(),
             started: Instant::now(),
-            neighbours_due: TICK,
             requests: JoinSet::new(),
             checked: HashSet::new(),
         };
@@ -128,15 +112,8 @@ struct Task {
     crawl: Crawl,
     recommended: Option<Vec<Enr>>,
     says_it_holds_state: bool,
-    /// The roster's, when we last looked.
-    appetite: usize,
-    /// How many more nodes may be explored without a pause.
-    burst: usize,
-    pause: Duration,
-    last_visit: Instant,
+    pace: Pace,
     started: Instant,
-    /// When, after `started`, we next call on our neighbours.
-    neighbours_due: Duration,
     requests: JoinSet<Answer>,
     /// The nodes in the table that we have pinged since they came, or since our record changed.
     checked: HashSet<NodeId>,
@@ -153,19 +130,18 @@ impl Task {
             // A full bucket is no failure.
             let _ = self.discv5.add_enr(record.clone());
         }
-        let mut ticks = tokio::time::interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut ticks = self.hub.ticks(pace::SHORTEST_PAUSE);
         loop {
             tokio::select! {
                 _ = ticks.tick() => self.on_tick(),
                 Some(Ok(answer)) = self.requests.join_next() => self.on_answer(answer),
                 Some(event) = events.recv() => self.on_event(event),
             }
-            while self.burst > 0
+            while self.pace.burst > 0
                 && self.requests.len() < MAX_QUESTIONS
                 && let Some(visit) = self.crawl.explore()
             {
-                self.burst -= 1;
+                self.pace.burst -= 1;
                 self.ask(visit);
             }
         }
@@ -173,20 +149,14 @@ impl Task {
 
     fn on_tick(&mut self) {
         let (appetite, fed) = self.hub.inspect(|roster| (roster.appetite(), roster.has_been_fed()));
-        if appetite > self.appetite {
-            (self.burst, self.pause) = (appetite, TICK);
+        let now = self.started.elapsed();
+        self.pace.set_appetite(appetite);
+        if self.pace.take_neighbours(now) {
+            self.pace.burst = self.pace.burst.max(self.crawl.revisit_neighbours());
         }
-        self.appetite = appetite;
-        let age = self.started.elapsed();
-        if age >= self.neighbours_due {
-            self.neighbours_due = age + age.min(NEIGHBOURS_PAUSE);
-            self.burst = self.burst.max(self.crawl.revisit_neighbours());
-        }
-        let pause = if appetite > 0 { self.pause } else { RESTING_PAUSE };
-        if self.last_visit.elapsed() >= pause
+        if self.pace.take_visit(now)
             && let Some(visit) = self.crawl.wander()
         {
-            self.pause = (2 * self.pause).min(SEARCHING_PAUSE);
             self.ask(visit);
         }
         if fed && !self.says_it_holds_state {
@@ -229,12 +199,11 @@ impl Task {
             self.hub.update(|roster, now| roster.hear(now, sighting));
         }
         if self.crawl.learn(record) {
-            self.pause = TICK;
+            self.pace.quicken();
         }
     }
 
     fn ask(&mut self, Visit { record, questions }: Visit) {
-        self.last_visit = Instant::now();
         for distances in questions {
             let answer = self.discv5.find_node_designated_peer(record.clone(), distances);
             let teller = record.clone();

@@ -63,6 +63,10 @@ impl Initiator {
         let fields = &mut Header::decode_bytes(&mut &body[..], true)?;
         let remote_ephemeral = key_from_bytes(B512::decode(fields)?)?;
         let remote_nonce = B256::decode(fields)?;
+        if remote_nonce == self.nonce {
+            // The nonces tell the directions apart, and lark/1 must not use one key for both.
+            return Err(Breach::Malformed);
+        }
         let shared = ecies::agree(&self.ephemeral, &remote_ephemeral);
         let secrets = derive(shared, self.nonce, remote_nonce);
         Ok((Sealer::new(secrets, remote_nonce, &self.auth), Opener::new(secrets, self.nonce, ack)))

@@ -167,6 +167,10 @@ impl Roster {
         if self.hungry || self.seated.len() < wanted { wanted } else { 0 }
     }
 
+    pub(crate) fn standing(&self, peer: PeerId) -> Option<Standing> {
+        Some(self.nodes.get(self.seated.get(&peer)?)?.seat?.standing)
+    }
+
     pub(crate) fn has_been_fed(&self) -> bool {
         self.has_been_fed
     }

@@ -34,6 +34,8 @@ const DIGESTION: Duration = Duration::from_secs(10);
 pub(super) struct Place {
     pub(super) seat: Seat,
     pub(super) merit: Merit,
+    /// What its record promised. A better promise need not wait for a verdict.
+    unjudged: Merit,
     /// Whether it has been here long enough to be dropped for being useless.
     settled: bool,
     /// Whether its address has more than half of all slots.
@@ -46,8 +48,8 @@ impl Place {
         match self.merit {
             Merit::Useful | Merit::Static => false,
             _ if self.crowds_out(ip) => true,
-            Merit::Useless | Merit::Liar => self.settled || merit >= Merit::Useful,
-            Merit::Stranger | Merit::Holder => merit > self.merit,
+            Merit::Useless | Merit::Liar if self.settled => true,
+            _ => merit > self.unjudged,
         }
     }
 
@@ -116,7 +118,8 @@ impl Roster {
                 && now >= seat.since.max(self.appetite_since) + PROBATION;
             let merit = node.merit(if overdue { Standing::Useless } else { seat.standing });
             let crowded = hosts[&host(seat.ip)] > (self.max_peers / 2).max(1);
-            Place { seat, merit, settled: now >= seat.since + tenure, crowded }
+            let unjudged = node.merit(Standing::Unknown);
+            Place { seat, merit, unjudged, settled: now >= seat.since + tenure, crowded }
         };
         let mut places: Vec<_> = self.seats().map(place).collect();
         places.sort_by_key(|place| {

@@ -141,12 +141,16 @@ fn an_endless_stream_of_promising_strangers_does_not_keep_a_misjudged_node_out()
 
 #[test]
 fn a_joiner_in_a_crowd_of_joiners_ends_up_with_all_the_servers() {
-    let mut world = World::new(50, true);
-    world.hear(100..200, false);
-    world.run(1, |_| Some(Unknown));
-    world.hear(0..30, true);
-    world.run(1, |_| Some(Unknown));
-    assert!((0..30).all(|server| world.connected().contains(&server)));
+    for other_joiners in [Unknown, Useless] {
+        let mut world = World::new(50, true);
+        let nature = |n| Some(if n < 30 { Useful } else { other_joiners });
+        world.hear(100..200, false);
+        world.hear([0], true);
+        world.run(1, nature);
+        world.hear(1..30, true);
+        world.run(1, nature);
+        assert!((0..30).all(|server| world.connected().contains(&server)));
+    }
 }
 
 #[test]
