@@ -19,4 +19,7 @@ pub trait Backend: Send + Sync {
 
     /// Takes a block from a validator, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String>;
+
+    /// Tells it that a read of its store failed, so that damage is repaired.
+    fn read_failed(&self, _error: &larkspur_store::Error) {}
 }

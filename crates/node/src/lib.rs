@@ -2,6 +2,7 @@
 
 mod backend;
 mod datadir;
+pub mod driver;
 pub mod dump;
 pub mod http;
 mod monitor;

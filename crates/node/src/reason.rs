@@ -38,6 +38,8 @@ pub enum Reason {
     DiskStalled,
     /// The store failed in another way; the text says how.
     DiskFailed(String),
+    /// The store is damaged, and what is sound is being copied to a new one.
+    Repairing,
     /// The last stop was unclean, and the files are being checked.
     CheckingFiles,
     /// Ranges and code are arriving.
@@ -63,6 +65,7 @@ impl Reason {
             Self::DiskFull => "disk_full",
             Self::DiskStalled => "disk_stalled",
             Self::DiskFailed(_) => "disk_failed",
+            Self::Repairing => "repairing",
             Self::CheckingFiles => "checking_files",
             Self::Downloading => "downloading",
             Self::Healing => "healing",
@@ -96,6 +99,7 @@ impl Reason {
                 "Check the data folder's disk: see the kernel's log, and what else is using it."
             }
             Self::Starting
+            | Self::Repairing
             | Self::CheckingFiles
             | Self::Downloading
             | Self::Healing
@@ -123,6 +127,7 @@ impl fmt::Display for Reason {
             Self::DiskFull => f.write_str("the disk is full"),
             Self::DiskStalled => f.write_str("the disk is not taking writes"),
             Self::DiskFailed(how) => write!(f, "the disk failed: {how}"),
+            Self::Repairing => f.write_str("repairing damage found on the disk"),
             Self::CheckingFiles => f.write_str("checking the files after an unclean stop"),
             Self::Downloading => f.write_str("downloading the state"),
             Self::Healing => f.write_str("healing what changed during the download"),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_chain::Network;
+use larkspur_chain::{Network, TrustedHeader};
 use larkspur_wire::{Class, Gossip};
 
 use crate::dispatch::Pending;
@@ -68,7 +68,7 @@ pub struct Engine {
     pub(crate) blocks: Blocks,
     /// When the newest header came, and the last useful reply.
     pub(crate) heard_at: Duration,
-    pub(crate) served_at: Option<Duration>,
+    pub(crate) served_at: Duration,
     pub(crate) serving: bool,
     /// What peers were last told that we hold.
     pub(crate) told: Gossip,
@@ -101,7 +101,7 @@ impl Engine {
             headers: Headers::new(config.network.retained_roots),
             blocks: Blocks::default(),
             heard_at: Duration::ZERO,
-            served_at: None,
+            served_at: Duration::ZERO,
             serving: false,
             told: Gossip::Holding { roots: None, blocks: None },
             hungry: None,
@@ -122,6 +122,11 @@ impl Engine {
     /// The recent blocks, from which other nodes' requests for them are answered.
     pub fn blocks(&self) -> Blocks {
         self.blocks.clone()
+    }
+
+    /// The newest trusted header that it has heard of.
+    pub fn head(&self) -> Option<&TrustedHeader> {
+        self.headers.newest()
     }
 
     /// Takes in an event. Call [`Self::poll`] after one or several.

@@ -40,7 +40,7 @@ pub use blocks::Blocks;
 pub use check::{Check, Checked};
 pub use engine::{Config, Engine, TICK};
 pub use event::{Action, Event, PeerId, Resume};
-pub use fresh::Freshness;
+pub use fresh::{CatchUp, Freshness};
 pub use peer::Standing;
 pub use progress::{Cell, Giant, Phase, Progress};
 pub use report::{PeerReport, Report};

@@ -139,7 +139,7 @@ impl Engine {
             _ => peer.succeeded(),
         }
         peer.delivered(bytes, assignment.expected_bytes, arrived.took);
-        self.served_at = Some(self.now);
+        self.served_at = self.now;
     }
 
     /// Records a proven lie.

@@ -28,8 +28,8 @@ pub struct Report {
     pub head: Option<TrustedHeader>,
     /// How long ago it came.
     pub heard_ago: Duration,
-    /// How long ago a peer last sent something that verified.
-    pub served_ago: Option<Duration>,
+    /// How long ago a peer last sent something that verified, or else the engine started.
+    pub served_ago: Duration,
     /// Verified data that is not yet durable.
     pub undurable_bytes: u64,
     /// Checkpoints written.
@@ -127,7 +127,7 @@ impl Engine {
                 .map_or_else(|| self.progress.clone(), |work| self.progress_of(work)),
             head: self.headers.newest().cloned(),
             heard_ago: self.now - self.heard_at,
-            served_ago: self.served_at.map(|at| self.now - at),
+            served_ago: self.now - self.served_at,
             undurable_bytes: self.work.as_ref().map_or(0, |work| work.backlog.bytes() as u64),
             checkpoints: self.tally.checkpoints,
             held_back: self.tally.held_back_for,

@@ -1,0 +1,99 @@
+//! The store's folder: knowing whether the last stop was clean, and replacing a damaged store.
+//!
+//! Each step is one rename followed by a sync, and opening finishes what a crash interrupted.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use larkspur_store::{Error, Options, Result, Rocks, Store};
+use tracing::{info, warn};
+
+use crate::DataDir;
+
+/// In the store's folder from before its first write until it has been closed cleanly.
+const RUNNING: &str = "RUNNING";
+
+pub(super) struct Folder {
+    parent: PathBuf,
+    state: PathBuf,
+    /// Where a new store is filled from a damaged one.
+    salvaged: PathBuf,
+    /// Where the damaged one goes.
+    damaged: PathBuf,
+    options: Options,
+}
+
+impl Folder {
+    pub(super) fn new(datadir: &DataDir, options: Options) -> Self {
+        let state = datadir.state();
+        let [salvaged, damaged] =
+            ["salvaged", "damaged"].map(|suffix| state.with_extension(suffix));
+        Self { parent: datadir.path().to_owned(), state, salvaged, damaged, options }
+    }
+
+    /// The outer error is the operator's to put right. The inner one the node can get over.
+    pub(super) fn open_at_start(&self) -> Result<Result<Store>> {
+        match self.open() {
+            Err(error @ (Error::Damaged(_) | Error::Full)) => Ok(Err(error)),
+            opened => opened.map(Ok),
+        }
+    }
+
+    pub(super) fn open(&self) -> Result<Store> {
+        if !self.state.exists() && self.salvaged.exists() {
+            self.rename(&self.salvaged, &self.state)?;
+        }
+        let store = Store::open(&self.state, self.options.clone())?;
+        File::open(&self.parent)?.sync_all()?;
+        Ok(store)
+    }
+
+    /// Returns whether the last stop was clean.
+    pub(super) fn mark_running(&self) -> Result<bool> {
+        let clean = !self.state.join(RUNNING).exists();
+        File::create(self.state.join(RUNNING))?.sync_all()?;
+        File::open(&self.state)?.sync_all()?;
+        Ok(clean)
+    }
+
+    pub(super) fn mark_stopped(&self) -> Result<()> {
+        Ok(fs::remove_file(self.state.join(RUNNING))?)
+    }
+
+    /// Replaces a damaged store by one with every leaf that can still be read, or by none if it
+    /// cannot be opened at all.
+    pub(super) fn repair(&self, go_on: impl Fn() -> bool) -> Result<()> {
+        remove(&self.damaged)?;
+        let old = match Rocks::open(&self.state, self.options.cache_bytes) {
+            Err(Error::Damaged(why)) => {
+                remove(&self.salvaged)?;
+                let aside = self.damaged.display();
+                warn!(
+                    "the store cannot be opened ({why}); it is set aside as {aside}, and the node starts afresh"
+                );
+                return self.rename(&self.state, &self.damaged);
+            }
+            old => old?,
+        };
+        info!("copying what is sound to a new store; what is lost will be fetched again");
+        remove(&self.salvaged)?;
+        if !Store::open(&self.salvaged, self.options.clone())?.salvage(&old, go_on)? {
+            return Err(Error::Io("the repair was interrupted".into()));
+        }
+        drop(old);
+        self.rename(&self.state, &self.damaged)?;
+        self.rename(&self.salvaged, &self.state)?;
+        Ok(remove(&self.damaged)?)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> Result<()> {
+        fs::rename(from, to)?;
+        Ok(File::open(&self.parent)?.sync_all()?)
+    }
+}
+
+fn remove(dir: &Path) -> io::Result<()> {
+    fs::remove_dir_all(dir)
+        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,111 @@
+//! The store's thread: it opens the store, makes the engine's writes, and opens it again if it fails.
+//!
+//! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the last
+//! checkpoint. A full disk is reopened until there is room, and a damaged one is salvaged first.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use larkspur_store::{Error, Reader, Result, Store};
+use larkspur_sync::{Event, Resume, TICK};
+use tracing::{info, warn};
+
+use super::folder::Folder;
+use super::pump::{Input, Lines};
+use super::shared::{DiskState, Shared};
+
+/// How often a disk that has failed is tried again.
+const RETRY: Duration = Duration::from_millis(500);
+
+pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
+    let (mut damaged, mut last_failure) = (false, None);
+    loop {
+        let Err(failure) = opened.and_then(|store| keep(shared, folder, store)) else { return };
+        damaged |= matches!(failure, Error::Damaged(_));
+        // Reads that were under way keep the files locked for a moment.
+        if failure != Error::Locked {
+            if last_failure.replace(failure.clone()).as_ref() != Some(&failure) {
+                warn!(
+                    "{failure}; nothing that was checkpointed is lost, and the store will be reopened"
+                );
+            }
+            shared.disk.write().failure = Some(failure);
+        }
+        thread::sleep(RETRY);
+        if shared.is_stopping() {
+            return;
+        }
+        let repaired = if damaged { folder.repair(|| !shared.is_stopping()) } else { Ok(()) };
+        damaged &= repaired.is_err();
+        opened = repaired.and_then(|()| folder.open());
+    }
+}
+
+/// Runs one opening of the store, until the node stops or the store fails.
+fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
+    let (checked, reader) = (folder.mark_running()?, store.reader());
+    let (writes, write_queue) = crossbeam_channel::unbounded();
+    let (checkpoints, checkpoint_queue) = crossbeam_channel::unbounded();
+    *shared.disk.write() =
+        DiskState { reader: Some(reader.clone()), checked, ..DiskState::default() };
+    shared.send(Input::Opened(Resume::of(&store), Lines { writes, checkpoints }));
+    thread::scope(|scope| {
+        if !checked {
+            scope.spawn(|| check_files(shared, &reader));
+        }
+        scope.spawn(|| {
+            work_off(shared, 0, checkpoint_queue, |()| {
+                reader.checkpoint().map(|()| Event::Checkpointed)
+            })
+        });
+        work_off(shared, 1, write_queue, |write| write.run(&mut store).map(Event::Stored));
+    });
+    shared.tell(Event::Closed);
+
+    let DiskState { failure, checked, .. } = std::mem::take(&mut *shared.disk.write());
+    shared.disk.write().failure.clone_from(&failure);
+    failure.map_or(Ok(()), Err)?;
+    reader.checkpoint()?;
+    drop((store, reader));
+    if checked { folder.mark_stopped() } else { Ok(()) }
+}
+
+fn goes_on(shared: &Shared) -> bool {
+    !shared.is_stopping() && shared.disk.read().reader.is_some()
+}
+
+/// Runs each job in `queue` and tells the engine. `slot` is where it says since when it is busy.
+fn work_off<T>(
+    shared: &Shared,
+    slot: usize,
+    queue: Receiver<T>,
+    mut run: impl FnMut(T) -> Result<Event>,
+) {
+    while goes_on(shared) {
+        let job = match queue.recv_timeout(TICK * 2) {
+            Ok(job) => job,
+            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Disconnected) => return,
+        };
+        shared.disk.write().busy_since[slot] = Some(Instant::now());
+        match run(job) {
+            Ok(event) => shared.tell(event),
+            Err(error) => shared.fail(error),
+        }
+        shared.disk.write().busy_since[slot] = None;
+    }
+}
+
+/// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
+/// read before anything is answered from them. The download goes on meanwhile.
+fn check_files(shared: &Shared, reader: &Reader) {
+    match reader.scrub(|| goes_on(shared)) {
+        Ok(false) => {}
+        Ok(true) => {
+            info!("the last stop was unclean; the files have been checked, and are sound");
+            shared.disk.write().checked = true;
+        }
+        Err(error) => shared.fail(error),
+    }
+}

@@ -1,0 +1,270 @@
+//! The thin shell around the engine: the threads that run its actions, and the way between them.
+//!
+//! ```text
+//!   net ──replies, gossip──▶ pump (the engine) ──checks──▶ rayon ──▶ pump
+//!    │                          └──writes, checkpoints──▶ keeper (the store) ──▶ pump
+//!    └───requests──▶ server (a fair queue, and readers of the store) ──▶ net
+//! ```
+//!
+//! Only the keeper ever writes to the disk, so a stalled one holds up neither peers nor `/status`.
+
+mod folder;
+mod keeper;
+mod pump;
+mod server;
+mod shared;
+mod why;
+
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use alloy_primitives::{Bytes, keccak256};
+use larkspur_chain::{Block, Network, SignedHeader, TrustedHeader};
+use larkspur_serve::RequestLog;
+use larkspur_store::{Options, Reader, View};
+use larkspur_sync::{Config, Engine, Event, Freshness};
+use larkspur_wire::{Class, eth};
+use parking_lot::Mutex;
+
+use self::folder::Folder;
+use self::pump::Input;
+use self::server::Server;
+use self::shared::Shared;
+use crate::{Backend, DataDir, DataDirError, Peer, Reason, Settings, Status};
+
+/// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
+/// three times over: as a reply, as leaves, and in the engine's memtable.
+const BACKLOG_SHARE: u64 = 6;
+
+/// The share of it that is the store's cache.
+const CACHE_SHARE: u64 = 24;
+
+/// How long a validator's call waits for its block to be applied.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Why a node did not start. Nothing on disk has been harmed.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The data folder cannot be used.
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
+    /// The store is locked, or not this network's or this version's.
+    #[error("cannot use {0}: {1}")]
+    Store(std::path::PathBuf, larkspur_store::Error),
+    /// The port is in use, or a peer's address is wrong.
+    #[error(transparent)]
+    Network(#[from] larkspur_net::Error),
+    /// The request log cannot be opened.
+    #[error("cannot open the request log")]
+    RequestLog(#[source] io::Error),
+    /// The system has no threads left.
+    #[error("cannot start a thread")]
+    Thread(#[from] io::Error),
+}
+
+/// A running node. It stops when it is dropped.
+pub struct Node {
+    network: Arc<Network>,
+    net: larkspur_net::Network,
+    shared: Arc<Shared>,
+    server: Arc<Server>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Node {
+    /// Opens the data folder, joins `network`, and from then on keeps up with it.
+    pub fn start(
+        network: Network,
+        datadir: DataDir,
+        settings: Settings,
+    ) -> Result<Self, StartError> {
+        let key = datadir.key()?;
+        let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
+        let log = log.map_err(StartError::RequestLog)?;
+        let folder = Folder::new(&datadir, store_options(&network, &settings));
+        let opened =
+            folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
+
+        let engine = Engine::new(engine_config(&network, &settings));
+        let (inputs, input_queue) = crossbeam_channel::unbounded();
+        let freshness = Freshness(network.root_interval.saturating_mul(settings.fresh_intervals));
+        let shared = Arc::new(Shared::new(inputs, freshness, network.root_interval));
+        let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log));
+        let config = larkspur_net::Config {
+            advertise: settings.advertise,
+            max_peers: settings.max_peers.into(),
+            bootnodes: network.bootnodes.clone(),
+            static_peers: [&network.static_peers[..], &settings.peers].concat(),
+            download_rate: settings.download_rate,
+            upload_rate: settings.serving_rate,
+            hungry: !opened.as_ref().is_ok_and(|store| store.head().is_some()),
+            ..larkspur_net::Config::new(key, network.id, settings.listen)
+        };
+        let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
+
+        let node =
+            Self { network: Arc::new(network), net, shared, server, threads: Mutex::default() };
+        node.spawn("keeper", move |shared, _| keeper::run(&shared, &folder, opened))?;
+        node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine, &input_queue))?;
+        for _ in 0..server::threads() {
+            let server = node.server.clone();
+            node.spawn("server", move |_, net| server.run(&net))?;
+        }
+        Ok(node)
+    }
+
+    fn spawn(
+        &self,
+        name: &str,
+        run: impl FnOnce(Arc<Shared>, larkspur_net::Network) + Send + 'static,
+    ) -> io::Result<()> {
+        let (shared, net) = (self.shared.clone(), self.net.clone());
+        let thread = thread::Builder::new().name(name.into()).spawn(move || run(shared, net))?;
+        self.threads.lock().push(thread);
+        Ok(())
+    }
+
+    /// Makes `header`, from the operator's own root source, the head.
+    pub fn vouch(&self, header: TrustedHeader) {
+        self.shared.tell(Event::Header(header, None));
+    }
+
+    /// Offers the eth protocol with this Status on later connections.
+    pub fn set_eth(&self, status: eth::Status) {
+        self.net.set_eth(status);
+    }
+
+    /// Says why the root source cannot be used, or that it can again.
+    pub fn set_source_trouble(&self, why: Option<String>) {
+        *self.shared.source_trouble.lock() = why;
+    }
+
+    /// Disconnects, writes a last checkpoint, and returns when the store is closed.
+    pub fn stop(&self) {
+        self.shared.stop();
+        self.server.wake_all();
+        self.net.stop();
+        for thread in self.threads.lock().drain(..) {
+            thread.join().ok();
+        }
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Backend for Node {
+    fn status(&self) -> Status {
+        let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
+        let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
+            let seen = report.peers.iter().find(|peer| peer.id == id)?;
+            Some(Peer {
+                id: info.node,
+                addr: info.addr,
+                client: info.client,
+                standing: seen.standing,
+                bytes: self.net.received(id),
+                rate: seen.rate.unwrap_or(0.0),
+                round_trip_ms: seen.round_trip.map(|time| time.as_secs_f64() * 1e3),
+                lies: seen.lies,
+            })
+        });
+        Status {
+            reason: match reason {
+                None if held.is_empty() => Reason::CatchingUp,
+                reason => reason.unwrap_or(Reason::Following),
+            },
+            number: held.last().map(|header| header.number),
+            root: held.last().map(|header| header.root),
+            oldest: held.first().map(|header| header.number),
+            head: report.head.as_ref().map(|header| header.number),
+            enode: self.net.enode(),
+            enr: self.net.enr(),
+            peers: peers.collect(),
+            undurable_bytes: report.undurable_bytes,
+            checkpoints: report.checkpoints,
+            disk_wait_seconds: report.held_back.as_secs_f64(),
+            served_bytes: self.server.served_bytes(),
+            lies: report.lies,
+            progress: report.progress,
+        }
+    }
+
+    fn reader(&self) -> Option<Reader> {
+        self.shared.reader()
+    }
+
+    fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
+        let latest = self.shared.serving().and_then(|reader| reader.latest());
+        latest
+            .filter(|(header, _)| self.shared.is_fresh(header))
+            .ok_or_else(|| why::not_synced(&self.shared))
+    }
+
+    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
+        let header = self.network.trust(header).map_err(|untrusted| untrusted.to_string())?;
+        if keccak256(&block) != header.block_hash || Block::decode(&block).is_err() {
+            return Err("the block is malformed, or is not the one that the header names".into());
+        }
+        self.shared.tell(Event::Header(header.clone(), Some(block)));
+        // A node that is one short of it answers when the block is durable. Any other passes it on.
+        let deadline = Instant::now() + SUBMIT_TIMEOUT;
+        let is_next =
+            |(held, _): (TrustedHeader, View)| header.number.checked_sub(1) == Some(held.number);
+        while self.reader().and_then(|reader| reader.latest()).is_some_and(is_next) {
+            if Instant::now() > deadline {
+                return Err("the block was passed on, but this node has not applied it".into());
+            }
+            thread::sleep(Duration::from_millis(2));
+        }
+        Ok(())
+    }
+
+    fn read_failed(&self, error: &larkspur_store::Error) {
+        self.shared.read_failed(error);
+    }
+}
+
+fn store_options(network: &Network, settings: &Settings) -> Options {
+    let defaults = Options::default();
+    Options {
+        network: network.id,
+        retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
+        cache_bytes: (settings.memory_bytes / CACHE_SHARE) as usize,
+        fold_bytes: defaults.fold_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
+        ..defaults
+    }
+}
+
+fn engine_config(network: &Network, settings: &Settings) -> Config {
+    Config {
+        checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
+            as usize,
+        checkpoint_interval: settings.checkpoint_interval,
+        ..Config::new(network.clone())
+    }
+}
+
+/// Sends requests to the server and all else to the engine. It runs on the network's threads.
+fn router(shared: Arc<Shared>, server: Arc<Server>) -> impl Fn(larkspur_net::Event) + Send + Sync {
+    move |event| match event {
+        larkspur_net::Event::Connected { peer, info } => {
+            server.welcome(peer, info.node);
+            shared.tell(Event::Connected { peer, lark: info.lark });
+        }
+        larkspur_net::Event::Disconnected { peer } => {
+            server.forget(peer);
+            shared.tell(Event::Disconnected(peer));
+        }
+        larkspur_net::Event::Message { peer, raw, permit } => match raw.class() {
+            Ok(Class::Request) => server.enqueue(peer, raw),
+            _ => shared.send(Input::Message(peer, raw, permit)),
+        },
+    }
+}
