@@ -4,6 +4,8 @@ pub mod chain;
 pub mod checker;
 pub mod disk;
 pub mod link;
+pub mod report;
+pub mod rig;
 pub mod scenario;
 pub mod state;
 

@@ -3,26 +3,55 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::link;
+use larkspur_lab::{chain, link, rig, scenario, state};
+
+/// The exit code for a wrong scenario or command line, which is also clap's.
+const BAD_INPUT: u8 = 2;
 
 /// Runs test networks of Larkspur nodes, with slow links, bad peers and faults, and checks them.
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Run a scenario; exit 0 if it went as expected and no promise was broken
+    Run(rig::Run),
+    /// Start only a scenario's chain and peers, to be joined by hand
+    Up(rig::Setting),
+    /// Generate a scenario's first state ahead of its runs
+    Prepare(rig::Prepare),
+    /// Make one report of the parts that the machines of a run wrote
+    Merge(rig::Merge),
+    /// Write a scenario's state and blocks as a stream, for other clients to load
+    Dump(state::dump::Args),
     /// Measure how exact and how costly the lab's links are on this machine
     Links,
+    /// The process that signs a run's roots
+    #[command(hide = true)]
+    Chain(chain::Args),
 }
 
 fn main() -> ExitCode {
-    execute(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
-        ExitCode::FAILURE
-    })
+    match execute(Command::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error}");
+            let bad_input = error.downcast_ref().is_some_and(rig::Error::is_bad_input)
+                || error.is::<scenario::Error>();
+            if bad_input { BAD_INPUT.into() } else { ExitCode::FAILURE }
+        }
+    }
 }
 
-fn execute(command: Command) -> anyhow::Result<ExitCode> {
+/// Returns the command's verdict.
+fn execute(command: Command) -> anyhow::Result<bool> {
     match command {
+        Command::Run(options) => return Ok(rig::run(&options)?),
+        Command::Merge(options) => return Ok(rig::merge(&options)?),
+        Command::Up(setting) => rig::up(&setting)?,
+        Command::Prepare(options) => rig::prepare(&options)?,
+        Command::Dump(args) => state::dump::main(args)?,
         Command::Links => link::gauge()?,
+        Command::Chain(args) => chain::main(args)?,
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(true)
 }

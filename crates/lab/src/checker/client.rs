@@ -3,23 +3,24 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use alloy_primitives::{B256, U64};
+use alloy_primitives::{Address, B256, U64};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use super::visit::{Answer, Status};
+use super::visit::Answer;
 
 /// Long enough for a crowded machine, and short enough that calls keep arriving at a paused node
 /// and are among the first that it answers when it wakes.
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(super) struct Client {
+pub(crate) struct Client {
     agent: ureq::Agent,
     url: String,
 }
 
 impl Client {
-    pub(super) fn new(http: SocketAddr) -> Self {
+    pub(crate) fn new(http: SocketAddr) -> Self {
         let config = ureq::Agent::config_builder()
             .timeout_global(Some(TIMEOUT))
             .http_status_as_error(false)
@@ -27,15 +28,20 @@ impl Client {
         Self { agent: config.build().into(), url: format!("http://{http}/") }
     }
 
-    pub(super) fn status(&self) -> Option<Status> {
+    pub(crate) fn status<Status: DeserializeOwned>(&self) -> Option<Status> {
         self.agent.get(format!("{}status", self.url)).call().ok()?.body_mut().read_json().ok()
     }
 
-    pub(super) fn ready(&self) -> Option<bool> {
+    pub(crate) fn ready(&self) -> Option<bool> {
         let mut response = self.agent.get(format!("{}ready", self.url)).call().ok()?;
         // The connection is used again only if its body has been read.
         response.body_mut().read_to_vec().ok()?;
         Some(response.status() == 200)
+    }
+
+    /// Whether it answers a read, rightly or not.
+    pub(crate) fn reads(&self) -> bool {
+        matches!(self.call("eth_getBalance", &json!([Address::ZERO, "latest"])), Answer::Result(_))
     }
 
     pub(super) fn number(&self) -> Option<u64> {

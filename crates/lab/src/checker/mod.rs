@@ -32,6 +32,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 pub use claims::{Claim, Statement, confirm};
+pub(crate) use client::Client;
 pub use refetch::{Joiner, Outage, Refetch, refetched};
 pub use watch::{Checker, Error};
 

@@ -124,6 +124,13 @@ impl Checker {
         Some(format!("{}({address}) at block {number} = {balance}", read.method.name()))
     }
 
+    /// What has been found so far.
+    pub fn findings(&self) -> Findings {
+        // A checker that has crashed must not pass for one that found nothing.
+        assert!(!self.threads.iter().any(JoinHandle::is_finished), "the checker has crashed");
+        self.shared.judge.lock().findings()
+    }
+
     /// Waits for the visits under way, and says what was found. Call it before nodes are stopped.
     pub fn finish(self) -> Findings {
         drop(self.restarts);

@@ -6,7 +6,7 @@ use std::{fs, io};
 use alloy_primitives::B256;
 use larkspur_chain::AccountState;
 use larkspur_store::{Error, Options, Store};
-use larkspur_trie::{Account, EMPTY_ROOT};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT};
 use serde::{Deserialize, Serialize};
 
 use super::{Genesis, Part};
@@ -55,7 +55,27 @@ pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// A mean of this many leaves is within a percent.
+const SAMPLES: u32 = 4_096;
+
 impl Genesis {
+    /// [`Base::flat_bytes`] by sampling, for a machine that does not make the state.
+    pub fn flat_bytes_estimate(&self) -> u64 {
+        let sum = |count: u32, size: &dyn Fn(u32) -> usize| {
+            let sampled: usize = (0..SAMPLES).map(|n| B256::len_bytes() + size(n)).sum();
+            u64::from(count) * sampled as u64 / u64::from(SAMPLES)
+        };
+        let account = |n, storage_root, code_hash| {
+            let AccountState { nonce, balance, .. } = self.account(n, 0, None);
+            Account { nonce, balance, storage_root, code_hash }.slim().len()
+        };
+        let state = &self.state;
+        sum(state.slots, &|n| self.value(0, n, 0).len())
+            + sum(state.contracts, &|n| account(n, B256::ZERO, B256::ZERO))
+            + sum(state.accounts - state.contracts, &|n| account(n, EMPTY_ROOT, EMPTY_CODE))
+            + u64::from(self.codes()) * u64::from(state.code_bytes)
+    }
+
     /// Loads the state into an empty store. `progress` is told how many leaves are done.
     pub fn import(&self, store: &mut Store, progress: &dyn Fn(u64)) -> Result<Base, Error> {
         let mut import = store.import();

@@ -1,0 +1,358 @@
+//! Makes the report of the machines' parts, and passes the verdict.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::PathBuf;
+
+use super::{Audit, Blow, CopyFigures, Fault, Joiner, Part, Peer, Record, Report, Spread, Strike};
+use crate::chain::Entry;
+use crate::checker::{self, Findings, Outage, Refetch, Violation};
+use crate::rig::cast::{Member, Role, cast, wire_rate};
+use crate::scenario::{Action, Expect, Scenario};
+
+/// Why there is no report.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Error {
+    #[error("there is no part to merge")]
+    NoParts,
+    #[error("the parts of machines {0} and {1} are of different runs")]
+    OtherRun(usize, usize),
+    #[error("there are two parts of machine {0}")]
+    Twice(usize),
+    #[error("cannot read the request logs: {0}")]
+    Logs(#[from] std::io::Error),
+}
+
+/// The parts of one run, laid side by side.
+struct Run<'a> {
+    parts: &'a [Part],
+    scenario: &'a Scenario,
+    cast: Vec<Member>,
+    records: HashMap<&'a str, &'a Record>,
+    clock_ms: u64,
+    flat_bytes: u64,
+    /// Empty if the chain's machine is missing.
+    chain: &'a [Entry],
+}
+
+impl Report {
+    /// Refetched bytes are worked out from `request_logs`, if there are any.
+    pub(crate) fn merge(parts: &[Part], request_logs: &[PathBuf]) -> Result<Self, Error> {
+        let run = Run::of(parts)?;
+        let identity = &parts[0].run;
+        let refetches = run.refetches(request_logs)?;
+        let joiners = run.joiners().enumerate();
+        let joiners: Vec<_> =
+            joiners.map(|(n, member)| run.joiner(member, refetches.get(n))).collect();
+        let join_seconds = Spread::of(joiners.iter().filter_map(|joiner| joiner.seconds));
+
+        let mut violations = run.violations();
+        violations.extend(refetches.into_iter().flat_map(|refetch| refetch.violations));
+        let mut missing_machines: Vec<_> = (0..identity.machines).collect();
+        missing_machines.retain(|machine| parts.iter().all(|part| part.machine != *machine));
+        let failures = run.failures(&missing_machines);
+        let honest = run.cast.iter().filter(|member| member.is_honest_peer());
+        let honest = honest.filter_map(|member| run.record(member));
+
+        Ok(Self {
+            ok: violations.is_empty() && failures.is_empty(),
+            violations,
+            failures,
+            title: identity.title.clone(),
+            leaves: run.scenario.state.leaves(),
+            flat_bytes: run.flat_bytes,
+            reads_checked: run.findings().map(|findings| findings.reads_checked).sum(),
+            wire_ratio: Spread::of(joiners.iter().filter_map(|joiner| joiner.wire_ratio)),
+            plain_copy: run.plain_copy(join_seconds.max),
+            join_seconds,
+            serving_cpu_seconds: run.serving_cpu_seconds(),
+            serving_max_lag_roots: run.lags().max().unwrap_or(0),
+            serving_timely_share: run.timely_share(),
+            serving_peak_rss_bytes: honest.map(|r| r.figures.peak_rss_bytes).max().unwrap_or(0),
+            roots: run.chain.last().map_or(0, |entry| entry.number),
+            run_seconds: run.seconds(run.end_ms()),
+            machines: identity.machines,
+            missing_machines,
+            joiners,
+            faults: run.faults(),
+            peers: run.peers(),
+            checks: sum_counts(run.findings().map(|findings| &findings.counts)),
+            stalled_status_ms: run.findings().filter_map(|f| f.stalled_status_ms).max(),
+            scenario: run.scenario.clone(),
+        })
+    }
+}
+
+impl<'a> Run<'a> {
+    fn of(parts: &'a [Part]) -> Result<Self, Error> {
+        let first = parts.first().ok_or(Error::NoParts)?;
+        for (n, part) in parts.iter().enumerate() {
+            if part.run != first.run {
+                return Err(Error::OtherRun(first.machine, part.machine));
+            }
+            if parts[..n].iter().any(|other| other.machine == part.machine) {
+                return Err(Error::Twice(part.machine));
+            }
+        }
+        let records = parts.iter().flat_map(|part| &part.nodes);
+        Ok(Self {
+            parts,
+            scenario: &first.run.scenario,
+            cast: cast(&first.run.scenario, first.run.machines.max(1), first.run.joiner_machines),
+            records: records.map(|record| (record.name.as_str(), record)).collect(),
+            clock_ms: first.clock_ms,
+            flat_bytes: parts
+                .iter()
+                .find_map(|part| Some(part.base.as_ref()?.flat_bytes))
+                .unwrap_or(0),
+            chain: parts.iter().find(|part| part.machine == 0).map_or(&[], |part| &part.chain),
+        })
+    }
+
+    fn record(&self, member: &Member) -> Option<&'a Record> {
+        self.records.get(member.name.as_str()).copied()
+    }
+
+    fn joiners(&self) -> impl Iterator<Item = &Member> {
+        self.cast.iter().filter(|member| member.is_joiner())
+    }
+
+    fn findings(&self) -> impl Iterator<Item = &'a Findings> {
+        self.parts.iter().flat_map(|part| &part.findings)
+    }
+
+    /// The strikes that did not wait their turn to the end, in the order in which they struck.
+    fn strikes(&self) -> Vec<(u64, &'a Strike)> {
+        let strikes = self.parts.iter().flat_map(|part| &part.strikes);
+        let mut strikes: Vec<_> = strikes.filter_map(|s| Some((s.struck_ms?, s))).collect();
+        strikes.sort_by_key(|(struck_ms, _)| *struck_ms);
+        strikes
+    }
+
+    fn seconds(&self, time_ms: u64) -> f64 {
+        (time_ms as f64 - self.clock_ms as f64) / 1e3
+    }
+
+    fn end_ms(&self) -> u64 {
+        self.parts.iter().filter_map(|part| part.saved_ms).fold(self.clock_ms, u64::max)
+    }
+
+    /// From the first joiner's start until the last was synced, or to the end if one never was.
+    fn joins_ms(&self) -> (u64, u64) {
+        let records = || self.joiners().filter_map(|member| self.record(member));
+        let ends =
+            records().map(|record| record.joined.as_ref().map_or(self.end_ms(), |j| j.at_ms));
+        let from = records().filter_map(|record| record.started_ms).min().unwrap_or(self.clock_ms);
+        (from, ends.fold(from, u64::max))
+    }
+
+    fn joiner(&self, member: &Member, refetch: Option<&Refetch>) -> Joiner {
+        let record = self.record(member).cloned().unwrap_or_default();
+        let (joined, seconds) = (record.joined.as_ref(), record.join_seconds());
+        let wire_seconds = match &member.role {
+            Role::Joiner(group, _) => wire_rate(self.scenario, group),
+            _ => None,
+        };
+        let wire_seconds = wire_seconds.map(|rate| self.flat_bytes as f64 / rate);
+        // With no fault there is nothing to fetch again, and no need of logs to say so.
+        let untouched = self.strikes().iter().all(|(_, strike)| strike.node != member.name);
+        Joiner {
+            name: member.name.clone(),
+            machine: member.machine,
+            synced: joined.is_some(),
+            root: joined.map(|joined| joined.root),
+            number: joined.map(|joined| joined.number),
+            audited: record.audit.as_ref().is_some_and(|audit| self.flaw(audit).is_none()),
+            started: record.started_ms.map(|started_ms| self.seconds(started_ms)),
+            seconds,
+            wire_seconds,
+            wire_ratio: seconds.zip(wire_seconds).map(|(seconds, wire)| seconds / wire),
+            figures: joined.map_or(record.figures, |joined| joined.figures),
+            disk_bytes: joined.map_or(record.disk_bytes, |joined| joined.disk_bytes),
+            refetched_bytes: refetch
+                .map(|refetch| refetch.refetched_bytes)
+                .or(untouched.then_some(0)),
+            refetched_by_fault: refetch.map(|refetch| refetch.by_outage.clone()),
+            in_flight_bytes: refetch.map(|refetch| refetch.in_flight_bytes),
+            hedged_bytes: refetch.map(|refetch| refetch.hedged_bytes),
+            restarts: record.starts.saturating_sub(1),
+            first_read: joined.map(|joined| joined.read.clone()),
+            course: record
+                .samples
+                .iter()
+                .map(|sample| (self.seconds(sample.at_ms), *sample))
+                .collect(),
+            reason: record.reason,
+            disk: record.disk,
+        }
+    }
+
+    /// One for each joiner, or none if there are no logs.
+    fn refetches(&self, logs: &[PathBuf]) -> std::io::Result<Vec<Refetch>> {
+        if logs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let strikes = self.strikes();
+        let joiners = self.joiners().map(|member| {
+            let outages = strikes.iter().filter(|(_, strike)| strike.node == member.name);
+            let outages = outages.map(|&(from_ms, strike)| Outage {
+                action: strike.action,
+                from_ms,
+                until_ms: strike.lifted_ms,
+            });
+            checker::Joiner {
+                name: member.name.clone(),
+                id: larkspur_net::node_id(&member.key.public_key()).to_string(),
+                checkpoint_bytes: match &member.role {
+                    Role::Joiner(group, _) => self.scenario.checkpoint_bytes(group),
+                    _ => None,
+                },
+                outages: outages.collect(),
+            }
+        });
+        let head = self.chain.last().map_or(0, |entry| entry.number);
+        checker::refetched(self.scenario, head, logs, &joiners.collect::<Vec<_>>())
+    }
+
+    /// What is wrong with an audited disk.
+    fn flaw(&self, audit: &Audit) -> Option<String> {
+        match audit {
+            Audit::Failed(why) => Some(format!("was synced, and its audit failed with {why}")),
+            Audit::Whole(root) if self.chain.iter().any(|entry| entry.root == *root) => None,
+            Audit::Whole(root) => {
+                Some(format!("holds {root}, which the chain's log does not have"))
+            }
+        }
+    }
+
+    fn violations(&self) -> Vec<Violation> {
+        let mut violations: Vec<_> = self.findings().flat_map(|f| f.violations.clone()).collect();
+        // Without the log nobody can be blamed. Its machine is missing, and that fails the run.
+        if self.chain.is_empty() {
+            return violations;
+        }
+        violations.extend(self.findings().flat_map(|f| checker::confirm(&f.claims, self.chain)));
+        violations.extend(self.joiners().filter_map(|member| {
+            let what = self.flaw(self.record(member)?.audit.as_ref()?)?;
+            Some(Violation { promise: 1, node: member.name.clone(), what })
+        }));
+        violations
+    }
+
+    fn failures(&self, missing_machines: &[usize]) -> Vec<String> {
+        let missing =
+            missing_machines.iter().map(|n| format!("the part of machine {n} is missing"));
+        // A machine that only serves may be stopped as soon as the joins are over.
+        let needed_ms = match self.scenario.expect {
+            Expect::Synced => self.joins_ms().1,
+            Expect::Syncing => self.clock_ms + self.scenario.timeout.as_millis() as u64,
+        };
+        let short =
+            self.parts.iter().filter(|part| !part.finished && part.saved_ms < Some(needed_ms));
+        let short = short.map(|part| format!("the part of machine {} ends early", part.machine));
+        let crashes = self.parts.iter().flat_map(|part| part.failures.clone());
+        let joiners = self.joiners().filter_map(|member| {
+            Some(format!("{} {}", member.name, self.letdown(self.record(member)?)?))
+        });
+        missing.chain(short).chain(crashes).chain(joiners).collect()
+    }
+
+    /// How a joiner fell short of the scenario's expectation.
+    fn letdown(&self, record: &Record) -> Option<String> {
+        let timeout = self.scenario.timeout.as_secs_f64();
+        let synced_at = record.joined.as_ref().map(|joined| self.seconds(joined.at_ms));
+        match (self.scenario.expect, synced_at) {
+            (Expect::Syncing, None) => None,
+            (Expect::Syncing, Some(at)) => Some(format!("was synced at {at:.1} s")),
+            (Expect::Synced, None) => {
+                let reason = record.reason.as_deref().unwrap_or("it was not answering");
+                Some(format!("did not become synced: {reason}"))
+            }
+            (Expect::Synced, Some(at)) if at > timeout => {
+                Some(format!("was synced too late, at {at:.1} s"))
+            }
+            (Expect::Synced, Some(_)) => record.audit.is_none().then(|| "was not audited".into()),
+        }
+    }
+
+    fn plain_copy(&self, slowest_join: Option<f64>) -> Option<CopyFigures> {
+        let copy = self.parts.iter().find_map(|part| part.plain_copy)?;
+        let flat_seconds = self.flat_bytes as f64 / copy.bytes_per_second();
+        Some(CopyFigures {
+            bytes: copy.bytes,
+            seconds: copy.seconds,
+            bytes_per_second: copy.bytes_per_second(),
+            flat_seconds,
+            ratio: slowest_join.map(|seconds| seconds / flat_seconds),
+        })
+    }
+
+    /// The samples just outside the joins are taken, so this errs against the node.
+    fn serving_cpu_seconds(&self) -> f64 {
+        let (from_ms, until_ms) = self.joins_ms();
+        let spent = self.parts.iter().filter_map(|part| {
+            let samples = &part.serving_cpu;
+            let before = samples.iter().rfind(|(at_ms, _)| *at_ms <= from_ms).or(samples.first())?;
+            let after = samples.iter().find(|(at_ms, _)| *at_ms >= until_ms).or(samples.last())?;
+            Some(after.1 - before.1)
+        });
+        spent.sum()
+    }
+
+    /// For each machine and block, how many newer blocks there were when a peer was last seen at it.
+    fn lags(&self) -> impl Iterator<Item = u64> {
+        self.parts.iter().flat_map(|part| &part.last_seen_at).map(|(number, at_ms)| {
+            let made = self.chain.partition_point(|entry| entry.timestamp_ms <= *at_ms) as u64;
+            made.saturating_sub(number + 1)
+        })
+    }
+
+    /// The share of those in which the slowest peer had the next block before the one after was made.
+    fn timely_share(&self) -> Option<f64> {
+        let (all, timely) = (self.lags().count(), self.lags().filter(|lag| *lag <= 1).count());
+        (all > 0 && !self.chain.is_empty()).then(|| timely as f64 / all as f64)
+    }
+
+    fn faults(&self) -> Vec<Fault> {
+        let strikes = self.strikes();
+        let fault = |number, action, target: &str| {
+            let strikes = strikes.iter().filter(|(_, strike)| strike.fault == number);
+            let strikes = strikes.map(|(struck_ms, strike)| Blow {
+                node: strike.node.clone(),
+                at: self.seconds(*struck_ms),
+                until: strike.lifted_ms.map(|lifted_ms| self.seconds(lifted_ms)),
+                effect: strike.effect.clone(),
+            });
+            Fault { action, target: target.into(), strikes: strikes.collect() }
+        };
+        let planned = self.scenario.faults.iter().enumerate();
+        let planned = planned.map(|(n, planned)| fault(Some(n), planned.action, &planned.target));
+        let outside = Some(fault(None, Action::PowerLoss, "whole machines"));
+        planned.chain(outside.filter(|fault| !fault.strikes.is_empty())).collect()
+    }
+
+    fn peers(&self) -> Vec<Peer> {
+        let peers = self.cast.iter().filter(|member| matches!(member.role, Role::Peer(_)));
+        let peers = peers.filter_map(|member| {
+            let record = self.record(member)?;
+            Some(Peer {
+                name: member.name.clone(),
+                behaviour: member.behaviour(),
+                cpu_seconds: member.is_honest_peer().then_some(record.figures.cpu_seconds),
+                deeds: record.deeds.clone(),
+                disk: record.disk.clone(),
+            })
+        });
+        peers.collect()
+    }
+}
+
+/// Adds up counts by their names.
+pub(super) fn sum_counts<'a>(
+    all: impl Iterator<Item = &'a BTreeMap<String, u64>>,
+) -> BTreeMap<String, u64> {
+    let mut sums = BTreeMap::new();
+    for (name, count) in all.flatten() {
+        *sums.entry(name.clone()).or_default() += count;
+    }
+    sums
+}

@@ -1,0 +1,221 @@
+//! What one machine writes down during a run. Times are Unix milliseconds.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fmt, fs, io};
+
+use alloy_primitives::B256;
+use serde::{Deserialize, Serialize};
+
+use crate::chain::Entry;
+use crate::checker::Findings;
+use crate::link::PlainCopy;
+use crate::rig::schedule::Schedule;
+use crate::scenario::{Action, Expect, Scenario};
+use crate::state::Base;
+
+/// What the parts of one run have in common, and those of any other do not.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub(crate) title: String,
+    pub(crate) scenario: Scenario,
+    pub(crate) machines: usize,
+    pub(crate) joiner_machines: Option<usize>,
+    /// The agreed start, on many machines.
+    pub(crate) start_ms: Option<u64>,
+}
+
+/// One machine's account of a run. It holds all that is needed to resume the run there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub(crate) run: Identity,
+    pub(crate) machine: usize,
+    /// When the scenario's clock started.
+    pub(crate) clock_ms: u64,
+    /// How far this account goes.
+    pub(crate) saved_ms: Option<u64>,
+    pub(crate) finished: bool,
+    pub(crate) base: Option<Base>,
+    pub(crate) plain_copy: Option<PlainCopy>,
+    pub(crate) nodes: Vec<Record>,
+    pub(crate) schedule: Schedule,
+    pub(crate) strikes: Vec<Strike>,
+    /// The honest peers' processor seconds so far, over time.
+    pub(crate) serving_cpu: Vec<(u64, f64)>,
+    /// For each block, the last time that an honest peer which no fault had touched was still there.
+    pub(crate) last_seen_at: BTreeMap<u64, u64>,
+    /// The chain's log, on the machine that has the chain.
+    pub(crate) chain: Vec<Entry>,
+    /// What the checker saw, for each time that the lab was started.
+    pub(crate) findings: Vec<Findings>,
+    /// Processes that ended by themselves.
+    pub(crate) failures: Vec<String>,
+}
+
+impl Part {
+    pub(crate) fn new(run: Identity, machine: usize) -> Self {
+        Self {
+            run,
+            machine,
+            clock_ms: 0,
+            saved_ms: None,
+            finished: false,
+            base: None,
+            plain_copy: None,
+            nodes: Vec::new(),
+            schedule: Schedule::default(),
+            strikes: Vec::new(),
+            serving_cpu: Vec::new(),
+            last_seen_at: BTreeMap::new(),
+            chain: Vec::new(),
+            findings: Vec::new(),
+            failures: Vec::new(),
+        }
+    }
+
+    pub(crate) fn load(path: &Path) -> io::Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(path)?)?)
+    }
+
+    /// Whether nothing has gone wrong that this machine can tell by itself.
+    pub(crate) fn is_sound(&self) -> bool {
+        let as_expected = |joiner: &Record| match self.run.scenario.expect {
+            Expect::Synced => matches!(joiner.audit, Some(Audit::Whole(_))),
+            Expect::Syncing => self.finished && joiner.joined.is_none(),
+        };
+        self.failures.is_empty()
+            && self.findings.iter().all(|findings| findings.violations.is_empty())
+            && self.nodes.iter().filter(|node| node.joiner).all(as_expected)
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let joiners = self.nodes.iter().filter(|node| node.joiner).count();
+        let synced = self.nodes.iter().filter(|node| node.joined.is_some()).count();
+        let (machine, nodes) = (self.machine, self.nodes.len());
+        writeln!(f, "Machine {machine}: {nodes} nodes, {synced} of {joiners} joiners synced")?;
+        let mut violations = self.findings.iter().flat_map(|findings| &findings.violations);
+        violations.try_for_each(|violation| writeln!(f, "  {violation}"))?;
+        self.failures.iter().try_for_each(|failure| writeln!(f, "  {failure}"))?;
+        write!(f, "`larkspur-lab merge` gives the verdict, from the parts of all machines")
+    }
+}
+
+/// What became of one node.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub(crate) name: String,
+    pub(crate) joiner: bool,
+    /// When it first started.
+    pub(crate) started_ms: Option<u64>,
+    pub(crate) starts: u32,
+    pub(crate) figures: Figures,
+    pub(crate) joined: Option<Joined>,
+    pub(crate) audit: Option<Audit>,
+    /// What a joiner last said that it was doing.
+    pub(crate) reason: Option<String>,
+    /// The size of a joiner's folder at the end.
+    pub(crate) disk_bytes: u64,
+    /// The course of its join.
+    pub(crate) samples: Vec<Sample>,
+    /// What a bad peer did, and how often.
+    pub(crate) deeds: BTreeMap<String, u64>,
+    /// What its disk did, if it had one of the lab's.
+    pub(crate) disk: Option<serde_json::Value>,
+}
+
+impl Record {
+    pub(crate) fn join_seconds(&self) -> Option<f64> {
+        Some(self.joined.as_ref()?.at_ms.saturating_sub(self.started_ms?) as f64 / 1e3)
+    }
+}
+
+/// What a node has used and done, over all its restarts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Figures {
+    /// What its link delivered.
+    pub bytes_in: u64,
+    /// Its processor time, by the kernel.
+    pub cpu_seconds: f64,
+    /// Its most resident memory, by the kernel.
+    pub peak_rss_bytes: u64,
+    /// What it sent to the disk, by the kernel.
+    pub disk_written_bytes: u64,
+    /// What it verified, by its own word, as are the rest.
+    pub verified_bytes: u64,
+    /// How many roots its stored ranges were verified against.
+    pub pivots: u64,
+    /// What healing fetched.
+    pub heal_bytes: u64,
+    /// How long it healed.
+    pub heal_seconds: f64,
+}
+
+impl Figures {
+    /// The figures of these lives and one more.
+    pub(crate) fn followed_by(self, life: Self) -> Self {
+        Self {
+            bytes_in: self.bytes_in + life.bytes_in,
+            cpu_seconds: self.cpu_seconds + life.cpu_seconds,
+            peak_rss_bytes: self.peak_rss_bytes.max(life.peak_rss_bytes),
+            disk_written_bytes: self.disk_written_bytes + life.disk_written_bytes,
+            verified_bytes: self.verified_bytes + life.verified_bytes,
+            pivots: self.pivots + life.pivots,
+            heal_bytes: self.heal_bytes + life.heal_bytes,
+            heal_seconds: self.heal_seconds + life.heal_seconds,
+        }
+    }
+}
+
+/// A joiner when it first was synced and answered a read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Joined {
+    pub(crate) at_ms: u64,
+    pub(crate) number: u64,
+    pub(crate) root: B256,
+    pub(crate) read: String,
+    pub(crate) figures: Figures,
+    pub(crate) disk_bytes: u64,
+}
+
+/// What `larkspur verify` found.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Audit {
+    Whole(B256),
+    Failed(String),
+}
+
+/// A joiner at one moment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub(crate) at_ms: u64,
+    pub(crate) bytes_in: u64,
+    pub(crate) verified_bytes: u64,
+    pub(crate) pivots: u64,
+    pub(crate) heal_bytes: u64,
+}
+
+/// One fault on one node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Strike {
+    /// Its place among the scenario's faults. None if it came from outside the lab.
+    pub(crate) fault: Option<usize>,
+    pub(crate) node: String,
+    pub(crate) action: Action,
+    /// None while it waits its turn.
+    pub(crate) struck_ms: Option<u64>,
+    pub(crate) lifted_ms: Option<u64>,
+    /// What it destroyed.
+    pub(crate) effect: Option<String>,
+}
+
+impl Strike {
+    pub(crate) fn new(fault: Option<usize>, node: String, action: Action) -> Self {
+        Self { fault, node, action, struck_ms: None, lifted_ms: None, effect: None }
+    }
+
+    pub(crate) fn is_in_force(&self) -> bool {
+        self.struck_ms.is_some() && self.lifted_ms.is_none()
+    }
+}

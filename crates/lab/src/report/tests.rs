@@ -1,0 +1,113 @@
+use alloy_primitives::B256;
+
+use super::*;
+use crate::chain::Entry;
+use crate::state::Base;
+
+const CLOCK_MS: u64 = 1_000_000;
+const ROOT: B256 = B256::repeat_byte(7);
+
+/// A run that passes: the chain and a peer on one machine, and on another a joiner that takes 12 s.
+fn parts() -> [Part; 2] {
+    let scenario = "timeout = '1m'\nstate = { accounts = 10 }\npeers = [{ name = 'good' }]\n\
+                    joiners = [{ name = 'new', downlink = '1MB' }]";
+    let scenario = Scenario::parse(scenario, 1.0).unwrap();
+    let run = Identity {
+        title: "<b>".into(),
+        scenario,
+        machines: 2,
+        joiner_machines: None,
+        start_ms: Some(0),
+    };
+    let mut parts = [0, 1].map(|machine| Part {
+        clock_ms: CLOCK_MS,
+        saved_ms: Some(CLOCK_MS + 20_000),
+        finished: true,
+        ..Part::new(run.clone(), machine)
+    });
+    let entry =
+        |number| Entry { number, root: ROOT, hash: ROOT, timestamp_ms: CLOCK_MS + number * 2_000 };
+    parts[0].chain = (0..10).map(entry).collect();
+    parts[0].base = Some(Base { root: ROOT, leaves: 10, flat_bytes: 10_000_000 });
+    parts[0].serving_cpu = (0..20).map(|n| (CLOCK_MS + n * 1_000, n as f64)).collect();
+    parts[0].last_seen_at = [(1, CLOCK_MS + 3_900), (2, CLOCK_MS + 10_100)].into();
+    let (read, figures) = ("a read".into(), Figures::default());
+    parts[1].nodes = vec![Record {
+        name: "new-0".into(),
+        joiner: true,
+        started_ms: Some(CLOCK_MS + 1_000),
+        joined: Some(Joined {
+            at_ms: CLOCK_MS + 13_000,
+            number: 6,
+            root: ROOT,
+            read,
+            figures,
+            disk_bytes: 1,
+        }),
+        audit: Some(Audit::Whole(ROOT)),
+        ..Record::default()
+    }];
+    parts
+}
+
+fn merged(change: impl FnOnce(&mut [Part; 2])) -> Report {
+    let mut parts = parts();
+    change(&mut parts);
+    Report::merge(&parts, &[]).unwrap()
+}
+
+#[test]
+fn figures_are_put_together_from_the_machines_that_saw_them() {
+    let report = merged(|_| {});
+    assert!(report.ok, "{report}");
+    assert_eq!(report.join_seconds.max, Some(12.0));
+    assert_eq!(report.joiners[0].wire_seconds, Some(10.0));
+    assert_eq!(report.wire_ratio.p99, Some(1.2));
+    assert_eq!((report.serving_cpu_seconds, report.serving_max_lag_roots), (12.0, 3));
+}
+
+#[test]
+fn a_missing_or_short_part_is_never_a_pass() {
+    for (kept, missing) in [(0, 1), (1, 0)] {
+        let report = Report::merge(&parts()[kept..=kept], &[]).unwrap();
+        assert_eq!((report.ok, report.missing_machines), (false, vec![missing]));
+        assert_eq!(report.joiners.len(), 1);
+    }
+    let stopped_at = |ms| {
+        merged(|[serving, _]| (serving.finished, serving.saved_ms) = (false, Some(CLOCK_MS + ms)))
+    };
+    assert!(!stopped_at(12_000).ok);
+    assert!(stopped_at(14_000).ok);
+}
+
+#[test]
+fn a_joiner_passes_only_with_an_audit_of_a_root_of_the_chain() {
+    for audit in [None, Some(Audit::Failed("rot".into())), Some(Audit::Whole(B256::ZERO))] {
+        let promises: &[u8] = if audit.is_some() { &[1] } else { &[] };
+        let report = merged(|[_, joining]| joining.nodes[0].audit = audit);
+        assert!(!report.ok && !report.joiners[0].audited);
+        assert_eq!(report.violations.iter().map(|v| v.promise).collect::<Vec<_>>(), promises);
+    }
+}
+
+#[test]
+fn parts_of_other_runs_and_repeated_parts_are_refused() {
+    let [serving, mut joining] = parts();
+    assert!(Report::merge(&[serving.clone(), serving.clone()], &[]).is_err());
+    joining.run.start_ms = Some(1);
+    assert!(Report::merge(&[serving, joining], &[]).is_err());
+}
+
+#[test]
+fn percentiles_go_by_nearest_rank() {
+    let spread = Spread::of((1..=200).rev().map(f64::from));
+    assert_eq!(spread, Spread { p50: Some(100.0), p99: Some(198.0), max: Some(200.0) });
+    assert_eq!(Spread::of([].into_iter()), Spread::default());
+}
+
+#[test]
+fn the_page_loads_nothing_and_escapes_what_it_quotes() {
+    let page = html::page(&merged(|_| {}));
+    assert!(page.contains("<title>&lt;b&gt;"));
+    assert!(["src=", "href=", "url(", "<script"].iter().all(|outside| !page.contains(outside)));
+}

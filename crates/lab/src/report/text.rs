@@ -1,0 +1,167 @@
+//! The report in a few lines, and the wording that the page shares with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use indicatif::HumanCount;
+use larkspur::units::size;
+
+use super::merge::sum_counts;
+use super::{Fault, Joiner, Report};
+
+/// Lists in the text stop here. The JSON and the page have them whole.
+const MAX_LINES: usize = 12;
+
+/// The headings of [`Joiner::cells`].
+pub(super) const HEADINGS: [&str; 12] = [
+    "joiner",
+    "seconds",
+    "wire",
+    "ratio",
+    "pivots",
+    "healing",
+    "healed",
+    "received",
+    "refetched",
+    "CPU",
+    "memory",
+    "audit",
+];
+
+/// A figure that may be unknown.
+pub(super) fn figure(value: Option<f64>, decimals: usize) -> String {
+    value.map_or("-".into(), |value| format!("{value:.decimals$}"))
+}
+
+impl Joiner {
+    pub(super) fn cells(&self) -> [String; 12] {
+        let audit = if self.audited {
+            "whole"
+        } else if self.synced {
+            "FAILED"
+        } else {
+            "-"
+        };
+        [
+            self.name.clone(),
+            figure(self.seconds, 1),
+            figure(self.wire_seconds, 1),
+            figure(self.wire_ratio, 3),
+            self.figures.pivots.to_string(),
+            format!("{:.1} s", self.figures.heal_seconds),
+            size(self.figures.heal_bytes),
+            size(self.figures.bytes_in),
+            self.refetched_bytes.map_or("-".into(), size),
+            format!("{:.1} s", self.figures.cpu_seconds),
+            size(self.figures.peak_rss_bytes),
+            audit.into(),
+        ]
+    }
+}
+
+impl Fault {
+    pub(super) fn outcome(&self) -> String {
+        match &self.strikes[..] {
+            [] => "never struck".into(),
+            [only] => format!("struck {} at {:.1} s", only.node, only.at),
+            [first, ..] => format!("struck {} times, from {:.1} s", self.strikes.len(), first.at),
+        }
+    }
+}
+
+impl Report {
+    pub(super) fn headline(&self) -> String {
+        let (leaves, bytes, roots) = (HumanCount(self.leaves), size(self.flat_bytes), self.roots);
+        let machines = if self.machines > 1 {
+            format!(" on {} machines", self.machines)
+        } else {
+            String::new()
+        };
+        let (joiners, peers) = (self.joiners.len(), self.peers.len());
+        let synced = self.joiners.iter().filter(|joiner| joiner.synced).count();
+        format!(
+            "{leaves} leaves ({bytes}), {roots} roots, {peers} peers{machines}; {synced} of {joiners} joiners synced"
+        )
+    }
+
+    /// For each bad behaviour, what its peers did.
+    pub(super) fn deeds(&self) -> Vec<(&str, String)> {
+        let behaviours: BTreeSet<_> =
+            self.peers.iter().map(|peer| peer.behaviour.as_str()).collect();
+        let deeds = behaviours.into_iter().filter(|name| *name != "honest").map(|name| {
+            let peers = self.peers.iter().filter(|peer| peer.behaviour == name);
+            (name, list(&sum_counts(peers.map(|peer| &peer.deeds))))
+        });
+        deeds.collect()
+    }
+
+    /// The joiners, slowest first.
+    pub(super) fn slowest(&self) -> Vec<&Joiner> {
+        let mut joiners: Vec<_> = self.joiners.iter().collect();
+        let seconds = |joiner: &Joiner| joiner.seconds.unwrap_or(f64::INFINITY);
+        joiners.sort_by(|a, b| seconds(b).total_cmp(&seconds(a)));
+        joiners
+    }
+
+    fn write_joiners(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let slowest = self.slowest().into_iter().take(MAX_LINES).map(Joiner::cells);
+        let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(slowest).collect();
+        for row in &rows {
+            for (column, cell) in row.iter().enumerate() {
+                let width = rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+                write!(f, "  {cell:>width$}")?;
+            }
+            writeln!(f)?;
+        }
+        if self.joiners.len() > 1 {
+            let [p50, p99] = [self.join_seconds.p50, self.join_seconds.p99].map(|s| figure(s, 1));
+            let ratio = figure(self.wire_ratio.p99, 3);
+            writeln!(
+                f,
+                "  all {}: p50 {p50} s, p99 {p99} s; wire ratio {ratio} at p99",
+                self.joiners.len()
+            )?;
+        }
+        Ok(())
+    }
+}
+
+fn list(counts: &BTreeMap<String, u64>) -> String {
+    let counts: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
+    if counts.is_empty() { "did nothing".into() } else { counts.join(", ") }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\n{}: {}\n", self.title, self.headline())?;
+        if !self.joiners.is_empty() {
+            self.write_joiners(f)?;
+            writeln!(f)?;
+        }
+        if let Some(copy) = &self.plain_copy {
+            let (mbit, seconds) = (copy.bytes_per_second / 125e3, copy.flat_seconds);
+            writeln!(f, "Plain copy: {mbit:.1} Mbit/s, or {seconds:.1} s for the state")?;
+        }
+        for fault in &self.faults {
+            writeln!(f, "Fault {} on {}: {}", fault.action, fault.target, fault.outcome())?;
+        }
+        for (behaviour, deeds) in self.deeds() {
+            writeln!(f, "Peers {behaviour}: {deeds}")?;
+        }
+        let (cpu, lag) = (self.serving_cpu_seconds, self.serving_max_lag_roots);
+        writeln!(f, "Honest peers: {cpu:.1} s of CPU; their greatest lag in roots was {lag}")?;
+        if let Some((joiner, read)) =
+            self.joiners.iter().find_map(|j| Some((j, j.first_read.as_ref()?)))
+        {
+            writeln!(f, "First read from {}: {read}", joiner.name)?;
+        }
+        let violations = self.violations.iter().map(ToString::to_string);
+        for wrong in violations.take(MAX_LINES).chain(self.failures.iter().take(MAX_LINES).cloned())
+        {
+            writeln!(f, "WRONG: {wrong}")?;
+        }
+        let verdict = if self.ok { "Passed" } else { "FAILED" };
+        let (reads, violations) = (HumanCount(self.reads_checked), self.violations.len());
+        write!(f, "\n{verdict}: {reads} reads checked, {violations} violations of the promises")
+    }
+}

@@ -1,0 +1,108 @@
+//! Watches a node's `/status`, as an operator would, and stops a joiner's clock.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use crate::checker::Client;
+use crate::now_ms;
+
+/// How often a status is fetched: often enough for the plots, and no load worth counting.
+const STATUS_INTERVAL_MS: u64 = 250;
+/// How often a joiner is asked the far cheaper `/ready`. This is the error of a join time.
+const READY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What the lab reads of a status. All is optional, so that other builds of the node can be run.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Sight {
+    /// When it was asked for.
+    #[serde(skip)]
+    pub(super) at_ms: u64,
+    state: String,
+    pub(super) reason: String,
+    pub(super) number: Option<u64>,
+    pub(super) root: Option<B256>,
+    pub(super) pivots: u64,
+    pub(super) verified_bytes: u64,
+    pub(super) heal_bytes: u64,
+    pub(super) heal_seconds: f64,
+}
+
+impl Sight {
+    pub(super) fn synced(&self) -> bool {
+        self.state == "synced"
+    }
+}
+
+/// The moment at which a joiner first was synced and answered a read.
+#[derive(Clone, Debug)]
+pub(super) struct Arrival {
+    pub(super) at_ms: u64,
+    pub(super) sight: Sight,
+    /// The read and its answer.
+    pub(super) read: String,
+}
+
+#[derive(Default)]
+struct Seen {
+    latest: Option<Sight>,
+    arrival: Option<Arrival>,
+}
+
+/// Makes one checked read, and describes it if it was answered.
+pub(super) type FirstRead = Box<dyn Fn() -> Option<String> + Send>;
+
+/// Watches one process, on a thread that ends when this is dropped.
+pub(super) struct Watch(Arc<Mutex<Seen>>);
+
+impl Watch {
+    /// With `first_read`, it also looks out for the node's arrival.
+    pub(super) fn start(http: SocketAddr, first_read: Option<FirstRead>) -> Self {
+        let seen = Arc::default();
+        let weak = Arc::downgrade(&seen);
+        thread::spawn(move || watch(&weak, http, first_read));
+        Self(seen)
+    }
+
+    pub(super) fn latest(&self) -> Option<Sight> {
+        self.0.lock().latest.clone()
+    }
+
+    pub(super) fn take_arrival(&self) -> Option<Arrival> {
+        self.0.lock().arrival.take()
+    }
+}
+
+fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, mut first_read: Option<FirstRead>) {
+    let client = Client::new(http);
+    let mut asked_ms = 0;
+    while let Some(seen) = seen.upgrade() {
+        let ready = first_read.is_some() && client.ready() == Some(true);
+        if ready || now_ms() >= asked_ms + STATUS_INTERVAL_MS {
+            asked_ms = now_ms();
+            if let Some(sight) = client.status().map(|sight| Sight { at_ms: asked_ms, ..sight }) {
+                seen.lock().latest = Some(sight.clone());
+                if let Some(arrival) =
+                    first_read.as_ref().and_then(|read| arrival(&client, sight, read))
+                {
+                    seen.lock().arrival = Some(arrival);
+                    first_read = None;
+                }
+            }
+        }
+        let idle = Duration::from_millis(STATUS_INTERVAL_MS);
+        thread::sleep(if first_read.is_some() { READY_INTERVAL } else { idle });
+    }
+}
+
+/// The clock stops at a bare read, as the checker's model may take a while to catch up for its own.
+fn arrival(client: &Client, sight: Sight, first_read: &FirstRead) -> Option<Arrival> {
+    let at_ms = (sight.synced() && client.reads()).then(now_ms)?;
+    Some(Arrival { at_ms, sight, read: first_read()? })
+}
