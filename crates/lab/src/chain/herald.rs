@@ -158,3 +158,62 @@ impl Herald {
         newest
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::sync::mpsc::channel;
+
+    use alloy_primitives::{B256, Bytes};
+    use larkspur_net::{Config, random_key};
+    use larkspur_trie::Span;
+    use larkspur_wire::Encoding;
+
+    use super::*;
+    use crate::chain::{NETWORK_ID, Validators};
+
+    fn start(on_event: impl Fn(Event) + Send + Sync + 'static) -> Network {
+        let config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
+        Network::start(config, on_event).unwrap()
+    }
+
+    #[test]
+    fn a_peer_gets_the_blocks_in_the_window_and_no_older_ones_and_no_state() {
+        let chain = scenario::Chain { retained_roots: 3, ..scenario::Chain::default() };
+        let (validators, (news, heard)) = (Validators::new(1, &chain), channel());
+        let mut head = validators.first(B256::ZERO);
+        for byte in 1..=5 {
+            head = validators.next(&head, 0, B256::ZERO, &[byte]);
+            news.send(News::Made((head.clone(), vec![byte].into()))).unwrap();
+        }
+        let (events, inbox) = channel();
+        let follower = start(move |event| drop(events.send(event)));
+        let guests = vec![(Role::Honest, follower.enode().parse().unwrap())];
+        let network = start(move |event| drop(news.send(News::Net(event))));
+        let herald = Herald::new(network.clone(), guests, &chain);
+        std::thread::spawn(move || herald.run(&heard));
+
+        let Ok(Event::Connected { peer, .. }) = inbox.recv() else { panic!("nobody called") };
+        let mut messages = inbox.iter().filter_map(|event| match event {
+            Event::Message { raw, .. } => Some(raw),
+            _ => None,
+        });
+        let holding = Gossip::Holding { roots: None, blocks: Some(3..=5) }.encode();
+        assert!(messages.any(|raw| raw == holding));
+        let mut ask = |request: Request| {
+            follower.send(peer, request.encode(1, Encoding::Packed));
+            Response::decode(&messages.next().unwrap()).unwrap()
+        };
+        let newest = Response::Blocks(vec![(head.signed().clone(), Bytes::from_static(&[5]))]);
+        assert_eq!(ask(Request::Blocks { first: 5, count: 9, bytes: 999 }), newest);
+        assert_eq!(
+            ask(Request::Blocks { first: 3, count: 2, bytes: 999 }).bytes(),
+            2 * newest.bytes()
+        );
+        assert!(ask(Request::Blocks { first: 2, count: 9, bytes: 999 }).is_refusal());
+        assert!(
+            ask(Request::Accounts { root: head.root, span: Span::ALL, bytes: 999 }).is_refusal()
+        );
+        network.stop();
+    }
+}
