@@ -90,7 +90,7 @@ impl Handle {
 
     /// The length of its reference in a parent.
     fn ref_len(self) -> usize {
-        usize::from(self.len).clamp(1, 32) + usize::from(self.len >= 32)
+        usize::from(self.len).min(32) + usize::from(self.len >= 32)
     }
 }
 
@@ -155,13 +155,18 @@ impl Hasher {
         Hashed(self)
     }
 
+    #[inline(always)]
     fn build(&mut self, parts: Parts<'_>, depth: usize) -> Built {
+        let ([key], []) = (parts.keys(), parts.subtrees) else { return self.inner(parts, depth) };
+        Built {
+            node: self.leaf(parts.kind, key, depth, parts.leaves.value(parts.at.start)),
+            kept: None,
+        }
+    }
+
+    fn inner(&mut self, parts: Parts<'_>, depth: usize) -> Built {
         let Some(first) = parts.first_key() else { return Built::default() };
         let (below, inner) = match (parts.at.len(), parts.subtrees) {
-            (1, []) => {
-                let node = self.leaf(parts.kind, first, depth, parts.leaves.value(parts.at.start));
-                return Built { node, kept: None };
-            }
             (0, [subtree]) => (subtree.path.depth(), self.given(subtree)),
             _ => {
                 let below = shared_nibbles(first, parts.last_key().unwrap_or(first));
@@ -217,24 +222,33 @@ impl Hasher {
     fn extension(&mut self, key: &B256, nibbles: Range<usize>, child: Handle) -> Handle {
         let at = self.arena.len();
         self.start_pair(key, nibbles.clone(), child.ref_len());
-        self.refer(child);
+        let slot = self.arena.len();
+        self.arena.resize(slot + child.ref_len(), 0);
+        self.refer(child, slot);
         self.seal(at, child.height, key, nibbles.start)
     }
 
     fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Built {
         let kept = parts.at.len() > SMALL_SUBTREE || !parts.subtrees.is_empty();
-        let mut children = [Built::default(); 16];
+        let (mut children, mut present) = ([Built::default(); 16], 0u16);
         let (mut len, mut height) = (17, 0);
         while let Some((nibble, parts)) = parts.next_child(depth) {
             let child = self.build(parts, depth + 1);
             len += child.node.ref_len() - 1;
             height = height.max(child.node.height);
-            children[nibble] = child;
+            (children[nibble], present) = (child, present | 1 << nibble);
         }
         let at = self.arena.len();
         self.start_list(len);
-        children.iter().for_each(|child| self.refer(child.node));
-        self.arena.push(0x80);
+        // Most branches have two children, so all slots start out empty and only those are visited.
+        let mut slot_zero = self.arena.len();
+        self.arena.resize(slot_zero + len, 0x80);
+        while present != 0 {
+            let nibble = present.trailing_zeros() as usize;
+            self.refer(children[nibble].node, slot_zero + nibble);
+            slot_zero += children[nibble].node.ref_len() - 1;
+            present &= present - 1;
+        }
         let node = self.seal(at, height, key, depth);
         let kept = kept.then(|| {
             let path = Path::new(key, depth);
@@ -254,7 +268,7 @@ impl Hasher {
     }
 
     /// Writes a leaf or an extension up to its second item, which has `second_len` bytes.
-    #[inline]
+    #[inline(always)]
     fn start_pair(&mut self, key: &B256, nibbles: Range<usize>, second_len: usize) {
         let len = nibbles.len() / 2 + 1;
         self.start_list(usize::from(len > 1) + len + second_len);
@@ -264,25 +278,24 @@ impl Hasher {
         hex_prefix(key, nibbles.start, nibbles.end, nibbles.end == 64, &mut self.arena);
     }
 
-    #[inline]
-    fn refer(&mut self, child: Handle) {
-        if child.len == 0 {
-            return self.arena.push(0x80);
-        }
+    /// Writes the reference to `child` at `at`, or has it written once the child is hashed.
+    #[inline(always)]
+    fn refer(&mut self, child: Handle, mut at: usize) {
         if child.len >= 32 {
-            self.arena.push(0xa0);
+            self.arena[at] = 0xa0;
+            at += 1;
         }
-        if let Some(round) = child.height.checked_sub(1) {
-            self.rounds[usize::from(round)].nodes[child.index as usize].1 = self.arena.len() as u32;
-            self.arena.extend_from_slice(&[0; 32]);
-        } else {
-            let at = child.at as usize;
-            self.arena.extend_from_within(at..at + usize::from(child.len));
+        let from = child.at as usize;
+        match child.height.checked_sub(1) {
+            Some(round) => {
+                self.rounds[usize::from(round)].nodes[child.index as usize].1 = at as u32
+            }
+            None => self.arena.copy_within(from..from + usize::from(child.len), at),
         }
     }
 
     /// Ends the node begun at `at`, to be hashed after its tallest child unless it is embedded.
-    #[inline]
+    #[inline(always)]
     fn seal(&mut self, at: usize, tallest: u8, key: &B256, depth: usize) -> Handle {
         let len = (self.arena.len() - at) as u16;
         let at = u32::try_from(at).expect("trees are hashed in batches of under 4 GiB");

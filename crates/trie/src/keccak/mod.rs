@@ -1,5 +1,8 @@
 //! Keccak-256 of many messages at once, on as many lanes as the processor has.
 
+#[cfg(target_arch = "x86_64")]
+mod wide;
+
 use alloy_primitives::B256;
 use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
@@ -15,6 +18,12 @@ pub fn keccak_all(messages: &[&[u8]]) -> Vec<B256> {
 
 /// Writes the hash of each message to the same index of `hashes`.
 pub(crate) fn keccak_each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
+    #[cfg(target_arch = "x86_64")]
+    let Err(messages) = wide::try_each(messages, hashes) else { return };
+    portably(messages, hashes);
+}
+
+fn portably<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
     Keccak::new().with_backend(Lanes { messages, hashes });
 }
 
@@ -82,5 +91,8 @@ mod tests {
         let messages: Vec<&[u8]> = (0..600).map(|at| &bytes[..at * 271 % 600]).collect();
         let alone: Vec<_> = messages.iter().map(alloy_primitives::keccak256).collect();
         assert_eq!(super::keccak_all(&messages), alone);
+        let mut hashes = vec![Default::default(); messages.len()];
+        super::portably(messages.into_iter(), &mut hashes);
+        assert_eq!(hashes, alone);
     }
 }

@@ -1,0 +1,172 @@
+//! Keccak-256 on the eight lanes of AVX-512, twice as many as the `keccak` crate uses.
+//!
+//! This is the only unsafe code in the node. It needs `unsafe` to call functions compiled for
+//! instructions that were detected at run time, and to read a message's last bytes without copying
+//! them first. The parent module tests it against the portable way, on every length.
+#![allow(unsafe_code)]
+
+use std::arch::x86_64::*;
+use std::array::from_fn;
+
+use alloy_primitives::B256;
+
+use super::RATE;
+
+const LANES: usize = 8;
+
+/// The constant of each round, from the shift register that FIPS 202 defines them by.
+const ROUND_CONSTANTS: [i64; 24] = {
+    let (mut constants, mut register, mut step) = ([0; 24], 1u8, 0);
+    while step < 24 * 7 {
+        constants[step / 7] |= ((register & 1) as i64) << ((1 << (step % 7)) - 1);
+        register = (register << 1) ^ ((register >> 7) * 0x71);
+        step += 1;
+    }
+    constants
+};
+
+/// Each word of the state, for all lanes.
+type State = [__m512i; 25];
+
+/// Hashes the messages if this processor can, and otherwise hands them back.
+pub(super) fn try_each<'a, I: Iterator<Item = &'a [u8]>>(
+    messages: I,
+    hashes: &mut [B256],
+) -> Result<(), I> {
+    if !(is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")) {
+        return Err(messages);
+    }
+    // SAFETY: the processor has both sets of instructions that `each` is compiled for.
+    unsafe { each(messages, hashes) };
+    Ok(())
+}
+
+#[target_feature(enable = "avx512f,avx512bw")]
+fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
+    let mut messages = messages.enumerate().fuse();
+    let mut state = [_mm512_setzero_si512(); 25];
+    let mut lanes: [(usize, &[u8]); LANES] = Default::default();
+    // A bit for each lane whose message has blocks left.
+    let mut unfinished = 0u8;
+    loop {
+        let mut busy = unfinished;
+        for (at, lane) in lanes.iter_mut().enumerate().filter(|(at, _)| unfinished >> at & 1 == 0) {
+            let Some(message) = messages.next() else { break };
+            (*lane, busy) = (message, busy | 1 << at);
+        }
+        if busy == 0 {
+            return;
+        }
+        for word in &mut state {
+            *word = _mm512_maskz_mov_epi64(unfinished, *word);
+        }
+        absorb(&mut state, &lanes);
+        permute(&mut state);
+        // SAFETY: both types are 256 bytes, and every bit pattern is valid in each.
+        let words: [[[u8; 8]; LANES]; 4] =
+            unsafe { std::mem::transmute([state[0], state[1], state[2], state[3]]) };
+        unfinished = 0;
+        for (at, (index, rest)) in
+            lanes.iter_mut().enumerate().filter(|(at, _)| busy >> at & 1 == 1)
+        {
+            match rest.get(RATE..) {
+                Some(more) => (*rest, unfinished) = (more, unfinished | 1 << at),
+                None => hashes[*index].copy_from_slice(words.map(|word| word[at]).as_flattened()),
+            }
+        }
+    }
+}
+
+/// Mixes the next block of each lane into the state, padded if it is the last.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+fn absorb(state: &mut State, lanes: &[(usize, &[u8]); LANES]) {
+    for half in 0..2 {
+        let mut rows = [_mm512_setzero_si512(); LANES];
+        for (row, (_, rest)) in rows.iter_mut().zip(lanes) {
+            *row = load_padded(rest, half * 64);
+        }
+        for (word, block) in state[half * 8..].iter_mut().zip(transpose(rows)) {
+            *word = _mm512_xor_si512(*word, block);
+        }
+    }
+    let [a, b, c, d, e, f, g, h] = last_words(lanes);
+    state[16] = _mm512_xor_si512(state[16], _mm512_setr_epi64(a, b, c, d, e, f, g, h));
+}
+
+/// The 17th word of each lane's block, in which the padding ends.
+#[inline]
+fn last_words(lanes: &[(usize, &[u8]); LANES]) -> [i64; LANES] {
+    lanes.map(|(_, rest)| match rest.get(128..).map(|tail| (tail, tail.first_chunk())) {
+        None => 1 << 63,
+        Some((_, Some(word))) => i64::from_le_bytes(*word),
+        Some((tail, None)) => {
+            tail.iter().rfold(1, |word, byte| word << 8 | i64::from(*byte)) | 1 << 63
+        }
+    })
+}
+
+/// The 64 bytes from `offset` on of `message` followed by a one and then zeros.
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw")]
+fn load_padded(message: &[u8], offset: usize) -> __m512i {
+    let (part, end) = match message.get(offset..) {
+        Some(part) => (part, 1u64.unbounded_shl(part.len().min(64) as u32)),
+        None => return _mm512_setzero_si512(),
+    };
+    let padding = _mm512_maskz_set1_epi8(end, 1);
+    // SAFETY: a masked load touches only the bytes in its mask, here the first 64 of `part` at most.
+    unsafe { _mm512_mask_loadu_epi8(padding, end.wrapping_sub(1), part.as_ptr().cast()) }
+}
+
+/// Turns eight words of each lane into each word of the eight lanes.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
+    let pairs: [_; 8] = from_fn(|at| match at % 2 {
+        0 => _mm512_unpacklo_epi64(rows[at], rows[at + 1]),
+        _ => _mm512_unpackhi_epi64(rows[at - 1], rows[at]),
+    });
+    let interleave = |rows: [__m512i; 8], apart: usize| {
+        from_fn(|at| match at & apart {
+            0 => _mm512_shuffle_i64x2::<0b10_00_10_00>(rows[at], rows[at + apart]),
+            _ => _mm512_shuffle_i64x2::<0b11_01_11_01>(rows[at - apart], rows[at]),
+        })
+    };
+    interleave(interleave(pairs, 2), 4)
+}
+
+/// Keccak-f[1600], as FIPS 202 gives it. Words are indexed by `x + 5 * y`.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn permute(a: &mut State) {
+    let xor3 = |a, b, c| _mm512_ternarylogic_epi64::<0x96>(a, b, c);
+    for constant in ROUND_CONSTANTS {
+        let parity: [_; 5] =
+            from_fn(|x| xor3(xor3(a[x], a[x + 5], a[x + 10]), a[x + 15], a[x + 20]));
+        let turned = parity.map(|column| _mm512_rol_epi64::<1>(column));
+        // Theta and rho of each word, listed in the order that pi puts them in.
+        macro_rules! moved {
+            ($($from:literal by $bits:literal),*) => {
+                [$(_mm512_rol_epi64::<$bits>(xor3(a[$from], parity[($from + 4) % 5], turned[($from + 1) % 5]))),*]
+            };
+        }
+        let b: State = moved![
+            0 by 0, 6 by 44, 12 by 43, 18 by 21, 24 by 14,
+            3 by 28, 9 by 20, 10 by 3, 16 by 45, 22 by 61,
+            1 by 1, 7 by 6, 13 by 25, 19 by 8, 20 by 18,
+            4 by 27, 5 by 36, 11 by 10, 17 by 15, 23 by 56,
+            2 by 62, 8 by 55, 14 by 39, 15 by 41, 21 by 2
+        ];
+        for row in [0, 5, 10, 15, 20] {
+            for x in 0..5 {
+                a[row + x] = _mm512_ternarylogic_epi64::<0xd2>(
+                    b[row + x],
+                    b[row + (x + 1) % 5],
+                    b[row + (x + 2) % 5],
+                );
+            }
+        }
+        a[0] = _mm512_xor_si512(a[0], _mm512_set1_epi64(constant));
+    }
+}
