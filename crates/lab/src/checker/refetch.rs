@@ -3,7 +3,7 @@
 //! Each piece of each answer is compared with the last that covered the same keys, code or node:
 //!
 //! - With no fault between the two, the second was **hedged**.
-//! - If the first was served as a fault struck, or during it, it was **in flight**: never verified.
+//! - If the first had not arrived when a fault struck, it was **in flight**: never verified.
 //! - A small piece in which the chain has changed a leaf is healing, and is not counted.
 //! - All else was **refetched**, and is charged to the fault.
 
@@ -24,8 +24,12 @@ use crate::state::Model;
 /// The checkpoint interval that the promise names, unless the scenario sets another.
 const CHECKPOINT_BYTES: u64 = 128 << 20;
 
-/// A log says when an answer left, not when it arrived. It is taken to be in flight for this long.
-const FLIGHT_MS: u64 = 1_000;
+/// A log says when an answer left, not when it arrived. But a joiner asks a peer again only when what
+/// that peer owes it is nearly there: two round trips and a little more, which is under this.
+const PIPELINE_MS: u64 = 500;
+
+/// An answer that no request follows has arrived after this long. Requests are sized to take half.
+const MAX_FLIGHT_MS: u64 = 4_000;
 
 /// Healing fetches a changed leaf with its neighbours, a few pages at most. In a larger piece nearly
 /// all leaves are unchanged whatever else it holds.
@@ -78,21 +82,11 @@ pub fn refetched(
     logs: &[impl AsRef<Path>],
     joiners: &[Joiner],
 ) -> io::Result<Vec<Refetch>> {
-    let hex = |id: &str| id.trim_start_matches("0x").to_ascii_lowercase();
-    let mut served: HashMap<_, Vec<Entry>> =
+    let mut served: HashMap<_, Vec<Sent>> =
         joiners.iter().map(|joiner| (hex(&joiner.id), Vec::new())).collect();
     for path in logs {
-        let file = match File::open(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => continue,
-            opened => opened?,
-        };
-        for line in BufReader::new(file).split(b'\n') {
-            // A kill can tear a line, whose answer was then never sent.
-            if let Ok(entry) = serde_json::from_slice::<Entry>(&line?)
-                && let Some(entries) = served.get_mut(&hex(&entry.peer))
-            {
-                entries.push(entry);
-            }
+        for (peer, entries) in read(path.as_ref(), |peer| served.contains_key(peer))? {
+            served.entry(peer).or_default().extend(Sent::by_one_node(entries));
         }
     }
     let idle = served.values().all(Vec::is_empty);
@@ -103,12 +97,52 @@ pub fn refetched(
     Ok(joiners.iter().map(count).collect())
 }
 
+fn hex(id: &str) -> String {
+    id.trim_start_matches("0x").to_ascii_lowercase()
+}
+
+/// One node's answers to each of the `wanted` peers.
+fn read(log: &Path, wanted: impl Fn(&str) -> bool) -> io::Result<HashMap<String, Vec<Entry>>> {
+    let mut answers = HashMap::<_, Vec<_>>::new();
+    let file = match File::open(log) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(answers),
+        opened => opened?,
+    };
+    for line in BufReader::new(file).split(b'\n') {
+        // A kill can tear a line, whose answer was then never sent.
+        let Ok(entry) = serde_json::from_slice::<Entry>(&line?) else { continue };
+        let peer = hex(&entry.peer);
+        if wanted(&peer) {
+            answers.entry(peer).or_default().push(entry);
+        }
+    }
+    Ok(answers)
+}
+
+/// An answer, and by when it has arrived unless a fault stopped it.
+struct Sent {
+    entry: Entry,
+    due_ms: u64,
+}
+
+impl Sent {
+    fn by_one_node(mut entries: Vec<Entry>) -> impl Iterator<Item = Self> {
+        entries.sort_by_key(|entry| entry.time_ms);
+        let mut next_ms = u64::MAX;
+        entries.into_iter().rev().map(move |entry| {
+            let due_ms = next_ms.saturating_add(PIPELINE_MS).min(entry.time_ms + MAX_FLIGHT_MS);
+            next_ms = entry.time_ms;
+            Self { entry, due_ms }
+        })
+    }
+}
+
 /// The keys that blocks have changed, each with the account whose storage it is in.
 #[derive(Default)]
-pub(super) struct Changed(BTreeSet<(Option<B256>, B256)>);
+struct Changed(BTreeSet<(Option<B256>, B256)>);
 
 impl Changed {
-    pub(super) fn up_to(mut model: Model, head: u64) -> Self {
+    fn up_to(mut model: Model, head: u64) -> Self {
         let mut keys = BTreeSet::new();
         for change in (1..=head).flat_map(|_| model.advance().accounts) {
             keys.insert((None, change.key));
@@ -137,6 +171,7 @@ struct Serving {
     /// Its bytes for each share of all keys. Keys are hashes, so they lie evenly.
     density: f64,
     time_ms: u64,
+    due_ms: u64,
     root: Option<B256>,
 }
 
@@ -166,20 +201,21 @@ impl Cover {
 }
 
 impl Joiner {
-    pub(super) fn count(&self, mut entries: Vec<Entry>, changed: &Changed) -> Refetch {
+    fn count(&self, mut answers: Vec<Sent>, changed: &Changed) -> Refetch {
         let mut total = Refetch { by_outage: vec![0; self.outages.len()], ..Refetch::default() };
         let mut covers = HashMap::<Whole, Cover>::new();
-        entries.sort_by_key(|entry| entry.time_ms);
-        for Entry { time_ms, root, pieces, .. } in entries {
+        answers.sort_by_key(|sent| sent.entry.time_ms);
+        for Sent { entry: Entry { time_ms, root, pieces, .. }, due_ms } in answers {
             for (whole, span, bytes) in
                 pieces.into_iter().map(place).filter(|p| p.1.first <= p.1.last)
             {
                 let healed = bytes <= HEALED_PIECE_BYTES
                     && matches!(whole, Whole::Tree(account) if changed.within(account, span));
-                let new = Serving { span, density: bytes as f64 / span.share(), time_ms, root };
+                let new =
+                    Serving { span, density: bytes as f64 / span.share(), time_ms, due_ms, root };
                 for (old, bytes) in covers.entry(whole).or_default().lay(new) {
                     if !healed || old.root == root {
-                        self.charge(old.time_ms, time_ms, bytes, &mut total);
+                        self.charge(&old, time_ms, bytes, &mut total);
                     }
                 }
             }
@@ -189,10 +225,11 @@ impl Joiner {
         total
     }
 
-    /// Accounts for `bytes` that were served at `first_ms`, and again at `again_ms`.
-    fn charge(&self, first_ms: u64, again_ms: u64, bytes: u64, total: &mut Refetch) {
+    /// Accounts for `bytes` that were served `first`, and again at `again_ms`.
+    fn charge(&self, first: &Serving, again_ms: u64, bytes: u64, total: &mut Refetch) {
         let mut between = self.outages.iter().enumerate().filter(|(_, outage)| {
-            outage.from_ms <= again_ms && outage.until_ms.is_none_or(|until_ms| first_ms < until_ms)
+            outage.from_ms <= again_ms
+                && outage.until_ms.is_none_or(|until_ms| first.time_ms < until_ms)
         });
         // A fault that destroys data loses it for certain. Else one that kills is the likelier, and
         // of those the first: what came through one crash was durable.
@@ -204,9 +241,7 @@ impl Joiner {
         };
         // A node whose disk fails still receives what is sent to it.
         let severs = |action| !matches!(action, Action::DiskStall | Action::DiskFull);
-        if between
-            .any(|(_, outage)| severs(outage.action) && outage.from_ms <= first_ms + FLIGHT_MS)
-        {
+        if between.any(|(_, outage)| severs(outage.action) && outage.from_ms <= first.due_ms) {
             total.in_flight_bytes += bytes;
         } else {
             total.by_outage[culprit] += bytes;

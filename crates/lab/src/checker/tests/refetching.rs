@@ -85,6 +85,15 @@ fn hedged_requests_and_replies_in_flight_are_counted_apart() {
 }
 
 #[test]
+fn a_reply_has_arrived_once_its_sender_is_asked_again() {
+    // The first and third are from one node, and the second from another.
+    let mut served = vec![(7, accounts(0, 0)), (7, accounts(1, 2)), (8, accounts(9, 9))];
+    served.push((20, accounts(0, 2)));
+    let total = count(&[(10, Action::Kill)], &served);
+    assert_eq!([total.refetched_bytes, total.in_flight_bytes], [MB, 2 * MB]);
+}
+
+#[test]
 fn each_fault_has_its_own_limit_and_those_that_destroy_data_have_none() {
     let served = [
         (1, accounts(0, 2)),
@@ -94,7 +103,7 @@ fn each_fault_has_its_own_limit_and_those_that_destroy_data_have_none() {
         (60, accounts(0, 9)),
     ];
     let total = count(
-        &[(10, Action::Kill), (30, Action::PowerLoss), (44, Action::Kill), (50, Action::Wipe)],
+        &[(10, Action::Kill), (30, Action::PowerLoss), (46, Action::Kill), (50, Action::Wipe)],
         &served,
     );
     assert_eq!((total.by_outage, total.violations), (vec![3 * MB, 3 * MB, 0, 10 * MB], vec![]));
