@@ -5,15 +5,29 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
-.PHONY: build test fuzz lint setup
+.PHONY: build demo test test-ops lint reference fuzz setup
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
 	cargo build $(ALL) --bins --examples
 
+## demo: a join on a small live network
+demo: build
+	target/release/larkspur-lab run scenarios/demo.toml
+
 ## test: every test
 test: build
 	cargo test $(ALL)
+	target/release/examples/embed
+
+## test-ops: a join watched by Prometheus and Chromium
+test-ops: build
+	@scripts/need chromium curl jq prometheus
+	ops/test
+
+## reference: docs/commands.md, after a change to the command line
+reference: build
+	target/release/larkspur reference > docs/commands.md
 
 ## fuzz: every fuzzer for 20 minutes, or for FUZZ_SECONDS
 fuzz: setup

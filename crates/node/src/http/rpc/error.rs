@@ -17,8 +17,6 @@ pub(super) enum Error {
     Refused(String),
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
-    #[error("this node's store lacks the code of an account that it holds")]
-    MissingCode,
 }
 
 /// The codes are those of EIP-1474.
@@ -29,7 +27,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::NotHeld { .. } => -32001,
             Error::Syncing(_) => -32002,
             Error::Refused(_) => -32003,
-            Error::Store(_) | Error::MissingCode => INTERNAL_ERROR_CODE,
+            Error::Store(_) => INTERNAL_ERROR_CODE,
         };
         Self::owned(code, error.to_string(), None::<()>)
     }

@@ -101,7 +101,11 @@ fn call(
     site: &Site,
     params: &jsonrpsee::types::Params,
 ) -> Result<Value, ErrorObjectOwned> {
-    Ok(method(site, &mut Params::new(params.as_str())?)?)
+    let answer = method(site, &mut Params::new(params.as_str())?);
+    if let Err(Error::Store(error)) = &answer {
+        site.node.read_failed(error);
+    }
+    Ok(answer?)
 }
 
 /// `false`, or go-ethereum's fields as far as they have a meaning here, and then our own.

@@ -5,6 +5,7 @@
 
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use larkspur_chain::TrustedHeader;
+use larkspur_store::Error::Damaged;
 use larkspur_store::{Reader, View};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Tree};
 use serde_json::{Value, json};
@@ -28,7 +29,8 @@ pub(super) fn nonce(site: &Site, params: &mut Params) -> Result<Value, Error> {
 pub(super) fn code(site: &Site, params: &mut Params) -> Result<Value, Error> {
     Ok(json!(match account(site, params)?.code_hash {
         EMPTY_CODE => Bytes::new(),
-        hash => reader(site)?.code(&hash)?.ok_or(Error::MissingCode)?,
+        hash =>
+            reader(site)?.code(&hash)?.ok_or_else(|| Damaged(format!("code {hash} is missing")))?,
     }))
 }
 

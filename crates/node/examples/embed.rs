@@ -1,0 +1,76 @@
+//! Larkspur's sync engine, verifier and store inside another program: `docs/library.md` explains.
+//!
+//! The engine has no sockets, threads or clock, so a whole join fits in one loop. Here the only peer
+//! is a second store; a real client would put its own network where `answer` is called.
+
+use std::collections::VecDeque;
+use std::path::Path;
+use std::time::Instant;
+
+use alloy_primitives::{B256, U256, keccak256};
+use anyhow::{Context, Result};
+use larkspur_chain::{Header, Network, TrustedHeader};
+use larkspur_store::{Options, Reader, Store};
+use larkspur_sync::{Action, Config, Engine, Event, PeerId, Resume};
+use larkspur_trie::EMPTY_CODE;
+use larkspur_wire::{Raw, Request};
+
+const PEER: PeerId = 1;
+
+fn main() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (peer, header) = full_store(&dir.path().join("peer"))?;
+    let mut store = Store::open(dir.path().join("ours"), Options::default())?;
+
+    let network = Network::parse("id = 1\nroot_interval = '12s'\nretained_roots = 128")?;
+    let mut engine = Engine::new(Config::new(network));
+    let mut events = VecDeque::from([
+        Event::Opened(Resume::of(&store)),
+        // Our own consensus says which root to trust. The peer speaks plain snap/1.
+        Event::Header(header, None),
+        Event::Connected { peer: PEER, lark: false },
+    ]);
+
+    let started = Instant::now();
+    while store.head().is_none() {
+        if let Some(event) = events.pop_front() {
+            engine.handle(started.elapsed(), event);
+        }
+        for action in engine.poll(started.elapsed()) {
+            events.push_back(match action {
+                Action::Send(to, request) => Event::Message(to, answer(&peer.reader(), &request)?),
+                Action::Check(check) => Event::Checked(check.run(&store.reader())?),
+                Action::Write(write) => Event::Stored(write.run(&mut store)?),
+                Action::Checkpoint => store.reader().checkpoint().map(|()| Event::Checkpointed)?,
+                Action::Judge(..) | Action::Hungry(_) => continue,
+            });
+        }
+    }
+
+    let (header, state) = store.reader().latest().context("no root is held")?;
+    let account = state.account(&keccak256("account 7"))?.context("the account is missing")?;
+    assert_eq!(account.balance, U256::from(7));
+    println!("whole at root {}, where account 7 owns {}", header.root, account.balance);
+    Ok(())
+}
+
+fn answer(peer: &Reader, request: &Raw) -> Result<Raw> {
+    let (id, encoding, request) = Request::decode(request)?;
+    Ok(larkspur_serve::answer(peer, &request, encoding)?.encode(id, encoding))
+}
+
+/// A store of 50,000 accounts, and the header of its root.
+fn full_store(dir: &Path) -> Result<(Store, TrustedHeader)> {
+    let mut accounts: Vec<_> =
+        (0..50_000).map(|n| (keccak256(format!("account {n}")), n)).collect();
+    accounts.sort();
+    let mut store = Store::open(dir, Options::default())?;
+    let mut import = store.import();
+    for (key, balance) in accounts {
+        import.account(key, 0, U256::from(balance), EMPTY_CODE)?;
+    }
+    let header = Header { network: 1, number: 1, root: import.finish()?, ..Header::default() };
+    let header = TrustedHeader::vouched(header, B256::with_last_byte(1));
+    store.declare(header.clone())?;
+    Ok((store, header))
+}

@@ -1,0 +1,123 @@
+//! Flags over the environment over a TOML file.
+//!
+//! The settings are the flags of `run`. The other ways to give them are derived from those flags
+//! here: `--max-peers` is `LARKSPUR_MAX_PEERS` and the key `max-peers`. A value from the file
+//! becomes the flag's default, so that one parser judges a value wherever it came from. Other
+//! subcommands take the settings that they have flags for, so one file serves them all.
+
+use std::collections::BTreeMap;
+use std::error::Error as _;
+use std::path::{Path, PathBuf};
+use std::{env, fs};
+
+use clap::error::ErrorKind;
+use clap::{Arg, ArgAction, Command, CommandFactory, Error, FromArgMatches};
+use toml::{Table, Value};
+
+use crate::Cli;
+
+/// The values that a file gives, by the name of their flag.
+type Values = BTreeMap<String, Vec<String>>;
+
+/// Reads the command line, the environment and the file that either names.
+pub(crate) fn parse() -> Result<Cli, Error> {
+    let flags = flags();
+    for (name, flag) in &flags {
+        if let Ok(value) = env::var(variable(name)) {
+            check(flag, &value).map_err(|why| refusal(format!("{}: {why}", variable(name))))?;
+        }
+    }
+    // A first look finds the file. Whatever else is wrong is reported by the second.
+    let glance = Cli::command().ignore_errors(true).try_get_matches().ok();
+    let values = match glance.as_ref().and_then(|glance| glance.get_one::<PathBuf>("config")) {
+        Some(path) => {
+            read(path, &flags).map_err(|why| refusal(format!("{}: {why}", path.display())))?
+        }
+        None => Values::new(),
+    };
+    Cli::from_arg_matches(&layer(Cli::command(), &flags, &values).try_get_matches()?)
+}
+
+/// The whole command, as it is without a file.
+pub(crate) fn command() -> Command {
+    layer(Cli::command(), &flags(), &Values::new())
+}
+
+fn flags() -> BTreeMap<String, Arg> {
+    let cli = Cli::command();
+    let flags = cli.find_subcommand("run").into_iter().flat_map(Command::get_arguments);
+    flags.filter_map(|flag| Some((flag.get_long()?.to_owned(), flag.clone()))).collect()
+}
+
+fn variable(name: &str) -> String {
+    format!("LARKSPUR_{}", name.to_uppercase().replace('-', "_"))
+}
+
+fn layer(command: Command, flags: &BTreeMap<String, Arg>, values: &Values) -> Command {
+    command.mut_subcommands(|inner| layer(inner, flags, values)).mut_args(|flag| {
+        let Some((name, _)) = flag.get_long().and_then(|name| flags.get_key_value(name)) else {
+            return flag;
+        };
+        let flag = flag.env(variable(name)).hide_env_values(true);
+        match values.get(name) {
+            Some(values) => flag.required(false).default_values(values),
+            None => flag,
+        }
+    })
+}
+
+fn read(path: &Path, flags: &BTreeMap<String, Arg>) -> Result<Values, String> {
+    let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let table: Table = text.parse().map_err(|error| format!("{error}"))?;
+    let entry = |(key, value): (String, Value)| {
+        let name = key.replace('_', "-");
+        let Some(flag) = flags.get(&name) else {
+            let known: Vec<_> = flags.keys().map(String::as_str).collect();
+            return Err(format!("unknown key `{key}`; the keys are {}", known.join(", ")));
+        };
+        let values = spell(flag, value).map_err(|why| format!("`{key}`: {why}"))?;
+        Ok((name, values))
+    };
+    table.into_iter().map(entry).collect()
+}
+
+/// A value from the file as it would be written after its flag.
+fn spell(flag: &Arg, value: Value) -> Result<Vec<String>, String> {
+    let items = match value {
+        Value::Array(items) if matches!(flag.get_action(), ArgAction::Append) => items,
+        value => vec![value],
+    };
+    let text = |item| match item {
+        Value::String(text) => Ok(text),
+        Value::Array(_) | Value::Table(_) => {
+            Err("expected one string, number or boolean".to_owned())
+        }
+        item => Ok(item.to_string()),
+    };
+    items
+        .into_iter()
+        .map(|item| text(item).and_then(|text| check(flag, &text).map(|()| text)))
+        .collect()
+}
+
+/// Has `flag`'s parser judge `value`, so that a complaint can say where the value came from.
+fn check(flag: &Arg, value: &str) -> Result<(), String> {
+    let alone = Arg::new("value")
+        .value_parser(flag.get_value_parser().clone())
+        .value_delimiter(flag.get_value_delimiter());
+    let judged = Command::new("").arg(alone).try_get_matches_from(["", "--", value]);
+    judged.map(drop).map_err(|error| {
+        let allowed: Vec<_> =
+            flag.get_value_parser().possible_values().into_iter().flatten().collect();
+        let allowed: Vec<_> = allowed.iter().map(|value| value.get_name()).collect();
+        match error.source() {
+            Some(why) => format!("invalid value '{value}': {why}"),
+            None if allowed.is_empty() => format!("invalid value '{value}'"),
+            None => format!("invalid value '{value}': expected one of {}", allowed.join(", ")),
+        }
+    })
+}
+
+fn refusal(message: String) -> Error {
+    Error::raw(ErrorKind::ValueValidation, format!("{}\n", message.trim_end()))
+}

@@ -1,0 +1,156 @@
+//! How a running node shows its progress: bars on a terminal, and otherwise lines in the log.
+
+use std::io::{self, IsTerminal, Write};
+use std::time::{Duration, Instant};
+
+use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
+use larkspur::{Phase, Report, State, units};
+use tracing::{info, warn};
+use tracing_subscriber::EnvFilter;
+
+/// Between lines while syncing: often enough to see it move.
+const SYNCING_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Between lines while synced, and between repeats of advice: only a sign of life.
+const QUIET_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The steps of a bar, and the width of one, which with its text fits 80 columns.
+pub(crate) const STEPS: f64 = 1_000.0;
+const WIDTH: usize = 30;
+
+/// What the log says, and in which form.
+#[derive(clap::Args)]
+pub(crate) struct Logging {
+    /// How much to log
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    #[arg(value_parser = ["error", "warn", "info", "debug", "trace"])]
+    log_level: String,
+
+    /// Log one JSON object a line, and draw no progress bars
+    #[arg(long)]
+    log_json: bool,
+}
+
+/// Standard error, shared by the log and the bars.
+pub(crate) struct Display {
+    bar: ProgressBar,
+    json: bool,
+    /// When the last line was logged, and the reason in it.
+    logged: Option<(Instant, String)>,
+    /// When the operator was last warned, and of how many things.
+    warned: (Instant, usize),
+}
+
+impl Display {
+    /// Takes over standard error, and sends the log there.
+    pub(crate) fn start(logging: &Logging) -> Self {
+        let terminal = io::stderr().is_terminal() && !logging.log_json;
+        let bar =
+            if terminal { bar("{prefix:.bold}\n{wide_bar:.blue/dim}\n{msg}") } else { hidden() };
+        // Libraries say much of what peers do wrong, which is routine here.
+        let filter = EnvFilter::new(format!("error,discv5=off,larkspur={}", logging.log_level));
+        let above = bar.clone();
+        let log = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_target(false)
+            .log_internal_errors(false)
+            .with_writer(move || Above(above.clone()));
+        if logging.log_json {
+            log.json().flatten_event(true).init();
+        } else {
+            log.with_ansi(terminal).init();
+        }
+        Self { bar, json: logging.log_json, logged: None, warned: (Instant::now(), 0) }
+    }
+
+    pub(crate) fn show(&mut self, report: &Report) {
+        self.bar.set_prefix(report.to_string());
+        self.bar.set_message(details(report));
+        self.bar.set_position((report.progress * STEPS) as u64);
+
+        let moving = report.state == State::Syncing && self.bar.is_hidden();
+        let interval = if moving { SYNCING_INTERVAL } else { QUIET_INTERVAL };
+        let news = self.logged.as_ref().is_none_or(|(_, reason)| *reason != report.reason_code);
+        if news || self.logged.as_ref().is_some_and(|(at, _)| at.elapsed() >= interval) {
+            self.log(report);
+            self.logged = Some((Instant::now(), report.reason_code.clone()));
+        }
+        // Every node begins without peers, which is no cause for alarm.
+        let advice = report.advice.iter().filter(|_| !news && report.uptime_seconds > 10.0);
+        let warnings: Vec<_> = advice.chain(&report.warnings).collect();
+        if warnings.len() > self.warned.1 || self.warned.0.elapsed() >= QUIET_INTERVAL {
+            warnings.iter().for_each(|warning| warn!("{warning}"));
+            self.warned = (Instant::now(), warnings.len());
+        }
+    }
+
+    fn log(&self, report: &Report) {
+        if !self.json {
+            return info!("{report}");
+        }
+        info!(
+            state = if report.state == State::Synced { "synced" } else { "syncing" },
+            reason = report.reason_code,
+            progress = report.progress,
+            seconds_left = report.seconds_left,
+            rate = report.rate,
+            limit = report.limit.map(|limit| limit.to_string()),
+            number = report.status.number,
+            peers = report.status.peers.len(),
+            "{report}"
+        );
+    }
+}
+
+impl Drop for Display {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}
+
+/// A bar of [`STEPS`] steps on standard error, which is drawn only if that is a terminal.
+pub(crate) fn bar(template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates are well formed");
+    ProgressBar::new(STEPS as u64).with_style(style.progress_chars("━━─"))
+}
+
+fn hidden() -> ProgressBar {
+    ProgressBar::with_draw_target(None, ProgressDrawTarget::hidden())
+}
+
+/// The lines under the bar: counts, then a small bar for each giant tree or for the heal pass.
+fn details(report: &Report) -> String {
+    let (status, progress) = (&report.status, &report.status.progress);
+    let [stored, healed, served] =
+        [progress.stored_bytes, progress.heal_bytes, status.served_bytes].map(units::size);
+    let (pivots, lies) = (progress.pivots, status.lies);
+    let mut text = format!(
+        "stored {stored} · healed {healed} · served {served} · pivots {pivots} · lies {lies}"
+    );
+    let mut add = |name: String, share: f64, note: String| {
+        let filled = "━".repeat((share.clamp(0.0, 1.0) * WIDTH as f64) as usize);
+        text += &format!("\n{name:<16}{filled:─<WIDTH$} {:>3.0}% {note}", share * 100.0);
+    };
+    for giant in progress.giants.iter().take(3) {
+        let name = format!("giant {:.8}", giant.account.to_string());
+        add(name, giant.done.into(), format!("of {}", units::size(giant.bytes)));
+    }
+    if progress.phase == Phase::Heal {
+        let pending = format!("{} nodes pending", progress.heal_pending);
+        add(format!("heal pass {}", progress.heal_passes), progress.heal_share, pending);
+    }
+    text
+}
+
+/// Writes the log's lines above the bars.
+struct Above(ProgressBar);
+
+impl Write for Above {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.0.suspend(|| io::stderr().write_all(line)).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,99 @@
+//! The `larkspur` command. Each subcommand is one file.
+//!
+//! The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure.
+
+mod backup;
+mod client;
+mod config;
+mod db;
+mod display;
+mod reference;
+mod run;
+mod status;
+mod store;
+mod verify;
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+/// Joins a live network from an empty disk, trusting no peer, and then follows it and answers reads
+#[derive(Parser)]
+#[command(name = "larkspur", version, max_term_width = 100, args_override_self = true)]
+struct Cli {
+    /// A TOML file of settings, with the flags of `run` as its keys. Flags win over the
+    /// environment, and the environment over this file
+    #[arg(
+        long,
+        global = true,
+        value_name = "FILE",
+        env = "LARKSPUR_CONFIG",
+        hide_env_values = true
+    )]
+    config: Option<PathBuf>,
+
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a node: join the network, follow it, serve other nodes and answer reads
+    Run(Box<run::Args>),
+    /// Show what a running node is doing
+    Status(status::Args),
+    /// Rehash all that is under a node's root, and name what is damaged
+    Verify(verify::Args),
+    /// Copy a node's state to a folder that another node can start from
+    Backup(backup::Args),
+    /// Look at a node's store
+    #[command(subcommand)]
+    Db(db::Command),
+    /// Print completions for a shell
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+    /// Print the command reference in Markdown
+    #[command(hide = true)]
+    Reference,
+}
+
+fn main() -> ExitCode {
+    let cli = config::parse().unwrap_or_else(|error| error.exit());
+    let outcome = match cli.command {
+        Command::Run(args) => run::main(*args),
+        Command::Status(args) => status::main(&args),
+        Command::Verify(args) => verify::main(&args),
+        Command::Backup(args) => backup::main(&args),
+        Command::Db(command) => db::main(&command),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "larkspur", &mut script);
+            print(script)
+        }
+        Command::Reference => print(reference::markdown()),
+    };
+    outcome.map_or_else(
+        |error| {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+/// Writes to standard output. A reader that has had enough, such as `head`, is no failure.
+fn print(text: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    match io::stdout().write_all(text.as_ref()) {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Lines of a name and a value, with the values aligned.
+fn table(rows: &[(&str, String)]) -> String {
+    rows.iter().map(|(name, value)| format!("{name:<12}{value}\n")).collect()
+}

@@ -1,0 +1,114 @@
+//! `larkspur run`: starts a node and its HTTP interface, shows progress, and stops on a signal.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use larkspur::driver::Node;
+use larkspur::http::{Access, Server, Site};
+use larkspur::{Backend, DataDir, Monitor, Settings};
+use larkspur_chain::Network;
+use larkspur_net::{Contact, Enr};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::{task, time};
+use tracing::{info, warn};
+
+use crate::client::Http;
+use crate::display::{Display, Logging};
+
+/// Service managers are promised a stop within 5 s. The store survives being cut off at any
+/// point, so a disk that does not finish in time costs one checkpoint and nothing else.
+const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Often enough for the bars to look alive.
+const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The network file: its id, validators and bootnodes
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+
+    /// The node's data folder; made if it is missing
+    #[arg(long, value_name = "DIR")]
+    datadir: PathBuf,
+
+    #[command(flatten, next_help_heading = "HTTP")]
+    http: Http,
+
+    #[command(flatten)]
+    access: Access,
+
+    #[command(flatten, next_help_heading = "Logging")]
+    logging: Logging,
+
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub(crate) fn main(args: Args) -> Result<()> {
+    // The store and the peers together want more than the usual soft limit of 1,024 files.
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+
+    // It only waits for signals: the node and its HTTP interface have threads of their own.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(run(args));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run(args: Args) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+
+    // What can be found wrong without touching the data folder comes first.
+    let network = read_network(&args.network)?;
+    let listener = TcpListener::bind(args.http.addr)
+        .with_context(|| format!("cannot listen on {} (--http)", args.http.addr))?;
+
+    let mut display = Display::start(&args.logging);
+    let (id, datadir) = (network.id, DataDir::from(args.datadir));
+    let node = Arc::new(Node::start(network, datadir.clone(), args.settings.clone())?);
+    let monitor = Monitor::start(node.clone(), &datadir, &args.settings)?;
+    let site = Site { node: node.clone(), monitor: monitor.clone(), network: id, datadir };
+    let server = Server::start(listener, args.access, site)?;
+    info!("on network {id} as {}", node.status().enode);
+    info!("the status page and JSON-RPC are at http://{}/", server.addr());
+
+    let mut redraw = time::interval(REDRAW_INTERVAL);
+    redraw.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
+    loop {
+        tokio::select! {
+            _ = redraw.tick() => display.show(&monitor.report()),
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
+        }
+    }
+    drop((display, server));
+    match time::timeout(STOP_TIMEOUT, task::spawn_blocking(move || node.stop())).await {
+        Ok(_) => info!("stopped"),
+        Err(_) => {
+            warn!("stopped without waiting for the disk; the next start will check the files")
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn read_network(path: &Path) -> Result<Network> {
+    let read = || -> Result<Network> {
+        let network = Network::parse(&fs::read_to_string(path)?)?;
+        for record in &network.bootnodes {
+            record.parse::<Enr>().map_err(|why| anyhow!("`bootnodes`: {record}: {why}"))?;
+        }
+        for url in &network.static_peers {
+            url.parse::<Contact>().context("`static_peers`")?;
+        }
+        Ok(network)
+    };
+    read().with_context(|| format!("cannot use the network file {}", path.display()))
+}

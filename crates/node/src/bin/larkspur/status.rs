@@ -1,0 +1,53 @@
+//! `larkspur status`: what a running node is doing.
+
+use std::time::Duration;
+
+use larkspur::{Report, Standing, State, units};
+
+use crate::client::Http;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    http: Http,
+
+    /// Print all of it, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub(crate) fn main(args: &Args) -> anyhow::Result<()> {
+    let report = args.http.report()?;
+    if args.json {
+        return crate::print(serde_json::to_string_pretty(&report)? + "\n");
+    }
+    crate::print(format!("{report}\n\n{}", crate::table(&rows(&report))))
+}
+
+fn rows(report: &Report) -> Vec<(&'static str, String)> {
+    let (status, progress) = (&report.status, &report.status.progress);
+    let mut rows = Vec::new();
+    rows.extend(report.advice.iter().map(|advice| ("what to do", advice.clone())));
+    rows.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
+    if let (Some(oldest), Some(number), Some(root)) = (status.oldest, status.number, status.root) {
+        rows.extend([
+            ("root", root.to_string()),
+            ("holds", format!("blocks {oldest} to {number}")),
+        ]);
+    }
+    if let (State::Syncing, Some(remaining)) = (report.state, progress.remaining_bytes) {
+        let [stored, remaining] = [progress.stored_bytes, remaining].map(units::size);
+        rows.push(("stored", format!("{stored}, and about {remaining} to come")));
+    }
+    let useful = status.peers.iter().filter(|peer| peer.standing == Standing::Useful).count();
+    let [verified, healed, served] =
+        [progress.verified_bytes, progress.heal_bytes, status.served_bytes].map(units::size);
+    rows.extend([
+        ("peers", format!("{}, {useful} useful; {} lies caught", status.peers.len(), status.lies)),
+        ("running", units::time(Duration::from_secs(report.uptime_seconds as u64))),
+        ("downloaded", format!("{verified} against {} pivots; healed {healed}", progress.pivots)),
+        ("served", served),
+        ("enode", status.enode.clone()),
+    ]);
+    rows
+}

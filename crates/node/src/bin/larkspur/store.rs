@@ -1,0 +1,67 @@
+//! Opens a node's store for a command that looks at it, whether or not the node is running.
+//!
+//! A running node has its store locked, so it is asked for a clone. That is made of hard links
+//! to the very files that it reads, and is removed afterwards.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::{fs, process};
+
+use anyhow::{Context, Result, ensure};
+use larkspur::DataDir;
+use larkspur_store::{Error, Options, Store};
+use rustix::io::Errno;
+use rustix::process::{Pid, geteuid, test_kill_process};
+use serde_json::json;
+
+use crate::client::Http;
+
+/// Which node's store.
+#[derive(clap::Args)]
+pub(crate) struct Source {
+    /// The node's data folder
+    #[arg(long, value_name = "DIR")]
+    datadir: PathBuf,
+
+    #[command(flatten)]
+    http: Http,
+}
+
+impl Source {
+    /// Runs `look` on the store.
+    pub(crate) fn with<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
+        let (datadir, name) = (DataDir::from(&self.datadir), self.datadir.display());
+        let state = fs::metadata(datadir.state());
+        let owner = state.with_context(|| format!("found no store in {name}"))?.uid();
+        // Opening a store writes small files, which its node must be able to replace.
+        ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
+        remove_abandoned_clones(&datadir);
+
+        match Store::open(datadir.state(), Options::default()) {
+            Err(Error::Locked) => {}
+            store => return look(&store.with_context(|| format!("cannot open {name}"))?),
+        }
+        let (clone, wanted) = datadir.clone_paths(process::id());
+        fs::write(&wanted, "")?;
+        let outcome = self
+            .http
+            .call("larkspur_clone", json!([process::id()]))
+            .with_context(|| format!("{name} is in use, and its node gave no clone of it"))
+            .and_then(|()| look(&Store::open(&clone, Options::default())?));
+        fs::remove_file(wanted).ok();
+        fs::remove_dir_all(clone).ok();
+        outcome
+    }
+}
+
+/// A command that was killed leaves its clone, which would keep dead files on the disk for ever.
+fn remove_abandoned_clones(datadir: &DataDir) {
+    for entry in fs::read_dir(datadir.path()).into_iter().flatten().flatten() {
+        let name = entry.file_name();
+        let ticket = name.to_str().and_then(|name| name.strip_prefix("clone-")?.parse().ok());
+        let maker = ticket.filter(|id| *id > 0).and_then(Pid::from_raw);
+        if maker.is_some_and(|maker| test_kill_process(maker) == Err(Errno::SRCH)) {
+            fs::remove_dir_all(entry.path()).ok();
+        }
+    }
+}

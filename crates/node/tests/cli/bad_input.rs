@@ -1,0 +1,113 @@
+//! Bad input gets one clear message and a failing exit status, and harms nothing on disk.
+
+use std::net::{TcpListener, UdpSocket};
+
+use crate::RUN;
+use crate::harness::{Place, files};
+
+#[test]
+fn a_wrong_flag_or_value_is_named_with_what_is_allowed() {
+    let place = Place::new();
+    for (flags, words) in [
+        ("--max-peer 3", ["--max-peer", "--max-peers"]),
+        ("--max-peers 0", ["--max-peers", "1..=65535"]),
+        ("--download-rate fast", ["--download-rate", "100Mbit"]),
+        ("--memory 1MB", ["--memory", "at least 256"]),
+        ("--checkpoint-interval 0s", ["--checkpoint-interval", "250ms"]),
+        ("--advertise example.org", ["--advertise", "IP address and a port"]),
+        ("--peer enode://nonsense", ["--peer", "enode://"]),
+        ("LARKSPUR_MEMORY=lots", ["LARKSPUR_MEMORY", "512MiB"]),
+    ] {
+        place.refuses(&format!("{RUN} {flags}"), 2, &words);
+    }
+    assert!(!place.path("data").exists());
+}
+
+#[test]
+fn a_wrong_key_or_value_in_the_settings_file_is_named_with_what_is_allowed() {
+    let place = Place::new();
+    let line = format!("{RUN} --config settings.toml");
+    place.refuses(&line, 2, &["settings.toml", "No such file"]);
+    for (text, words) in [
+        ("peers = 3", ["unknown key `peers`", "max-peers"]),
+        ("max-peers = -1", ["`max-peers`", "1..=65535"]),
+        ("log-level = 'loud'", ["`log-level`", "debug"]),
+        ("listen = ['127.0.0.1:1']", ["`listen`", "one string"]),
+        ("\nmemory: 1GiB", ["settings.toml", "line 2"]),
+    ] {
+        place.write("settings.toml", text);
+        place.refuses(&line, 2, &words);
+    }
+    assert!(!place.path("data").exists());
+}
+
+#[test]
+fn a_broken_network_file_is_refused_before_the_data_folder_is_made() {
+    let place = Place::new();
+    for (text, word) in [
+        ("", "missing field `id`"),
+        ("id = 7\nroot_interval = '2s'\nretained_roots = 0", "retained_roots"),
+        ("id = 7\nroot_interval = '2s'\nretained_roots = 8\nbootnode = []", "bootnodes"),
+        ("id = 7\nroot_interval = '2s'\nretained_roots = 8\nbootnodes = ['enr:no']", "enr:no"),
+        ("id = 7\nroot_interval = '2s'\nretained_roots = 8\nvalidators = ['0x1']", "validators"),
+    ] {
+        place.write("network.toml", text);
+        place.refuses(RUN, 1, &["network.toml", word]);
+    }
+    assert!(!place.path("data").exists());
+}
+
+#[test]
+fn a_port_in_use_is_named() {
+    let place = Place::new();
+    let (tcp, udp) = (TcpListener::bind("127.0.0.1:0"), UdpSocket::bind("127.0.0.1:0"));
+    let taken = [tcp.as_ref().unwrap().local_addr(), udp.as_ref().unwrap().local_addr()];
+    let [tcp, udp] = taken.map(|addr| addr.unwrap().to_string());
+    for (flag, addr) in [("--http", &tcp), ("--listen", &tcp), ("--listen", &udp)] {
+        place.refuses(&format!("{RUN} {flag} {addr}"), 1, &[addr, "in use"]);
+    }
+}
+
+#[test]
+fn a_data_folder_that_another_node_has_open_is_left_to_it() {
+    let place = Place::new();
+    let node = place.start(RUN);
+    node.wait_for("no_peers");
+    place.refuses(RUN, 1, &["data", "locked"]);
+    place.refuses("verify --datadir data --http 127.0.0.1:1", 1, &["data", "in use", "--http"]);
+    node.wait_for("no_peers");
+    node.stop();
+}
+
+#[test]
+fn a_data_folder_of_another_network_is_refused_and_still_serves_its_own() {
+    let place = Place::new();
+    place.start(RUN).stop();
+    place.write("other.toml", "id = 8\nroot_interval = '2s'\nretained_roots = 8\n");
+    place.refuses(&format!("{RUN} --network other.toml"), 1, &["network 7"]);
+    place.start(RUN).wait_for("no_peers");
+}
+
+#[test]
+fn a_broken_key_is_refused_and_nothing_is_touched() {
+    let place = Place::new();
+    place.start(RUN).stop();
+    place.write("data/node.key", "not a key");
+    let before = files(&place.path("data"));
+    place.refuses(RUN, 1, &["node.key", "64 hex digits"]);
+    assert!(files(&place.path("data")) == before);
+}
+
+#[test]
+fn commands_that_look_at_a_store_do_not_make_one() {
+    let place = Place::new();
+    for command in ["verify", "db stats", "backup --to copy"] {
+        place.refuses(&format!("{command} --datadir data"), 1, &["no store in data"]);
+    }
+    assert!(!place.path("data").exists() && !place.path("copy").exists());
+}
+
+#[test]
+fn status_says_when_no_node_answers() {
+    Place::new().refuses("status --http 127.0.0.1:1", 1, &["127.0.0.1:1", "--http"]);
+}

@@ -1,0 +1,109 @@
+//! What operators expect of a client: layered settings, status, backups, verifying, a clean stop.
+
+use std::fs;
+
+use alloy_primitives::Bytes;
+use serde_json::json;
+
+use crate::RUN;
+use crate::common::{self, USER};
+use crate::harness::{Place, files};
+
+/// A place whose folder `data` is whole at block 0.
+fn seeded() -> Place {
+    let place = Place::new();
+    place.write("network.toml", &common::network().to_toml());
+    common::genesis(&place.path("data/state"));
+    place
+}
+
+#[test]
+fn a_flag_wins_over_the_environment_and_that_over_the_file() {
+    let place = Place::new();
+    let keys = "network = 'network.toml'\ndatadir = 'data'\nlisten = '127.0.0.1:0'";
+    place.write("settings.toml", &format!("{keys}\nhttp = '127.0.0.2:0'"));
+    let ip = |line: &str| place.start(line).http.ip().to_string();
+    assert_eq!(ip("run --config settings.toml"), "127.0.0.2");
+    assert_eq!(ip("--config settings.toml run LARKSPUR_HTTP=127.0.0.3:0"), "127.0.0.3");
+    let all = "run LARKSPUR_CONFIG=settings.toml LARKSPUR_HTTP=127.0.0.3:0 --http 127.0.0.4:0";
+    assert_eq!(ip(all), "127.0.0.4");
+    assert!(place.output("db stats --config settings.toml").contains("no root yet"));
+}
+
+#[test]
+fn the_settings_file_that_we_ship_is_accepted() {
+    let place = Place::new();
+    place.write("settings.toml", include_str!("../../../../ops/larkspur.toml"));
+    place.start(&format!("{RUN} --config settings.toml")).stop();
+}
+
+#[test]
+fn a_node_that_is_alone_says_so_and_keeps_its_identity_over_a_stop() {
+    let place = Place::new();
+    let node = place.start(RUN);
+    let key = node.wait_for("no_peers")["enode"].as_str().unwrap()[..136].to_owned();
+    let status = place.output(&format!("status --http {}", node.http));
+    assert!(status.contains("no peers") && status.contains("--peer"), "{status}");
+    node.stop();
+    assert!(place.start(RUN).wait_for("no_peers")["enode"].as_str().unwrap().starts_with(&key));
+}
+
+#[test]
+fn a_block_handed_to_a_node_is_applied_and_a_forged_one_is_refused() {
+    let place = seeded();
+    let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
+    let node = place.start(RUN);
+    node.wait_for("following");
+    let submit = |header, block| {
+        node.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
+    };
+
+    let mut forged = header.signed().clone();
+    forged.header.timestamp_ms += 1;
+    assert_eq!(submit(&forged, block.encode())["error"]["code"], -32003);
+    assert_eq!(submit(header.signed(), Bytes::new())["error"]["code"], -32003);
+    assert_eq!(submit(header.signed(), block.encode())["result"], json!(header.hash()));
+    node.wait_until(|status| status["number"] == 1);
+    assert_eq!(node.call("eth_getBalance", json!([USER]))["result"], "0x65");
+}
+
+#[test]
+fn a_backup_of_a_running_node_verifies_and_starts_another() {
+    let place = seeded();
+    let node = place.start(RUN);
+    let root = node.wait_for("following")["root"].clone();
+    let source = format!("--datadir data --http {}", node.http);
+    fs::create_dir(place.path("data/clone-2000000000")).unwrap();
+
+    assert!(place.output(&format!("db stats {source}")).contains(root.as_str().unwrap()));
+    assert!(place.output(&format!("verify {source}")).contains("256 accounts and 200 slots"));
+    place.output(&format!("backup {source} --to copy"));
+    place.refuses(&format!("backup {source} --to copy"), 1, &["copy already has a store"]);
+    assert!(!place.path("copy/node.key").exists());
+    let mut names =
+        fs::read_dir(place.path("data")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(!names.any(|name| name.to_string_lossy().starts_with("clone")));
+
+    assert_eq!(place.start(&format!("{RUN} --datadir copy")).wait_for("following")["root"], root);
+}
+
+#[test]
+fn verify_finds_one_flipped_bit() {
+    let place = seeded();
+    place.output("verify --datadir data");
+    let blobs = files(&place.path("data"))
+        .into_iter()
+        .filter(|(path, _)| path.extension() == Some("blob".as_ref()));
+    let (path, mut bytes) = blobs.max_by_key(|(_, bytes)| bytes.len()).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    place.refuses("verify --datadir data", 1, &["damaged"]);
+}
+
+#[test]
+fn completions_know_the_flags() {
+    for shell in ["bash", "zsh", "fish"] {
+        assert!(Place::new().output(&format!("completions {shell}")).contains("download-rate"));
+    }
+}

@@ -1,0 +1,136 @@
+//! Runs the real binary in a temporary folder.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+/// Only a test that fails waits this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A folder with `network.toml` in it.
+pub(crate) struct Place(tempfile::TempDir);
+
+impl Place {
+    pub(crate) fn new() -> Self {
+        let place = Self(tempfile::tempdir().unwrap());
+        place.write("network.toml", "id = 7\nroot_interval = '2s'\nretained_roots = 8\n");
+        place
+    }
+
+    pub(crate) fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub(crate) fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    /// `larkspur` with the words of `line`. Of those, `NAME=value` goes to the environment.
+    pub(crate) fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_larkspur"));
+        command.current_dir(self.0.path()).env_clear();
+        for word in line.split_whitespace() {
+            match word.split_once('=') {
+                Some((name, value)) => command.env(name, value),
+                None => command.arg(word),
+            };
+        }
+        command
+    }
+
+    /// Runs `line`, which must succeed, and returns what it printed.
+    pub(crate) fn output(&self, line: &str) -> String {
+        let output = self.command(line).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Runs `line`, which must exit with `code` and one message that has all of `words`.
+    pub(crate) fn refuses(&self, line: &str, code: i32, words: &[&str]) {
+        let output = self.command(line).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(code), "{line}: {message}");
+        assert_eq!(message.matches("error: ").count(), 1, "{line}: {message}");
+        assert!(words.iter().all(|word| message.contains(word)), "{line}: {message}");
+    }
+
+    /// Starts a node with `line`, and waits until it says where it serves HTTP.
+    pub(crate) fn start(&self, line: &str) -> Running {
+        let mut child =
+            self.command(line).arg("--log-json").stderr(Stdio::piped()).spawn().unwrap();
+        let mut log = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let http = log.find_map(|line| {
+            let entry: Value = serde_json::from_str(&line).expect(&line);
+            entry["message"].as_str()?.split_once("http://")?.1.trim_end_matches('/').parse().ok()
+        });
+        thread::spawn(move || log.for_each(|line| eprintln!("{line}")));
+        Running { child, http: http.expect("the node ended before it served") }
+    }
+}
+
+/// A node, which is killed when this is dropped.
+pub(crate) struct Running {
+    child: Child,
+    pub http: SocketAddr,
+}
+
+impl Running {
+    /// Its `/status`, once that has this `reason_code`.
+    pub(crate) fn wait_for(&self, reason: &str) -> Value {
+        self.wait_until(|status| status["reason_code"] == reason)
+    }
+
+    pub(crate) fn wait_until(&self, holds: impl Fn(&Value) -> bool) -> Value {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            let mut response = agent().get(format!("http://{}/status", self.http)).call().unwrap();
+            let status: Value = response.body_mut().read_json().unwrap();
+            if holds(&status) {
+                return status;
+            }
+            assert!(Instant::now() < deadline, "it still says: {}", status["reason"]);
+            thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    pub(crate) fn call(&self, method: &str, params: Value) -> Value {
+        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
+        let mut response = agent().post(format!("http://{}/", self.http)).send_json(call).unwrap();
+        response.body_mut().read_json().unwrap()
+    }
+
+    /// Sends SIGTERM, on which it must exit with success.
+    pub(crate) fn stop(mut self) {
+        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        assert!(self.child.wait().unwrap().success());
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.child.kill().ok();
+        self.child.wait().ok();
+    }
+}
+
+fn agent() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).build().into()
+}
+
+/// Every file under `dir`, with its bytes.
+pub(crate) fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths
+        .flat_map(|path| match fs::read(&path) {
+            Ok(bytes) => [(path, bytes)].into(),
+            Err(_) => files(&path),
+        })
+        .collect()
+}

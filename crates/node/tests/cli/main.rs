@@ -1,0 +1,11 @@
+//! The `larkspur` binary, as an operator uses it.
+
+mod bad_input;
+#[path = "../common/mod.rs"]
+mod common;
+mod habits;
+mod harness;
+
+/// A node on ports that the system chooses. Flags after these replace them.
+const RUN: &str =
+    "run --network network.toml --datadir data --listen 127.0.0.1:0 --http 127.0.0.1:0";

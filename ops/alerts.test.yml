@@ -1,0 +1,36 @@
+# Each alert fires for the node that has its trouble, and not for a healthy one.
+# Run by `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="larkspur", instance="well"}', values: 1x60 }
+      - { series: 'up{job="larkspur", instance="down"}', values: 0x60 }
+      - { series: 'larkspur_stuck{instance="well"}', values: 1 0x59 }
+      - { series: 'larkspur_stuck{instance="stuck"}', values: 1x60 }
+      - { series: 'larkspur_synced{instance="well"}', values: 0x10 1x50 }
+      - { series: 'larkspur_synced{instance="joining"}', values: 0x60 }
+      - { series: 'larkspur_synced{instance="behind"}', values: 1x20 0x40 }
+      - { series: 'larkspur_synced{instance="filling"}', values: 1x60 }
+      - { series: 'larkspur_heal_gaining{instance="joining"}', values: 1x60 }
+      - { series: 'larkspur_heal_gaining{instance="slow"}', values: 0x60 }
+      - { series: 'larkspur_remaining_bytes{instance="joining"}', values: 600-10x60 }
+      - { series: 'larkspur_disk_free_bytes{instance="joining"}', values: 1000-12x60 }
+      - { series: 'larkspur_remaining_bytes{instance="small"}', values: 600x60 }
+      - { series: 'larkspur_disk_free_bytes{instance="small"}', values: 700x60 }
+      - { series: 'larkspur_disk_free_bytes{instance="well"}', values: 1000x60 }
+      - { series: 'larkspur_disk_free_bytes{instance="filling"}', values: 1000-1x60 }
+      - { series: 'larkspur_peers{instance="well", standing="useful"}', values: 30x60 }
+      - { series: 'larkspur_peers{instance="lonely", standing="useful"}', values: 1x60 }
+      - { series: 'larkspur_peers{instance="lonely", standing="liar"}', values: 30x60 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - { labels: '{alertname="LarkspurDown", instance="down"}', value: 1 }
+          - { labels: '{alertname="LarkspurStuck", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="LarkspurFellBehind", instance="behind"}', value: 1 }
+          - { labels: '{alertname="LarkspurHealingNotGaining", instance="slow"}', value: 1 }
+          - { labels: '{alertname="LarkspurStateWillNotFit", instance="small"}', value: 1 }
+          - { labels: '{alertname="LarkspurDiskFilling", instance="filling"}', value: 1 }
+          - { labels: '{alertname="LarkspurFewPeers", instance="lonely"}', value: 1 }

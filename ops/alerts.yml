@@ -1,0 +1,52 @@
+# Alert rules for nodes that Prometheus scrapes as the job `larkspur`.
+groups:
+  - name: larkspur
+    rules:
+      - alert: LarkspurDown
+        expr: up{job="larkspur"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: LarkspurStuck
+        expr: larkspur_stuck == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is stuck. `larkspur status` says why, and what to do."
+
+      - alert: LarkspurFellBehind
+        expr: larkspur_synced == 0 and max_over_time(larkspur_synced[1h]) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} was synced, and now refuses reads."
+
+      - alert: LarkspurHealingNotGaining
+        expr: larkspur_heal_gaining == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The chain changes faster than {{ $labels.instance }} can heal."
+
+      - alert: LarkspurStateWillNotFit
+        expr: larkspur_disk_free_bytes < 1.25 * larkspur_remaining_bytes
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The rest of the state will not fit the disk of {{ $labels.instance }}."
+
+      - alert: LarkspurDiskFilling
+        expr: larkspur_synced == 1 and predict_linear(larkspur_disk_free_bytes[6h], 86400) < 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+
+      - alert: LarkspurFewPeers
+        expr: sum without (standing) (larkspur_peers{standing=~"useful|unknown"}) < 3
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has fewer than three peers that are of any use."
