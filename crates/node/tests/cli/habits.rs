@@ -3,18 +3,24 @@
 use std::fs;
 
 use alloy_primitives::Bytes;
-use serde_json::json;
+use larkspur_chain::SignedHeader;
+use serde_json::{Value, json};
 
 use crate::RUN;
 use crate::common::{self, USER};
-use crate::harness::{Place, files};
+use crate::harness::{Place, Running, files};
 
-/// A place whose folder `data` is whole at block 0.
-fn seeded() -> Place {
+/// A place whose folder `data` is whole at block 0, and the block after that.
+fn seeded() -> (Place, SignedHeader, Bytes) {
     let place = Place::new();
     place.write("network.toml", &common::network().to_toml());
     common::genesis(&place.path("data/state"));
-    place
+    let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
+    (place, header.signed().clone(), block.encode())
+}
+
+fn submit(node: &Running, header: &SignedHeader, block: &Bytes) -> Value {
+    node.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
 }
 
 #[test]
@@ -50,28 +56,24 @@ fn a_node_that_is_alone_says_so_and_keeps_its_identity_over_a_stop() {
 
 #[test]
 fn a_block_handed_to_a_node_is_applied_and_a_forged_one_is_refused() {
-    let place = seeded();
-    let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
+    let (place, header, block) = seeded();
     let node = place.start(RUN);
-    node.wait_for("following");
-    let submit = |header, block| {
-        node.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
-    };
-
-    let mut forged = header.signed().clone();
+    let mut forged = header.clone();
     forged.header.timestamp_ms += 1;
-    assert_eq!(submit(&forged, block.encode())["error"]["code"], -32003);
-    assert_eq!(submit(header.signed(), Bytes::new())["error"]["code"], -32003);
-    assert_eq!(submit(header.signed(), block.encode())["result"], json!(header.hash()));
-    node.wait_until(|status| status["number"] == 1);
+    assert_eq!(submit(&node, &forged, &block)["error"]["code"], -32003);
+    assert_eq!(submit(&node, &header, &Bytes::new())["error"]["code"], -32003);
+    assert_eq!(submit(&node, &header, &block)["result"], json!(header.header.hash()));
+    assert_eq!(node.wait_for("following")["number"], 1);
     assert_eq!(node.call("eth_getBalance", json!([USER]))["result"], "0x65");
 }
 
 #[test]
 fn a_backup_of_a_running_node_verifies_and_starts_another() {
-    let place = seeded();
+    let (place, header, block) = seeded();
     let node = place.start(RUN);
-    let root = node.wait_for("following")["root"].clone();
+    submit(&node, &header, &block);
+    let status = node.wait_for("following");
+    let (root, enode) = (&status["root"], status["enode"].as_str().unwrap());
     let source = format!("--datadir data --http {}", node.http);
     fs::create_dir(place.path("data/clone-2000000000")).unwrap();
 
@@ -84,12 +86,13 @@ fn a_backup_of_a_running_node_verifies_and_starts_another() {
         fs::read_dir(place.path("data")).unwrap().map(|entry| entry.unwrap().file_name());
     assert!(!names.any(|name| name.to_string_lossy().starts_with("clone")));
 
-    assert_eq!(place.start(&format!("{RUN} --datadir copy")).wait_for("following")["root"], root);
+    let status = place.start(&format!("{RUN} --datadir copy --peer {enode}")).wait_for("following");
+    assert!(status["root"] == *root && status["verified_bytes"] == 0);
 }
 
 #[test]
 fn verify_finds_one_flipped_bit() {
-    let place = seeded();
+    let (place, ..) = seeded();
     place.output("verify --datadir data");
     let blobs = files(&place.path("data"))
         .into_iter()

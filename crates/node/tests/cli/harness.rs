@@ -84,15 +84,11 @@ pub(crate) struct Running {
 impl Running {
     /// Its `/status`, once that has this `reason_code`.
     pub(crate) fn wait_for(&self, reason: &str) -> Value {
-        self.wait_until(|status| status["reason_code"] == reason)
-    }
-
-    pub(crate) fn wait_until(&self, holds: impl Fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let mut response = agent().get(format!("http://{}/status", self.http)).call().unwrap();
             let status: Value = response.body_mut().read_json().unwrap();
-            if holds(&status) {
+            if status["reason_code"] == reason {
                 return status;
             }
             assert!(Instant::now() < deadline, "it still says: {}", status["reason"]);
