@@ -3,10 +3,13 @@
 pub mod chain;
 pub mod checker;
 pub mod disk;
+pub mod lies;
 pub mod link;
+pub mod peer;
 pub mod report;
 pub mod rig;
 pub mod scenario;
+pub mod simulator;
 pub mod state;
 
 /// The time in milliseconds since 1970, as headers and logs have it.

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::{chain, link, rig, scenario, state};
+use larkspur_lab::{chain, link, peer, rig, scenario, simulator, state};
 
 /// The exit code for a wrong scenario or command line, which is also clap's.
 const BAD_INPUT: u8 = 2;
@@ -20,6 +20,8 @@ enum Command {
     Prepare(rig::Prepare),
     /// Make one report of the parts that the machines of a run wrote
     Merge(rig::Merge),
+    /// Run the sync engine against random states, peers and faults, in virtual time
+    Simulate(simulator::Args),
     /// Write a scenario's state and blocks as a stream, for other clients to load
     Dump(state::dump::Args),
     /// Measure how exact and how costly the lab's links are on this machine
@@ -27,6 +29,9 @@ enum Command {
     /// The process that signs a run's roots
     #[command(hide = true)]
     Chain(chain::Args),
+    /// A bad peer of a run
+    #[command(hide = true)]
+    Peer(peer::Args),
 }
 
 fn main() -> ExitCode {
@@ -47,11 +52,13 @@ fn execute(command: Command) -> anyhow::Result<bool> {
     match command {
         Command::Run(options) => return Ok(rig::run(&options)?),
         Command::Merge(options) => return Ok(rig::merge(&options)?),
+        Command::Simulate(args) => return Ok(simulator::main(&args)),
         Command::Up(setting) => rig::up(&setting)?,
         Command::Prepare(options) => rig::prepare(&options)?,
         Command::Dump(args) => state::dump::main(args)?,
         Command::Links => link::gauge()?,
         Command::Chain(args) => chain::main(args)?,
+        Command::Peer(args) => peer::main(args)?,
     }
     Ok(true)
 }

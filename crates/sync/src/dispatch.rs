@@ -17,7 +17,7 @@ const LATE_SLACK: Duration = Duration::from_millis(150);
 const LATE_RELEASE: Duration = Duration::from_secs(3);
 
 /// How long past its due time a reply is still taken.
-const TIMEOUT: Duration = Duration::from_secs(20);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A request that is on time is asked of an idle peer too if that would be this many times faster.
 const HEDGE_GAIN: u32 = 3;
@@ -58,7 +58,7 @@ impl Engine {
         for (id, peer, late_at) in
             late.map(|(id, p)| (*id, p.peer, p.late_at())).collect::<Vec<_>>()
         {
-            if now > late_at + TIMEOUT {
+            if now > late_at + REPLY_TIMEOUT {
                 self.abandon(id);
                 self.peers.entry(peer).and_modify(|peer| peer.failed(now));
                 continue;

@@ -38,6 +38,7 @@ mod write;
 
 pub use blocks::Blocks;
 pub use check::{Check, Checked};
+pub use dispatch::REPLY_TIMEOUT;
 pub use engine::{Config, Engine, TICK};
 pub use event::{Action, Event, PeerId, Resume};
 pub use fresh::{CatchUp, Freshness};

@@ -1,0 +1,125 @@
+//! The `gappy` peer: true leaves and true proofs, put together wrongly.
+
+use alloy_primitives::{B256, Bytes, U256};
+use larkspur_trie::Span;
+use larkspur_wire::{Request, Response};
+use rand::Rng;
+
+use super::draft::{Draft, place};
+use super::{Asked, Deed, Dice, Replica, least};
+
+/// Not every trick fits every answer. This many draws nearly always find one that does.
+const DRAWS: usize = 16;
+
+/// Leaves out, adds, repeats or reorders something, or says that a range is empty or ends early.
+pub(super) fn rearrange(
+    asked: &Asked,
+    replica: &Replica,
+    dice: &mut Dice,
+) -> Option<(Deed, Response)> {
+    let truth = replica.answer(&asked.request, asked.encoding);
+    (0..DRAWS).find_map(|_| {
+        let (deed, lie) = match Draft::of(&truth) {
+            Some(mut draft) => (edit_range(&mut draft, asked, replica, dice)?, draft.finish()),
+            None => edit_items(truth.clone(), dice)?,
+        };
+        (lie != truth).then_some((deed, lie))
+    })
+}
+
+fn edit_items(mut response: Response, dice: &mut Dice) -> Option<(Deed, Response)> {
+    let deed = match &mut response {
+        Response::Nodes(nodes) if !nodes.is_empty() && dice.random() => {
+            let at = place(nodes.len(), dice);
+            nodes[at] = Bytes::new();
+            "nodes said not to exist"
+        }
+        Response::Nodes(blobs) | Response::Codes(blobs) => shuffle(blobs, dice)?,
+        Response::Blocks(blocks) => shuffle(blocks, dice)?,
+        Response::Accounts { .. } | Response::Storage { .. } => return None,
+    };
+    Some((deed, response))
+}
+
+fn edit_range(
+    draft: &mut Draft,
+    asked: &Asked,
+    replica: &Replica,
+    dice: &mut Dice,
+) -> Option<Deed> {
+    let ask = |request: &Request| Draft::of(&replica.answer(request, asked.encoding));
+    match dice.random_range(0..10) {
+        0..3 => shuffle(draft.any_list(dice)?.1, dice),
+        3 => {
+            let (_, leaves) = draft.any_list(dice)?;
+            let at = place(leaves.len(), dice);
+            let mut added = leaves[at].clone();
+            added.key = B256::from(U256::from_be_bytes(added.key.0).checked_add(U256::ONE)?);
+            leaves.insert(at + 1, added);
+            Some("leaves added")
+        }
+        // The proof of the origin alone is all that a truly empty range would come with.
+        4 => {
+            draft.proof = ask(&least(&asked.request))?.proof;
+            draft.trees = vec![Vec::new(); dice.random_range(0..2)];
+            Some("ranges said to be empty")
+        }
+        // Without a proof, a reply claims to be the whole tree.
+        5 => {
+            let last = draft.trees.last_mut()?;
+            last.truncate(last.len().div_ceil(2));
+            if dice.random() {
+                draft.proof.clear();
+            }
+            Some("ranges said to end early")
+        }
+        // A sound proof of a range that starts one leaf too late, with the origin's proof added.
+        6 => {
+            let skipped = draft.trees.first()?.first()?.key;
+            let mut later = asked.request.clone();
+            if let Request::Accounts { span, .. } | Request::Storage { span, .. } = &mut later {
+                span.first = Span::ALL.after(&skipped)?.first;
+            }
+            let mut origin = ask(&least(&asked.request))?.proof;
+            *draft = ask(&later)?;
+            origin.retain(|node| !draft.proof.contains(node));
+            draft.proof.extend(origin);
+            Some("ranges started late")
+        }
+        7 => {
+            let accounts = draft.trees.first_mut()?;
+            accounts.iter_mut().find(|leaf| !leaf.inline.is_empty())?.inline.clear();
+            Some("inline trees left out")
+        }
+        8 if draft.trees.len() > 1 => {
+            let at = place(draft.trees.len() - 1, dice);
+            let moved = draft.trees[at].pop()?;
+            draft.trees[at + 1].insert(0, moved);
+            Some("leaves moved to the next tree")
+        }
+        _ => shuffle(&mut draft.trees, dice),
+    }
+}
+
+/// Leaves out one item, repeats one, or swaps two.
+fn shuffle<T: Clone>(items: &mut Vec<T>, dice: &mut Dice) -> Option<Deed> {
+    if items.is_empty() {
+        return None;
+    }
+    let at = place(items.len(), dice);
+    Some(match dice.random_range(0..4) {
+        0 => {
+            items.insert(at, items[at].clone());
+            "items repeated"
+        }
+        1 => {
+            let next = (at + 1) % items.len();
+            items.swap(at, next);
+            "items reordered"
+        }
+        _ => {
+            items.remove(at);
+            "items left out"
+        }
+    })
+}

@@ -1,0 +1,155 @@
+//! The `garbage` peer: messages aimed at decoders, at memory, and at the matching of replies.
+
+use std::sync::LazyLock;
+
+use alloy_primitives::{B256, Bytes};
+use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, Header};
+use larkspur_chain::rlp::put_list;
+use larkspur_trie::Span;
+use larkspur_wire::{Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Request, Response};
+use rand::Rng;
+
+use super::{Act, Asked, BadFrame, Deed, Dice, corrupt, pick};
+
+/// A little too long for any message, and short enough for a frame.
+static OVERSIZED: LazyLock<Bytes> = LazyLock::new(|| vec![0; MAX_MESSAGE_BYTES + 1024].into());
+
+/// Deep enough to overflow the stack of any decoder that recurses.
+const NESTING: usize = 100_000;
+
+/// What it sends in place of the `truth`. It mostly bears the right id, to get past the matching.
+pub(super) fn instead_of(
+    asked: &Asked,
+    truth: &Response,
+    bulk_bytes: usize,
+    dice: &mut Dice,
+) -> (Deed, Vec<Act>) {
+    let Asked { id, encoding, .. } = *asked;
+    let raw = truth.encode(id, encoding);
+    let (deed, messages) = match dice.random_range(0..8) {
+        0 => ("duplicate replies", vec![raw; dice.random_range(2..5)]),
+        // The neighbours are likely to be open too, at this peer or at another.
+        1 => {
+            let ids = [id.wrapping_add(1), id.wrapping_sub(1), id.wrapping_add(2), id];
+            ("replies under other ids", ids.map(|id| truth.encode(id, encoding)).into())
+        }
+        2 => ("replies of another kind", vec![any_reply(id, dice)]),
+        3 => return unasked(bulk_bytes, dice),
+        _ => {
+            let (deed, payload) = mangle(&raw.payload, id, bulk_bytes, dice);
+            (deed, vec![Raw { payload, ..raw }])
+        }
+    };
+    (deed, messages.into_iter().map(Act::Send).collect())
+}
+
+/// Something that nobody asked for.
+pub(super) fn unasked(bulk_bytes: usize, dice: &mut Dice) -> (Deed, Vec<Act>) {
+    let id = dice.random_range(0..1000);
+    let (deed, messages) = match dice.random_range(0..7) {
+        0 => {
+            let frames = [BadFrame::Tampered, BadFrame::Bomb, BadFrame::UnknownId, BadFrame::Empty];
+            return ("bad frames", vec![Act::BadFrame(pick(&frames, dice))]);
+        }
+        1 | 2 => ("unsolicited replies", (id..id + 50).map(|id| any_reply(id, dice)).collect()),
+        3 => ("absurd gossip", vec![absurd_gossip(dice).encode()]),
+        4 => ("absurd requests", vec![any_request(dice).encode(id, any_encoding(dice))]),
+        _ => {
+            let (protocol, codes) = pick(
+                &[
+                    (Protocol::Snap, Protocol::SNAP_MESSAGES),
+                    (Protocol::Lark, Protocol::LARK_MESSAGES),
+                ],
+                dice,
+            );
+            let sound = any_request(dice).encode(id, Encoding::Snap);
+            let (deed, payload) = mangle(&sound.payload, id, bulk_bytes, dice);
+            (deed, vec![Raw { protocol, code: dice.random_range(0..codes), payload }])
+        }
+    };
+    (deed, messages.into_iter().map(Act::Send).collect())
+}
+
+/// A payload to send in place of a `sound` one.
+fn mangle(sound: &Bytes, id: u64, bulk_bytes: usize, dice: &mut Dice) -> (Deed, Bytes) {
+    let with_id = |rest: &[u8]| {
+        let mut out = Vec::new();
+        put_list(&mut out, |out| {
+            id.encode(out);
+            out.extend_from_slice(rest);
+        });
+        Bytes::from(out)
+    };
+    match dice.random_range(0..8) {
+        0 => ("malformed messages", sound.slice(..dice.random_range(0..sound.len()))),
+        1 => ("malformed messages", [sound, &[0][..]].concat().into()),
+        2 => {
+            let mut payload = sound.clone();
+            (0..dice.random_range(1..8)).for_each(|_| corrupt::flip(&mut payload, dice));
+            ("malformed messages", payload)
+        }
+        3 => ("malformed messages", with_id(&dice.random::<[u8; 200]>())),
+        // A list that claims all the memory there is.
+        4 => ("malformed messages", with_id(&[0xff; 9])),
+        5 => ("oversized messages", OVERSIZED.clone()),
+        6 => ("deeply nested messages", with_id(&nested(NESTING.min(bulk_bytes / 4)))),
+        // Each byte is an item, so it costs far more decoded than sent.
+        _ => {
+            let item = pick(&[EMPTY_STRING_CODE, EMPTY_LIST_CODE], dice);
+            let mut items = Vec::new();
+            put_list(&mut items, |out| out.resize(out.len() + bulk_bytes, item));
+            items.push(EMPTY_LIST_CODE);
+            ("highly compressible messages", with_id(&items))
+        }
+    }
+}
+
+/// An empty list inside `depth` others.
+fn nested(depth: usize) -> Vec<u8> {
+    let mut backwards = Vec::new();
+    for _ in 0..=depth {
+        let mut header = Vec::new();
+        Header { list: true, payload_length: backwards.len() }.encode(&mut header);
+        backwards.extend(header.iter().rev());
+    }
+    backwards.reverse();
+    backwards
+}
+
+fn any_encoding(dice: &mut Dice) -> Encoding {
+    pick(&[Encoding::Snap, Encoding::Packed], dice)
+}
+
+fn any_reply(id: u64, dice: &mut Dice) -> Raw {
+    let mut response = Response::refusal(&any_request(dice));
+    if let Response::Codes(blobs)
+    | Response::Nodes(blobs)
+    | Response::Accounts { proof: blobs, .. }
+    | Response::Storage { proof: blobs, .. } = &mut response
+    {
+        blobs.resize(dice.random_range(0..3), Bytes::from_static(&[EMPTY_LIST_CODE]));
+    }
+    response.encode(id, any_encoding(dice))
+}
+
+fn any_request(dice: &mut Dice) -> Request {
+    let root = B256::from(dice.random::<[u8; 32]>());
+    let span = Span { first: Span::ALL.last, last: Span::ALL.first };
+    let bytes = pick(&[0, u64::MAX], dice);
+    match dice.random_range(0..5) {
+        0 => Request::Accounts { root, span, bytes },
+        1 => Request::Storage { root, accounts: Vec::new(), span, bytes },
+        2 => Request::Codes { hashes: vec![root; 3], bytes },
+        3 => Request::Nodes { root, paths: vec![None; 3], bytes },
+        _ => Request::Blocks { first: u64::MAX, count: u32::MAX, bytes },
+    }
+}
+
+fn absurd_gossip(dice: &mut Dice) -> Gossip {
+    let numbers = Some(pick(&[0, u64::MAX], dice)..=u64::MAX);
+    match dice.random_range(0..4) {
+        0 => Gossip::Status { network: dice.random() },
+        1 => Gossip::Headers(Vec::new()),
+        _ => Gossip::Holding { roots: numbers.clone(), blocks: numbers },
+    }
+}

@@ -1,0 +1,347 @@
+//! What bad peers say: every behaviour of a scenario, without sockets or a clock.
+//!
+//! A [`Liar`] is given a request and the [`Replica`] that knows the honest answer, and returns a
+//! [`Plan`] of what to send and when. The bad-peer process carries plans out on real connections
+//! and the simulator in virtual time. The same seed and calls give the same plans.
+
+mod corrupt;
+mod draft;
+mod forger;
+mod gappy;
+mod garbage;
+mod leech;
+mod replica;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_wire::{Encoding, Gossip, Raw, Request, Response};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::scenario::Behaviour;
+pub use leech::Arsenal;
+pub use replica::{Replica, ReplicaError};
+
+/// A `slow` peer's delay: from one that is merely annoying to one that outlasts a timeout.
+const SLOW_MILLIS: std::ops::Range<u64> = 1_500..9_000;
+
+/// A `flaky` peer drops the connection at one chance in this many, so it still does some work.
+const FLAKY_ODDS: u32 = 8;
+
+/// A `sly` peer misbehaves once in this many answers.
+const SLY_PERIOD: u64 = 20;
+
+/// What a `sly` peer can be for one answer.
+const SLY_GUISES: [Behaviour; 11] = [
+    Behaviour::Slow,
+    Behaviour::Trickle,
+    Behaviour::Silent,
+    Behaviour::Flaky,
+    Behaviour::Stale,
+    Behaviour::Refuser,
+    Behaviour::Corrupt,
+    Behaviour::Gappy,
+    Behaviour::WrongRoot,
+    Behaviour::Forger,
+    Behaviour::Garbage,
+];
+
+/// The generator behind every choice. Its output is the same on every machine and version.
+type Dice = ChaCha8Rng;
+
+/// The name of one kind of misdeed, under which it is counted.
+pub type Deed = &'static str;
+
+/// Something done to one connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Act {
+    /// Sends a message.
+    Send(Raw),
+    /// Closes the connection without a word.
+    HangUp,
+    /// Sends the first half of a message, and closes the connection.
+    BreakOff(Raw),
+    /// Sends a frame that the transport must refuse, and closes the connection.
+    BadFrame(BadFrame),
+}
+
+/// A frame that no honest node would send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadFrame {
+    /// Its checksum is wrong.
+    Tampered,
+    /// It is a few bytes that claim to unpack to gigabytes.
+    Bomb,
+    /// Its message belongs to no capability.
+    UnknownId,
+    /// It has not even a message id.
+    Empty,
+}
+
+/// Acts to do in order, after a wait.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Plan {
+    /// The wait.
+    pub after: Duration,
+    /// The acts.
+    pub acts: Vec<Act>,
+    /// Whether they are one right answer, however late or small.
+    pub truthful: bool,
+}
+
+impl From<Vec<Act>> for Plan {
+    fn from(acts: Vec<Act>) -> Self {
+        Self { acts, ..Self::default() }
+    }
+}
+
+/// A request as it arrived.
+#[derive(Clone, Debug)]
+pub struct Asked {
+    /// What the reply must repeat.
+    pub id: u64,
+    /// The form that the reply must have.
+    pub encoding: Encoding,
+    /// What is wanted.
+    pub request: Request,
+}
+
+impl Asked {
+    /// The act of answering it.
+    pub fn reply(&self, response: &Response) -> Act {
+        Act::Send(response.encode(self.id, self.encoding))
+    }
+
+    fn truthfully(&self, response: &Response, after: Duration) -> Plan {
+        Plan { after, acts: vec![self.reply(response)], truthful: true }
+    }
+}
+
+/// What a liar knows of its victim.
+#[derive(Clone, Copy, Debug)]
+pub struct Victim {
+    /// Whether its join is nearly done.
+    pub nearly_done: bool,
+    /// How long it waits for an answer.
+    pub patience: Duration,
+}
+
+/// One peer's character, and the count of what it has done.
+#[derive(Debug)]
+pub struct Liar {
+    behaviour: Behaviour,
+    dice: Dice,
+    /// Whether a `refuser` also announces that it has nothing, or lures requests first.
+    frank: bool,
+    answers: u64,
+    /// The size of its bulkiest well-framed garbage.
+    bulk_bytes: usize,
+    tally: BTreeMap<Deed, u64>,
+}
+
+impl Liar {
+    /// A peer whose bulkiest well-framed garbage has about `bulk_bytes`.
+    pub fn new(behaviour: Behaviour, seed: u64, bulk_bytes: usize) -> Self {
+        let mut dice = Dice::seed_from_u64(seed);
+        let frank = dice.random_ratio(1, 3);
+        Self { behaviour, dice, frank, answers: 0, bulk_bytes, tally: BTreeMap::new() }
+    }
+
+    /// What it does now.
+    pub fn behaviour(&self) -> Behaviour {
+        self.behaviour
+    }
+
+    /// Makes it behave otherwise from now on.
+    pub fn turn(&mut self, behaviour: Behaviour) {
+        self.behaviour = behaviour;
+    }
+
+    /// How often it has done each deed.
+    pub fn tally(&self) -> &BTreeMap<Deed, u64> {
+        &self.tally
+    }
+
+    /// Counts a deed.
+    pub fn count(&mut self, deed: Deed) {
+        *self.tally.entry(deed).or_default() += 1;
+    }
+
+    /// What it does about a request.
+    pub fn answer(&mut self, asked: &Asked, victim: Victim, replica: &Replica) -> Plan {
+        self.answers += 1;
+        let guise = match self.behaviour {
+            Behaviour::Sly if self.answers.is_multiple_of(SLY_PERIOD) => {
+                pick(&SLY_GUISES, &mut self.dice)
+            }
+            behaviour => behaviour,
+        };
+        let truth = || replica.answer(&asked.request, asked.encoding);
+        let (deed, plan) = self
+            .misbehave(guise, asked, victim, replica)
+            .unwrap_or_else(|| ("honest answers", asked.truthfully(&truth(), Duration::ZERO)));
+        self.count(deed);
+        plan
+    }
+
+    /// What it tells a peer that has just connected, and every peer when there is a new header.
+    pub fn announce(&mut self, replica: &Replica) -> Vec<Gossip> {
+        let Some(newest) = replica.newest() else { return vec![replica.holding()] };
+        let headers = Gossip::Headers(vec![newest.signed().clone()]);
+        match self.behaviour {
+            Behaviour::Forger => {
+                self.count("forged announcements");
+                forger::announce(replica, &mut self.dice)
+            }
+            Behaviour::Stale => {
+                self.count("false claims to the newest root");
+                vec![headers, replica.boast(newest.number)]
+            }
+            Behaviour::Refuser if self.frank => {
+                self.count("claims to have no root");
+                vec![headers, Gossip::Holding { roots: None, blocks: replica.blocks() }]
+            }
+            Behaviour::Leech => vec![headers, Gossip::Holding { roots: None, blocks: None }],
+            _ => vec![headers, replica.holding()],
+        }
+    }
+
+    /// What it tells another bad peer instead: the truth, so that the other can follow the chain.
+    pub fn confide(&self, replica: &Replica) -> Vec<Gossip> {
+        let headers = replica.newest().map(|newest| newest.signed().clone());
+        let blocks = replica.blocks().filter(|_| self.behaviour != Behaviour::Forger);
+        vec![
+            Gossip::Headers(headers.into_iter().collect()),
+            Gossip::Holding { roots: None, blocks },
+        ]
+    }
+
+    /// What it does to a peer unasked. Call it about once a second for each.
+    pub fn pester(&mut self) -> Plan {
+        let (deed, acts) = match self.behaviour {
+            Behaviour::Flaky if self.dice.random_ratio(1, FLAKY_ODDS) => {
+                ("hang-ups", vec![Act::HangUp])
+            }
+            // Rarely enough that it is sometimes asked for something before it is thrown out.
+            Behaviour::Garbage if self.dice.random_ratio(1, 3) => {
+                garbage::unasked(self.bulk_bytes, &mut self.dice)
+            }
+            _ => return Plan::default(),
+        };
+        self.count(deed);
+        acts.into()
+    }
+
+    /// One more costly request for a `leech` to send.
+    pub fn leech(&mut self, arsenal: &Arsenal, replica: &Replica) -> Option<Raw> {
+        let (deed, raw) = arsenal.fire(replica, &mut self.dice)?;
+        self.count(deed);
+        Some(raw)
+    }
+
+    /// What a peer in this `guise` does about a request, unless it answers honestly.
+    fn misbehave(
+        &mut self,
+        guise: Behaviour,
+        asked: &Asked,
+        victim: Victim,
+        replica: &Replica,
+    ) -> Option<(Deed, Plan)> {
+        let Asked { request, encoding, .. } = asked;
+        let dice = &mut self.dice;
+        let truth = || replica.answer(request, *encoding);
+        let late = |after| asked.truthfully(&truth(), after);
+        let at_once =
+            |(deed, response): (Deed, Response)| (deed, vec![asked.reply(&response)].into());
+        let refusal = || at_once(("refusals", Response::refusal(request)));
+        let once = self.behaviour == Behaviour::Sly;
+        Some(match guise {
+            Behaviour::Honest | Behaviour::Sly => return None,
+            Behaviour::Slow => {
+                ("slow answers", late(Duration::from_millis(dice.random_range(SLOW_MILLIS))))
+            }
+            // Asked as snap/1, an account comes without its storage.
+            Behaviour::Trickle => {
+                let least = replica.answer(&least(request), Encoding::Snap);
+                ("least answers", asked.truthfully(&least, Duration::ZERO))
+            }
+            Behaviour::Silent => ("requests ignored", Plan::default()),
+            Behaviour::Flaky if !once && !dice.random_ratio(1, FLAKY_ODDS) => return None,
+            Behaviour::Flaky if dice.random() => ("hang-ups", vec![Act::HangUp].into()),
+            Behaviour::Flaky => {
+                let raw = truth().encode(asked.id, *encoding);
+                ("messages broken off", vec![Act::BreakOff(raw)].into())
+            }
+            Behaviour::Stale if !once && !truth().is_refusal() => return None,
+            Behaviour::Refuser if matches!(request, Request::Blocks { .. }) => return None,
+            Behaviour::Stale | Behaviour::Refuser | Behaviour::Leech => refusal(),
+            Behaviour::Corrupt => at_once(corrupt::alter(truth(), dice)?),
+            Behaviour::Gappy => at_once(gappy::rearrange(asked, replica, dice)?),
+            Behaviour::WrongRoot => at_once(from_other_root(asked, replica, dice)?),
+            Behaviour::Forger => {
+                let gossip = forger::announce(replica, dice).into_iter().filter(|_| once);
+                let mut acts: Vec<_> = gossip.map(|gossip| Act::Send(gossip.encode())).collect();
+                acts.push(asked.reply(&forger::answer(asked, replica, dice)));
+                ("forged answers", acts.into())
+            }
+            Behaviour::Garbage => {
+                let (deed, acts) = garbage::instead_of(asked, &truth(), self.bulk_bytes, dice);
+                (deed, acts.into())
+            }
+            Behaviour::Hoarder if !victim.nearly_done => return None,
+            Behaviour::Hoarder => {
+                ("requests hoarded", late(victim.patience.mul_f64(dice.random_range(0.85..0.95))))
+            }
+        })
+    }
+}
+
+fn pick<T: Copy>(choices: &[T], dice: &mut Dice) -> T {
+    *choices.choose(dice).expect("there is a choice")
+}
+
+/// The same request with the smallest budget, which still yields one leaf, node, code or block.
+fn least(request: &Request) -> Request {
+    let mut least = request.clone();
+    let (Request::Accounts { bytes, .. }
+    | Request::Storage { bytes, .. }
+    | Request::Codes { bytes, .. }
+    | Request::Nodes { bytes, .. }
+    | Request::Blocks { bytes, .. }) = &mut least;
+    *bytes = 0;
+    least
+}
+
+/// The same request of another state.
+fn at_root(request: &Request, other: alloy_primitives::B256) -> Request {
+    let mut moved = request.clone();
+    if let Request::Accounts { root, .. }
+    | Request::Storage { root, .. }
+    | Request::Nodes { root, .. } = &mut moved
+    {
+        *root = other;
+    }
+    moved
+}
+
+/// A true answer to the wrong question. Code is the same under every root.
+fn from_other_root(asked: &Asked, replica: &Replica, dice: &mut Dice) -> Option<(Deed, Response)> {
+    let request = match asked.request {
+        Request::Blocks { first, count, bytes } => {
+            Request::Blocks { first: first.saturating_sub(1), count, bytes }
+        }
+        ref request => {
+            let wanted = request.root()?;
+            let mut others = replica.roots();
+            others.retain(|root| *root != wanted);
+            // The newest root differs least from the one that a joiner asks for.
+            let other = if dice.random() { others.last() } else { others.choose(dice) };
+            at_root(request, *other?)
+        }
+    };
+    Some(("answers from another root", replica.answer(&request, asked.encoding)))
+}

@@ -1,0 +1,132 @@
+//! What a lab peer really has: a store that follows the chain, and the recent blocks.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+
+use alloy_primitives::{B256, Bytes, keccak256};
+use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
+use larkspur_store::{Reader, Store};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
+
+use super::forger;
+
+/// The most blocks' bytes in one reply, as on an honest node.
+const MAX_BLOCK_BYTES: u64 = 2 << 20;
+
+/// Why a block was not applied.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    /// It is not the next one, or not the one that its header names.
+    #[error("the block does not fit")]
+    Unfit,
+    /// The store failed.
+    #[error(transparent)]
+    Store(#[from] larkspur_store::Error),
+}
+
+/// A whole state and its recent history, which answers as an honest node would.
+pub struct Replica {
+    store: Store,
+    reader: Reader,
+    retained: usize,
+    recent: VecDeque<(SignedHeader, Bytes)>,
+    newest: Option<TrustedHeader>,
+}
+
+impl Replica {
+    /// Takes over a store, and keeps up to `retained` of the blocks that it is given.
+    pub fn new(store: Store, retained: u32) -> Self {
+        let (reader, retained) = (store.reader(), retained as usize);
+        Self { store, reader, retained, recent: VecDeque::new(), newest: None }
+    }
+
+    /// The number of its state, if it has one.
+    pub fn number(&self) -> Option<u64> {
+        self.store.head().map(|head| head.number)
+    }
+
+    /// The newest real header that it has heard of, whether or not it has followed.
+    pub fn newest(&self) -> Option<&TrustedHeader> {
+        self.newest.as_ref()
+    }
+
+    /// Notes a header.
+    pub fn hear(&mut self, header: &TrustedHeader) {
+        if self.newest.as_ref().is_none_or(|newest| newest.number < header.number) {
+            self.newest = Some(header.clone());
+        }
+    }
+
+    /// The root that its state would have after `block`.
+    pub fn root_after(&self, block: &Block) -> Result<B256, ReplicaError> {
+        Ok(self.store.prepare(std::slice::from_ref(block))?.root())
+    }
+
+    /// Applies the next block. When `forging`, it adds a theft, and so leaves the real chain.
+    pub fn follow(
+        &mut self,
+        header: &TrustedHeader,
+        mut bytes: Bytes,
+        forging: bool,
+    ) -> Result<(), ReplicaError> {
+        let is_next = self.number().is_some_and(|number| number + 1 == header.number);
+        let fits = is_next && keccak256(&bytes) == header.block_hash;
+        let block = fits.then(|| Block::decode(&bytes).ok()).flatten();
+        let mut block = block.ok_or(ReplicaError::Unfit)?;
+        if forging {
+            forger::steal(&mut block);
+            bytes = block.encode();
+        }
+        let prepared = self.store.prepare(&[block])?;
+        let own = Header { root: prepared.root(), block_hash: keccak256(&bytes), ..**header };
+        let held = if forging { TrustedHeader::vouched(own, own.hash()) } else { header.clone() };
+        self.store.commit(prepared, held)?;
+        self.hear(header);
+        self.recent.push_back((SignedHeader { header: own, ..header.signed().clone() }, bytes));
+        if self.recent.len() > self.retained {
+            self.recent.pop_front();
+        }
+        Ok(())
+    }
+
+    /// The honest answer. What it cannot read, it refuses.
+    pub fn answer(&self, request: &Request, encoding: Encoding) -> Response {
+        let Request::Blocks { first, count, bytes } = *request else {
+            let answer = larkspur_serve::answer(&self.reader, request, encoding);
+            return answer.unwrap_or_else(|_| Response::refusal(request));
+        };
+        let mut room = Some(bytes.min(MAX_BLOCK_BYTES));
+        let wanted = self.recent.iter().skip_while(|(signed, _)| signed.header.number != first);
+        let fitting = wanted.take(count as usize).map_while(|block| {
+            room = room?.checked_sub(block.1.len() as u64);
+            Some(block.clone())
+        });
+        Response::Blocks(fitting.collect())
+    }
+
+    /// The honest account of what it has.
+    pub fn holding(&self) -> Gossip {
+        Gossip::Holding { roots: self.reader.held_numbers(), blocks: self.blocks() }
+    }
+
+    /// The claim to have a whole window of roots and blocks up to `number`.
+    pub(super) fn boast(&self, number: u64) -> Gossip {
+        let window = Some((number + 1).saturating_sub(self.retained as u64)..=number);
+        Gossip::Holding { roots: window.clone(), blocks: window }
+    }
+
+    /// The roots that it holds, oldest first.
+    pub(super) fn roots(&self) -> Vec<B256> {
+        self.reader.held().iter().map(|header| header.root).collect()
+    }
+
+    /// The numbers of the blocks that it has.
+    pub(super) fn blocks(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.recent.front()?.0.header.number..=self.recent.back()?.0.header.number)
+    }
+
+    /// Those blocks, oldest first.
+    pub(super) fn recent(&self) -> impl Iterator<Item = &(SignedHeader, Bytes)> {
+        self.recent.iter()
+    }
+}

@@ -1,0 +1,162 @@
+//! `larkspur-lab peer`: a bad peer, as a process of its own.
+//!
+//! It has a real store, follows the real chain and speaks the real protocols, so nothing but its
+//! conduct gives it away. What it says is decided in [`lies`](crate::lies); this module carries it
+//! out. Bad peers recommend only each other, and give each other true blocks.
+
+mod acts;
+mod follower;
+mod records;
+mod rogue;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::channel;
+use std::time::Duration;
+use std::{fs, io};
+
+use larkspur::DataDir;
+use larkspur_net::{Config, Enr, Network, NodeId, node_id};
+use larkspur_serve::RequestLog;
+use larkspur_store::{Options, Store};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::lies::Replica;
+use crate::scenario::{self, Behaviour, Scenario};
+use records::Records;
+use rogue::{Character, Rogue};
+
+/// How many honest peers it stays connected to for blocks. One may be down, or tired of it.
+const SOURCES: usize = 2;
+
+/// Serves, and lies, as a scenario's behaviour says.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// What it does.
+    #[arg(long)]
+    behaviour: Behaviour,
+    /// How long after the first block it stops being honest.
+    #[arg(long, default_value = "0s", value_parser = larkspur::units::parse_time)]
+    turns_after: Duration,
+    /// The scenario, for its seed.
+    #[arg(long)]
+    scenario: PathBuf,
+    /// The network file.
+    #[arg(long)]
+    network: PathBuf,
+    /// Its key, and its own clone of the base.
+    #[arg(long)]
+    datadir: PathBuf,
+    /// Where it listens.
+    #[arg(long)]
+    listen: SocketAddr,
+    /// Where others reach it.
+    #[arg(long)]
+    advertise: Option<SocketAddr>,
+    /// How many roots and blocks it keeps.
+    #[arg(long)]
+    retained_roots: u32,
+    /// How many peers it takes.
+    #[arg(long)]
+    max_peers: usize,
+    /// A file with the record of each bad peer, one a line.
+    #[arg(long)]
+    allies: PathBuf,
+    /// A file with the enode URL of each honest peer, one a line.
+    #[arg(long)]
+    honest: PathBuf,
+    /// Where it keeps the count of what it has done, as JSON.
+    #[arg(long)]
+    tally: PathBuf,
+    /// A JSON file that gives, by IP address, the share of the state that each joiner has received.
+    #[arg(long)]
+    progress: Option<PathBuf>,
+    /// Where it logs the requests that it answers truthfully.
+    #[arg(long)]
+    request_log: Option<PathBuf>,
+}
+
+/// Why a bad peer cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The scenario is bad.
+    #[error(transparent)]
+    Scenario(#[from] scenario::Error),
+    /// The network file is bad.
+    #[error(transparent)]
+    NetworkFile(#[from] larkspur_chain::NetworkError),
+    /// Its key cannot be read.
+    #[error(transparent)]
+    Key(#[from] larkspur::DataDirError),
+    /// It cannot listen, or a peer's address is malformed.
+    #[error(transparent)]
+    Network(#[from] larkspur_net::Error),
+    /// Its store failed.
+    #[error(transparent)]
+    Store(#[from] larkspur_store::Error),
+    /// Another of its files cannot be used.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Runs the peer until it is killed.
+pub fn main(args: Args) -> Result<(), Error> {
+    let chain = larkspur_chain::Network::parse(&fs::read_to_string(&args.network)?)?;
+    let datadir = DataDir::from(&args.datadir);
+    let key = datadir.key()?;
+    let own = u64::from_be_bytes(*node_id(&key.public_key()).first_chunk().unwrap_or(&[0; 8]));
+    let seed = Scenario::load(&args.scenario, 1.0)?.seed ^ own;
+    let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
+    let character = Character {
+        behaviour: args.behaviour,
+        turns_after: args.turns_after,
+        seed,
+        allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
+        honest: honest
+            .iter()
+            .map(|url| url.parse().map(|it: larkspur_net::Contact| it.id()))
+            .filter_map(Result::ok)
+            .collect(),
+    };
+
+    let mut config = Config::new(key, chain.id, args.listen);
+    (config.advertise, config.max_peers, config.hungry) = (args.advertise, args.max_peers, false);
+    config.bootnodes.clone_from(&chain.bootnodes);
+    config.recommend_only = Some(allies);
+    let sources = if args.behaviour == Behaviour::Leech { honest.len() } else { SOURCES };
+    let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+    config.static_peers = honest.choose_multiple(dice, sources).cloned().collect();
+    // Only plain snap/1 is compressed, so only there can a message be a compression bomb.
+    let plain = args.behaviour == Behaviour::Garbage && args.turns_after.is_zero();
+    config.lark = !(plain && seed.is_multiple_of(3));
+
+    let replica = Replica::new(open(&datadir.state(), chain.id, &args)?, args.retained_roots);
+    let log = args.request_log.map(RequestLog::open).transpose()?;
+    let records = Records::open(args.tally, args.progress, log);
+    let (events, heard) = channel();
+    let network = Network::start(config, move |event| drop(events.send(event)))?;
+    Ok(Rogue::new(character, chain, network, replica, records).run(&heard)?)
+}
+
+/// A bad peer cannot heal. If its store has been damaged it goes on without one, refusing all.
+fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
+    let options = Options { network, retained_roots: args.retained_roots, ..Options::default() };
+    match Store::open(dir, options.clone()) {
+        Err(larkspur_store::Error::Damaged(_)) => {
+            fs::remove_dir_all(dir)?;
+            Ok(Store::open(dir, options)?)
+        }
+        opened => Ok(opened?),
+    }
+}
+
+fn lines(file: &Path) -> io::Result<Vec<String>> {
+    Ok(fs::read_to_string(file)?.split_whitespace().map(String::from).collect())
+}
+
+fn id_of(record: &str) -> Result<NodeId, larkspur_net::Error> {
+    let parsed = record.parse::<Enr>().map_err(|_| larkspur_net::Error::Record(record.into()))?;
+    Ok(parsed.node_id().raw().into())
+}

@@ -1,0 +1,65 @@
+//! The files through which a bad peer and the lab inform each other.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use larkspur_net::NodeId;
+use larkspur_serve::RequestLog;
+use larkspur_wire::{Request, Response};
+use serde::de::DeserializeOwned;
+
+use crate::lies::{Act, Deed};
+
+pub(super) struct Records {
+    tally_file: PathBuf,
+    /// What it did before it was last started.
+    earlier: BTreeMap<String, u64>,
+    progress_file: Option<PathBuf>,
+    progress: BTreeMap<IpAddr, f64>,
+    log: Option<RequestLog>,
+}
+
+fn read<T: DeserializeOwned>(file: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(file).ok()?).ok()
+}
+
+impl Records {
+    pub(super) fn open(
+        tally_file: PathBuf,
+        progress_file: Option<PathBuf>,
+        log: Option<RequestLog>,
+    ) -> Self {
+        let earlier = read(&tally_file).unwrap_or_default();
+        Self { tally_file, earlier, progress_file, progress: BTreeMap::new(), log }
+    }
+
+    /// Whether it did this before it was last started.
+    pub(super) fn did_before(&self, deed: Deed) -> bool {
+        self.earlier.contains_key(deed)
+    }
+
+    /// The share of the state that the joiner at `address` has received, if the lab says.
+    pub(super) fn progress(&self, address: IpAddr) -> Option<f64> {
+        self.progress.get(&address).copied()
+    }
+
+    /// Reads the joiners' progress, and writes the tally of all its runs.
+    pub(super) fn exchange(&mut self, tally: &BTreeMap<Deed, u64>) -> io::Result<()> {
+        self.progress = self.progress_file.as_deref().and_then(read).unwrap_or_default();
+        let mut all = self.earlier.clone();
+        for (deed, count) in tally {
+            *all.entry(deed.to_string()).or_default() += count;
+        }
+        let draft = self.tally_file.with_extension("draft");
+        fs::write(&draft, serde_json::to_vec(&all)?)?;
+        fs::rename(draft, &self.tally_file)
+    }
+
+    /// Logs a truthful reply, if a log is kept.
+    pub(super) fn served(&self, node: NodeId, request: &Request, reply: &Act) -> io::Result<()> {
+        let (Some(log), Act::Send(raw)) = (&self.log, reply) else { return Ok(()) };
+        Response::decode(raw).map_or(Ok(()), |response| log.record(node, request, &response))
+    }
+}

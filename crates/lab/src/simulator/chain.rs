@@ -1,0 +1,143 @@
+//! The simulated chain, and the real stores from which its peers answer.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_store::{Options, Store};
+use rand::SeedableRng;
+
+use super::Dice;
+use super::memory::{Image, Memory};
+use super::setup::Setup;
+use super::state::{Shape, State};
+use crate::chain::NETWORK_ID;
+use crate::lies::Replica;
+use crate::scenario::Behaviour;
+
+/// Peers that hear of a block late hold their oldest root for that much longer.
+const LAG_ROOTS: u32 = 2;
+
+/// Every state and header so far, by number.
+pub(crate) struct Chain {
+    pub(crate) network: Network,
+    pub(crate) states: Vec<State>,
+    pub(crate) headers: Vec<TrustedHeader>,
+    /// Every account that has ever been deleted.
+    pub(crate) departed: BTreeSet<B256>,
+    shape: Shape,
+    /// Its own, so that the blocks do not depend on what the nodes do.
+    dice: Dice,
+    /// One validator, since signatures would otherwise take most of a run's time.
+    key: SecretKey,
+    honest: Replica,
+    stale: Replica,
+    forged: Option<Replica>,
+}
+
+impl Chain {
+    pub(crate) fn new(setup: &Setup) -> Self {
+        let mut dice = Dice::seed_from_u64(!setup.seed);
+        let key = SecretKey::from_secret_bytes([1; 32]).expect("it is in range");
+        let network = Network {
+            id: NETWORK_ID,
+            root_interval: setup.root_interval,
+            retained_roots: setup.store.retained_roots,
+            validators: vec![address_of(&key)],
+            bootnodes: Vec::new(),
+            static_peers: Vec::new(),
+            eth: None,
+        };
+        let state = setup.shape.first(&mut dice);
+        let block_hash = keccak256(Block::default().encode());
+        let first =
+            Header { network: NETWORK_ID, root: state.root(), block_hash, ..Header::default() };
+        let first = sign(first, &key, &network);
+        let image = import(&state, &first, &setup.store).expect("a state can be imported");
+        let replica = || {
+            let retained_roots = network.retained_roots + LAG_ROOTS;
+            let options = Options { retained_roots, ..setup.store.clone() };
+            let store = Store::on(Memory::new(image.clone()), options).expect("it opens");
+            Replica::new(store, retained_roots)
+        };
+        let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
+        let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
+        let (states, headers, shape) = (vec![state], vec![first], setup.shape);
+        Self {
+            network,
+            states,
+            headers,
+            departed: BTreeSet::new(),
+            shape,
+            dice,
+            key,
+            honest,
+            stale,
+            forged,
+        }
+    }
+
+    pub(crate) fn head(&self) -> &TrustedHeader {
+        &self.headers[self.headers.len() - 1]
+    }
+
+    /// What a peer that behaves so has to answer from.
+    pub(crate) fn replica(&self, behaviour: Behaviour) -> &Replica {
+        match (behaviour, &self.forged) {
+            (Behaviour::Stale, _) => &self.stale,
+            (Behaviour::Forger, Some(forged)) => forged,
+            _ => &self.honest,
+        }
+    }
+
+    /// Makes the next block. With `calm` it changes only single leaves.
+    pub(crate) fn advance(&mut self, timestamp_ms: u64, calm: bool) {
+        let state = self.shape.next(&self.states, calm, &mut self.dice);
+        let block = state.since(&self.states[self.states.len() - 1], &mut self.dice);
+        let deleted = block.accounts.iter().filter(|change| change.state.is_none());
+        self.departed.extend(deleted.map(|change| change.key));
+        let root = self.honest.root_after(&block).expect("a block can be prepared");
+        let (parent, bytes) = (self.head(), block.encode());
+        let header = Header {
+            number: parent.number + 1,
+            parent: parent.hash(),
+            timestamp_ms,
+            root,
+            block_hash: keccak256(&bytes),
+            network: NETWORK_ID,
+        };
+        let header = sign(header, &self.key, &self.network);
+        self.honest.follow(&header, bytes.clone(), false).expect("a block can be applied");
+        if let Some(forged) = &mut self.forged {
+            forged.follow(&header, bytes, true).expect("a forged block can be applied");
+        }
+        self.stale.hear(&header);
+        self.states.push(state);
+        self.headers.push(header);
+    }
+}
+
+fn sign(header: Header, key: &SecretKey, network: &Network) -> TrustedHeader {
+    network.trust(SignedHeader::sign(header, &[*key])).expect("the only validator has signed")
+}
+
+/// A disk that holds `state` as `header`'s.
+fn import(
+    state: &State,
+    header: &TrustedHeader,
+    options: &Options,
+) -> larkspur_store::Result<Image> {
+    let disk = Memory::new(Image::default());
+    let mut store = Store::on(disk.clone(), options.clone())?;
+    let mut import = store.import();
+    for (key, holder) in &state.0 {
+        holder.slots.iter().try_for_each(|(slot, value)| import.slot(*key, *slot, value))?;
+        import.account(*key, holder.nonce, holder.balance, holder.state().code_hash)?;
+        if !holder.code.is_empty() {
+            import.code(&holder.code)?;
+        }
+    }
+    import.finish()?;
+    store.declare(header.clone())?;
+    Ok(disk.survivors().remove(0))
+}

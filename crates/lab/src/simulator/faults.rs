@@ -1,0 +1,178 @@
+//! What goes wrong in a simulated run, and until when.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::joiner::Job;
+use super::links::End;
+use super::memory::Image;
+use super::promises::{Verdict, Violation};
+use super::setup::{Fault, Kind, Setup, Survives};
+use super::world::{Happening, World};
+use crate::scenario::Behaviour;
+
+/// When each lasting fault ends. A time in the past means that there is none.
+pub(super) struct Troubles {
+    chain_paused: Duration,
+    honest_down: Duration,
+    honest: Vec<bool>,
+    joiners: Vec<Ailments>,
+    /// The disks that rollbacks will bring back, and whether each had rotted.
+    copies: BTreeMap<usize, (Image, bool)>,
+}
+
+#[derive(Clone, Default)]
+struct Ailments {
+    /// Its process is dead or stopped.
+    stopped: Duration,
+    cut: Duration,
+    stalled: Duration,
+    full: Duration,
+    /// The crash that its disk is set to cause.
+    doom: Option<Fault>,
+}
+
+impl Troubles {
+    pub(super) fn new(setup: &Setup) -> Self {
+        Self {
+            chain_paused: Duration::ZERO,
+            honest_down: Duration::ZERO,
+            honest: setup.peers.iter().map(|peer| peer.behaviour == Behaviour::Honest).collect(),
+            joiners: vec![Ailments::default(); setup.joiners.len()],
+            copies: BTreeMap::new(),
+        }
+    }
+
+    /// The earliest time at which this can happen.
+    pub(super) fn holds_up(&self, happening: &Happening) -> Duration {
+        let unreachable = |end| match end {
+            End::Joiner(joiner) => self.joiners[joiner].stopped.max(self.joiners[joiner].cut),
+            End::Peer(peer) if self.honest[peer] => self.honest_down,
+            End::Peer(_) => Duration::ZERO,
+        };
+        match *happening {
+            Happening::Block => self.chain_paused,
+            Happening::Think { joiner, .. } | Happening::Run(joiner, Job::Check) => {
+                self.joiners[joiner].stopped
+            }
+            Happening::Run(joiner, _) => self.healthy_since(joiner),
+            Happening::Connect(joiner, end) => {
+                unreachable(End::Joiner(joiner)).max(unreachable(end))
+            }
+            Happening::Arrive(_, end, _) => unreachable(end),
+            _ => Duration::ZERO,
+        }
+    }
+
+    /// Since when, or from when on, a joiner's writes go through.
+    pub(super) fn healthy_since(&self, joiner: usize) -> Duration {
+        self.joiners[joiner].stopped.max(self.joiners[joiner].stalled)
+    }
+}
+
+impl World {
+    /// Copies a disk for a rollback.
+    pub(super) fn remember(&mut self, index: usize) {
+        let fault = self.setup.faults[index];
+        if fault.kind == Kind::Rollback {
+            let joiner = &self.joiners[fault.joiner];
+            self.troubles.copies.insert(index, (joiner.disk.survivors().remove(0), joiner.rotten));
+        }
+    }
+
+    pub(super) fn strike(&mut self, index: usize) {
+        let fault @ Fault { joiner, kind, .. } = self.setup.faults[index];
+        self.trace(format_args!("{fault:?}"));
+        self.tally.add(kind.name(), 1);
+        let extend = |until: &mut Duration| *until = (self.now + fault.lasts).max(*until);
+        let ailments = &mut self.troubles.joiners[joiner];
+        match kind {
+            Kind::Pause => extend(&mut ailments.stopped),
+            Kind::Cut => extend(&mut ailments.cut),
+            Kind::DiskStall => extend(&mut ailments.stalled),
+            Kind::DiskFull => extend(&mut ailments.full),
+            Kind::ChainPause => extend(&mut self.troubles.chain_paused),
+            Kind::HonestDown => {
+                extend(&mut self.troubles.honest_down);
+                let honest = (0..self.peers.len()).filter(|peer| self.troubles.honest[*peer]);
+                let links: Vec<_> =
+                    honest.flat_map(|peer| self.links_of(End::Peer(peer))).collect();
+                links.into_iter().for_each(|link| self.close(link));
+            }
+            Kind::CrashInWrite(writes, _) => {
+                ailments.doom = Some(fault);
+                self.joiners[joiner].disk.die_after(writes);
+            }
+            Kind::PowerLoss | Kind::Wipe | Kind::Rollback | Kind::BitRot => {
+                self.crash(fault, Survives::Some);
+                self.harm_disk(index);
+            }
+        }
+    }
+
+    fn harm_disk(&mut self, index: usize) {
+        let Fault { joiner, kind, .. } = self.setup.faults[index];
+        let joiner = &mut self.joiners[joiner];
+        let (mut image, mut rotten) = match kind {
+            Kind::Wipe => (Image::default(), false),
+            Kind::Rollback => self.troubles.copies.remove(&index).unwrap_or_default(),
+            _ => (joiner.disk.survivors().remove(0), joiner.rotten),
+        };
+        if kind == Kind::BitRot {
+            (0..self.dice.random_range(1..6)).for_each(|_| image.rot(&mut self.dice));
+            rotten = true;
+        }
+        joiner.disk.reset(image);
+        joiner.rotten = rotten;
+    }
+
+    fn crash(&mut self, Fault { joiner, lasts, .. }: Fault, survives: Survives) {
+        let ailments = &mut self.troubles.joiners[joiner];
+        ailments.stopped = ailments.stopped.max((self.now + lasts).min(self.setup.calm));
+        self.tally.count_process(&self.joiners[joiner]);
+        self.joiners[joiner].process = None;
+        self.joiners[joiner].lose_writes(survives, &mut self.dice);
+        self.links_of(End::Joiner(joiner)).into_iter().for_each(|link| self.close(link));
+    }
+
+    /// Brings a joiner's disk up to date with the faults that are on it.
+    pub(super) fn arm(&mut self, joiner: usize) {
+        self.joiners[joiner].disk.set_full(self.now < self.troubles.joiners[joiner].full);
+    }
+
+    /// Lets a joiner deal with a failure of its store, if a fault explains it.
+    pub(super) fn excuse(&mut self, joiner: usize, verdict: Verdict) -> Verdict {
+        let Err(Violation::Store(error)) = verdict else { return verdict };
+        self.trace(format_args!("joiner {joiner}: {error}"));
+        let dead = self.joiners[joiner].disk.is_dead();
+        match self.troubles.joiners[joiner].doom.take_if(|_| dead) {
+            Some(fault @ Fault { kind: Kind::CrashInWrite(_, survives), .. }) => {
+                self.tally.add("writes cut short", 1);
+                self.joiners[joiner].disk.die_after(u64::MAX);
+                self.crash(fault, survives);
+                Ok(())
+            }
+            _ => self.joiners[joiner].recover(error, &self.setup, &mut self.dice),
+        }
+    }
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Self::PowerLoss => "faults: power-loss",
+            Self::CrashInWrite(..) => "faults: crash in a write",
+            Self::Pause => "faults: pause",
+            Self::Cut => "faults: cut",
+            Self::Wipe => "faults: wipe",
+            Self::Rollback => "faults: rollback",
+            Self::DiskStall => "faults: disk-stall",
+            Self::DiskFull => "faults: disk-full",
+            Self::BitRot => "faults: bit-rot",
+            Self::ChainPause => "faults: chain paused",
+            Self::HonestDown => "faults: honest peers down",
+        }
+    }
+}

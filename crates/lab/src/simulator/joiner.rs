@@ -1,0 +1,264 @@
+//! A simulated node: the real engine and store, with queues where the driver has threads.
+//!
+//! Whatever order the driver's threads could run in, a seed can choose.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_store::{Error, Store};
+use larkspur_sync::{Action, CatchUp, Check, Config, Engine, Event, Freshness, Resume, Write};
+use larkspur_wire::{Encoding, Request, Response};
+use rand::Rng;
+
+use super::Dice;
+use super::chain::Chain;
+use super::memory::{Image, Memory};
+use super::promises::{self, Verdict, Violation, promise};
+use super::setup::{Setup, Survives};
+
+/// A root is fresh for this many intervals, as on a real node.
+const FRESH_ROOTS: u32 = 8;
+
+/// Work that the driver gives to another thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Job {
+    Check,
+    Write,
+    Checkpoint,
+}
+
+/// A node's process, from its start to its crash.
+pub(super) struct Process {
+    pub(super) engine: Engine,
+    /// Absent after a failure, until it has been opened again.
+    pub(super) store: Option<Store>,
+    pub(super) inbox: VecDeque<Event>,
+    checks: Vec<Check>,
+    writes: VecDeque<Write>,
+    checkpoint: bool,
+    catch_up: CatchUp,
+    serving: bool,
+    /// The stored bytes at the last moment when all was durable, and since when some is not.
+    durable_bytes: u64,
+    pub(super) undurable_since: Option<Duration>,
+}
+
+/// A machine that joins.
+pub(super) struct Joiner {
+    pub(super) disk: Arc<Memory>,
+    pub(super) process: Option<Process>,
+    /// Whether its disk may have rotten records.
+    pub(super) rotten: bool,
+    pub(super) salvages: u64,
+    /// How many roots it reached by ranges and healing, and how many in all.
+    pub(super) declarations: u64,
+    pub(super) roots_held: u64,
+}
+
+impl Joiner {
+    pub(super) fn new() -> Self {
+        Self {
+            disk: Memory::new(Image::default()),
+            process: None,
+            rotten: false,
+            salvages: 0,
+            declarations: 0,
+            roots_held: 0,
+        }
+    }
+
+    pub(super) fn start(&mut self, setup: &Setup, chain: &Chain) {
+        let mut network = chain.network.clone();
+        network.validators.retain(|_| !setup.root_source);
+        let config = Config {
+            checkpoint_bytes: setup.checkpoint_bytes,
+            checkpoint_interval: setup.checkpoint_interval,
+            most_request_bytes: setup.most_request_bytes,
+            packed: setup.packed,
+            ..Config::new(network)
+        };
+        self.process = Some(Process {
+            engine: Engine::new(config),
+            store: None,
+            inbox: VecDeque::new(),
+            checks: Vec::new(),
+            writes: VecDeque::new(),
+            checkpoint: false,
+            catch_up: CatchUp::default(),
+            serving: false,
+            durable_bytes: 0,
+            undurable_since: None,
+        });
+    }
+
+    pub(super) fn store(&self) -> Option<&Store> {
+        self.process.as_ref()?.store.as_ref()
+    }
+
+    /// Loses what the disk may lose.
+    pub(super) fn lose_writes(&mut self, survives: Survives, dice: &mut Dice) {
+        let mut images = self.disk.survivors();
+        let kept = match survives {
+            Survives::None => 0,
+            Survives::Some => dice.random_range(0..images.len()),
+            Survives::All => images.len() - 1,
+        };
+        self.disk.reset(images.swap_remove(kept));
+    }
+
+    /// Opens the store if it is closed.
+    pub(super) fn open(&mut self, setup: &Setup, chain: &Chain) -> Verdict {
+        let Some(process) = self.process.as_mut().filter(|it| it.store.is_none()) else {
+            return Ok(());
+        };
+        let store = Store::on(self.disk.clone(), setup.store.clone())?;
+        if !self.rotten {
+            promises::is_consistent(&store, chain)?;
+            store
+                .head()
+                .map_or(Ok(()), |head| promises::reads_truly(&store.reader(), &head, chain))?;
+        }
+        process.inbox.push_back(Event::Opened(Resume::of(&store)));
+        (process.durable_bytes, process.undurable_since) = (store.stored_bytes(), None);
+        process.store = Some(store);
+        Ok(())
+    }
+
+    /// Does as the driver does when the store fails: closes it, and salvages it if it is damaged.
+    pub(super) fn recover(&mut self, error: Error, setup: &Setup, dice: &mut Dice) -> Verdict {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        (process.store, process.checkpoint) = (None, false);
+        process.checks.clear();
+        process.writes.clear();
+        process.inbox.push_back(Event::Closed);
+        match error {
+            Error::Full => self.lose_writes(Survives::Some, dice),
+            Error::Damaged(_) if self.rotten => {
+                self.lose_writes(Survives::Some, dice);
+                let fresh = Memory::new(Image::default());
+                Store::on(fresh.clone(), setup.store.clone())?.salvage(&*self.disk, || true)?;
+                self.disk.reset(fresh.survivors().remove(0));
+                self.rotten = false;
+                self.salvages += 1;
+            }
+            error => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    /// Reads the whole disk, as a node does after an unclean stop.
+    pub(super) fn scrub(&mut self) -> Verdict {
+        if let Some(store) = self.store() {
+            store.reader().scrub(|| true)?;
+            self.rotten = self.disk.survivors().iter().any(Image::has_rotted);
+        }
+        Ok(())
+    }
+
+    /// Runs a job, if it still has one of that kind.
+    pub(super) fn run(
+        &mut self,
+        job: Job,
+        now: Duration,
+        setup: &Setup,
+        chain: &Chain,
+        dice: &mut Dice,
+    ) -> Verdict {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(store) = &mut process.store else { return Ok(()) };
+        let (reader, before) = (store.reader(), store.reader().latest().map(|(header, _)| header));
+        let was_whole = store.head().is_some();
+        let event = match job {
+            Job::Check if process.checks.is_empty() => return Ok(()),
+            Job::Check => {
+                let check = process.checks.swap_remove(dice.random_range(0..process.checks.len()));
+                Event::Checked(check.run(&reader)?)
+            }
+            Job::Write => match process.writes.pop_front() {
+                Some(write) => Event::Stored(write.run(store)?),
+                None => return Ok(()),
+            },
+            Job::Checkpoint if !std::mem::take(&mut process.checkpoint) => return Ok(()),
+            Job::Checkpoint => reader.checkpoint().map(|()| Event::Checkpointed)?,
+        };
+        process.inbox.push_back(event);
+
+        if self.disk.is_durable() {
+            (process.durable_bytes, process.undurable_since) = (store.stored_bytes(), None);
+        } else {
+            process.undurable_since.get_or_insert(now);
+        }
+        let at_risk = store.stored_bytes().saturating_sub(process.durable_bytes) as usize;
+        promise(3, at_risk <= setup.checkpoint_bytes, || {
+            format!("{at_risk} bytes are not durable")
+        })?;
+
+        let latest = reader.latest().map(|(header, _)| header);
+        let Some(header) = latest.filter(|header| before.as_ref() != Some(header)) else {
+            return Ok(());
+        };
+        self.roots_held += 1;
+        self.declarations += u64::from(!was_whole);
+        promises::is_real(&header, chain)?;
+        // A full check takes longer than all else, so most roots get one only by chance.
+        if !self.rotten
+            && (before.is_none() || dice.random_ratio(1, if was_whole { 16 } else { 4 }))
+        {
+            promises::is_stored(&self.disk, &setup.store, header.root, chain)?;
+            promises::reads_truly(&reader, &header, chain)?;
+        }
+        Ok(())
+    }
+}
+
+impl Process {
+    /// Gives the engine its events. Returns the jobs that follow, and what concerns the network.
+    pub(super) fn think(&mut self, now: Duration, setup: &Setup) -> (Vec<Job>, Vec<Action>) {
+        let fresh = Freshness(setup.root_interval * FRESH_ROOTS);
+        let latest = self.store.as_ref().and_then(|store| store.reader().latest());
+        // Whoever it hears from is at most a root behind, so its own root stands in for theirs.
+        let held = latest.map(|(header, _)| *header);
+        let held = held.filter(|header| fresh.admits(header, now.as_millis() as u64));
+        let serving = self.store.is_some() && self.catch_up.update(held.as_ref(), held.as_ref());
+        if std::mem::replace(&mut self.serving, serving) != serving {
+            self.inbox.push_back(Event::Serving(serving));
+        }
+        self.inbox.drain(..).for_each(|event| self.engine.handle(now, event));
+
+        let (mut jobs, mut rest) = (Vec::new(), Vec::new());
+        for action in self.engine.poll(now) {
+            match action {
+                Action::Check(check) => {
+                    self.checks.push(check);
+                    jobs.push(Job::Check);
+                }
+                Action::Write(write) => {
+                    self.writes.push_back(write);
+                    jobs.push(Job::Write);
+                }
+                Action::Checkpoint => {
+                    self.checkpoint = true;
+                    jobs.push(Job::Checkpoint);
+                }
+                action => rest.push(action),
+            }
+        }
+        (jobs, rest)
+    }
+
+    /// Its answer to another node.
+    pub(super) fn serve(
+        &self,
+        request: &Request,
+        encoding: Encoding,
+    ) -> Result<Response, Violation> {
+        Ok(match (request, self.store.as_ref().filter(|_| self.serving)) {
+            (&Request::Blocks { first, count, bytes }, _) => {
+                self.engine.blocks().answer(first, count, bytes)
+            }
+            (_, Some(store)) => larkspur_serve::answer(&store.reader(), request, encoding)?,
+            (_, None) => Response::refusal(request),
+        })
+    }
+}

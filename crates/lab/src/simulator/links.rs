@@ -1,0 +1,220 @@
+//! Simulated connections: in order, at the peer's rate and round trip, and lost whole.
+
+use std::hash::Hash;
+use std::time::Duration;
+
+use larkspur_sync::{Event, PeerId, Standing};
+use larkspur_wire::{Class, Protocol, Raw, Request};
+use rand::Rng;
+
+use super::millis;
+use super::promises::{Verdict, Violation};
+use super::world::{Happening, World};
+use crate::lies::{Act, Asked};
+
+/// The link between two joiners.
+const JOINER_ROUND_TRIP: Duration = Duration::from_millis(20);
+const JOINER_BYTES_PER_SECOND: u32 = 500_000;
+
+/// A real connection is closed as soon as a message says that it is too long, not after it.
+const LONGEST_SENDING: Duration = Duration::from_secs(10);
+
+/// Who is at one end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum End {
+    Joiner(usize),
+    Peer(usize),
+}
+
+pub(super) struct Link {
+    /// The joiner that dialled, and whom.
+    pub(super) ends: (usize, End),
+    /// When all that each of the two has sent will have left it.
+    sent_by: [Duration; 2],
+    lark: bool,
+    /// Whether the joiner has begun to heal, which a hoarder takes for its end.
+    heals: bool,
+}
+
+impl Link {
+    pub(super) fn touches(&self, end: End) -> bool {
+        End::Joiner(self.ends.0) == end || self.ends.1 == end
+    }
+
+    fn other(&self, end: End) -> End {
+        if self.ends.1 == end { End::Joiner(self.ends.0) } else { self.ends.1 }
+    }
+}
+
+impl World {
+    pub(super) fn links_of(&self, end: End) -> Vec<PeerId> {
+        self.links.iter().filter(|(_, link)| link.touches(end)).map(|(id, _)| *id).collect()
+    }
+
+    /// Has a joiner that has started look for every peer, and every joiner before it.
+    pub(super) fn dial_all(&mut self, joiner: usize) {
+        let others = (0..self.joiners.len()).filter(|other| *other != joiner).map(End::Joiner);
+        for end in (0..self.peers.len()).map(End::Peer).chain(others) {
+            let delay = millis(1..1_500, &mut self.dice);
+            self.after(delay, Happening::Connect(joiner, end));
+        }
+    }
+
+    pub(super) fn connect(&mut self, joiner: usize, end: End) {
+        let is_up = |joiner: usize| self.joiners[joiner].process.is_some();
+        let linked = |link: &Link| link.touches(End::Joiner(joiner)) && link.touches(end);
+        let (reachable, lark) = match end {
+            End::Joiner(other) => (is_up(other), true),
+            End::Peer(peer) => (true, self.peers[peer].setup.lark),
+        };
+        if !is_up(joiner) || !reachable || self.links.values().any(linked) {
+            return;
+        }
+        self.links_made += 1;
+        let id = self.links_made;
+        self.trace(format_args!("link {id} joins joiner {joiner} and {end:?}"));
+        let sent_by = [self.now; 2];
+        self.links.insert(id, Link { ends: (joiner, end), sent_by, lark, heals: false });
+        self.tell(joiner, Event::Connected { peer: id, lark });
+        match end {
+            End::Joiner(other) => self.tell(other, Event::Connected { peer: id, lark }),
+            End::Peer(peer) => self.announce(peer, id),
+        }
+    }
+
+    /// Ends a link. Whoever is left tries again after a while.
+    pub(super) fn close(&mut self, id: PeerId) {
+        let Some(Link { ends: (joiner, end), .. }) = self.links.remove(&id) else { return };
+        self.trace(format_args!("link {id} closes"));
+        self.tell(joiner, Event::Disconnected(id));
+        if let End::Joiner(other) = end {
+            self.tell(other, Event::Disconnected(id));
+        }
+        let delay = millis(200..4_000, &mut self.dice);
+        self.after(delay, Happening::Connect(joiner, end));
+    }
+
+    /// Puts `bytes` on a link, and says how long they take to arrive.
+    fn carry(&mut self, id: PeerId, from: End, bytes: usize) -> Option<Duration> {
+        let link = self.links.get_mut(&id)?;
+        let (round_trip, rate) = match link.ends.1 {
+            End::Joiner(_) => (JOINER_ROUND_TRIP, JOINER_BYTES_PER_SECOND),
+            End::Peer(peer) => {
+                (self.peers[peer].setup.round_trip, self.peers[peer].setup.bytes_per_second)
+            }
+        };
+        let sent_by = &mut link.sent_by[usize::from(link.ends.1 == from)];
+        let sending = (Duration::from_secs(bytes as u64) / rate).min(LONGEST_SENDING);
+        *sent_by = (*sent_by).max(self.now) + sending;
+        Some(*sent_by + round_trip / 2 - self.now)
+    }
+
+    pub(super) fn send(&mut self, id: PeerId, from: End, raw: Raw) {
+        let spoken = |link: &&Link| link.lark || raw.protocol != Protocol::Lark;
+        let Some(to) = self.links.get(&id).filter(spoken).map(|link| link.other(from)) else {
+            return;
+        };
+        if let Some(delay) = self.carry(id, from, raw.payload.len()) {
+            self.after(delay, Happening::Arrive(id, to, raw));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, id: PeerId, at: End, raw: Raw) -> Verdict {
+        let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
+        (id, raw.code, raw.payload.len(), raw.payload.get(..64)).hash(&mut self.digest);
+        let request = (raw.class() == Ok(Class::Request)).then(|| Request::decode(&raw).ok());
+        let Some((number, encoding, request)) = request.flatten() else {
+            if let End::Joiner(joiner) = at {
+                self.trace(format_args!("link {id} brings {}", describe(&raw)));
+                self.tell(joiner, Event::Message(id, raw));
+            }
+            return Ok(());
+        };
+        link.heals |= matches!(request, Request::Nodes { .. });
+        let (heals, asked) = (link.heals, Asked { id: number, encoding, request });
+        self.trace(format_args!("link {id} asks {at:?} for {number}: {:?}", asked.request));
+        match at {
+            End::Peer(peer) => {
+                let plan = self.peers[peer].answer(&asked, heals, &self.chain);
+                self.after(plan.after, Happening::Perform(id, plan.acts));
+            }
+            End::Joiner(joiner) => {
+                let Some(process) = &self.joiners[joiner].process else { return Ok(()) };
+                match process.serve(&asked.request, encoding) {
+                    Ok(response) => self.send(id, at, response.encode(number, encoding)),
+                    Err(failure) => self.excuse(joiner, Err(failure))?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn perform(&mut self, id: PeerId, acts: Vec<Act>) {
+        let Some(from) = self.links.get(&id).map(|link| link.ends.1) else { return };
+        for act in acts {
+            match act {
+                Act::Send(raw) => self.send(id, from, raw),
+                Act::HangUp | Act::BreakOff(_) | Act::BadFrame(_) => {
+                    let delay = self.carry(id, from, 0).unwrap_or_default();
+                    self.after(delay, Happening::Close(id));
+                }
+            }
+        }
+    }
+
+    /// A liar loses its place, as does a useless peer now and then.
+    pub(super) fn judge(&mut self, id: PeerId, joiner: usize, standing: Standing) -> Verdict {
+        let Some(link) = self.links.get(&id) else { return Ok(()) };
+        self.trace(format_args!("link {id} is judged {standing:?}"));
+        let is_bad = matches!(link.other(End::Joiner(joiner)), End::Peer(peer) if !self.peers[peer].is_honest());
+        match standing {
+            Standing::Liar if !is_bad => return Err(Violation::Slander),
+            Standing::Liar => {
+                self.tally.add("liars dropped", 1);
+                let delay = millis(1..50, &mut self.dice);
+                self.after(delay, Happening::Close(id));
+            }
+            Standing::Useless if self.dice.random_ratio(1, 4) => self.close(id),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn announce(&mut self, peer: usize, link: PeerId) {
+        for gossip in self.peers[peer].announce(&self.chain) {
+            self.send(link, End::Peer(peer), gossip.encode());
+        }
+    }
+
+    pub(super) fn hear(&mut self, peer: usize, number: u64) {
+        self.peers[peer].head = number;
+        self.links_of(End::Peer(peer)).into_iter().for_each(|link| self.announce(peer, link));
+    }
+
+    pub(super) fn pester(&mut self) {
+        self.after(Duration::from_secs(1), Happening::Pester);
+        for peer in 0..self.peers.len() {
+            self.peers[peer].turn(self.now);
+            for link in self.links_of(End::Peer(peer)) {
+                let acts = self.peers[peer].liar.pester().acts;
+                self.perform(link, acts);
+            }
+        }
+    }
+}
+
+/// A message in a line of the trace.
+fn describe(raw: &Raw) -> impl std::fmt::Display {
+    struct Line<'a>(&'a Raw);
+    impl std::fmt::Display for Line<'_> {
+        fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            match (self.0.class(), larkspur_wire::Gossip::decode(self.0)) {
+                (_, Ok(holding @ larkspur_wire::Gossip::Holding { .. })) => {
+                    write!(f, "{holding:?}")
+                }
+                (class, _) => write!(f, "{class:?} in {} bytes", self.0.payload.len()),
+            }
+        }
+    }
+    Line(raw)
+}

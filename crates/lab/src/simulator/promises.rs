@@ -1,0 +1,146 @@
+//! The promises, as checks of a store against the states that the chain really had.
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_chain::TrustedHeader;
+use larkspur_store::{Options, Reader, Store, View};
+use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Span, Tree};
+use larkspur_wire::{Encoding, Request};
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use super::Dice;
+use super::chain::Chain;
+use super::memory::Memory;
+use crate::scenario::Behaviour;
+
+/// Why a run has failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Violation {
+    #[error("promise {0}: {1}")]
+    Promise(u8, String),
+    #[error("the store's hashes or debts are not those of its leaves: {0}")]
+    Invariant(String),
+    #[error("an honest peer was called a liar")]
+    Slander,
+    #[error("no convergence: {0}")]
+    Stuck(String),
+    /// It is no violation while a fault explains it.
+    #[error("the store failed by itself: {0}")]
+    Store(#[from] larkspur_store::Error),
+}
+
+pub(crate) type Verdict = Result<(), Violation>;
+
+pub(super) fn promise(number: u8, kept: bool, what: impl FnOnce() -> String) -> Verdict {
+    if kept { Ok(()) } else { Err(Violation::Promise(number, what())) }
+}
+
+fn leaves(view: &View, tree: Tree) -> Result<Leaves, Violation> {
+    let mut leaves = Leaves::default();
+    view.cursor().scan(tree, &B256::ZERO, |key, value| {
+        leaves.push(*key, value);
+        true
+    })?;
+    Ok(leaves)
+}
+
+/// Promise 2: a held header is one of the chain's.
+pub(super) fn is_real(header: &TrustedHeader, chain: &Chain) -> Verdict {
+    let real = chain.headers.get(header.number as usize);
+    promise(2, real.is_some_and(|real| real.root == header.root), || format!("it holds {header:?}"))
+}
+
+/// Promise 1: a held root reads exactly as the chain's state of that number, and has nothing more.
+pub(super) fn reads_truly(reader: &Reader, header: &TrustedHeader, chain: &Chain) -> Verdict {
+    is_real(header, chain)?;
+    let number = header.number as usize;
+    let wrong = |what: &str, key: &B256| format!("at root {number}, {what} of {key} is wrong");
+    let (state, view) = (&chain.states[number], reader.at(&header.root));
+    let view = view.ok_or_else(|| Violation::Promise(1, wrong("the view", &header.root)))?;
+    let accounts = leaves(&view, Tree::Accounts)?;
+    promise(1, accounts.keys().iter().eq(state.0.keys()), || wrong("the list", &header.root))?;
+    for ((key, slim), holder) in accounts.iter().zip(state.0.values()) {
+        let account = Account::from_slim(slim).map_err(larkspur_store::Error::from)?;
+        let code = reader.code(&account.code_hash)?.unwrap_or_default();
+        let same = (account.nonce, account.balance) == (holder.nonce, holder.balance);
+        promise(1, same && code == holder.code, || wrong("the account or code", key))?;
+        let slots = leaves(&view, Tree::Storage(*key))?;
+        let true_slots = holder.slots.iter().map(|(key, value)| (key, &value[..]));
+        promise(1, slots.iter().eq(true_slots), || wrong("the storage", key))?;
+    }
+    no_orphans(&view, &accounts, chain)
+}
+
+/// Promise 1: what is declared can be had from the disk alone after a power cut, hashes and all.
+pub(super) fn is_stored(disk: &Memory, options: &Options, root: B256, chain: &Chain) -> Verdict {
+    let store = Store::on(Memory::new(disk.survivors().remove(0)), options.clone())?;
+    let header = store.audit(|_| {})?.header;
+    promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))?;
+    reads_truly(&store.reader(), &header, chain)?;
+    let oracle = chain.states[header.number as usize].root();
+    promise(1, oracle == root, || format!("root {} is not alloy-trie's", header.number))
+}
+
+/// The one invariant: the root and the debts are what the stored leaves make them.
+pub(super) fn is_consistent(store: &Store, chain: &Chain) -> Verdict {
+    let broken = |what: &str, key: &B256| Err(Violation::Invariant(format!("{what} {key}")));
+    let (reader, mut debts) = (store.reader(), store.debts().peekable());
+    let view = reader.working();
+    let accounts = leaves(&view, Tree::Accounts)?;
+    if larkspur_trie::root(Kind::Account, &accounts) != store.root() {
+        return broken("the root", &store.root());
+    }
+    for (key, slim) in accounts.iter() {
+        let (storage_root, code_hash) = Account::links(slim);
+        let local_root = larkspur_trie::root(Kind::Slot, &leaves(&view, Tree::Storage(*key))?);
+        let has_code = reader.code(&code_hash)?.is_some_and(|code| keccak256(code) == code_hash);
+        let code = (code_hash != EMPTY_CODE && !has_code).then_some(code_hash);
+        let debt = debts.next_if(|(account, _)| *account == key).map(|(_, debt)| debt);
+        let owed = debt.map(|debt| (debt.storage_root, debt.local_root, debt.code));
+        if owed.unwrap_or((storage_root, storage_root, None)) != (storage_root, local_root, code) {
+            return broken("the debt of", key);
+        }
+    }
+    match debts.next() {
+        Some((account, _)) => broken("a debt without its account", account),
+        None => no_orphans(&view, &accounts, chain),
+    }
+}
+
+/// No slot outlives its account.
+fn no_orphans(view: &View, accounts: &Leaves, chain: &Chain) -> Verdict {
+    let mut cursor = view.cursor();
+    for key in chain.departed.iter().filter(|key| accounts.keys().binary_search(key).is_err()) {
+        if !cursor.is_empty(Tree::Storage(*key), Span::ALL)? {
+            return Err(Violation::Invariant(format!("{key} is gone and has slots")));
+        }
+    }
+    Ok(())
+}
+
+/// Promise 5: asked about any recent root, a node refuses if it does not hold it, and otherwise
+/// answers exactly as a store that was built in another way.
+pub(super) fn serves_truly(reader: &Reader, chain: &Chain, dice: &mut Dice) -> Verdict {
+    let recent = chain.network.retained_roots as usize * 2;
+    let Some(header) = chain.headers.iter().rev().take(recent).choose(dice) else { return Ok(()) };
+    let (root, state) = (header.root, &chain.states[header.number as usize]);
+    let Some((account, holder)) = state.0.iter().choose(dice) else { return Ok(()) };
+    let slot = holder.slots.keys().choose(dice).unwrap_or(account);
+    let paths = |tree, key| (0..8).map(move |depth| Some((tree, Path::new(key, depth))));
+    let paths = paths(Tree::Accounts, account).chain(paths(Tree::Storage(*account), slot));
+    let (from, bytes) =
+        (|key: &B256| Span { first: *key, ..Span::ALL }, dice.random_range(0..2000));
+    let requests = [
+        Request::Accounts { root, span: from(account), bytes },
+        Request::Storage { root, accounts: vec![*account], span: from(slot), bytes },
+        Request::Nodes { root, paths: paths.collect(), bytes },
+    ];
+    let Some(request) = requests.choose(dice) else { return Ok(()) };
+    let answer = larkspur_serve::answer(reader, request, Encoding::Snap)?;
+    let truth = chain.replica(Behaviour::Honest).answer(request, Encoding::Snap);
+    let right = match reader.held().iter().any(|held| held.root == root) {
+        true => truth.is_refusal() || answer == truth,
+        false => answer.is_refusal(),
+    };
+    promise(5, right, || format!("{request:?} got {answer:?}, not {truth:?}"))
+}

@@ -1,0 +1,185 @@
+//! All that a seed decides before a run starts.
+//!
+//! Each setting is drawn from far below its production value, so that a state of a few hundred
+//! leaves has many pages, requests, checkpoints, folds and pivots.
+
+use std::time::Duration;
+
+use larkspur_store::Options;
+use rand::{Rng, SeedableRng};
+
+use super::state::Shape;
+use super::{Dice, millis, spread};
+use crate::chain::NETWORK_ID;
+use crate::scenario::Behaviour;
+
+/// The leech is missing: it asks and never answers, and here serving costs no time.
+const BAD: [Behaviour; 13] = [
+    Behaviour::Slow,
+    Behaviour::Trickle,
+    Behaviour::Silent,
+    Behaviour::Flaky,
+    Behaviour::Stale,
+    Behaviour::Refuser,
+    Behaviour::Corrupt,
+    Behaviour::Gappy,
+    Behaviour::WrongRoot,
+    Behaviour::Forger,
+    Behaviour::Garbage,
+    Behaviour::Sly,
+    Behaviour::Hoarder,
+];
+
+/// One simulated network.
+#[derive(Clone, Debug)]
+pub(crate) struct Setup {
+    pub(crate) seed: u64,
+    pub(crate) shape: Shape,
+    pub(crate) root_interval: Duration,
+    /// Whether joiners get unsigned headers from a root source, and so must heal to every root.
+    pub(crate) root_source: bool,
+    pub(crate) store: Options,
+    pub(crate) checkpoint_bytes: usize,
+    pub(crate) checkpoint_interval: Duration,
+    pub(crate) most_request_bytes: usize,
+    pub(crate) packed: bool,
+    /// The longest that a check, a write or a checkpoint takes.
+    pub(crate) job_time: Duration,
+    /// The first is honest, and fast enough to outrun the chain.
+    pub(crate) peers: Vec<PeerSetup>,
+    /// When each joiner starts. They are each other's peers too.
+    pub(crate) joiners: Vec<Duration>,
+    pub(crate) faults: Vec<Fault>,
+    /// When every fault has been lifted. Bad peers stay bad.
+    pub(crate) calm: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PeerSetup {
+    pub(crate) behaviour: Behaviour,
+    pub(crate) turns_after: Duration,
+    pub(crate) lark: bool,
+    pub(crate) round_trip: Duration,
+    pub(crate) bytes_per_second: u32,
+    /// How long after a block it has that block, if it is honest.
+    pub(crate) lag: Duration,
+    /// How many roots it holds, and whether it serves blocks, if it is honest.
+    pub(crate) window: u32,
+    pub(crate) has_blocks: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fault {
+    pub(crate) at: Duration,
+    pub(crate) lasts: Duration,
+    pub(crate) joiner: usize,
+    pub(crate) kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// It stops between two writes. A kill is no different: the store keeps its batches in memory.
+    PowerLoss,
+    /// It stops in the middle of a write, after this many more, and then the disk keeps this much.
+    CrashInWrite(u64, Survives),
+    Pause,
+    Cut,
+    Wipe,
+    Rollback,
+    DiskStall,
+    DiskFull,
+    BitRot,
+    /// No new roots.
+    ChainPause,
+    /// Every honest peer is out of reach.
+    HonestDown,
+}
+
+/// How many of the batches since the last checkpoint outlast a crash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Survives {
+    None,
+    Some,
+    All,
+}
+
+impl Setup {
+    pub(crate) fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::seed_from_u64(seed);
+        let retained_roots = spread(4..24, dice);
+        let calm = millis(2_000..40_000, dice);
+        let joiners: Vec<_> =
+            (0..spread(1..3, dice)).map(|_| calm.mul_f64(dice.random::<f64>() / 2.0)).collect();
+        let peers = 0..spread(1..12, dice);
+        let most_request_bytes = spread(400..40_000, dice) as usize;
+        Self {
+            seed,
+            shape: Shape::draw(dice),
+            root_interval: millis(500..2_000, dice),
+            root_source: dice.random_ratio(1, 10),
+            store: Options {
+                network: NETWORK_ID,
+                retained_roots,
+                page_bytes: spread(150..9_000, dice) as usize,
+                fold_after: spread(1..20, dice).into(),
+                fold_bytes: spread(2_000..4_000_000, dice) as usize,
+                ..Options::default()
+            },
+            checkpoint_bytes: spread(32_000..4_000_000, dice) as usize,
+            checkpoint_interval: millis(500..4_000, dice),
+            most_request_bytes,
+            packed: dice.random_ratio(3, 4),
+            job_time: millis(1..25, dice),
+            peers: peers.map(|index| PeerSetup::draw(index == 0, retained_roots, dice)).collect(),
+            faults: (1..spread(1..12, dice)).map(|_| Fault::draw(&joiners, calm, dice)).collect(),
+            joiners,
+            calm,
+        }
+    }
+}
+
+impl PeerSetup {
+    fn draw(first: bool, retained_roots: u32, dice: &mut Dice) -> Self {
+        let honest = first || dice.random_ratio(1, 4);
+        Self {
+            behaviour: if honest {
+                Behaviour::Honest
+            } else {
+                BAD[dice.random_range(0..BAD.len())]
+            },
+            turns_after: if dice.random() { Duration::ZERO } else { millis(1..10_000, dice) },
+            lark: first || dice.random_ratio(3, 4),
+            round_trip: millis(1..if first { 100 } else { 400 }, dice),
+            bytes_per_second: spread(if first { 30_000 } else { 3_000 }..3_000_000, dice),
+            lag: millis(1..if first { 200 } else { 900 }, dice),
+            window: if first { retained_roots } else { dice.random_range(1..=retained_roots) },
+            has_blocks: dice.random_ratio(5, 6),
+        }
+    }
+}
+
+impl Fault {
+    fn draw(joiners: &[Duration], calm: Duration, dice: &mut Dice) -> Self {
+        let joiner = dice.random_range(0..joiners.len());
+        // Early faults find the download under way, and late ones the node following.
+        let at = (joiners[joiner] + millis(20..40_000, dice)).min(calm.mul_f64(0.9));
+        let survives = [Survives::None, Survives::Some, Survives::All][dice.random_range(0..3)];
+        let kinds = [
+            Kind::PowerLoss,
+            Kind::PowerLoss,
+            Kind::CrashInWrite(spread(1..30, dice).into(), survives),
+            Kind::CrashInWrite(0, survives),
+            Kind::Pause,
+            Kind::Cut,
+            Kind::Wipe,
+            Kind::Rollback,
+            Kind::DiskStall,
+            Kind::DiskFull,
+            Kind::BitRot,
+            Kind::ChainPause,
+            Kind::HonestDown,
+        ];
+        let kind = kinds[dice.random_range(0..kinds.len())];
+        Self { at, lasts: millis(100..40_000, dice).min(calm - at), joiner, kind }
+    }
+}

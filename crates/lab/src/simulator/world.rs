@@ -1,0 +1,308 @@
+//! One run: a queue of things that will happen, taken in order of virtual time.
+//!
+//! This file moves the chain and the joiners. `links` carries their messages, and `faults` strikes.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::{DefaultHasher, Hash};
+use std::time::Duration;
+
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_sync::{Action, Event, PeerId, TICK};
+use larkspur_wire::Raw;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::chain::Chain;
+use super::faults::Troubles;
+use super::joiner::{Job, Joiner};
+use super::links::{End, Link};
+use super::peer::Peer;
+use super::promises::{self, Verdict, Violation, promise};
+use super::setup::Setup;
+use super::{Dice, Tally};
+use crate::lies::Act;
+
+/// How long after the calm every joiner must be synced. The slowest of the first 100,000 seeds
+/// that passes is far below it; a stuck one would never get there.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// A run ends when every joiner has been this near the head at this many new roots in a row.
+const NEAR_ROOTS: u64 = 3;
+const STEADY_ROOTS: u32 = 3;
+
+/// Something that will happen.
+#[derive(Debug)]
+pub(super) enum Happening {
+    Block,
+    /// A peer has the block of this number.
+    Heard(usize, u64),
+    /// The bad peers do what nobody asked for.
+    Pester,
+    /// A joiner's engine is polled, and again after every tick if this is one.
+    Think {
+        joiner: usize,
+        tick: bool,
+    },
+    Run(usize, Job),
+    Connect(usize, End),
+    Arrive(PeerId, End, Raw),
+    /// A peer's plan comes due.
+    Perform(PeerId, Vec<Act>),
+    Close(PeerId),
+    /// The fault of this index begins, or is about to be remembered for a rollback.
+    Strike(usize),
+    Remember(usize),
+}
+
+pub(super) struct World {
+    pub(super) setup: Setup,
+    pub(super) dice: Dice,
+    pub(super) now: Duration,
+    /// By time, and then in the order in which they were planned.
+    future: BTreeMap<(Duration, u64), Happening>,
+    planned: u64,
+    pub(super) chain: Chain,
+    pub(super) peers: Vec<Peer>,
+    pub(super) joiners: Vec<Joiner>,
+    pub(super) links: BTreeMap<PeerId, Link>,
+    pub(super) links_made: PeerId,
+    pub(super) troubles: Troubles,
+    steady_roots: u32,
+    pub(super) tally: Tally,
+    /// Of all that has happened, to show that a seed replays.
+    pub(super) digest: DefaultHasher,
+    pub(super) tracing: bool,
+}
+
+impl World {
+    pub(super) fn new(setup: Setup, tracing: bool) -> Self {
+        let mut dice = Dice::seed_from_u64(setup.seed);
+        dice.set_stream(1);
+        let peers = setup.peers.iter().map(|peer| Peer::new(peer.clone(), dice.random()));
+        let mut world = Self {
+            now: Duration::ZERO,
+            future: BTreeMap::new(),
+            planned: 0,
+            chain: Chain::new(&setup),
+            peers: peers.collect(),
+            joiners: setup.joiners.iter().map(|_| Joiner::new()).collect(),
+            links: BTreeMap::new(),
+            links_made: 0,
+            troubles: Troubles::new(&setup),
+            steady_roots: 0,
+            tally: Tally::default(),
+            digest: DefaultHasher::new(),
+            tracing,
+            dice,
+            setup,
+        };
+        world.after(Duration::ZERO, Happening::Pester);
+        world.after(Duration::ZERO, Happening::Block);
+        for (joiner, start) in world.setup.joiners.clone().into_iter().enumerate() {
+            world.after(start, Happening::Think { joiner, tick: true });
+        }
+        for (index, fault) in world.setup.faults.clone().into_iter().enumerate() {
+            world.after(fault.at / 2, Happening::Remember(index));
+            world.after(fault.at, Happening::Strike(index));
+        }
+        world
+    }
+
+    pub(super) fn after(&mut self, delay: Duration, happening: Happening) {
+        self.planned += 1;
+        self.future.insert((self.now + delay, self.planned), happening);
+    }
+
+    pub(super) fn trace(&self, what: fmt::Arguments<'_>) {
+        if self.tracing {
+            println!("{:9.4} {what}", self.now.as_secs_f64());
+        }
+    }
+
+    /// Runs until every joiner follows the chain, with all faults lifted.
+    pub(super) fn run(&mut self) -> Verdict {
+        while self.steady_roots < STEADY_ROOTS
+            && let Some(((at, _), happening)) = self.future.pop_first()
+        {
+            self.now = at;
+            (at, std::mem::discriminant(&happening)).hash(&mut self.digest);
+            if at > self.setup.calm + PATIENCE {
+                return Err(Violation::Stuck(self.describe()));
+            }
+            match self.troubles.holds_up(&happening).checked_sub(at).filter(|it| !it.is_zero()) {
+                Some(delay) => self.after(delay, happening),
+                None => self.happen(happening)?,
+            }
+        }
+        self.finish()
+    }
+
+    fn happen(&mut self, happening: Happening) -> Verdict {
+        match happening {
+            Happening::Block => self.make_block()?,
+            Happening::Heard(peer, number) => self.hear(peer, number),
+            Happening::Pester => self.pester(),
+            Happening::Think { joiner, tick } => {
+                if tick {
+                    self.after(TICK, Happening::Think { joiner, tick });
+                    self.tend(joiner)?;
+                }
+                self.think(joiner)?;
+            }
+            Happening::Run(joiner, job) => {
+                self.trace(format_args!("joiner {joiner} runs a {job:?}"));
+                let Self { now, setup, chain, dice, .. } = self;
+                let ran = self.joiners[joiner].run(job, *now, setup, chain, dice);
+                self.excuse(joiner, ran)?;
+                self.wake(joiner);
+            }
+            Happening::Connect(joiner, end) => self.connect(joiner, end),
+            Happening::Arrive(link, end, raw) => self.arrive(link, end, raw)?,
+            Happening::Perform(link, acts) => self.perform(link, acts),
+            Happening::Close(link) => self.close(link),
+            Happening::Strike(fault) => self.strike(fault),
+            Happening::Remember(fault) => self.remember(fault),
+        }
+        Ok(())
+    }
+
+    fn make_block(&mut self) -> Verdict {
+        self.after(self.setup.root_interval, Happening::Block);
+        let (calm, head) = (self.now >= self.setup.calm, self.chain.head().number);
+        let near = |joiner: &Joiner| {
+            let latest = joiner.store().and_then(|store| store.reader().latest());
+            !joiner.rotten && latest.is_some_and(|(header, _)| header.number + NEAR_ROOTS > head)
+        };
+        let steady = calm && self.joiners.iter().all(near);
+        self.steady_roots = if steady { self.steady_roots + 1 } else { 0 };
+
+        self.chain.advance(self.now.as_millis() as u64, calm);
+        self.trace(format_args!("block {}: {:#}", head + 1, self.chain.head().root));
+        for peer in 0..self.peers.len() {
+            let lag = self.peers[peer].setup.lag * self.peers[peer].is_honest().into();
+            self.after(lag, Happening::Heard(peer, head + 1));
+        }
+        for joiner in 0..self.joiners.len() {
+            self.vouch(joiner);
+            let probed = self.probe(joiner);
+            self.excuse(joiner, probed)?;
+        }
+        Ok(())
+    }
+
+    /// Has the root source, if there is one, tell a joiner of the newest header.
+    fn vouch(&mut self, joiner: usize) {
+        if self.setup.root_source {
+            let head = self.chain.head();
+            let header = Header { block_hash: Default::default(), ..**head };
+            self.tell(joiner, Event::Header(TrustedHeader::vouched(header, head.hash()), None));
+        }
+    }
+
+    /// Reads from a joiner as a client or a peer might.
+    fn probe(&mut self, joiner: usize) -> Verdict {
+        let Some(store) = self.joiners[joiner].store() else { return Ok(()) };
+        let reader = store.reader();
+        promises::serves_truly(&reader, &self.chain, &mut self.dice)?;
+        match (self.dice.random_range(0..24), reader.held().choose(&mut self.dice)) {
+            (0, _) => promises::is_consistent(store, &self.chain),
+            (1, Some(held)) => promises::reads_truly(&reader, held, &self.chain),
+            _ => Ok(()),
+        }
+    }
+
+    /// What a joiner does by the clock: it starts, opens its store, and checks its disk.
+    fn tend(&mut self, index: usize) -> Verdict {
+        if self.joiners[index].process.is_none() {
+            self.trace(format_args!("joiner {index} starts"));
+            self.joiners[index].start(&self.setup, &self.chain);
+            self.vouch(index);
+            self.dial_all(index);
+        }
+        self.arm(index);
+        let joiner = &mut self.joiners[index];
+        let mut tended = joiner.open(&self.setup, &self.chain);
+        if tended.is_ok() && joiner.rotten && self.dice.random_ratio(1, 20) {
+            tended = joiner.scrub();
+        }
+        self.excuse(index, tended)?;
+
+        let process = self.joiners[index].process.as_ref();
+        let Some(since) = process.and_then(|process| process.undurable_since) else {
+            return Ok(());
+        };
+        let waited = self.now.saturating_sub(since.max(self.troubles.healthy_since(index)));
+        promise(3, waited <= self.setup.checkpoint_interval, || {
+            format!("a write waited {waited:?}")
+        })
+    }
+
+    /// Gives a joiner's engine an event, as soon as it next runs.
+    pub(super) fn tell(&mut self, joiner: usize, event: Event) {
+        if let Some(process) = &mut self.joiners[joiner].process {
+            process.inbox.push_back(event);
+            self.wake(joiner);
+        }
+    }
+
+    fn wake(&mut self, joiner: usize) {
+        let delay = self.job_time() / 4;
+        self.after(delay, Happening::Think { joiner, tick: false });
+    }
+
+    /// Most jobs are quick, and some are overtaken by many others.
+    fn job_time(&mut self) -> Duration {
+        self.setup.job_time.mul_f64(self.dice.random::<f64>().powi(3))
+    }
+
+    fn think(&mut self, joiner: usize) -> Verdict {
+        let Some(process) = &mut self.joiners[joiner].process else { return Ok(()) };
+        let (jobs, actions) = process.think(self.now, &self.setup);
+        for job in jobs {
+            let delay = self.job_time();
+            self.after(delay, Happening::Run(joiner, job));
+        }
+        for action in actions {
+            match action {
+                Action::Send(link, raw) => self.send(link, End::Joiner(joiner), raw),
+                Action::Judge(link, standing) => self.judge(link, joiner, standing)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The last, full checks, and the count of what happened.
+    fn finish(&mut self) -> Verdict {
+        for joiner in &self.joiners {
+            if let Some(store) = joiner.store() {
+                promises::is_consistent(store, &self.chain)?;
+                let (reader, held) = (store.reader(), store.reader().held());
+                for header in held.first().into_iter().chain(held.last()) {
+                    promises::reads_truly(&reader, header, &self.chain)?;
+                }
+                if let Some(head) = store.head() {
+                    promises::is_stored(&joiner.disk, &self.setup.store, head.root, &self.chain)?;
+                }
+            }
+            self.tally.count_joiner(joiner);
+        }
+        for (deed, count) in self.peers.iter().flat_map(|peer| peer.liar.tally()) {
+            self.tally.add(deed, *count);
+        }
+        Ok(())
+    }
+
+    fn describe(&self) -> String {
+        let describe = |joiner: &Joiner| {
+            let report = joiner.process.as_ref().map(|process| process.engine.report());
+            let progress =
+                report.map(|report| larkspur_sync::Progress { map: Vec::new(), ..report.progress });
+            let held = joiner.store().map(|store| store.reader().held_numbers());
+            format!("holds {held:?}, {progress:?}")
+        };
+        let joiners: Vec<_> = self.joiners.iter().map(describe).collect();
+        format!("the head is {}; {}", self.chain.head().number, joiners.join("; "))
+    }
+}
