@@ -91,8 +91,9 @@ impl Engine {
     fn want_blocks_after(&mut self, number: Option<u64>) {
         let (oldest, newest) = (self.headers.oldest_number(), self.headers.newest());
         let next = number.map_or(u64::MAX, |number| number.saturating_add(1));
-        let end =
-            newest.filter(|_| next >= oldest).map_or(0, |newest| newest.number.saturating_add(1));
+        // A root source's headers have no blocks, and one from a peer could not be checked.
+        let last = newest.filter(|newest| is_signed(newest) && next >= oldest);
+        let end = last.map_or(0, |last| last.number.saturating_add(1));
         let room = self.blocks.trim(oldest, next);
         self.follow.wanted = next..if room { end } else { end.min(next.saturating_add(1)) };
     }

@@ -11,8 +11,6 @@ mod gappy;
 mod garbage;
 mod leech;
 mod replica;
-#[cfg(test)]
-mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

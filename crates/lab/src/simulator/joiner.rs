@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use larkspur_chain::Header;
 use larkspur_store::{Error, Store};
 use larkspur_sync::{Action, CatchUp, Check, Config, Engine, Event, Freshness, Resume, Write};
 use larkspur_wire::{Encoding, Request, Response};
@@ -213,13 +214,17 @@ impl Joiner {
 }
 
 impl Process {
+    /// The newest root that it holds, if that is fresh.
+    pub(super) fn synced(&self, now: Duration, setup: &Setup) -> Option<Header> {
+        let (header, _) = self.store.as_ref()?.reader().latest()?;
+        let fresh = Freshness(setup.root_interval * FRESH_ROOTS);
+        fresh.admits(&header, now.as_millis() as u64).then_some(*header)
+    }
+
     /// Gives the engine its events. Returns the jobs that follow, and what concerns the network.
     pub(super) fn think(&mut self, now: Duration, setup: &Setup) -> (Vec<Job>, Vec<Action>) {
-        let fresh = Freshness(setup.root_interval * FRESH_ROOTS);
-        let latest = self.store.as_ref().and_then(|store| store.reader().latest());
-        // Whoever it hears from is at most a root behind, so its own root stands in for theirs.
-        let held = latest.map(|(header, _)| *header);
-        let held = held.filter(|header| fresh.admits(header, now.as_millis() as u64));
+        // A fresh root of its own stands in for the first fresh header that it heard of.
+        let held = self.synced(now, setup);
         let serving = self.store.is_some() && self.catch_up.update(held.as_ref(), held.as_ref());
         if std::mem::replace(&mut self.serving, serving) != serving {
             self.inbox.push_back(Event::Serving(serving));

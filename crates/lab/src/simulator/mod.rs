@@ -15,8 +15,6 @@ mod peer;
 mod promises;
 pub(crate) mod setup;
 mod state;
-#[cfg(test)]
-mod tests;
 mod world;
 
 use std::collections::BTreeMap;

@@ -2,7 +2,7 @@
 //!
 //! This file moves the chain and the joiners. `links` carries their messages, and `faults` strikes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::hash::{DefaultHasher, Hash};
 use std::time::Duration;
@@ -27,9 +27,8 @@ use crate::lies::Act;
 /// that passes is far below it; a stuck one would never get there.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// A run ends when every joiner has been this near the head at this many new roots in a row.
-const NEAR_ROOTS: u64 = 3;
-const STEADY_ROOTS: u32 = 3;
+/// A run ends when every joiner has been seen synced at this many roots that were made in the calm.
+const CALM_ROOTS: usize = 4;
 
 /// Something that will happen.
 #[derive(Debug)]
@@ -68,7 +67,8 @@ pub(super) struct World {
     pub(super) links: BTreeMap<PeerId, Link>,
     pub(super) links_made: PeerId,
     pub(super) troubles: Troubles,
-    steady_roots: u32,
+    /// The numbers of those roots, for each joiner.
+    calm_roots: Vec<BTreeSet<u64>>,
     pub(super) tally: Tally,
     /// Of all that has happened, to show that a seed replays.
     pub(super) digest: DefaultHasher,
@@ -90,7 +90,7 @@ impl World {
             links: BTreeMap::new(),
             links_made: 0,
             troubles: Troubles::new(&setup),
-            steady_roots: 0,
+            calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
             tally: Tally::default(),
             digest: DefaultHasher::new(),
             tracing,
@@ -122,7 +122,7 @@ impl World {
 
     /// Runs until every joiner follows the chain, with all faults lifted.
     pub(super) fn run(&mut self) -> Verdict {
-        while self.steady_roots < STEADY_ROOTS
+        while self.calm_roots.iter().any(|roots| roots.len() < CALM_ROOTS)
             && let Some(((at, _), happening)) = self.future.pop_first()
         {
             self.now = at;
@@ -170,12 +170,12 @@ impl World {
     fn make_block(&mut self) -> Verdict {
         self.after(self.setup.root_interval, Happening::Block);
         let (calm, head) = (self.now >= self.setup.calm, self.chain.head().number);
-        let near = |joiner: &Joiner| {
-            let latest = joiner.store().and_then(|store| store.reader().latest());
-            !joiner.rotten && latest.is_some_and(|(header, _)| header.number + NEAR_ROOTS > head)
-        };
-        let steady = calm && self.joiners.iter().all(near);
-        self.steady_roots = if steady { self.steady_roots + 1 } else { 0 };
+        for (joiner, roots) in self.joiners.iter().zip(&mut self.calm_roots) {
+            let synced = joiner.process.as_ref().and_then(|it| it.synced(self.now, &self.setup));
+            let calm_ms = self.setup.calm.as_millis() as u64;
+            let counts = synced.filter(|header| !joiner.rotten && header.timestamp_ms >= calm_ms);
+            roots.extend(counts.map(|header| header.number));
+        }
 
         self.chain.advance(self.now.as_millis() as u64, calm);
         self.trace(format_args!("block {}: {:#}", head + 1, self.chain.head().root));
