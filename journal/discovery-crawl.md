@@ -14,7 +14,7 @@ starts 0.05 to 2 s later. Each joiner was given 6 s, and restarted three times o
 | the questions to each node | joiners that found all 50 |
 |---|---|
 | its bucket toward us, and its nearest; no repeats | 0 of 4 (43 found) |
-| the same, and the crate's lookup of our own id after growing pauses | 23 of 28, four of them after 1 to 4 s more |
+| the same, and the crate's lookup of our own id after growing pauses | 23 of 28, five of them only after 1 to 4 s |
 | the buckets in which we know fewer than three; the crate's lookup | 4 of 32 |
 | those buckets, and the one toward us; our four neighbours again after doubling pauses | 30 of 32 |
 
