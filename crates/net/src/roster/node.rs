@@ -11,7 +11,7 @@ pub enum Standing {
     /// It has not shown yet. Every connection starts so.
     #[default]
     Unknown,
-    /// It gives us what we need. It keeps its place, and is dialled again at once when it is lost.
+    /// It gives us what we need. While we are hungry it keeps its place, and is redialled if lost.
     Useful,
     /// It gives us nothing. It keeps its place only until another node wants it.
     Useless,

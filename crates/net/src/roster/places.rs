@@ -157,13 +157,14 @@ impl Roster {
         if !too_many && !self.is_full() {
             return Ok(());
         }
+        // A fed node needs none of its guests, and in time they have all been useful to it.
+        let safe = if self.hungry { Merit::Useful } else { Merit::Static };
         let gives_way = |place: &Place| {
             let had_its_turn = place.seat.inbound && now >= place.seat.since + GUEST_TURN;
-            let is_time = now >= self.next_room;
-            place.merit < Merit::Useful
+            let may_go = had_its_turn || place.yields_to(promise, ip);
+            place.merit < safe
                 && (place.seat.inbound || !too_many)
-                && (place.crowds_out(ip)
-                    || is_time && (had_its_turn || place.yields_to(promise, ip)))
+                && (place.crowds_out(ip) || (may_go && now >= self.next_room))
         };
         let place = self.places(now).into_iter().find(gives_way).ok_or(Goodbye::FULL)?;
         self.next_room = now + ROOM_INTERVAL;

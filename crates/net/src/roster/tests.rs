@@ -223,6 +223,8 @@ fn a_full_node_makes_room_for_a_newcomer_now_and_then() {
     world.run(2, |n| Some(if n == 0 { Useful } else { Unknown }));
     assert!(world.guest(20).is_ok());
     assert_eq!(world.connected(), [0, 3, 10, 20].into());
+    world.run(10, |_| Some(Useful));
+    assert!(world.guest(30).is_ok());
 }
 
 #[test]
