@@ -46,6 +46,10 @@ impl Roster {
 
         let starving = self.is_starving();
         let mut candidates = self.candidates(now, starving);
+        if self.appetite() == 0 {
+            // The others are mostly joiners, whose own dial ours would only cross.
+            candidates.retain(|candidate| candidate.promise >= Merit::Holder);
+        }
         while lines > 0
             && let Some(Candidate { id, contact, promise, .. }) = self.pick(&mut candidates)
         {

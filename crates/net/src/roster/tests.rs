@@ -240,6 +240,16 @@ fn a_node_that_has_been_fed_keeps_its_best_dozen_and_stops_looking() {
 }
 
 #[test]
+fn a_fed_node_with_peers_enough_dials_only_nodes_that_hold_state() {
+    let mut world = World::new(50, false);
+    assert!((100..120).all(|n| world.guest(n).is_ok()));
+    world.hear(0..5, false);
+    world.hear(5..8, true);
+    world.run(1, |_| Some(Unknown));
+    assert_eq!(world.dials.iter().copied().collect::<BTreeSet<_>>(), (5..8).collect());
+}
+
+#[test]
 fn static_and_invited_peers_get_a_place_even_when_there_is_none() {
     let mut world = World::new(0, false);
     world.roster.pin(contact(0));
