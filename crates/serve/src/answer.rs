@@ -11,7 +11,7 @@ use larkspur_store::{Error, Reader, View};
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
 use larkspur_wire::{Encoding, Request, Response};
 
-use crate::budget::{Budget, MAX_CODE_LOOKUPS};
+use crate::budget::{Budget, MAX_BLOBS};
 use crate::ranges;
 
 /// Answers a request within bounds on bytes and lookups. The same store gives the same answer.
@@ -52,7 +52,7 @@ fn answer_on(
 
 fn codes(reader: &Reader, hashes: &[B256], mut budget: Budget) -> Result<Response, Error> {
     let mut codes = Vec::new();
-    for hash in hashes.iter().take(MAX_CODE_LOOKUPS) {
+    for hash in hashes.iter().take(MAX_BLOBS) {
         let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { reader.code(hash)? };
         budget.looked_up();
         if let Some(code) = code {
@@ -73,18 +73,17 @@ fn nodes(
 ) -> Result<Response, Error> {
     let mut cursor = view.cursor();
     let mut nodes = Vec::new();
-    for place in paths {
+    for place in paths.iter().take(MAX_BLOBS) {
         let node = match place {
             Some((tree, path)) => cursor.node(*tree, path)?,
             None => None,
         };
         // snap/1 has no item for a path under a missing account. Ending here keeps every node in
         // the position of its path.
-        if let (None, Some((Tree::Storage(account), _))) = (&node, place) {
-            budget.looked_up();
-            if cursor.account(account)?.is_none() {
-                break;
-            }
+        if let (None, Some((Tree::Storage(account), _))) = (&node, place)
+            && cursor.account(account)?.is_none()
+        {
+            break;
         }
         let node = node.unwrap_or_default();
         budget.looked_up();

@@ -10,15 +10,18 @@ use larkspur_wire::{Request, Response};
 /// The most that a request's soft limit counts for. It is what other snap/1 servers allow.
 const MAX_BYTES: u64 = 2 << 20;
 
-/// The most trees that one answer opens, and the most nodes that it looks for. From memory that is
-/// about the work of a range of `MAX_BYTES`.
-pub(crate) const MAX_LOOKUPS: usize = 4096;
+/// The most trees that one answer opens. Even from memory, this many at scattered places take four
+/// times as long as a range of `MAX_BYTES`.
+const MAX_LOOKUPS: usize = 4096;
 
-/// The most codes that one request may look up. Each is a read at a random place on the disk.
-pub(crate) const MAX_CODE_LOOKUPS: usize = 1024;
+/// The most codes or nodes that one answer looks for. Other snap/1 servers stop at the same number.
+pub(crate) const MAX_BLOBS: usize = 1024;
 
 /// What a lookup costs in bytes served. It reads about a page, however little it yields.
 const LOOKUP_COST: usize = 4096;
+
+/// What a node costs in lookups. Most are not stored, and are hashed again from a page's leaves.
+const NODE_LOOKUPS: usize = 3;
 
 /// What one answer has used of what it may.
 #[derive(Debug)]
@@ -68,8 +71,8 @@ impl Budget {
 /// What it cost to answer `request` with `response`, in bytes served or their like in work.
 pub fn cost(request: &Request, response: &Response) -> u64 {
     let lookups = match (request, response) {
-        (Request::Codes { hashes, .. }, _) => hashes.len().min(MAX_CODE_LOOKUPS),
-        (_, Response::Nodes(nodes)) => nodes.len(),
+        (Request::Codes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
+        (_, Response::Nodes(nodes)) => nodes.len() * NODE_LOOKUPS,
         (_, Response::Storage { counts, .. }) => counts.len(),
         _ => 0,
     };

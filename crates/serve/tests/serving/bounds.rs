@@ -27,7 +27,7 @@ fn thousands_of_paths_or_hashes_that_lead_nowhere_are_cut_short() {
     let world = World::new(&[1]);
     let paths = vec![Some((Tree::Accounts, Path::ROOT.child(1))); MAX_ITEMS];
     let nodes = world.nodes_or_codes(&Request::Nodes { root: world.root(), paths, bytes: ROOMY });
-    assert_eq!(nodes.len(), 4096);
+    assert_eq!(nodes.len(), 1024);
 
     let hashes = [vec![B256::ZERO; 1023], CODES.map(keccak256).to_vec()].concat();
     assert_eq!(world.nodes_or_codes(&Request::Codes { hashes, bytes: ROOMY }), [CODES[0]]);

@@ -31,7 +31,7 @@ fn every_node_of_a_tree_can_be_had_by_its_path() {
         let (mut level, mut found) = (vec![(Path::ROOT, NodeRef::from(root))], 0);
         while !level.is_empty() {
             let paths: Vec<_> = level.iter().map(|(path, _)| Some((tree, *path))).collect();
-            let answer = nodes(&world, &paths, ROOMY);
+            let answer = paths.chunks(1024).flat_map(|paths| nodes(&world, paths, ROOMY));
             for ((path, wanted), node) in std::mem::take(&mut level).into_iter().zip(answer) {
                 assert_eq!(keccak256(&node), wanted.hash());
                 match Node::decode(tree.kind(), path, &node).unwrap() {
