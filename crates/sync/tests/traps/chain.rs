@@ -1,0 +1,185 @@
+//! The network's side: a state in plain maps, and a store that serves every root it has had.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_chain::{
+    AccountChange, AccountState, Block, Header, Network, SecretKey, SignedHeader, TrustedHeader,
+    address_of,
+};
+use larkspur_store::{Options, Store, View};
+use larkspur_trie::{EMPTY_CODE, Leaves, Tree};
+use larkspur_wire::{Encoding, Request, Response};
+use tempfile::TempDir;
+
+/// A contract whose storage takes many requests.
+pub(crate) const GIANT: B256 = B256::repeat_byte(0x80);
+
+/// A contract with five slots, among the first accounts.
+pub(crate) const SMALL: B256 = B256::repeat_byte(0x01);
+
+pub(crate) type Slots = BTreeMap<B256, u64>;
+pub(crate) type State = BTreeMap<B256, Contents>;
+
+/// An account. Its code is one byte, repeated.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Contents {
+    pub nonce: u64,
+    pub code: Option<u8>,
+    pub slots: Slots,
+}
+
+impl Contents {
+    pub(crate) fn contract(slots: u64) -> Self {
+        let slots = (1..=slots).map(|number| (hashed(number), number)).collect();
+        Self { nonce: 1, code: Some(1), slots }
+    }
+
+    fn code(&self) -> Option<Bytes> {
+        self.code.map(|byte| vec![byte; 50].into())
+    }
+}
+
+pub(crate) fn hashed(number: u64) -> B256 {
+    keccak256(number.to_be_bytes())
+}
+
+pub(crate) struct Chain {
+    pub network: Network,
+    pub headers: Vec<TrustedHeader>,
+    /// The roots that peers say they hold, and do not refuse.
+    pub window: RangeInclusive<u64>,
+    /// Every key that each tree has ever had.
+    pub keys: BTreeMap<Tree, BTreeSet<B256>>,
+    state: State,
+    validator: SecretKey,
+    store: Store,
+    _dir: TempDir,
+}
+
+impl Chain {
+    /// A chain at root 0, with 400 plain accounts, 40 small contracts, [`SMALL`] and [`GIANT`].
+    pub(crate) fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    /// The same, with `edit` made to the first state.
+    pub(crate) fn with(edit: impl FnOnce(&mut State)) -> Self {
+        let validator = SecretKey::from_secret_bytes([1; 32]).unwrap();
+        let mut network =
+            Network::parse("id = 1\nroot_interval = '1s'\nretained_roots = 128").unwrap();
+        network.validators.push(address_of(&validator));
+        let dir = tempfile::tempdir().unwrap();
+        let mut store =
+            Store::open(dir.path(), Options { network: 1, ..Options::default() }).unwrap();
+        store
+            .declare(TrustedHeader::vouched(
+                Header { root: store.root(), ..Header::default() },
+                B256::ZERO,
+            ))
+            .unwrap();
+        let (headers, keys, state) = Default::default();
+        let mut chain =
+            Self { network, headers, window: 0..=0, keys, state, validator, store, _dir: dir };
+        chain.change(|state| {
+            state.extend((0..400).map(|number| (hashed(number), Contents::default())));
+            state.extend((400..440).map(|number| (hashed(number), Contents::contract(number % 9))));
+            state.extend([(SMALL, Contents::contract(5)), (GIANT, Contents::contract(2000))]);
+            edit(state);
+        });
+        chain
+    }
+
+    pub(crate) fn head(&self) -> &TrustedHeader {
+        self.headers.last().unwrap()
+    }
+
+    /// Makes the next root. Peers then hold that one alone, so the pivot is lost.
+    pub(crate) fn change(&mut self, edit: impl FnOnce(&mut State)) {
+        let before = self.state.clone();
+        edit(&mut self.state);
+        let block = difference(&before, &self.state);
+        for change in &block.accounts {
+            self.keys.entry(Tree::Accounts).or_default().insert(change.key);
+            self.keys.entry(Tree::Storage(change.key)).or_default().extend(change.slots.keys());
+        }
+        let (number, block_hash) = (self.headers.len() as u64, keccak256(block.encode()));
+        let prepared = self.store.prepare(&[block]).unwrap();
+        let header =
+            Header { network: 1, number, root: prepared.root(), block_hash, ..Header::default() };
+        let header = self.network.trust(SignedHeader::sign(header, &[self.validator])).unwrap();
+        self.store.commit(prepared, header.clone()).unwrap();
+        self.headers.push(header);
+        self.window = number..=number;
+    }
+
+    /// Makes a root at which the storage of `account` is edited.
+    pub(crate) fn change_slots(&mut self, account: B256, edit: impl FnOnce(&mut Slots)) {
+        self.change(|state| edit(&mut state.get_mut(&account).unwrap().slots));
+    }
+
+    /// Makes a root at which every `step`th account has changed.
+    pub(crate) fn change_every(&mut self, step: usize) {
+        self.change(|state| {
+            state.values_mut().step_by(step).for_each(|account| account.nonce += 1)
+        });
+    }
+
+    pub(crate) fn view(&self, number: u64) -> View {
+        self.store.reader().at(&self.headers[number as usize].root).unwrap()
+    }
+
+    pub(crate) fn answer(&self, request: &Request, encoding: Encoding) -> Response {
+        let held = |root| self.window.clone().any(|at| self.headers[at as usize].root == root);
+        if request.root().is_some_and(|root| !held(root)) {
+            return Response::refusal(request);
+        }
+        larkspur_serve::answer(&self.store.reader(), request, encoding).unwrap()
+    }
+
+    /// Asserts that `view` has the leaves of root `number`, and gives the same proof of every key
+    /// that there ever was: no old leaf or node is left to be read or served.
+    pub(crate) fn assert_is(&self, number: u64, view: &View) {
+        let real = self.view(number);
+        for (tree, keys) in &self.keys {
+            assert_eq!(leaves(view, *tree), leaves(&real, *tree), "{tree:?}");
+            let keys = Vec::from_iter(keys.iter().copied());
+            let proofs = [view, &real].map(|view| view.cursor().prove(*tree, &keys).unwrap());
+            assert!(proofs[0] == proofs[1], "{tree:?}");
+        }
+    }
+}
+
+pub(crate) fn leaves(view: &View, tree: Tree) -> Leaves {
+    let mut leaves = Leaves::default();
+    let keep = |key: &B256, value: &[u8]| {
+        leaves.push(*key, value);
+        true
+    };
+    view.cursor().scan(tree, &B256::ZERO, keep).unwrap();
+    leaves
+}
+
+/// The block that turns one state into the other, by writing each changed account anew.
+fn difference(before: &State, after: &State) -> Block {
+    let keys: BTreeSet<_> = before.keys().chain(after.keys()).collect();
+    let changed = keys.into_iter().filter(|key| before.get(*key) != after.get(*key));
+    let change = |&key: &B256| {
+        let Some(account) = after.get(&key) else {
+            return AccountChange { key, ..AccountChange::default() };
+        };
+        let code_hash = account.code().map_or(EMPTY_CODE, keccak256);
+        let state = AccountState { nonce: account.nonce, balance: U256::ONE, code_hash };
+        let bytes =
+            |(key, value): (&B256, &u64)| (*key, U256::from(*value).to_be_bytes_trimmed_vec());
+        AccountChange {
+            key,
+            wipe: true,
+            state: Some(state),
+            slots: account.slots.iter().map(bytes).collect(),
+        }
+    };
+    let codes: BTreeSet<_> = after.values().filter_map(Contents::code).collect();
+    Block { accounts: changed.map(change).collect(), codes: codes.into_iter().collect() }
+}

@@ -1,0 +1,107 @@
+//! The node dies, and loses all that was not durable.
+
+use std::time::Duration;
+
+use larkspur_trie::{Span, Tree};
+use larkspur_wire::Encoding;
+
+use crate::chain::{Chain, GIANT, SMALL, hashed, leaves};
+use crate::joiner::{ENCODINGS, Joiner, REQUEST_BYTES};
+
+#[test]
+fn a_slot_written_before_a_crash_and_deleted_during_the_outage_is_gone_afterwards() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::new(&chain, encoding);
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(GIANT)) > 500);
+        joiner.store().reader().checkpoint().unwrap();
+        joiner.crash();
+        let written = leaves(&joiner.store().reader().working(), Tree::Storage(GIANT)).keys()[0];
+        assert_eq!(joiner.stored(Tree::Storage(SMALL)), 5);
+        chain.change(|state| {
+            state.get_mut(&GIANT).unwrap().slots.remove(&written);
+            state.get_mut(&SMALL).unwrap().slots.remove(&hashed(1));
+        });
+        joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn progress_never_runs_ahead_of_the_data_that_it_describes() {
+    let chain = Chain::new();
+    let real = chain.view(0);
+    let mut joiner =
+        Joiner::with(&chain, 2, |config| config.checkpoint_interval = Duration::from_millis(100));
+    let mut losses = 0;
+    for turns in (3..9).cycle() {
+        (0..turns).for_each(|_| joiner.turn(&chain, |_| true));
+        if joiner.store().head().is_some() {
+            break;
+        }
+        let before = joiner.store().stored_bytes();
+        joiner.crash();
+        losses += usize::from(joiner.store().stored_bytes() < before);
+        joiner.assert_invariant(&chain);
+
+        let (store, local) = (joiner.store(), joiner.store().reader().working());
+        let storage = store.debts().map(|(account, debt)| (Tree::Storage(*account), &debt.gaps));
+        for (tree, gaps) in storage.chain([(Tree::Accounts, store.gaps())]) {
+            let in_gap = |key| gaps.spans().iter().any(|gap: &Span| gap.contains(key));
+            let (all, stored) = (leaves(&real, tree), leaves(&local, tree));
+            assert!(all.keys().iter().all(|key| in_gap(key) || stored.keys().contains(key)));
+        }
+    }
+    assert!(losses > 2, "the crashes lost nothing");
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_restart_loses_at_most_one_checkpoint_of_a_download_that_was_nearly_done() {
+    const CHECKPOINT_BYTES: usize = 6 * REQUEST_BYTES;
+    let chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 2, |config| {
+        (config.checkpoint_bytes, config.checkpoint_interval) =
+            (CHECKPOINT_BYTES, Duration::from_secs(3600));
+    });
+    let whole = Joiner::synced(&chain, Encoding::Packed).store().stored_bytes();
+    joiner.run(&chain, |_| true, |joiner| joiner.store().stored_bytes() > whole * 97 / 100);
+    assert!(joiner.store().head().is_none());
+    joiner.crash();
+    joiner.finish(&chain);
+    let fetched_after = joiner.engine.report().progress.verified_bytes;
+    assert!(
+        fetched_after <= whole * 3 / 100 + CHECKPOINT_BYTES as u64,
+        "{fetched_after} of {whole}"
+    );
+}
+
+#[test]
+fn a_crash_at_any_turn_of_a_heal_leaves_no_root_held_that_is_not_whole() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change(|state| {
+        state.remove(&SMALL);
+        state.values_mut().step_by(4).for_each(|account| account.code = Some(2));
+        state.get_mut(&GIANT).unwrap().slots.retain(|_, value| *value % 50 != 0);
+    });
+    for _ in 0..1000 {
+        let before = (joiner.store().root(), joiner.store().stored_bytes());
+        joiner.run(
+            &chain,
+            |_| true,
+            |joiner| {
+                (joiner.store().root(), joiner.store().stored_bytes()) != before
+                    || joiner.store().is_whole_at(chain.head().root)
+            },
+        );
+        joiner.crash();
+        joiner.assert_invariant(&chain);
+        if let Some((header, view)) = joiner.store().reader().latest() {
+            chain.assert_is(header.number, &view);
+        }
+        if joiner.store().is_whole_at(chain.head().root) {
+            break;
+        }
+    }
+    joiner.finish(&chain);
+}

@@ -1,0 +1,201 @@
+//! A store that has all its ranges is taken to another root.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::B256;
+use larkspur_sync::Phase;
+use larkspur_trie::{Path, Tree};
+use larkspur_wire::{Encoding, Request};
+
+use crate::chain::{Chain, Contents, GIANT, SMALL, State, hashed, leaves};
+use crate::joiner::{Exchange, Joiner};
+
+/// Heals over each of `edits` in turn, once as a node that is whole and serves its old root, and
+/// once as one that still owed code and so never was.
+fn assert_heals(first: fn(&mut State), edits: &[fn(&mut State)]) {
+    let mut chain = Chain::with(first);
+    let mut whole = Joiner::synced(&chain, Encoding::Packed);
+    for edit in edits {
+        let mut unfinished = Joiner::with(&chain, 8, |_| {});
+        let no_code = |exchange: &mut Exchange| !matches!(exchange.request, Request::Codes { .. });
+        unfinished.run(&chain, no_code, |joiner| {
+            joiner.store().root() == chain.head().root
+                && joiner.store().debts().all(|(_, debt)| !debt.owes_storage())
+        });
+        chain.change(edit);
+        whole.finish(&chain);
+        unfinished.finish(&chain);
+    }
+}
+
+/// A key that starts with `0xcccc` and ends with `number`.
+fn clustered(number: u16) -> B256 {
+    B256::right_padding_from(&[0xcc, 0xcc]) | B256::left_padding_from(&number.to_be_bytes())
+}
+
+/// The nodes that were served.
+fn nodes_served(joiner: &Joiner) -> Vec<(Tree, Path)> {
+    let served = joiner.answered.iter().filter(|exchange| !exchange.response.is_refusal());
+    let paths = served.filter_map(|exchange| match &exchange.request {
+        Request::Nodes { paths, .. } => Some(paths.iter().flatten().copied()),
+        _ => None,
+    });
+    paths.flatten().collect()
+}
+
+/// Heals until `count` accounts are as they are at root `number`, having not been at root 0.
+fn heal_accounts(joiner: &mut Joiner, chain: &Chain, number: u64, count: usize) {
+    let [old, new] = [0, number].map(|number| leaves(&chain.view(number), Tree::Accounts));
+    joiner.run(
+        chain,
+        |_| true,
+        |joiner| {
+            let local = leaves(&joiner.store().reader().working(), Tree::Accounts);
+            let healed =
+                |at: &usize| local.value(*at) == new.value(*at) && new.value(*at) != old.value(*at);
+            (0..local.len()).filter(healed).count() >= count
+        },
+    );
+    assert_ne!(joiner.store().root(), chain.headers[number as usize].root);
+}
+
+#[test]
+fn when_an_extension_replaces_a_branch_or_a_branch_an_extension_nothing_of_the_old_is_left() {
+    assert_heals(
+        |state| {
+            state.extend((0..300).map(|number| (clustered(number), Contents::default())));
+            state
+                .get_mut(&GIANT)
+                .unwrap()
+                .slots
+                .extend((0..300).map(|number| (clustered(number), 1)));
+        },
+        &[
+            |state| {
+                state.retain(|key, _| key[0] >> 4 != 0xc || key[1] == 0xcc);
+                state.get_mut(&GIANT).unwrap().slots.retain(|key, _| key[..2] == [0xcc, 0xcc]);
+            },
+            |state| {
+                let beside = B256::right_padding_from(&[0xcc, 0xcc, 0, 0, 1]);
+                state.insert(beside, Contents::default());
+                state.get_mut(&GIANT).unwrap().slots.extend([(beside, 1), (hashed(1), 1)]);
+            },
+        ],
+    );
+}
+
+#[test]
+fn when_a_subtree_disappears_nothing_of_it_is_left() {
+    assert_heals(
+        |_| {},
+        &[
+            |state| state.get_mut(&GIANT).unwrap().slots.retain(|key, _| key[0] >= 0x50),
+            |state| state.retain(|key, _| key[0] < 0x90),
+            |state| state.retain(|key, _| *key == SMALL),
+            State::clear,
+        ],
+    );
+}
+
+#[test]
+fn a_destroyed_contract_leaves_no_slot_even_if_it_comes_back() {
+    assert_heals(
+        |_| {},
+        &[
+            |state| state.retain(|key, _| ![SMALL, GIANT].contains(key)),
+            |state| {
+                state.extend([(SMALL, Contents::contract(900)), (GIANT, Contents::contract(2))])
+            },
+            |state| state.extend([(SMALL, Contents::default())]),
+        ],
+    );
+}
+
+#[test]
+fn a_heal_that_is_abandoned_halfway_and_aimed_at_an_older_root_ends_right() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(3);
+    chain.change_every(2);
+    heal_accounts(&mut joiner, &chain, 2, 100);
+    chain.window = 1..=1;
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_heal_pass_keeps_its_root_for_as_long_as_that_is_served() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(2);
+    heal_accounts(&mut joiner, &chain, 1, 20);
+    for newest in 2..5 {
+        chain.change_every(2);
+        chain.window = 1..=newest;
+        joiner.turn(&chain, |_| true);
+    }
+    joiner.run(
+        &chain,
+        |_| true,
+        |joiner| joiner.store().head().is_some_and(|head| head.number > 0),
+    );
+    let roots = joiner.answered.iter().filter(|e| e.is_nodes()).filter_map(|e| e.request.root());
+    assert_eq!(BTreeSet::from_iter(roots), BTreeSet::from([chain.headers[1].root]));
+}
+
+#[test]
+fn the_next_pass_skips_the_subtrees_that_the_last_one_finished() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(1);
+    heal_accounts(&mut joiner, &chain, 1, 220);
+    chain.change(|state| state.last_entry().unwrap().get_mut().nonce += 1);
+    joiner.answered.clear();
+    joiner.finish(&chain);
+    let again = nodes_served(&joiner)
+        .into_iter()
+        .filter(|(_, path)| path.depth() > 0 && path.nibble(0) < 4);
+    assert_eq!(again.count(), 0);
+}
+
+#[test]
+fn healing_converges_on_a_root_that_keeps_moving_and_says_how_far_it_is() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(1);
+    joiner.run(&chain, |_| true, |joiner| joiner.engine.report().progress.heal_pending > 1);
+
+    let mut shares = Vec::new();
+    while joiner.store().head().is_none_or(|head| head.number == 0) {
+        assert!(chain.head().number < 100, "healing does not converge: {shares:?}");
+        chain.change_every(150);
+        for _ in 0..10 {
+            joiner.turn(&chain, |_| true);
+        }
+        let progress = joiner.engine.report().progress;
+        shares.extend((progress.phase == Phase::Heal).then_some(progress.heal_share));
+    }
+    assert!(shares.len() > 2 && shares.first() < shares.last(), "{shares:?}");
+}
+
+#[test]
+fn a_held_root_reads_the_same_all_through_a_heal_or_is_no_longer_held() {
+    let small: fn(&mut State) =
+        |state| state.values_mut().step_by(20).for_each(|account| *account = Contents::contract(2));
+    let large: fn(&mut State) = |state| drop(state.insert(SMALL, Contents::contract(8000)));
+    for (edit, stays_held) in [(small, true), (large, false)] {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, 2, |config| config.most_request_bytes = usize::MAX);
+        joiner.finish(&chain);
+        let (reader, old) = (joiner.store().reader(), chain.head().root);
+        let kept = reader.at(&old).unwrap();
+        chain.change(edit);
+        joiner.run(&chain, |_| true, |joiner| joiner.engine.report().progress.phase == Phase::Heal);
+        while joiner.store().head().is_none_or(|head| head.number == 0) {
+            joiner.turn(&chain, |_| true);
+            reader.at(&old).iter().for_each(|view| chain.assert_is(0, view));
+        }
+        assert_eq!(reader.at(&old).is_some(), stays_held);
+        chain.assert_is(0, &kept);
+        joiner.finish(&chain);
+    }
+}

@@ -1,0 +1,292 @@
+//! A joining node in virtual time, whose peers answer as the test says.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_store::{Options, Store};
+use larkspur_sync::{Action, Config, Engine, Event, PeerId, Resume, Standing};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind, Tree};
+use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
+use tempfile::TempDir;
+
+use crate::chain::{Chain, leaves};
+
+pub(crate) const ENCODINGS: [Encoding; 2] = [Encoding::Snap, Encoding::Packed];
+
+/// The time between two turns, and so every peer's round trip.
+pub(crate) const TURN: Duration = Duration::from_millis(20);
+
+/// A join here takes a few virtual seconds, and one that waits out a timeout about thirty.
+const STUCK_AFTER: Duration = Duration::from_secs(300);
+
+/// So small that the accounts and the giant each take a dozen requests or more.
+pub(crate) const REQUEST_BYTES: usize = 2000;
+
+/// A request, and its honest answer at the time when it was made.
+#[derive(Clone, Debug)]
+pub(crate) struct Exchange {
+    pub peer: PeerId,
+    pub id: u64,
+    pub encoding: Encoding,
+    pub request: Request,
+    pub response: Response,
+}
+
+impl Exchange {
+    pub(crate) fn is_storage_of(&self, account: B256) -> bool {
+        matches!(&self.request, Request::Storage { accounts, .. } if accounts.contains(&account))
+    }
+
+    pub(crate) fn is_accounts_with(&self, key: B256) -> bool {
+        matches!(&self.request, Request::Accounts { span, .. } if span.contains(&key))
+    }
+
+    pub(crate) fn is_nodes(&self) -> bool {
+        matches!(self.request, Request::Nodes { .. })
+    }
+}
+
+pub(crate) struct Joiner {
+    pub engine: Engine,
+    pub now: Duration,
+    /// Exchanges whose answers were sent, and those whose answers were kept back.
+    pub answered: Vec<Exchange>,
+    pub withheld: Vec<Exchange>,
+    pub judged: Vec<(PeerId, Standing)>,
+    /// Peers that claim other roots than the chain's window.
+    pub claims: BTreeMap<PeerId, RangeInclusive<u64>>,
+    pub disk_stalled: bool,
+    /// Each peer, and what it last said that it holds.
+    peers: BTreeMap<PeerId, Option<RangeInclusive<u64>>>,
+    asked: Vec<(PeerId, Raw)>,
+    for_disk: VecDeque<Action>,
+    config: Config,
+    store: Option<Store>,
+    dir: TempDir,
+}
+
+impl Joiner {
+    /// An empty node with the peers 0 and 1.
+    pub(crate) fn new(chain: &Chain, encoding: Encoding) -> Self {
+        Self::with(chain, 2, |config| config.packed = encoding == Encoding::Packed)
+    }
+
+    pub(crate) fn with(chain: &Chain, peers: u64, configure: impl FnOnce(&mut Config)) -> Self {
+        let mut config = Config::new(chain.network.clone());
+        config.most_request_bytes = REQUEST_BYTES;
+        configure(&mut config);
+        let mut joiner = Self {
+            engine: Engine::new(config.clone()),
+            now: Duration::ZERO,
+            answered: Vec::new(),
+            withheld: Vec::new(),
+            judged: Vec::new(),
+            claims: BTreeMap::new(),
+            disk_stalled: false,
+            peers: (0..peers).map(|peer| (peer, None)).collect(),
+            asked: Vec::new(),
+            for_disk: VecDeque::new(),
+            config,
+            store: None,
+            dir: tempfile::tempdir().unwrap(),
+        };
+        joiner.crash();
+        joiner
+    }
+
+    /// A node that is whole at the chain's head, and has forgotten how it got there.
+    pub(crate) fn synced(chain: &Chain, encoding: Encoding) -> Self {
+        let mut joiner = Self::new(chain, encoding);
+        joiner.finish(chain);
+        joiner.answered.clear();
+        joiner
+    }
+
+    pub(crate) fn store(&self) -> &Store {
+        self.store.as_ref().unwrap()
+    }
+
+    /// Starts again from the disk. RocksDB is set to flush nothing when it closes, so all that came
+    /// after the last checkpoint is lost.
+    pub(crate) fn crash(&mut self) {
+        self.store = None;
+        let options =
+            Options { network: 1, page_bytes: 600, fold_bytes: 1 << 20, ..Options::default() };
+        self.store = Some(Store::open(self.dir.path(), options).unwrap());
+        self.engine = Engine::new(self.config.clone());
+        (self.asked, self.for_disk) = Default::default();
+        self.handle(Event::Opened(Resume::of(self.store())));
+        for peer in Vec::from_iter(self.peers.keys().copied()) {
+            self.connect(peer);
+        }
+    }
+
+    pub(crate) fn connect(&mut self, peer: PeerId) {
+        self.peers.insert(peer, None);
+        self.handle(Event::Connected { peer, lark: true });
+    }
+
+    pub(crate) fn disconnect(&mut self, peer: PeerId) {
+        self.peers.remove(&peer);
+        self.asked.retain(|(asked, _)| *asked != peer);
+        self.handle(Event::Disconnected(peer));
+    }
+
+    /// Lets a [`TURN`] pass. `send` may alter each answer, and says whether it is sent.
+    pub(crate) fn turn(&mut self, chain: &Chain, mut send: impl FnMut(&mut Exchange) -> bool) {
+        self.now += TURN;
+        self.hear_of(chain);
+        for (peer, raw) in std::mem::take(&mut self.asked) {
+            let (id, encoding, request) = Request::decode(&raw).unwrap();
+            let response = chain.answer(&request, encoding);
+            let mut exchange = Exchange { peer, id, encoding, request, response };
+            if send(&mut exchange) { self.deliver(exchange) } else { self.withheld.push(exchange) }
+        }
+        self.act(chain);
+    }
+
+    pub(crate) fn deliver(&mut self, exchange: Exchange) {
+        let Exchange { peer, id, encoding, response, .. } = &exchange;
+        self.handle(Event::Message(*peer, response.encode(*id, *encoding)));
+        self.answered.push(exchange);
+    }
+
+    pub(crate) fn deliver_withheld(&mut self) {
+        assert!(!self.withheld.is_empty(), "nothing was withheld");
+        std::mem::take(&mut self.withheld).into_iter().for_each(|late| self.deliver(late));
+    }
+
+    pub(crate) fn run(
+        &mut self,
+        chain: &Chain,
+        mut send: impl FnMut(&mut Exchange) -> bool,
+        until: impl Fn(&Self) -> bool,
+    ) {
+        let deadline = self.now + STUCK_AFTER;
+        while !until(self) {
+            assert!(self.now < deadline, "stuck at {:?}", self.engine.report().peers);
+            self.turn(chain, &mut send);
+        }
+    }
+
+    pub(crate) fn run_for(
+        &mut self,
+        chain: &Chain,
+        time: Duration,
+        send: impl FnMut(&mut Exchange) -> bool,
+    ) {
+        let end = self.now + time;
+        self.run(chain, send, |joiner| joiner.now >= end);
+    }
+
+    /// Runs until the store is whole at the newest root that peers hold, and checks all of it.
+    pub(crate) fn finish_with(&mut self, chain: &Chain, send: impl FnMut(&mut Exchange) -> bool) {
+        let number = *chain.window.end();
+        self.run(chain, send, |joiner| {
+            joiner.store().head().is_some_and(|head| head.number == number)
+        });
+        chain.assert_is(number, &self.store().reader().latest().unwrap().1);
+        self.store().audit(|_| {}).unwrap();
+    }
+
+    /// Finishes with honest peers, none of whom may ever have been called a liar.
+    pub(crate) fn finish(&mut self, chain: &Chain) {
+        self.finish_with(chain, |_| true);
+        assert!(!self.has_judged(Standing::Liar), "{:?}", self.judged);
+    }
+
+    pub(crate) fn has_judged(&self, standing: Standing) -> bool {
+        self.judged.iter().any(|(_, judged)| *judged == standing)
+    }
+
+    /// How many leaves of `tree` are stored.
+    pub(crate) fn stored(&self, tree: Tree) -> usize {
+        leaves(&self.store().reader().working(), tree).len()
+    }
+
+    /// The size of the answers that were sent.
+    pub(crate) fn received(&self) -> usize {
+        self.answered.iter().map(|exchange| exchange.response.bytes()).sum()
+    }
+
+    /// Roots are those of the stored leaves, debts are exactly the mismatches, and no slot has
+    /// outlived its account.
+    pub(crate) fn assert_invariant(&self, chain: &Chain) {
+        let (store, reader) = (self.store(), self.store().reader());
+        let view = reader.working();
+        let accounts = leaves(&view, Tree::Accounts);
+        assert_eq!(store.root(), larkspur_trie::root(Kind::Account, &accounts));
+        let links: BTreeMap<_, _> =
+            accounts.iter().map(|(key, slim)| (*key, Account::links(slim))).collect();
+        let contracts = chain.keys.iter().filter(|(_, keys)| !keys.is_empty());
+        let contracts = contracts.filter_map(|(tree, _)| tree.account());
+        let roots: BTreeMap<_, _> = contracts
+            .map(|key| (key, larkspur_trie::root(Kind::Slot, &leaves(&view, Tree::Storage(key)))))
+            .collect();
+        assert!(roots.iter().all(|(key, root)| *root == EMPTY_ROOT || links.contains_key(key)));
+        let owing = links.iter().filter(|(key, (storage_root, code))| {
+            storage_root != roots.get(*key).unwrap_or(&EMPTY_ROOT)
+                || (*code != EMPTY_CODE && reader.code(code).unwrap().is_none())
+        });
+        assert!(store.debts().map(|(key, _)| key).eq(owing.map(|(key, _)| key)));
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.engine.handle(self.now, event);
+    }
+
+    fn hear_of(&mut self, chain: &Chain) {
+        for (peer, said) in self.peers.clone() {
+            let roots = Some(self.claims.get(&peer).unwrap_or(&chain.window).clone());
+            if roots != said {
+                self.peers.insert(peer, roots.clone());
+                let headers = chain.headers.iter().rev().take(MAX_HEADERS);
+                let headers =
+                    Gossip::Headers(headers.map(|header| header.signed().clone()).collect());
+                self.handle(Event::Message(peer, headers.encode()));
+                self.handle(Event::Message(peer, Gossip::Holding { roots, blocks: None }.encode()));
+            }
+        }
+    }
+
+    /// Does what the engine says, until it has no more to say.
+    fn act(&mut self, chain: &Chain) {
+        loop {
+            let mut actions = self.engine.poll(self.now);
+            if !self.disk_stalled {
+                actions.splice(..0, self.for_disk.drain(..));
+            }
+            if actions.is_empty() {
+                return;
+            }
+            actions.into_iter().for_each(|action| self.perform(action, chain));
+        }
+    }
+
+    fn perform(&mut self, action: Action, chain: &Chain) {
+        match action {
+            Action::Write(_) | Action::Checkpoint if self.disk_stalled => {
+                self.for_disk.push_back(action)
+            }
+            Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
+                self.asked.push((peer, raw))
+            }
+            Action::Send(..) | Action::Hungry(_) => {}
+            Action::Judge(peer, standing) => self.judged.push((peer, standing)),
+            Action::Check(check) => {
+                self.handle(Event::Checked(check.run(&self.store().reader()).unwrap()))
+            }
+            Action::Write(write) => {
+                let stored = write.run(self.store.as_mut().unwrap()).unwrap();
+                self.assert_invariant(chain);
+                self.handle(Event::Stored(stored));
+            }
+            Action::Checkpoint => {
+                self.store().reader().checkpoint().unwrap();
+                self.handle(Event::Checkpointed);
+            }
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Peers that are silent, behind, wrong or too fast, and a node that is slow itself.
+
+use std::time::Duration;
+
+use larkspur_sync::Standing;
+use larkspur_trie::Tree;
+use larkspur_wire::{Encoding, Response};
+
+use crate::chain::{Chain, GIANT, SMALL};
+use crate::joiner::{Exchange, Joiner, REQUEST_BYTES};
+
+/// Long enough for every timeout to pass many times, and any back-off to reach its longest.
+const LONG: Duration = Duration::from_secs(240);
+
+/// Finishes with an only peer that has begun to behave, and asserts that it was soon asked again.
+fn assert_recovers(joiner: &mut Joiner, chain: &Chain) {
+    let start = joiner.now;
+    joiner.finish_with(chain, |_| true);
+    assert!(joiner.now - start < Duration::from_secs(40), "{:?}", joiner.now - start);
+}
+
+#[test]
+fn a_peer_that_timed_out_comes_back_into_use() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    joiner.run_for(&chain, LONG, |_| false);
+    assert!(joiner.has_judged(Standing::Useless) && !joiner.has_judged(Standing::Liar));
+    assert_recovers(&mut joiner, &chain);
+    assert_eq!(joiner.judged.last(), Some(&(0, Standing::Useful)));
+}
+
+#[test]
+fn the_request_of_a_peer_that_is_silent_or_has_gone_is_asked_of_another() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 3, |_| {});
+    joiner.run(&chain, |exchange| exchange.peer == 0, |joiner| joiner.withheld.len() == 2);
+    joiner.disconnect(2);
+    joiner.finish_with(&chain, |exchange| exchange.peer == 0);
+    assert!(joiner.now < Duration::from_secs(10), "it waited for a timeout");
+}
+
+#[test]
+fn the_only_peer_is_not_punished_for_good_however_long_it_refused_or_lied() {
+    let refuse: fn(&mut Exchange) =
+        |exchange| exchange.response = Response::refusal(&exchange.request);
+    let lie: fn(&mut Exchange) = |exchange| exchange.response = Response::Nodes(vec![[1].into()]);
+    let chain = Chain::new();
+    for (misbehave, standing) in [(refuse, Standing::Useless), (lie, Standing::Liar)] {
+        let mut joiner = Joiner::with(&chain, 1, |_| {});
+        joiner.run_for(&chain, LONG, |exchange| {
+            misbehave(exchange);
+            true
+        });
+        assert!(joiner.has_judged(standing));
+        assert_recovers(&mut joiner, &chain);
+    }
+}
+
+#[test]
+fn a_peer_that_is_a_block_behind_or_has_just_dropped_our_root_is_no_liar() {
+    let mut chain = Chain::new();
+    chain.change_every(10);
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.claims.extend([(0, 0..=0), (1, 1..=1)]);
+    joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Accounts) > 50);
+    chain.change_every(10);
+    joiner.run_for(&chain, Duration::from_secs(5), |_| true);
+    assert!(joiner.answered.iter().any(|exchange| exchange.response.is_refusal()));
+
+    joiner.claims.clear();
+    joiner.answered.clear();
+    joiner.finish(&chain);
+    assert!(
+        [0, 1].iter().all(|peer| joiner.answered.iter().any(|exchange| exchange.peer == *peer))
+    );
+}
+
+/// Asserts that the first answer that `spoil` changes gets its peer called a liar, and that the join
+/// still ends.
+fn assert_survives(spoil: impl Fn(&mut Exchange) -> bool) {
+    let chain = Chain::new();
+    let (mut joiner, mut liar) = (Joiner::new(&chain, Encoding::Snap), None);
+    joiner.finish_with(&chain, |exchange| {
+        liar = liar.or_else(|| spoil(exchange).then_some(exchange.peer));
+        true
+    });
+    let accused = joiner.judged.iter().filter(|(_, standing)| *standing == Standing::Liar);
+    assert!(accused.map(|(peer, _)| *peer).eq([liar.unwrap()]));
+}
+
+#[test]
+fn a_proof_that_cannot_be_decoded_does_not_strand_its_range() {
+    for giant in [false, true] {
+        for nodes in [1, 1000] {
+            assert_survives(|exchange| {
+                let chosen = if giant {
+                    exchange.is_storage_of(GIANT)
+                } else {
+                    exchange.is_accounts_with(SMALL)
+                };
+                match &mut exchange.response {
+                    Response::Accounts { proof, .. } | Response::Storage { proof, .. }
+                        if chosen && !proof.is_empty() =>
+                    {
+                        *proof = vec![[0xff; 40].into(); nodes];
+                        true
+                    }
+                    _ => false,
+                }
+            });
+        }
+    }
+}
+
+#[test]
+fn surplus_lists_and_codes_are_refused() {
+    assert_survives(|exchange| {
+        let Response::Storage { counts, .. } = &mut exchange.response else { return false };
+        counts.extend([0; 100]);
+        true
+    });
+    assert_survives(|exchange| {
+        let Response::Codes(codes) = &mut exchange.response else { return false };
+        codes.push([0x60].into());
+        true
+    });
+}
+
+#[test]
+fn a_reply_under_the_id_of_another_peers_request_neither_answers_it_nor_blames_that_peer() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.run(&chain, |exchange| exchange.peer == 1, |joiner| !joiner.withheld.is_empty());
+    let response = Response::Nodes(vec![[1].into()]);
+    joiner.deliver(Exchange { peer: 1, response, ..joiner.withheld[0].clone() });
+    joiner.deliver_withheld();
+    joiner.finish_with(&chain, |_| true);
+    assert!(
+        joiner.judged.contains(&(1, Standing::Liar))
+            && !joiner.judged.contains(&(0, Standing::Liar))
+    );
+}
+
+#[test]
+fn fast_peers_and_a_stalled_disk_grow_no_queue_and_make_no_peer_look_slow() {
+    const CHECKPOINT_BYTES: usize = 5 * REQUEST_BYTES;
+    let chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 8, |config| config.checkpoint_bytes = CHECKPOINT_BYTES);
+    joiner.disk_stalled = true;
+    joiner.run_for(&chain, Duration::from_secs(10), |_| true);
+    let received = joiner.received();
+    joiner.run_for(&chain, LONG, |_| true);
+    assert_eq!(joiner.received(), received);
+    assert!(
+        (1..=CHECKPOINT_BYTES as u64).contains(&joiner.engine.report().progress.verified_bytes)
+    );
+    assert!(!joiner.has_judged(Standing::Useless));
+    joiner.disk_stalled = false;
+    joiner.finish(&chain);
+}
+
+#[test]
+fn our_own_pause_is_held_against_no_peer() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Accounts) > 50);
+    joiner.now += LONG;
+    joiner.turn(&chain, |_| false);
+    joiner.deliver_withheld();
+    joiner.finish(&chain);
+    assert!(!joiner.has_judged(Standing::Useless));
+}

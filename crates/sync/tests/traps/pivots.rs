@@ -1,0 +1,190 @@
+//! The root moves while the download is under way.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Span, Tree};
+use larkspur_wire::{Encoding, Request, Response};
+
+use crate::chain::{Chain, Contents, GIANT, SMALL, Slots, State, hashed};
+use crate::joiner::{ENCODINGS, Exchange, Joiner};
+
+/// Runs until at least `slots` of the giant's 2,000 are stored, and not yet all.
+fn download_giant(joiner: &mut Joiner, chain: &Chain, slots: usize) {
+    joiner.run(chain, |_| true, |joiner| joiner.stored(Tree::Storage(GIANT)) >= slots);
+    assert!(joiner.store().debts().any(|(account, _)| *account == GIANT));
+}
+
+#[test]
+fn the_nodes_on_the_edges_of_ranges_never_make_a_tree_with_a_gap_look_whole() {
+    let last_slot = *Contents::contract(2000).slots.keys().last().unwrap();
+    let with_last_slot = |exchange: &Exchange| matches!(&exchange.response, Response::Storage { slots, .. } if slots.keys().contains(&last_slot));
+    let gaps: [&dyn Fn(&Exchange) -> bool; 2] =
+        [&|exchange| exchange.is_accounts_with(hashed(7)), &with_last_slot];
+    let chain = Chain::new();
+    for in_gap in gaps {
+        let mut joiner = Joiner::with(&chain, 4, |_| {});
+        joiner.run_for(&chain, Duration::from_secs(60), |exchange| !in_gap(exchange));
+        assert!(joiner.stored(Tree::Accounts) > 300 && joiner.store().head().is_none());
+        assert!(!joiner.store().is_whole_at(chain.head().root));
+        joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn two_accounts_with_one_storage_root_both_get_their_slots() {
+    let chain = Chain::with(|state| {
+        state.insert(hashed(1), state[&SMALL].clone());
+        state.insert(hashed(2), state[&GIANT].clone());
+    });
+    for encoding in ENCODINGS {
+        let joiner = Joiner::synced(&chain, encoding);
+        assert_eq!([1, 2].map(|twin| joiner.stored(Tree::Storage(hashed(twin)))), [5, 2000]);
+    }
+}
+
+#[test]
+fn a_storage_root_that_goes_a_b_a_during_the_download_still_heals() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::new(&chain, encoding);
+        download_giant(&mut joiner, &chain, 300);
+        chain.change_slots(GIANT, |slots| slots.values_mut().for_each(|value| *value += 1));
+        download_giant(&mut joiner, &chain, 1200);
+        chain.change_slots(GIANT, |slots| slots.values_mut().for_each(|value| *value -= 1));
+        assert_eq!(chain.head().root, chain.headers[0].root);
+        joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn storage_finished_before_the_pivot_moved_is_kept_and_checked_against_the_new_account() {
+    let edited = B256::repeat_byte(2);
+    let mut chain = Chain::with(|state| drop(state.insert(edited, Contents::contract(100))));
+    let mut joiner = Joiner::new(&chain, Encoding::Snap);
+    let both_stored =
+        |joiner: &Joiner| [SMALL, edited].map(|key| joiner.stored(Tree::Storage(key))) == [5, 100];
+    joiner.run(&chain, |_| true, both_stored);
+    assert!(joiner.store().head().is_none());
+    chain.change(|state| {
+        state.get_mut(&SMALL).unwrap().nonce += 1;
+        state.get_mut(&edited).unwrap().slots.insert(hashed(1), 77);
+    });
+    joiner.answered.clear();
+    joiner.finish(&chain);
+    let again =
+        |exchange: &Exchange| exchange.is_storage_of(SMALL) || exchange.is_storage_of(edited);
+    assert!(!joiner.answered.iter().any(again));
+}
+
+#[test]
+fn a_contract_that_is_destroyed_or_shrinks_while_its_giant_tree_is_downloaded_ends_right() {
+    let fates: [fn(&mut State); 4] = [
+        |state| drop(state.remove(&GIANT)),
+        |state| drop(state.insert(GIANT, Contents::default())),
+        |state| drop(state.insert(GIANT, Contents::contract(3))),
+        |state| state.get_mut(&GIANT).unwrap().slots = Slots::from([(B256::ZERO, 1)]),
+    ];
+    for (fate, encoding) in fates.into_iter().flat_map(|fate| ENCODINGS.map(|e| (fate, e))) {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::new(&chain, encoding);
+        download_giant(&mut joiner, &chain, 700);
+        chain.change(fate);
+        joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn storage_that_has_changed_since_its_account_was_proven_is_no_lie() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::new(&chain, Encoding::Snap);
+    joiner.run(
+        &chain,
+        |exchange| !exchange.is_storage_of(SMALL),
+        |joiner| !joiner.withheld.is_empty(),
+    );
+    chain.change(|state| {
+        state
+            .values_mut()
+            .flat_map(|account| account.slots.values_mut())
+            .for_each(|value| *value += 1)
+    });
+    joiner.finish(&chain);
+}
+
+#[test]
+fn code_that_no_peer_has_any_more_does_not_hold_up_the_join() {
+    let mut chain = Chain::with(|state| state.get_mut(&SMALL).unwrap().code = Some(9));
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    let without_old_code = |exchange: &mut Exchange| {
+        if let Response::Codes(codes) = &mut exchange.response {
+            codes.retain(|code| code[0] != 9);
+        }
+        true
+    };
+    joiner.run_for(&chain, Duration::from_secs(10), without_old_code);
+    assert!(joiner.store().debts().map(|(account, _)| *account).eq([SMALL]));
+    chain.change(|state| state.get_mut(&SMALL).unwrap().code = Some(8));
+    joiner.finish_with(&chain, without_old_code);
+}
+
+#[test]
+fn a_reply_at_a_pivot_that_has_been_left_still_counts() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.run(&chain, |_| false, |joiner| joiner.withheld.len() == 2);
+    chain.change_every(50);
+    joiner.turn(&chain, |_| false);
+    joiner.deliver_withheld();
+    joiner.turn(&chain, |_| false);
+    assert!(joiner.stored(Tree::Accounts) > 0);
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_late_range_from_an_old_pivot_does_not_undo_a_healed_tree_or_bring_back_a_contracts_slots() {
+    let late: [fn(&Exchange) -> bool; 3] = [
+        |exchange| exchange.is_accounts_with(SMALL),
+        |exchange| exchange.is_storage_of(SMALL),
+        |exchange| exchange.is_storage_of(GIANT),
+    ];
+    for is_late in late {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, 4, |config| config.packed = false);
+        joiner.run(&chain, |exchange| !is_late(exchange), |joiner| !joiner.withheld.is_empty());
+        chain.change(|state| {
+            state.remove(&SMALL);
+            state.get_mut(&GIANT).unwrap().slots.values_mut().for_each(|value| *value += 1);
+        });
+        // Without its code the store is not declared whole, and goes on taking what it is sent.
+        let no_code = |exchange: &mut Exchange| !matches!(exchange.request, Request::Codes { .. });
+        chain.change(|state| state.get_mut(&GIANT).unwrap().code = Some(7));
+        let healed = |joiner: &Joiner| {
+            joiner.store().root() == chain.head().root
+                && joiner.store().debts().all(|(_, debt)| !debt.owes_storage())
+        };
+        joiner.run(&chain, no_code, healed);
+        joiner.withheld.retain(is_late);
+        joiner.deliver_withheld();
+        joiner.turn(&chain, no_code);
+        assert!(healed(&joiner));
+        joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn a_late_reply_to_an_old_request_is_never_taken_for_the_answer_to_a_new_one() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    joiner.run(&chain, |_| false, |joiner| joiner.withheld.len() == 1);
+    chain.change_every(1);
+    joiner.run(&chain, |_| false, |joiner| joiner.withheld.len() == 2);
+
+    let [old, new] = [0, 1].map(|at| joiner.withheld[at].clone());
+    assert!(old.id != new.id && [&old, &new].iter().all(|e| e.is_accounts_with(Span::ALL.first)));
+    joiner.deliver(old);
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.stored(Tree::Accounts), 0);
+    joiner.deliver(new);
+    joiner.finish(&chain);
+}
