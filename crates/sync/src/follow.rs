@@ -47,6 +47,8 @@ pub(crate) struct Follow {
     /// Whether the newest root has been reached since the last heal. From then on each block is
     /// applied by itself, so that every root is held.
     pub caught_up: bool,
+    /// Until when peers that lack the pivot are waited for.
+    pivot_new_until: Option<Duration>,
 }
 
 impl Follow {
@@ -151,6 +153,8 @@ impl Engine {
     fn reconcile(&mut self, whole: Option<&TrustedHeader>) {
         let lead_bytes = self.total_rate() * LEAD_SECONDS;
         let Some(work) = &mut self.work else { return };
+        self.pivot_in_doubt |=
+            self.follow.pivot_new_until.take_if(|end| self.now >= *end).is_some();
         if std::mem::take(&mut self.pivot_in_doubt) || work.pivot.is_none() {
             let wanted = |header: &TrustedHeader| match whole {
                 Some(head) if !is_signed(header) => {
@@ -159,7 +163,12 @@ impl Engine {
                 Some(head) => header.number > head.number,
                 None => true,
             };
-            let pivot = pivot::choose(work.pivot, &self.headers, wanted, self.peers.values());
+            let is_new = self.follow.pivot_new_until.is_some();
+            let pivot =
+                pivot::choose(work.pivot, is_new, &self.headers, wanted, self.peers.values());
+            if pivot != work.pivot {
+                self.follow.pivot_new_until = Some(self.now + self.config.network.root_interval);
+            }
             self.actions.extend(work.aim(pivot));
         }
         let passes = work.heal.pass;

@@ -16,9 +16,11 @@ const ENOUGH: f64 = 0.85;
 /// A root this near the old end of a window may be gone before a request arrives.
 const MARGIN_ROOTS: u64 = 2;
 
-/// The pivot to use next. `wanted` says which headers would be progress.
+/// The pivot to use next. `wanted` says which headers would be progress. While the current one
+/// `is_new`, peers that are one root short of it count as about to have it.
 pub(crate) fn choose<'a>(
     current: Option<Pivot>,
+    is_new: bool,
     headers: &Headers,
     wanted: impl Fn(&TrustedHeader) -> bool,
     peers: impl Iterator<Item = &'a Peer> + Clone,
@@ -32,8 +34,7 @@ pub(crate) fn choose<'a>(
     let best = candidates.iter().map(|(_, support)| *support).fold(0.0, f64::max);
     let current =
         current.filter(|pivot| candidates.iter().any(|(candidate, _)| candidate == pivot));
-    // Peers that are one root short of the pivot are about to have it.
-    current.filter(|pivot| support(pivot.number, 1) >= best * ENOUGH).or_else(|| {
+    current.filter(|pivot| support(pivot.number, is_new.into()) >= best * ENOUGH).or_else(|| {
         let good = candidates.iter().rfind(|(_, support)| best > 0.0 && *support >= best * ENOUGH);
         good.map(|(pivot, _)| *pivot)
     })
