@@ -127,10 +127,11 @@ fn a_heal_pass_keeps_its_root_for_as_long_as_that_is_served() {
     let mut chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     chain.change_every(2);
+    chain.window = 0..=1;
     heal_accounts(&mut joiner, &chain, 1, 20);
     for newest in 2..5 {
         chain.change_every(2);
-        chain.window = 1..=newest;
+        chain.window = 0..=newest;
         joiner.turn(&chain, |_| true);
     }
     joiner.run(

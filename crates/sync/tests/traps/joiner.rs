@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::time::Duration;
 
 use alloy_primitives::B256;
@@ -46,6 +47,14 @@ impl Exchange {
     pub(crate) fn is_nodes(&self) -> bool {
         matches!(self.request, Request::Nodes { .. })
     }
+}
+
+/// Opens a store in which even this small state has many pages, and a heal can be too large to log.
+pub(crate) fn open(dir: &Path) -> larkspur_store::Result<Store> {
+    Store::open(
+        dir,
+        Options { network: 1, page_bytes: 1200, fold_bytes: 1 << 20, ..Options::default() },
+    )
 }
 
 pub(crate) struct Joiner {
@@ -111,10 +120,13 @@ impl Joiner {
     /// Starts again from the disk. RocksDB is set to flush nothing when it closes, so all that came
     /// after the last checkpoint is lost.
     pub(crate) fn crash(&mut self) {
+        self.restart(|dir| open(dir).unwrap());
+    }
+
+    /// Closes the store, and starts again on the one that `reopen` makes of its folder.
+    pub(crate) fn restart(&mut self, reopen: impl FnOnce(&Path) -> Store) {
         self.store = None;
-        let options =
-            Options { network: 1, page_bytes: 600, fold_bytes: 1 << 20, ..Options::default() };
-        self.store = Some(Store::open(self.dir.path(), options).unwrap());
+        self.store = Some(reopen(self.dir.path()));
         self.engine = Engine::new(self.config.clone());
         (self.asked, self.for_disk) = Default::default();
         self.handle(Event::Opened(Resume::of(self.store())));

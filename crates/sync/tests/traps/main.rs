@@ -6,6 +6,7 @@
 
 mod chain;
 mod crashes;
+mod damage;
 mod healing;
 mod joiner;
 mod peers;

@@ -58,21 +58,32 @@ fn the_only_peer_is_not_punished_for_good_however_long_it_refused_or_lied() {
 
 #[test]
 fn a_peer_that_is_a_block_behind_or_has_just_dropped_our_root_is_no_liar() {
+    for other in [0, 1] {
+        let mut chain = Chain::new();
+        chain.change_every(10);
+        let mut joiner = Joiner::new(&chain, Encoding::Packed);
+        joiner.claims.extend([(0, 0..=0), (1, 1..=1)]);
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Accounts) > 50);
+        chain.change_every(10);
+        joiner.run_for(&chain, Duration::from_secs(5), |_| true);
+        assert!(joiner.answered.iter().any(|exchange| exchange.response.is_refusal()));
+
+        joiner.claims.clear();
+        joiner.disconnect(other);
+        joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn a_pivot_that_the_only_honest_peer_never_reaches_is_given_up() {
     let mut chain = Chain::new();
     chain.change_every(10);
-    let mut joiner = Joiner::new(&chain, Encoding::Packed);
-    joiner.claims.extend([(0, 0..=0), (1, 1..=1)]);
-    joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Accounts) > 50);
-    chain.change_every(10);
-    joiner.run_for(&chain, Duration::from_secs(5), |_| true);
-    assert!(joiner.answered.iter().any(|exchange| exchange.response.is_refusal()));
-
-    joiner.claims.clear();
-    joiner.answered.clear();
+    chain.window = 0..=0;
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    joiner.claims.insert(0, 1..=1);
+    joiner.run(&chain, |_| true, |joiner| !joiner.answered.is_empty());
+    joiner.connect(1);
     joiner.finish(&chain);
-    assert!(
-        [0, 1].iter().all(|peer| joiner.answered.iter().any(|exchange| exchange.peer == *peer))
-    );
 }
 
 /// Asserts that the first answer that `spoil` changes gets its peer called a liar, and that the join
