@@ -43,6 +43,11 @@ impl Pending {
 }
 
 impl Engine {
+    /// The cap that the settings put on every request.
+    pub(crate) fn most_request_bytes(&self) -> usize {
+        self.config.most_request_bytes.min(self.config.checkpoint_bytes / REQUESTS_IN_LIMIT).max(1)
+    }
+
     /// The rate of the peers that are delivering, in bytes a second.
     pub(crate) fn total_rate(&self) -> f64 {
         let busy =
@@ -142,22 +147,19 @@ impl Engine {
         let ending = work.accounts.total_bytes().is_some() || work.accounts.open().is_empty();
         let seconds_left =
             if ending { work.free_bytes() / self.total_rate().max(1.0) } else { f64::MAX };
-        let most =
-            self.config.most_request_bytes.min(self.config.checkpoint_bytes / REQUESTS_IN_LIMIT);
         let on_time = self.pending.values().filter(|pending| now <= pending.late_at());
         let mut coming: usize = on_time.map(|pending| pending.assignment.expected_bytes).sum();
         coming += self.arrived.iter().map(|arrived| arrived.bytes).sum::<usize>();
 
         let rank = |id: PeerId, peer: &crate::peer::Peer| {
-            peer.has_room(now)
-                .then(|| Reverse((peer.due(peer.brief_size().min(most) / 4, now), id)))
+            peer.has_room(now).then(|| Reverse((peer.due(peer.brief_size() / 4, now), id)))
         };
         let mut ready: BinaryHeap<_> =
             self.peers.iter().filter_map(|(id, peer)| rank(*id, peer)).collect();
         let mut idle = Vec::new();
         while let Some(Reverse((_, id))) = ready.pop() {
             let (peer, work) = (&self.peers[&id], self.work.as_mut()?);
-            let size = peer.request_size(seconds_left).min(most).max(1);
+            let size = peer.request_size(seconds_left);
             if !work.backlog.has_room(coming + size) {
                 return None;
             }

@@ -137,7 +137,7 @@ impl Engine {
             Event::Closed => self.close(),
             Event::Serving(serving) => self.serving = serving,
             Event::Connected { peer, lark } => {
-                self.peers.insert(peer, Peer::new(lark, self.now));
+                self.peers.insert(peer, Peer::new(lark, self.most_request_bytes(), self.now));
                 self.assume_windows();
                 self.pivot_in_doubt = true;
             }
@@ -199,6 +199,8 @@ impl Engine {
         self.abandon_all(|_| true);
         self.arrived.clear();
         self.checking.clear();
+        // What was meant for this store must not reach the next, which has lost the writes before.
+        self.actions.retain(|action| matches!(action, Action::Send(..) | Action::Judge(..)));
         (self.work, self.follow) = (None, Follow::default());
     }
 

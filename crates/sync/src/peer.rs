@@ -77,6 +77,8 @@ pub(crate) struct Peer {
     pub late_since: Option<Duration>,
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
     pub abandoned: usize,
+    /// The cap that the settings put on a request.
+    most_bytes: usize,
     rate: Ratio,
     round_trip: Option<Duration>,
     last_reply: Duration,
@@ -87,8 +89,8 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(lark: bool, now: Duration) -> Self {
-        Self { lark, connected_at: now, ..Self::default() }
+    pub(crate) fn new(lark: bool, most_bytes: usize, now: Duration) -> Self {
+        Self { lark, most_bytes, connected_at: now, ..Self::default() }
     }
 
     pub(crate) fn holds(&self, number: u64) -> bool {
@@ -123,7 +125,7 @@ impl Peer {
     pub(crate) fn request_size(&self, seconds_left: f64) -> usize {
         let seconds = (EFFICIENT_BYTES / self.rate()).clamp(SHORT_REQUEST, LONG_REQUEST);
         let seconds = seconds.min(seconds_left.max(SHORT_REQUEST));
-        (self.rate() * seconds).clamp(LEAST_BYTES, MOST_BYTES) as usize
+        ((self.rate() * seconds).clamp(LEAST_BYTES, MOST_BYTES) as usize).min(self.most_bytes)
     }
 
     /// A size for requests that others wait on, such as one level of a heal.

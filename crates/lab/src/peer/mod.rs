@@ -37,9 +37,9 @@ pub struct Args {
     /// What it does.
     #[arg(long)]
     behaviour: Behaviour,
-    /// How long after the first block it stops being honest.
-    #[arg(long, default_value = "0s", value_parser = larkspur::units::parse_time)]
-    turns_after: Duration,
+    /// How many milliseconds after the first block it stops being honest.
+    #[arg(long, default_value_t = 0)]
+    turns_after_ms: u64,
     /// The scenario, for its seed.
     #[arg(long)]
     scenario: PathBuf,
@@ -111,7 +111,7 @@ pub fn main(args: Args) -> Result<(), Error> {
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
     let character = Character {
         behaviour: args.behaviour,
-        turns_after: args.turns_after,
+        turns_after: Duration::from_millis(args.turns_after_ms),
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
         honest: honest
@@ -129,7 +129,7 @@ pub fn main(args: Args) -> Result<(), Error> {
     let dice = &mut ChaCha8Rng::seed_from_u64(seed);
     config.static_peers = honest.choose_multiple(dice, sources).cloned().collect();
     // Only plain snap/1 is compressed, so only there can a message be a compression bomb.
-    let plain = args.behaviour == Behaviour::Garbage && args.turns_after.is_zero();
+    let plain = args.behaviour == Behaviour::Garbage && args.turns_after_ms == 0;
     config.lark = !(plain && seed.is_multiple_of(3));
 
     let replica = Replica::new(open(&datadir.state(), chain.id, &args)?, args.retained_roots);

@@ -133,7 +133,7 @@ impl Launcher {
         self.serving(Line::new(&self.lab, "peer"), group)
             .flag("--scenario", self.folder.scenario())
             .flag("--behaviour", group.behaviour.to_string())
-            .flag("--turns-after", time(group.turns_after))
+            .flag("--turns-after-ms", group.turns_after.as_millis().to_string())
             .flag("--allies", self.folder.own("allies"))
             .flag("--honest", self.folder.own("honest"))
             .flag("--tally", self.tally(member))
