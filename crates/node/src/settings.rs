@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use clap::{Parser, value_parser};
 use larkspur_net::Contact;
+use ureq::http::Uri;
 
 use crate::units;
 
@@ -29,6 +30,10 @@ pub struct Settings {
     #[arg(long = "peer", value_name = "ENODE", value_delimiter = ',')]
     #[arg(value_parser = |url: &str| url.parse::<Contact>().map(|_| url.to_owned()))]
     pub peers: Vec<String>,
+
+    /// An Ethereum JSON-RPC endpoint to trust for roots, in place of signed headers
+    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    pub root_source: Option<Uri>,
 
     /// The most peers to keep, those that join from us included
     #[arg(long, value_name = "N", default_value = "150")]
@@ -76,6 +81,11 @@ const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
 /// Below this, the queues could not hold one full reply from each of 50 peers.
 const MIN_MEMORY_BYTES: u64 = 256 << 20;
+
+fn parse_url(text: &str) -> Result<Uri, &'static str> {
+    let url = text.parse::<Uri>().ok().filter(|url| url.scheme_str() == Some("http"));
+    url.ok_or("expected a URL such as http://127.0.0.1:8545; https needs a proxy")
+}
 
 impl Default for Settings {
     fn default() -> Self {

@@ -11,6 +11,7 @@
 mod folder;
 mod keeper;
 mod pump;
+mod root_source;
 mod server;
 mod shared;
 mod why;
@@ -25,7 +26,7 @@ use larkspur_chain::{Block, Network, SignedHeader, TrustedHeader};
 use larkspur_serve::RequestLog;
 use larkspur_store::{Options, Reader, View};
 use larkspur_sync::{Config, Engine, Event, Freshness};
-use larkspur_wire::{Class, eth};
+use larkspur_wire::Class;
 use parking_lot::Mutex;
 
 use self::folder::Folder;
@@ -100,6 +101,7 @@ impl Node {
             download_rate: settings.download_rate,
             upload_rate: settings.serving_rate,
             hungry: !opened.as_ref().is_ok_and(|store| store.head().is_some()),
+            eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
             ..larkspur_net::Config::new(key, network.id, settings.listen)
         };
         let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
@@ -111,6 +113,9 @@ impl Node {
         for _ in 0..server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(&net))?;
+        }
+        if let Some(url) = settings.root_source {
+            root_source::start(url, &node.network, node.shared.clone(), node.net.clone())?;
         }
         Ok(node)
     }
@@ -129,16 +134,6 @@ impl Node {
     /// Makes `header`, from the operator's own root source, the head.
     pub fn vouch(&self, header: TrustedHeader) {
         self.shared.tell(Event::Header(header, None));
-    }
-
-    /// Offers the eth protocol with this Status on later connections.
-    pub fn set_eth(&self, status: eth::Status) {
-        self.net.set_eth(status);
-    }
-
-    /// Says why the root source cannot be used, or that it can again.
-    pub fn set_source_trouble(&self, why: Option<String>) {
-        *self.shared.source_trouble.lock() = why;
     }
 
     /// Disconnects, writes a last checkpoint, and returns when the store is closed.

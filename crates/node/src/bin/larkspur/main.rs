@@ -7,8 +7,11 @@ mod client;
 mod config;
 mod db;
 mod display;
+mod export;
+mod init;
 mod reference;
 mod run;
+mod sign;
 mod status;
 mod store;
 mod verify;
@@ -18,6 +21,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Joins a live network from an empty disk, trusting no peer, and then follows it and answers reads
 #[derive(Parser)]
@@ -48,6 +52,12 @@ enum Command {
     Verify(verify::Args),
     /// Copy a node's state to a folder that another node can start from
     Backup(backup::Args),
+    /// Start a network: load its first state from a genesis file or a state dump
+    Init(init::Args),
+    /// Add a validator's signature to a header
+    Sign(sign::Args),
+    /// Write a node's newest state to standard output, in a form that `init` reads
+    Export(store::Source),
     /// Look at a node's store
     #[command(subcommand)]
     Db(db::Command),
@@ -63,11 +73,18 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = config::parse().unwrap_or_else(|error| error.exit());
+    // A large store, its peers and a load's sorted runs want more than the usual soft limit of 1,024 files.
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
+
     let outcome = match cli.command {
         Command::Run(args) => run::main(*args),
         Command::Status(args) => status::main(&args),
         Command::Verify(args) => verify::main(&args),
         Command::Backup(args) => backup::main(&args),
+        Command::Init(args) => init::main(&args),
+        Command::Sign(args) => sign::main(&args),
+        Command::Export(source) => export::main(&source),
         Command::Db(command) => db::main(&command),
         Command::Completions { shell } => {
             let mut script = Vec::new();

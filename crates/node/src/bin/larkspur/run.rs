@@ -12,7 +12,6 @@ use larkspur::http::{Access, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, Settings};
 use larkspur_chain::Network;
 use larkspur_net::{Contact, Enr};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::{task, time};
 use tracing::{info, warn};
@@ -51,10 +50,6 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: Args) -> Result<()> {
-    // The store and the peers together want more than the usual soft limit of 1,024 files.
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
-
     // It only waits for signals: the node and its HTTP interface have threads of their own.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(run(args));
