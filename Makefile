@@ -5,7 +5,7 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
-.PHONY: build demo test test-ops lint reference fuzz setup
+.PHONY: build demo test test-ops interop bench-geth lint reference fuzz setup setup-go
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -25,6 +25,17 @@ test-ops: build
 	@scripts/need chromium curl jq prometheus
 	ops/test
 
+## interop: tests against go-ethereum, viem, ethers and EthereumJS
+interop: build setup-go
+	@command -v npm >/dev/null || scripts/need nodejs npm
+	cd interop/clients && npm ci --no-audit --no-fund --ignore-scripts
+	cd interop && ! gofmt -l . | grep . && go vet ./... && go tool devp2p --version
+	cd interop && go test -count=1 -v .
+
+## bench-geth: joins and heals by go-ethereum and by Larkspur, side by side; flags go in BENCH
+bench-geth: build setup-go
+	cd interop && go run ./bench $(BENCH)
+
 ## reference: docs/commands.md, after a change to the command line
 reference: build
 	target/release/larkspur reference > docs/commands.md
@@ -42,3 +53,6 @@ lint: setup
 
 setup:
 	@scripts/need g++ libclang-dev
+
+setup-go:
+	@command -v go >/dev/null || scripts/need golang-go

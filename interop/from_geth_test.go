@@ -1,0 +1,176 @@
+package interop
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"larkspur/interop/geth"
+	"larkspur/interop/larkspur"
+)
+
+// followerOf is a node with geth as its only peer, and no validators to trust.
+func (t test) followerOf(chain *geth.Chain, source string) larkspur.Config {
+	return larkspur.Config{
+		Network: t.networkFile(larkspur.Network{ID: chain.Genesis.Config.ChainID.Uint64()}),
+		DataDir: t.newPath("follower"),
+		Peers:   []string{chain.Enode()},
+		Flags:   append([]string{"--root-source", source}, alwaysFresh...),
+	}
+}
+
+// sameAnswers puts the five read methods to both nodes, for every sample, at one block.
+func (t test) sameAnswers(node *larkspur.Node, chain *geth.Chain, at *types.Header) {
+	t.Helper()
+	t.await(node, larkspur.SyncedAt(at.Root))
+	theirs, err := rpc.Dial(chain.URL())
+	t.check(err)
+	defer theirs.Close()
+	same := func(method string, args ...any) {
+		t.Helper()
+		var want, got any
+		args = append(args, map[string]common.Hash{"blockHash": at.Hash()})
+		t.check(theirs.CallContext(t.ctx, &want, method, args...))
+		t.check(node.RPC.CallContext(t.ctx, &got, method, args...))
+		if !reflect.DeepEqual(got, want) {
+			t.Fatalf("%s%v\nlarkspur: %v\ngeth:     %v", method, args, got, want)
+		}
+	}
+	for _, sample := range chain.Samples() {
+		same("eth_getBalance", sample.Address)
+		same("eth_getTransactionCount", sample.Address)
+		same("eth_getCode", sample.Address)
+		same("eth_getProof", sample.Address, append([]common.Hash{}, sample.Slots...))
+		for _, slot := range sample.Slots {
+			same("eth_getStorageAt", sample.Address, slot)
+		}
+	}
+}
+
+func TestWeJoinFromGethWhileItMakesBlocksAndThenAnswerAsItDoes(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(someState)
+	t.mine(chain, 3)
+	node := t.startNode(t.followerOf(chain, chain.URL()))
+	for {
+		t.check(t.ctx.Err())
+		t.mine(chain, 1)
+		if status, _ := node.Status(); status.State == "synced" {
+			break
+		}
+		// Each block is stamped a second after the last, so more would run ahead of the clock.
+		time.Sleep(time.Until(time.Unix(int64(chain.Head().Time), 0)))
+	}
+	t.sameAnswers(node, chain, t.mine(chain, 1))
+	if status := t.await(node, larkspur.Open); len(status.Peers) != 1 || status.Peers[0].Lies > 0 || chain.PeerCount() != 1 {
+		t.Fatalf("the two should be each other's peer, in good standing: %+v", status.Peers)
+	}
+}
+
+func TestReadsGoOnAtTheLastWholeRootWhileWeHeal(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	node := t.startNode(t.followerOf(chain, chain.URL()))
+	t.await(node, larkspur.SyncedAt(head.Root))
+	sender := chain.Samples()[0].Address
+	for range 10 {
+		before := chain.Head()
+		after := t.mine(chain, 1)
+		// The sender's nonce differs at every block, so it tells which root was read.
+		for healed := false; !healed; {
+			var nonce hexutil.Uint64
+			t.check(node.RPC.CallContext(t.ctx, &nonce, "eth_getTransactionCount", sender, "latest"))
+			if healed = uint64(nonce) == t.nonceAt(chain, after, sender); !healed && uint64(nonce) != t.nonceAt(chain, before, sender) {
+				t.Fatalf("the nonce %d is of neither block %d nor the next", nonce, before.Number)
+			}
+		}
+	}
+	if t.await(node, larkspur.Open).HealBytes == 0 {
+		t.Fatal("the node followed without healing")
+	}
+}
+
+func (t test) nonceAt(chain *geth.Chain, at *types.Header, address common.Address) uint64 {
+	client, err := rpc.Dial(chain.URL())
+	t.check(err)
+	var nonce hexutil.Uint64
+	t.check(client.CallContext(t.ctx, &nonce, "eth_getTransactionCount", address, hexutil.EncodeBig(at.Number)))
+	return uint64(nonce)
+}
+
+func TestWeFollowGethAcrossReorganisations(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 8)
+	node := t.startNode(t.followerOf(chain, chain.URL()))
+	t.sameAnswers(node, chain, head)
+	// To a longer branch, to one as long, to a shorter one, and back to an old root.
+	for _, fork := range []struct{ drop, mine int }{{2, 3}, {1, 1}, {3, 1}, {2, 0}} {
+		abandoned := chain.Head()
+		t.check(chain.Rewind(uint64(fork.drop)))
+		t.mine(chain, fork.mine)
+		t.sameAnswers(node, chain, chain.Head())
+
+		sender := chain.Samples()[0].Address
+		var balance, want string
+		err := node.RPC.CallContext(t.ctx, &balance, "eth_getBalance", sender, hexutil.EncodeBig(abandoned.Number))
+		if now := chain.Eth.BlockChain().GetHeaderByNumber(abandoned.Number.Uint64()); err == nil && now != nil {
+			t.check(node.RPC.CallContext(t.ctx, &want, "eth_getBalance", sender, map[string]common.Hash{"blockHash": now.Hash()}))
+		}
+		if balance != want {
+			t.Fatalf("block %d is still read from the abandoned branch", abandoned.Number)
+		}
+	}
+}
+
+func reasonHas(words string) func(larkspur.Status) bool {
+	return func(status larkspur.Status) bool {
+		return status.State == "syncing" && strings.Contains(status.Reason, words)
+	}
+}
+
+func TestARootSourceOfAnotherChainIsRefusedWithAReason(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	t.mine(chain, 1)
+	config := t.followerOf(chain, chain.URL())
+	config.Network = t.networkFile(larkspur.Network{ID: 7})
+	status := t.await(t.startNode(config), reasonHas(fmt.Sprint("chain ", chain.Genesis.Config.ChainID)))
+	if larkspur.Open(status) {
+		t.Fatal("the node took a root from it")
+	}
+}
+
+func TestARootSourceThatIsDownIsShownAndUsedOnceItIsUp(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	target, err := url.Parse(chain.URL())
+	t.check(err)
+	var up atomic.Bool
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !up.Load() {
+			panic(http.ErrAbortHandler) // hangs up
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(source.Close)
+
+	node := t.startNode(t.followerOf(chain, source.URL))
+	t.await(node, reasonHas("root source"))
+	up.Store(true)
+	t.sameAnswers(node, chain, head)
+}

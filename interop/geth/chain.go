@@ -1,0 +1,123 @@
+// Package geth puts go-ethereum's own parts to work beside Larkspur: a full node that makes
+// blocks, the snap/1 syncer, and the snap/1 server. It only wires them up; every rule that they
+// apply to Larkspur is go-ethereum's.
+package geth
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth"
+	"github.com/ethereum/go-ethereum/eth/catalyst"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/node"
+	"github.com/ethereum/go-ethereum/p2p"
+)
+
+// Chain is a full go-ethereum node on loopback, with p2p and JSON-RPC on, whose blocks are made
+// by a simulated beacon. `geth --dev` is the same node with p2p off.
+type Chain struct {
+	Genesis *core.Genesis
+	Eth     *eth.Ethereum
+
+	stack   *node.Node
+	beacon  *catalyst.SimulatedBeacon
+	traffic *traffic
+}
+
+// StartChain starts a node in dir, at a genesis of the given size.
+func StartChain(dir string, size Size) (*Chain, error) {
+	stack, err := node.New(&node.Config{
+		DataDir:     dir,
+		HTTPHost:    "127.0.0.1",
+		HTTPModules: []string{"eth", "net", "web3"},
+		P2P:         p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, MaxPeers: 50},
+	})
+	if err != nil {
+		return nil, err
+	}
+	chain := &Chain{stack: stack, traffic: newTraffic(size)}
+	if err := chain.start(); err != nil {
+		stack.Close()
+		return nil, err
+	}
+	return chain, nil
+}
+
+func (c *Chain) start() (err error) {
+	c.Genesis = c.traffic.genesis()
+	config := ethconfig.Defaults
+	config.Genesis = c.Genesis
+	config.SyncMode = ethconfig.FullSync
+	config.Preimages = true // without them a state dump leaves storage out
+	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = 64, 32, 32
+	config.Miner.GasCeil = c.Genesis.GasLimit
+	if c.Eth, err = eth.New(c.stack, &config); err != nil {
+		return err
+	}
+	if err = c.stack.Start(); err != nil {
+		return err
+	}
+	c.beacon, err = catalyst.NewSimulatedBeacon(0, common.Address{0xfe}, c.Eth)
+	return err
+}
+
+// Close stops the node.
+func (c *Chain) Close() error { return c.stack.Close() }
+
+// URL is the node's JSON-RPC endpoint.
+func (c *Chain) URL() string { return c.stack.HTTPEndpoint() }
+
+// Enode is where the node listens for peers.
+func (c *Chain) Enode() string { return c.stack.Server().Self().URLv4() }
+
+// PeerCount is the number of peers that the node has kept.
+func (c *Chain) PeerCount() int { return c.stack.Server().PeerCount() }
+
+// Head is the newest header of the canonical chain.
+func (c *Chain) Head() *types.Header { return c.Eth.BlockChain().CurrentBlock() }
+
+// Samples names accounts and slots worth reading: all that transactions have touched, some that
+// they have not, and some that never existed.
+func (c *Chain) Samples() []Sample { return c.traffic.samples() }
+
+// Mine makes a block whose transactions write, clear and create storage, and fails unless every
+// one of them is in it and succeeded.
+func (c *Chain) Mine() (*types.Header, error) {
+	state, err := c.Eth.BlockChain().State()
+	if err != nil {
+		return nil, err
+	}
+	txs := c.traffic.block(c.Genesis.Config, state.GetNonce(c.traffic.sender))
+	for _, err := range c.Eth.TxPool().Add(txs, true) {
+		if err != nil {
+			return nil, fmt.Errorf("pooling a transaction: %w", err)
+		}
+	}
+	receipts := c.Eth.BlockChain().GetReceiptsByHash(c.beacon.Commit())
+	if len(receipts) != len(txs) {
+		return nil, fmt.Errorf("the block took %d of %d transactions", len(receipts), len(txs))
+	}
+	for i, receipt := range receipts {
+		if receipt.Status != types.ReceiptStatusSuccessful {
+			return nil, fmt.Errorf("transaction %d failed", i)
+		}
+	}
+	return c.Head(), nil
+}
+
+// Rewind drops the newest blocks, so that the next one mined starts another branch.
+func (c *Chain) Rewind(blocks uint64) error {
+	parent := c.Eth.BlockChain().GetCanonicalHash(c.Head().Number.Uint64() - blocks)
+	if err := c.beacon.Fork(parent); err != nil {
+		return err
+	}
+	// The dropped blocks' transactions return to the pool, and would make the same state again.
+	if err := c.Eth.TxPool().Sync(); err != nil {
+		return err
+	}
+	c.beacon.Rollback()
+	return c.Eth.TxPool().Sync()
+}
