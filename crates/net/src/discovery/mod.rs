@@ -34,6 +34,10 @@ const MAX_QUESTIONS: usize = 64;
 /// to a direct request, but checks the signatures in all, so a longer answer is wasted work.
 const RECORDS_AN_ANSWER: usize = 7;
 
+/// How long a request, and a handshake, may take. In a crowd the bootnodes have the fullest uplinks
+/// of all, with round trips of over a second, and they are all that a joiner has.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// How often each node in the table is checked. A table of a hundred costs a packet a second.
 const PING_INTERVAL: Duration = Duration::from_secs(120);
 
@@ -95,7 +99,7 @@ fn settings(socket: UdpSocket, is_ipv4: bool, learn_address: bool) -> discv5::Co
     let (ipv4, ipv6) = if is_ipv4 { (socket, None) } else { (None, socket) };
     let mut builder = ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6 });
     builder.max_nodes_response(RECORDS_AN_ANSWER).ping_interval(PING_INTERVAL);
-    builder.enr_peer_update_min(ADDRESS_VOTES);
+    builder.request_timeout(REQUEST_TIMEOUT).enr_peer_update_min(ADDRESS_VOTES);
     if !learn_address {
         builder.disable_enr_update();
     }
