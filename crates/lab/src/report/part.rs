@@ -18,11 +18,27 @@ use crate::state::Base;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub(crate) title: String,
+    #[serde(with = "as_toml")]
     pub(crate) scenario: Scenario,
     pub(crate) machines: usize,
     pub(crate) joiner_machines: Option<usize>,
     /// The agreed start, on many machines.
     pub(crate) start_ms: Option<u64>,
+}
+
+/// A scenario is kept as the text of its file, the one form in which it is sure to be read back.
+mod as_toml {
+    use serde::{Deserialize, Deserializer, Serializer, de};
+
+    use crate::scenario::Scenario;
+
+    pub(super) fn serialize<S: Serializer>(scenario: &Scenario, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&scenario.to_toml())
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Scenario, D::Error> {
+        Scenario::parse(&String::deserialize(from)?, 1.0).map_err(de::Error::custom)
+    }
 }
 
 /// One machine's account of a run. It holds all that is needed to resume the run there.

@@ -53,7 +53,8 @@ fn parts() -> [Part; 2] {
 fn merged(change: impl FnOnce(&mut [Part; 2])) -> Report {
     let mut parts = parts();
     change(&mut parts);
-    Report::merge(&parts, &[]).unwrap()
+    let read_back = |part| serde_json::from_slice(&serde_json::to_vec(&part).unwrap()).unwrap();
+    Report::merge(&parts.map(read_back), &[]).unwrap()
 }
 
 #[test]

@@ -97,7 +97,9 @@ impl Stage {
         let signal = Interrupt::install()?;
 
         let folder = Folder::take(setting, fleet.is_some())?;
-        let saved = Part::load(&folder.own("part.json")).ok();
+        let path = folder.own("part.json");
+        let saved =
+            path.exists().then(|| Part::load(&path)).transpose().at("resume from", &path)?;
         let saved = saved.filter(|part| part.run == run && part.machine == machines.here);
         if saved.is_none() {
             folder.begin(&scenario.to_toml())?;
