@@ -22,6 +22,8 @@ pub struct Status {
     pub root: Option<B256>,
     /// The number of the oldest root that it holds.
     pub oldest: Option<u64>,
+    /// It holds every root from this number on. Before that, a heal may have skipped some.
+    pub unbroken_from: Option<u64>,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,
     /// Its address as an enode URL.

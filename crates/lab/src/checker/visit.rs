@@ -20,6 +20,8 @@ pub(super) struct Status {
     pub number: Option<u64>,
     /// The number of the oldest.
     pub oldest: Option<u64>,
+    /// The number from which on it holds every root.
+    pub unbroken_from: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -91,7 +93,8 @@ impl Visit {
     pub(super) fn surely_held(&self, number: u64) -> bool {
         let holds = |status: &Status| match (status.state, status.oldest, status.number) {
             (State::Synced, Some(oldest), Some(newest)) => {
-                (oldest.midpoint(newest).saturating_add(1)..=newest).contains(&number)
+                let inside = oldest.midpoint(newest).saturating_add(1);
+                (inside.max(status.unbroken_from.unwrap_or(oldest))..=newest).contains(&number)
             }
             _ => false,
         };

@@ -178,6 +178,7 @@ impl Backend for Node {
             number: held.last().map(|header| header.number),
             root: held.last().map(|header| header.root),
             oldest: held.first().map(|header| header.number),
+            unbroken_from: self.reader().and_then(|reader| Some(*reader.held_numbers()?.start())),
             head: report.head.as_ref().map(|header| header.number),
             enode: self.net.enode(),
             enr: self.net.enr(),

@@ -63,6 +63,7 @@ impl Node {
             root: Some(self.root(number)),
             number: Some(number),
             oldest: Some(WINDOW.oldest),
+            unbroken_from: Some(WINDOW.oldest),
         };
         let (before, after) = (Some(status.clone()), Some(status));
         let (first, last) = (Some(number), Some(number));

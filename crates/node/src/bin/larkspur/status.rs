@@ -29,7 +29,9 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
     let mut rows = Vec::new();
     rows.extend(report.advice.iter().map(|advice| ("what to do", advice.clone())));
     rows.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
-    if let (Some(oldest), Some(number), Some(root)) = (status.oldest, status.number, status.root) {
+    if let (Some(oldest), Some(number), Some(root)) =
+        (status.unbroken_from, status.number, status.root)
+    {
         rows.extend([
             ("root", root.to_string()),
             ("holds", format!("blocks {oldest} to {number}")),

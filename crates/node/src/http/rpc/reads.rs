@@ -126,13 +126,10 @@ fn open(site: &Site, block: BlockId) -> Result<(TrustedHeader, View), Error> {
     }
     let reader = reader(site)?;
     let held = reader.held();
-    let number = |header: Option<&TrustedHeader>| header.unwrap_or(&latest).number;
+    let (oldest, newest) =
+        reader.held_numbers().unwrap_or(latest.number..=latest.number).into_inner();
     held.iter()
         .rfind(|header| named(header))
         .and_then(|header| Some((header.clone(), reader.at(&header.root)?)))
-        .ok_or_else(|| Error::NotHeld {
-            block: block.to_string(),
-            oldest: number(held.first()),
-            newest: number(held.last()),
-        })
+        .ok_or_else(|| Error::NotHeld { block: block.to_string(), oldest, newest })
 }
