@@ -105,15 +105,24 @@ pub fn main(args: Args) -> Result<(), Error> {
     loop {
         let Err(error) = produce(&scenario, &datadir.state(), &args.log, &news);
         eprintln!("{error}");
-        match (&error, &args.base) {
-            (Error::NoState | Error::Store(larkspur_store::Error::Damaged(_)), Some(base)) => {
-                fs::remove_dir_all(datadir.state())?;
-                state::clone_store(base, &datadir.state())?;
-            }
-            (Error::Store(_), _) => thread::sleep(scenario.chain.root_interval),
+        let lost =
+            matches!(error, Error::NoState | Error::Store(larkspur_store::Error::Damaged(_)));
+        match &args.base {
+            Some(base) if lost => match renew(&datadir.state(), base) {
+                Ok(()) => continue,
+                Err(error) => eprintln!("cannot clone the base: {error}"),
+            },
+            _ if matches!(error, Error::Store(_)) => {}
             _ => return Err(error),
         }
+        thread::sleep(scenario.chain.root_interval);
     }
+}
+
+/// Replaces the store in `dir` by a new clone of `base`.
+fn renew(dir: &Path, base: &Path) -> io::Result<()> {
+    fs::remove_dir_all(dir)?;
+    state::clone_store(base, dir)
 }
 
 fn contacts(list: Option<&Path>) -> Result<Vec<Contact>, Error> {

@@ -157,3 +157,10 @@ fn walk(folder: &Path) -> io::Result<Vec<(PathBuf, fs::Metadata)>> {
     found.sort_by(|a, b| a.0.cmp(&b.0));
     Ok(found)
 }
+
+/// Puts a copy in the place of a file that has other names, so that harm to it stays here.
+fn unshare(path: &Path) -> io::Result<()> {
+    let own = path.with_extension("unshared");
+    fs::copy(path, &own)?;
+    fs::rename(own, path)
+}

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 use super::ledger::{Ledger, if_present};
-use super::walk;
+use super::{unshare, walk};
 
 /// What one power cut destroyed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -72,9 +72,12 @@ fn restore(ledger: &Ledger, inode: u64, folder: &Path) -> io::Result<u64> {
             fs::write(&path, synced)?;
             reverted_files += 1;
         }
-        // A file that other nodes share is never longer than was synced, so it is not touched.
         let length = ledger.synced_length(entry.inode)?;
         if fs::metadata(&path)?.len() > length {
+            // Past its own name and its pin, a file's names are other nodes', whose power is on.
+            if fs::metadata(&path)?.nlink() > 2 {
+                unshare(&path)?;
+            }
             File::options().write(true).open(&path)?.set_len(length)?;
         }
     }

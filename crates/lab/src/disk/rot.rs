@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use super::walk;
+use super::{unshare, walk};
 
 /// How many bytes a scenario's `bit-rot` changes.
 const FLIPS: usize = 16;
@@ -50,9 +50,7 @@ pub fn rot(folder: &Path, seed: u64) -> io::Result<Vec<Flip>> {
 
 fn flip(path: &Path, offset: u64, bits: u8) -> io::Result<()> {
     if fs::metadata(path)?.nlink() > 1 {
-        let own = path.with_extension("unshared");
-        fs::copy(path, &own)?;
-        fs::rename(own, path)?;
+        unshare(path)?;
     }
     let file = File::options().read(true).write(true).open(path)?;
     let mut byte = [0];

@@ -57,6 +57,16 @@ fn after_power_cut(script: &str) -> (Vec<String>, Loss) {
 }
 
 #[test]
+fn a_power_cut_harms_no_file_that_another_node_shares() {
+    let machine = Machine::new(None);
+    let base = machine.home.path().join("base");
+    fs::write(&base, "shared").unwrap();
+    machine.run("ln ../base a; sync .");
+    machine.disk.lose_power().unwrap();
+    assert_eq!(fs::read_to_string(base).unwrap(), "shared");
+}
+
+#[test]
 fn a_power_cut_keeps_synced_bytes_and_drops_the_rest() {
     let (files, loss) = after_power_cut("printf kept > a; sync a .; printf lost >> a");
     assert_eq!(files, ["a=kept"]);
