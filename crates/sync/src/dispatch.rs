@@ -148,7 +148,7 @@ impl Engine {
         let seconds_left =
             if ending { work.free_bytes() / self.total_rate().max(1.0) } else { f64::MAX };
         let on_time = self.pending.values().filter(|pending| now <= pending.late_at());
-        let mut coming: usize = on_time.map(|pending| pending.assignment.expected_bytes).sum();
+        let mut coming: usize = on_time.map(|pending| pending.assignment.backlog_bytes()).sum();
         coming += self.arrived.iter().map(|arrived| arrived.bytes).sum::<usize>();
 
         let rank = |id: PeerId, peer: &crate::peer::Peer| {
@@ -168,7 +168,7 @@ impl Engine {
                 idle.push(id);
                 continue;
             };
-            coming += assignment.expected_bytes;
+            coming += assignment.backlog_bytes();
             self.send(id, assignment);
             ready.extend(rank(id, &self.peers[&id]));
         }

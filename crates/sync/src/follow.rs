@@ -9,6 +9,7 @@ use larkspur_chain::TrustedHeader;
 
 use crate::headers::is_signed;
 use crate::peer::Peer;
+use crate::pivot::Current;
 use crate::task::{Assignment, Pivot, Ratio, Task};
 use crate::work::Work;
 use crate::write::Change;
@@ -164,8 +165,8 @@ impl Engine {
                 None => true,
             };
             let is_new = self.follow.pivot_new_until.is_some();
-            let pivot =
-                pivot::choose(work.pivot, is_new, &self.headers, wanted, self.peers.values());
+            let current = Current { pivot: work.pivot, is_new, passes_lost: work.passes_lost };
+            let pivot = pivot::choose(current, &self.headers, wanted, self.peers.values());
             if pivot != work.pivot {
                 self.follow.pivot_new_until = Some(self.now + self.config.network.root_interval);
             }

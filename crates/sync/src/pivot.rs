@@ -16,35 +16,51 @@ const ENOUGH: f64 = 0.85;
 /// A root this near the old end of a window may be gone before a request arrives.
 const MARGIN_ROOTS: u64 = 2;
 
-/// The pivot to use next. `wanted` says which headers would be progress. While the current one
-/// `is_new`, peers that are one root short of it count as about to have it.
+/// Each heal pass that a move has cut short makes the pivot stay on this share of the capacity
+/// that it needed before. So fast peers that keep few roots cannot restart healing for ever.
+const PERSISTENCE: f64 = 0.25;
+
+/// The pivot that we have, and what speaks for keeping it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Current {
+    pub pivot: Option<Pivot>,
+    /// While it is new, peers that are one root short of it count as about to have it.
+    pub is_new: bool,
+    /// How many heal passes have been cut short by a move.
+    pub passes_lost: u32,
+}
+
+/// The pivot to use next. `wanted` says which headers would be progress.
 pub(crate) fn choose<'a>(
-    current: Option<Pivot>,
-    is_new: bool,
+    Current { pivot: current, is_new, passes_lost }: Current,
     headers: &Headers,
     wanted: impl Fn(&TrustedHeader) -> bool,
     peers: impl Iterator<Item = &'a Peer> + Clone,
 ) -> Option<Pivot> {
-    let support = |number: u64, grace: u64| -> f64 {
-        peers.clone().filter(|peer| will_serve(peer, number, grace)).map(Peer::weight).sum()
+    let support = |number: u64, margin: u64, grace: u64| -> f64 {
+        let serving = peers.clone().filter(|peer| will_serve(peer, number, margin, grace));
+        serving.map(Peer::weight).sum()
     };
     let candidates = headers.window().filter(|header| wanted(header));
-    let candidates: Vec<_> =
-        candidates.map(|header| (Pivot::of(header), support(header.number, 0))).collect();
+    let candidates: Vec<_> = candidates
+        .map(|header| (Pivot::of(header), support(header.number, MARGIN_ROOTS, 0)))
+        .collect();
     let best = candidates.iter().map(|(_, support)| *support).fold(0.0, f64::max);
     let current =
         current.filter(|pivot| candidates.iter().any(|(candidate, _)| candidate == pivot));
-    current.filter(|pivot| support(pivot.number, is_new.into()) >= best * ENOUGH).or_else(|| {
+    let margin = if passes_lost == 0 { MARGIN_ROOTS } else { 0 };
+    let enough = best * ENOUGH * PERSISTENCE.powi(passes_lost.min(8) as i32);
+    current.filter(|pivot| support(pivot.number, margin, is_new.into()) >= enough).or_else(|| {
         let good = candidates.iter().rfind(|(_, support)| best > 0.0 && *support >= best * ENOUGH);
         good.map(|(pivot, _)| *pivot)
     })
 }
 
-fn will_serve(peer: &Peer, number: u64, grace: u64) -> bool {
+fn will_serve(peer: &Peer, number: u64, margin: u64, grace: u64) -> bool {
     let Some((oldest, newest)) = peer.roots.clone().map(|roots| roots.into_inner()) else {
         return false;
     };
-    let margin = if peer.sliding { MARGIN_ROOTS.min(newest.saturating_sub(oldest) / 2) } else { 0 };
+    let margin = if peer.sliding { margin.min(newest.saturating_sub(oldest) / 2) } else { 0 };
     (oldest + margin..=newest.saturating_add(grace)).contains(&number)
 }
 

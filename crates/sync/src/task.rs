@@ -64,6 +64,12 @@ impl Assignment {
         }
     }
 
+    /// The room to keep for its answer. A block cannot be cut to fit, and has a bound of its own:
+    /// were room kept for one, a silent peer could hold all of it.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        if matches!(self.task, Task::Blocks(_)) { 0 } else { self.expected_bytes }
+    }
+
     pub(crate) fn request(&self) -> Request {
         let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
         match &self.task {

@@ -40,6 +40,8 @@ pub(crate) struct Work {
     pub accounts: Ranges,
     pub owed: Owed,
     pub heal: Heal,
+    /// The heal passes that moves of the pivot have cut short since the store was last whole.
+    pub passes_lost: u32,
     pub backlog: Backlog,
     /// Healed leaves that gather while the last ones are being written.
     facts: Vec<Fact>,
@@ -65,6 +67,7 @@ impl Work {
             accounts,
             owed,
             heal: Heal::default(),
+            passes_lost: 0,
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             facts: Vec::new(),
             last_accounts_write: 0,
@@ -193,13 +196,17 @@ impl Work {
 
     pub(crate) fn became_whole(&mut self, header: TrustedHeader, now: Duration) {
         self.backlog.end_write(true, now);
-        (self.root, self.whole) = (header.root, Some(header));
+        (self.root, self.whole, self.passes_lost) = (header.root, Some(header), 0);
     }
 
     /// Aims new requests at `pivot`. Ranges and replies on their way all still count; only the heal
     /// pass starts again from the top, after the write of what it has found.
     pub(crate) fn aim(&mut self, pivot: Option<Pivot>) -> Option<Action> {
-        (std::mem::replace(&mut self.pivot, pivot) != pivot).then(|| self.end_pass())?
+        if std::mem::replace(&mut self.pivot, pivot) == pivot {
+            return None;
+        }
+        self.passes_lost = self.passes_lost.saturating_add(self.heal.pivot.is_some().into());
+        self.end_pass()
     }
 
     fn end_pass(&mut self) -> Option<Action> {
