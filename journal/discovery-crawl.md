@@ -32,6 +32,12 @@ In the last row all 24 joiners that started 0.5 s or more after the servers had 
 makes others fetch the new record. With 45 servers and 100 joiners of 50 slots that all start at
 once, every joiner had at least 40 servers after 1.8 s, and the median had all 45.
 
+**Restarts.** A node that restarts while the honest bootnodes are down would hear only of bad peers.
+So it keeps the records of up to 32 good ones in `peers.txt`, and begins with those as well.
+
+**Crowds.** In `crowd.toml`, on an overloaded machine, three round trips to a bootnode took 3 s, and
+late joiners found nobody else for up to 14 s: the crate gives a request one second. It now has three.
+
 **Idle cost.** With 45 nodes of about 20 peers and no gossip, a node took 3.7 ms of processor time a
 second, half of it in the kernel, waking. Putting all timers in step brought that to 2.2.
 

@@ -23,6 +23,9 @@ pub struct Config {
     pub bootnodes: Vec<String>,
     /// The enode URLs of peers that we always want.
     pub static_peers: Vec<String>,
+    /// What [`Network::acquaintances`](crate::Network::acquaintances) gave in the last run. One
+    /// that cannot be parsed is skipped.
+    pub acquaintances: Vec<String>,
     /// If set, the ENRs of the only nodes that discovery tells others of.
     pub recommend_only: Option<Vec<String>>,
     /// A cap on the bytes that we read a second, from all peers together.
@@ -48,6 +51,7 @@ impl Config {
             max_peers: 50,
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
+            acquaintances: Vec::new(),
             recommend_only: None,
             download_rate: None,
             upload_rate: None,

@@ -12,6 +12,7 @@ use tokio::runtime::{self, Runtime};
 use crate::discovery::Discovery;
 use crate::hub::Hub;
 use crate::rlpx::{Goodbye, Layout, Sealer};
+use crate::roster::Roster;
 use crate::{Config, Contact, Error, Event, PeerId, PeerInfo, Standing, listener};
 
 /// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
@@ -130,6 +131,11 @@ impl Network {
     /// Who is connected, oldest first.
     pub fn peers(&self) -> Vec<(PeerId, PeerInfo)> {
         self.hub.peers()
+    }
+
+    /// The records of the best nodes that we know, to start the next run with.
+    pub fn acquaintances(&self) -> Vec<String> {
+        self.hub.inspect(Roster::acquaintances)
     }
 
     /// The address that we listen on.

@@ -46,6 +46,11 @@ impl DataDir {
         self.0.join("pace.json")
     }
 
+    /// Where good peers are listed, for the next start.
+    pub(crate) fn peers(&self) -> PathBuf {
+        self.0.join("peers.txt")
+    }
+
     /// Where a running node clones its store for this ticket, and the file that asks it to.
     pub fn clone_paths(&self, ticket: u32) -> (PathBuf, PathBuf) {
         (self.0.join(format!("clone-{ticket}")), self.0.join(format!("clone-{ticket}.wanted")))

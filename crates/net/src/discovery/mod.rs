@@ -68,7 +68,7 @@ impl Discovery {
             hub.update(|roster, now| roster.hear(now, Sighting { holds_state: true, ..sighting }));
         }
         let discovery = Arc::new(Self { record: Mutex::new(local.clone()) });
-        let task = Task {
+        let mut task = Task {
             hub: hub.clone(),
             discovery: discovery.clone(),
             discv5,
@@ -80,6 +80,9 @@ impl Discovery {
             requests: JoinSet::new(),
             checked: HashSet::new(),
         };
+        for record in config.acquaintances.iter().filter_map(|text| text.parse().ok()) {
+            task.learn(record);
+        }
         tokio::spawn(task.run());
         Ok(discovery)
     }

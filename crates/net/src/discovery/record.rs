@@ -48,7 +48,8 @@ pub(super) fn sighting(record: &Enr) -> Option<Sighting> {
     let addr = record.tcp4_socket().map(SocketAddr::V4);
     let addr = addr.or_else(|| record.tcp6_socket().map(SocketAddr::V6))?;
     let holds_state = record.get_decodable(HOLDS_STATE) == Some(Ok(true));
-    Some(Sighting { contact: Contact::new(key, addr), sequence: record.seq(), holds_state })
+    let (contact, sequence) = (Contact::new(key, addr), record.seq());
+    Some(Sighting { record: record.to_base64(), contact, sequence, holds_state })
 }
 
 /// Whether a node at `teller` may send us to the node of `record`. A far node must not aim us at
@@ -95,7 +96,7 @@ mod tests {
         let (key, addr) = (random_key(), "127.0.0.9:7".parse().unwrap());
         let text = build(&key, addr, 5, true).to_base64();
         let record = parse_all(&[text]).unwrap().remove(0);
-        let Sighting { contact, sequence, holds_state } = sighting(&record).unwrap();
+        let Sighting { contact, sequence, holds_state, .. } = sighting(&record).unwrap();
         assert_eq!(
             (contact, sequence, holds_state),
             (Contact::new(key.public_key(), addr), 5, true)

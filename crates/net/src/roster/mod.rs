@@ -19,7 +19,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 pub use self::node::Standing;
-use self::node::{Node, Seat};
+use self::node::{Merit, Node, Seat};
 use crate::rlpx::Goodbye;
 use crate::{Contact, NodeId, PeerId};
 
@@ -29,6 +29,10 @@ const MAX_KNOWN: usize = 1024;
 /// How many peers a fed node dials. With a third of the network bad, all of them are bad for one
 /// node in half a million; and that node falls behind, gets hungry, and dials more.
 const FED_DIALS: usize = 12;
+
+/// How many nodes are handed on to the next run. After a long stop most are gone, and dialling
+/// them must leave lines free for others.
+const MAX_ACQUAINTANCES: usize = 32;
 
 /// What the roster wants done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +53,10 @@ pub(crate) struct Arrival {
 }
 
 /// What a signed record says of a node.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Sighting {
+    /// The record itself, as text.
+    pub(crate) record: String,
     pub(crate) contact: Contact,
     pub(crate) sequence: u64,
     pub(crate) holds_state: bool,
@@ -107,7 +113,7 @@ impl Roster {
     }
 
     pub(crate) fn hear(&mut self, now: Duration, sighting: Sighting) {
-        let Sighting { contact, sequence, holds_state } = sighting;
+        let Sighting { record, contact, sequence, holds_state } = sighting;
         if contact.id() == self.local {
             return;
         }
@@ -121,6 +127,7 @@ impl Roster {
             node.reputation = Standing::Unknown;
         }
         (node.contact, node.sequence, node.holds_state) = (Some(contact), sequence, holds_state);
+        node.record = Some(record);
     }
 
     /// A dial is over. It has failed unless the node was admitted meanwhile.
@@ -165,6 +172,17 @@ impl Roster {
     pub(crate) fn appetite(&self) -> usize {
         let wanted = self.wanted_dials();
         if self.hungry || self.seated.len() < wanted { wanted } else { 0 }
+    }
+
+    /// The records of the nodes that have been useful, then of peers that hold state.
+    pub(crate) fn acquaintances(&self) -> Vec<String> {
+        let is_good = |node: &&Node| match node.promise() {
+            Merit::Useful => true,
+            promise => promise == Merit::Holder && node.seat.is_some(),
+        };
+        let mut good: Vec<_> = self.nodes.values().filter(is_good).collect();
+        good.sort_by_key(|node| (Reverse(node.promise()), node.seat.is_none()));
+        good.iter().filter_map(|node| node.record.clone()).take(MAX_ACQUAINTANCES).collect()
     }
 
     pub(crate) fn standing(&self, peer: PeerId) -> Option<Standing> {

@@ -79,7 +79,8 @@ pub(super) struct Seat {
 pub(super) struct Node {
     /// Unknown for a node that has only ever dialled us.
     pub(super) contact: Option<Contact>,
-    /// The sequence number of the record that `contact` and `holds_state` come from.
+    /// The record that `contact` and `holds_state` come from, and its sequence number.
+    pub(super) record: Option<String>,
     pub(super) sequence: u64,
     pub(super) holds_state: bool,
     pub(super) is_static: bool,

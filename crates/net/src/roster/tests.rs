@@ -17,6 +17,10 @@ fn contact(n: u32) -> Contact {
     Contact::new(key.unwrap().public_key(), SocketAddr::new(Ipv4Addr::from(n).into(), 1))
 }
 
+fn sighting(n: u32) -> Sighting {
+    Sighting { record: n.to_string(), contact: contact(n), sequence: 1, holds_state: true }
+}
+
 fn number(contact: &Contact) -> u32 {
     let IpAddr::V4(ip) = contact.addr.ip() else { unreachable!() };
     ip.into()
@@ -40,7 +44,7 @@ impl World {
     fn hear(&mut self, nodes: impl IntoIterator<Item = u32>, holds_state: bool) {
         for n in nodes {
             let sequence = 1 + u64::from(holds_state);
-            self.roster.hear(self.now, Sighting { contact: contact(n), sequence, holds_state });
+            self.roster.hear(self.now, Sighting { sequence, holds_state, ..sighting(n) });
         }
     }
 
@@ -280,11 +284,19 @@ fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
 }
 
 #[test]
+fn the_next_run_is_told_of_useful_nodes_first_and_of_no_bad_ones() {
+    let mut world = World::new(10, true);
+    world.hear(0..5, true);
+    world.run(1, |n| [None, Some(Liar), Some(Useless), Some(Unknown), Some(Useful)][n as usize]);
+    assert_eq!(world.roster.acquaintances(), ["4", "3"]);
+}
+
+#[test]
 fn an_old_record_does_not_move_a_node() {
     let mut world = World::new(10, true);
     world.hear([0], true);
     let elsewhere = Contact { addr: contact(9).addr, ..contact(0) };
-    world.roster.hear(world.now, Sighting { contact: elsewhere, sequence: 1, holds_state: true });
+    world.roster.hear(world.now, Sighting { contact: elsewhere, ..sighting(0) });
     assert_eq!(world.roster.poll(world.now), [Action::Dial(contact(0))]);
 }
 

@@ -29,6 +29,20 @@ fn a_joiner_finds_every_server_from_one_bootnode_and_again_after_a_restart() {
 }
 
 #[test]
+fn one_acquaintance_leads_back_to_the_network_when_the_bootnode_is_gone() {
+    let mut servers = servers(8);
+    let bootnodes = vec![servers[0].network.enr()];
+    let first = Node::start(Config { bootnodes: bootnodes.clone(), ..config() });
+    until("it knows every server", || first.network.acquaintances().len() == servers.len());
+    let survivor = first.network.acquaintances().into_iter().find(|it| *it != bootnodes[0]);
+    drop((first, servers.remove(0)));
+
+    let acquaintances = vec!["enr:damaged".to_owned(), survivor.unwrap()];
+    let second = Node::start(Config { bootnodes, acquaintances, ..config() });
+    until("it has the others", || second.network.peers().len() == servers.len());
+}
+
+#[test]
 fn a_joiner_with_three_slots_swaps_useless_peers_until_it_has_seen_every_server() {
     let servers = servers(10);
     let bootnodes = vec![servers[0].network.enr()];

@@ -6,8 +6,9 @@
 //!    └───requests──▶ server (a fair queue, and readers of the store) ──▶ net
 //! ```
 //!
-//! Only the keeper ever writes to the disk, so a stalled one holds up neither peers nor `/status`.
+//! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor `/status`.
 
+mod acquaintances;
 mod folder;
 mod keeper;
 mod pump;
@@ -98,6 +99,7 @@ impl Node {
             max_peers: settings.max_peers.into(),
             bootnodes: network.bootnodes.clone(),
             static_peers: [&network.static_peers[..], &settings.peers].concat(),
+            acquaintances: acquaintances::load(&datadir.peers()),
             download_rate: settings.download_rate,
             upload_rate: settings.serving_rate,
             hungry: !opened.as_ref().is_ok_and(|store| store.head().is_some()),
@@ -110,6 +112,8 @@ impl Node {
             Self { network: Arc::new(network), net, shared, server, threads: Mutex::default() };
         node.spawn("keeper", move |shared, _| keeper::run(&shared, &folder, opened))?;
         node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine, &input_queue))?;
+        let peers = datadir.peers();
+        node.spawn("peers", move |shared, net| acquaintances::keep(&peers, &shared, &net))?;
         for _ in 0..server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(&net))?;
@@ -142,6 +146,7 @@ impl Node {
         self.server.wake_all();
         self.net.stop();
         for thread in self.threads.lock().drain(..) {
+            thread.thread().unpark();
             thread.join().ok();
         }
     }

@@ -1,0 +1,46 @@
+//! Keeps a list of good peers on disk, so that a restart does not depend on the bootnodes.
+//!
+//! The list is only a hint. Its records are signed, one that is damaged is skipped, and a failure
+//! to read or write it is no failure of the node.
+
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use larkspur_net::Network;
+
+use super::shared::Shared;
+
+/// The first peers are connected by then, so even a node that is killed early has a list.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+
+/// The pause doubles up to this. Good peers change slowly.
+const LAST_PAUSE: Duration = Duration::from_secs(60);
+
+pub(super) fn load(path: &Path) -> Vec<String> {
+    let bytes = fs::read(path).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).lines().map(str::to_owned).collect()
+}
+
+/// Saves the list whenever it has changed, until the node stops and unparks this thread.
+pub(super) fn keep(path: &Path, shared: &Shared, net: &Network) {
+    let (mut pause, mut saved) = (FIRST_PAUSE, Vec::new());
+    loop {
+        thread::park_timeout(pause);
+        if shared.is_stopping() {
+            return;
+        }
+        pause = (2 * pause).min(LAST_PAUSE);
+        let records = net.acquaintances();
+        // A node that is cut off keeps the list that it had.
+        if !records.is_empty() && records != saved && save(path, &records).is_ok() {
+            saved = records;
+        }
+    }
+}
+
+fn save(path: &Path, records: &[String]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, records.join("\n") + "\n")?;
+    fs::rename(draft, path)
+}
