@@ -215,17 +215,14 @@ impl Store {
     /// Makes the current view readable as `header`'s root.
     pub(crate) fn hold(&mut self, header: TrustedHeader) {
         let mut published = self.reader.published.write();
-        // Peers and clients are told only the first and last number held, so the window has no
-        // gaps. Signed headers are final; a root source's must be seen to build on the last.
+        // Signed headers are final. A root source's may be reorganised away, so the roots before
+        // one of those are kept only if it is seen to build on them.
         let is_final = !header.signed().signatures.is_empty();
-        let follows = published.held.back().is_some_and(|(last, _)| match is_final {
-            true => header.number.checked_sub(1) == Some(last.number),
-            false => last.hash() == header.parent,
-        });
+        let follows = published.held.back().is_some_and(|(last, _)| last.hash() == header.parent);
         let oldest =
             header.number.saturating_sub(u64::from(self.options.retained_roots).max(1) - 1);
         let stays = |(old, _): &(TrustedHeader, View)| {
-            follows && (oldest..header.number).contains(&old.number)
+            (is_final || follows) && (oldest..header.number).contains(&old.number)
         };
         let expired: VecDeque<_>;
         (published.held, expired) = published.held.drain(..).partition(stays);

@@ -2,7 +2,6 @@
 
 mod world;
 
-use larkspur_chain::{Network, SecretKey, SignedHeader, address_of};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{Span, Tree};
 use rand::Rng;
@@ -34,21 +33,6 @@ fn every_held_root_reads_as_the_model_does_while_blocks_fold_and_the_store_reope
             }
             store.audit(|_| {}).unwrap();
         }
-    }
-}
-
-#[test]
-fn the_window_of_signed_roots_has_no_gaps() {
-    let (mut world, dir) = (World::new(0), tempfile::tempdir().unwrap());
-    let mut store = world.import(dir.path(), options());
-    let key = SecretKey::from_secret_bytes([1; 32]).unwrap();
-    let mut network = Network::parse("id = 0\nroot_interval = '1s'\nretained_roots = 6").unwrap();
-    network.validators.push(address_of(&key));
-    for (count, held) in [(1, 2), (1, 3), (2, 1), (1, 2)] {
-        let blocks: Vec<_> = (0..count).map(|_| world.block()).collect();
-        let header = network.trust(SignedHeader::sign(*world.header(), &[key])).unwrap();
-        store.commit(store.prepare(&blocks).unwrap(), header).unwrap();
-        assert_eq!(store.reader().held().len(), held);
     }
 }
 
