@@ -40,3 +40,9 @@ without lark/1.
 hashes and lose nothing. Contract code on a real network does compress, and travels whole; the lab's
 code is random, so that loss was not measured. A frame's size is in the clear, which an observer of
 the standard frames could already tell from the packets.
+
+**Tried afterwards, and dropped: waking less often.** On `standard.toml` (scale 0.05, all 50 peers
+honest) replies arrive in pieces of 12 KB, and the joiner's network threads cost about 1.6 ns a byte,
+not 0.5. Setting `SO_RCVLOWAT` to the rest of the frame took them from 951, 803 and 697 ms to 763, 631
+and 658 ms, in alternate runs on a heavily loaded machine. That is 2% of the joiner's 6 to 8 s. It needs
+`unsafe`, and a timer so that a slow connection still shows signs of life, so it was not kept.
