@@ -11,6 +11,8 @@ mod gappy;
 mod garbage;
 mod leech;
 mod replica;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

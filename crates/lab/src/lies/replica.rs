@@ -79,7 +79,9 @@ impl Replica {
         }
         let prepared = self.store.prepare(&[block])?;
         let own = Header { root: prepared.root(), block_hash: keccak256(&bytes), ..**header };
-        let held = if forging { TrustedHeader::vouched(own, own.hash()) } else { header.clone() };
+        // Under the real hash, so that the store sees the next header build on it, and keeps it.
+        let held =
+            if forging { TrustedHeader::vouched(own, header.hash()) } else { header.clone() };
         self.store.commit(prepared, held)?;
         self.hear(header);
         self.recent.push_back((SignedHeader { header: own, ..header.signed().clone() }, bytes));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_store::{Options, Store};
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 
 use super::Dice;
 use super::memory::{Image, Memory};
@@ -25,6 +25,9 @@ pub(crate) struct Chain {
     pub(crate) headers: Vec<TrustedHeader>,
     /// Every account that has ever been deleted.
     pub(crate) departed: BTreeSet<B256>,
+    /// The newest header as a root source tells it: unsigned, and perhaps under another number.
+    pub(crate) vouched: TrustedHeader,
+    reorganises: bool,
     shape: Shape,
     /// Its own, so that the blocks do not depend on what the nodes do.
     dice: Dice,
@@ -62,19 +65,26 @@ impl Chain {
         };
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
-        let (states, headers, shape) = (vec![state], vec![first], setup.shape);
         Self {
             network,
-            states,
-            headers,
+            states: vec![state],
+            headers: vec![first.clone()],
             departed: BTreeSet::new(),
-            shape,
+            vouched: first,
+            reorganises: setup.reorganises,
+            shape: setup.shape,
             dice,
             key,
             honest,
             stale,
             forged,
         }
+    }
+
+    /// The state that `header` stands for, if the chain or its root source made that header.
+    pub(crate) fn state_of(&self, header: &TrustedHeader) -> Option<&State> {
+        let same = |real: &TrustedHeader| (real.hash(), real.root) == (header.hash(), header.root);
+        self.headers.iter().rposition(same).map(|number| &self.states[number])
     }
 
     pub(crate) fn head(&self) -> &TrustedHeader {
@@ -112,8 +122,21 @@ impl Chain {
             forged.follow(&header, bytes, true).expect("a forged block can be applied");
         }
         self.stale.hear(&header);
+        self.vouch(&header, calm);
         self.states.push(state);
         self.headers.push(header);
+    }
+
+    /// A source that reorganises now and then steps back, aside or ahead, to a block whose parent
+    /// it has never named.
+    fn vouch(&mut self, real: &TrustedHeader, calm: bool) {
+        let number = self.vouched.number + 1;
+        let mut header = Header { number, block_hash: B256::ZERO, ..**real };
+        if self.reorganises && !calm && self.dice.random_ratio(1, 4) {
+            header.number = number.saturating_add_signed(self.dice.random_range(-3..3));
+            header.parent = B256::ZERO;
+        }
+        self.vouched = TrustedHeader::vouched(header, real.hash());
     }
 }
 

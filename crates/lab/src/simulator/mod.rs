@@ -15,6 +15,8 @@ mod peer;
 mod promises;
 pub(crate) mod setup;
 mod state;
+#[cfg(test)]
+mod tests;
 mod world;
 
 use std::collections::BTreeMap;

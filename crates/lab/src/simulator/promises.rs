@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use super::Dice;
 use super::chain::Chain;
 use super::memory::Memory;
+use super::state::State;
 use crate::scenario::Behaviour;
 
 /// Why a run has failed.
@@ -44,18 +45,19 @@ fn leaves(view: &View, tree: Tree) -> Result<Leaves, Violation> {
     Ok(leaves)
 }
 
-/// Promise 2: a held header is one of the chain's.
-pub(super) fn is_real(header: &TrustedHeader, chain: &Chain) -> Verdict {
-    let real = chain.headers.get(header.number as usize);
-    promise(2, real.is_some_and(|real| real.root == header.root), || format!("it holds {header:?}"))
+/// Promise 2: a held header is one of the chain's. Returns its state.
+pub(super) fn is_real<'a>(
+    header: &TrustedHeader,
+    chain: &'a Chain,
+) -> Result<&'a State, Violation> {
+    chain.state_of(header).ok_or_else(|| Violation::Promise(2, format!("it holds {header:?}")))
 }
 
 /// Promise 1: a held root reads exactly as the chain's state of that number, and has nothing more.
 pub(super) fn reads_truly(reader: &Reader, header: &TrustedHeader, chain: &Chain) -> Verdict {
-    is_real(header, chain)?;
-    let number = header.number as usize;
+    let (state, number) = (is_real(header, chain)?, header.number);
     let wrong = |what: &str, key: &B256| format!("at root {number}, {what} of {key} is wrong");
-    let (state, view) = (&chain.states[number], reader.at(&header.root));
+    let view = reader.at(&header.root);
     let view = view.ok_or_else(|| Violation::Promise(1, wrong("the view", &header.root)))?;
     let accounts = leaves(&view, Tree::Accounts)?;
     promise(1, accounts.keys().iter().eq(state.0.keys()), || wrong("the list", &header.root))?;
@@ -77,7 +79,7 @@ pub(super) fn is_stored(disk: &Memory, options: &Options, root: B256, chain: &Ch
     let header = store.audit(|_| {})?.header;
     promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))?;
     reads_truly(&store.reader(), &header, chain)?;
-    let oracle = chain.states[header.number as usize].root();
+    let oracle = is_real(&header, chain)?.root();
     promise(1, oracle == root, || format!("root {} is not alloy-trie's", header.number))
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Setup {
     pub(crate) root_interval: Duration,
     /// Whether joiners get unsigned headers from a root source, and so must heal to every root.
     pub(crate) root_source: bool,
+    /// Whether that source renumbers its blocks. Peers then speak only snap/1, which has no numbers.
+    pub(crate) reorganises: bool,
     pub(crate) store: Options,
     pub(crate) checkpoint_bytes: usize,
     pub(crate) checkpoint_interval: Duration,
@@ -112,11 +114,12 @@ impl Setup {
             (0..spread(1..3, dice)).map(|_| calm.mul_f64(dice.random::<f64>() / 2.0)).collect();
         let peers = 0..spread(1..12, dice);
         let most_request_bytes = spread(400..40_000, dice) as usize;
-        Self {
+        let mut setup = Self {
             seed,
             shape: Shape::draw(dice),
             root_interval: millis(500..2_000, dice),
             root_source: dice.random_ratio(1, 10),
+            reorganises: seed.is_multiple_of(2),
             store: Options {
                 network: NETWORK_ID,
                 retained_roots,
@@ -134,7 +137,18 @@ impl Setup {
             faults: (1..spread(1..12, dice)).map(|_| Fault::draw(&joiners, calm, dice)).collect(),
             joiners,
             calm,
+        };
+        setup.reorganises &= setup.root_source;
+        setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
+        // One state in 32 is large enough for kept branches under kept branches in both kinds of tree.
+        if dice.random_ratio(1, 32) {
+            setup.shape.accounts += 2_500;
+            setup.shape.giant_slots += 2_500;
+            // Or nearly all of the traffic would be proofs.
+            setup.most_request_bytes += 4_000;
+            setup.checkpoint_bytes += 100_000;
         }
+        setup
     }
 }
 

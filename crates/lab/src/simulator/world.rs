@@ -7,7 +7,6 @@ use std::fmt;
 use std::hash::{DefaultHasher, Hash};
 use std::time::Duration;
 
-use larkspur_chain::{Header, TrustedHeader};
 use larkspur_sync::{Action, Event, PeerId, TICK};
 use larkspur_wire::Raw;
 use rand::seq::IndexedRandom;
@@ -23,8 +22,8 @@ use super::setup::Setup;
 use super::{Dice, Tally};
 use crate::lies::Act;
 
-/// How long after the calm every joiner must be synced. The slowest of the first 100,000 seeds
-/// that passes is far below it; a stuck one would never get there.
+/// How long after the calm every joiner must be synced: several times what the largest state takes
+/// on the slowest link.
 const PATIENCE: Duration = Duration::from_secs(600);
 
 /// A run ends when every joiner has been seen synced at this many roots that were made in the calm.
@@ -99,12 +98,12 @@ impl World {
         };
         world.after(Duration::ZERO, Happening::Pester);
         world.after(Duration::ZERO, Happening::Block);
-        for (joiner, start) in world.setup.joiners.clone().into_iter().enumerate() {
-            world.after(start, Happening::Think { joiner, tick: true });
-        }
         for (index, fault) in world.setup.faults.clone().into_iter().enumerate() {
             world.after(fault.at / 2, Happening::Remember(index));
             world.after(fault.at, Happening::Strike(index));
+        }
+        for (joiner, start) in world.setup.joiners.clone().into_iter().enumerate() {
+            world.after(start, Happening::Think { joiner, tick: true });
         }
         world
     }
@@ -194,9 +193,7 @@ impl World {
     /// Has the root source, if there is one, tell a joiner of the newest header.
     fn vouch(&mut self, joiner: usize) {
         if self.setup.root_source {
-            let head = self.chain.head();
-            let header = Header { block_hash: Default::default(), ..**head };
-            self.tell(joiner, Event::Header(TrustedHeader::vouched(header, head.hash()), None));
+            self.tell(joiner, Event::Header(self.chain.vouched.clone(), None));
         }
     }
 
