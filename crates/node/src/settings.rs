@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use clap::{Parser, value_parser};
 use larkspur_net::Contact;
+use larkspur_sync::RollForward;
+use serde::Deserialize;
+use serde::de::IntoDeserializer;
 use ureq::http::Uri;
 
 use crate::units;
@@ -71,6 +74,15 @@ pub struct Settings {
     #[arg(value_parser = |text: &str| units::parse_size(text, MIN_MEMORY_BYTES))]
     pub memory_bytes: u64,
 
+    /// When to apply blocks to a download that is not whole yet, so that less has to be healed:
+    /// `never`, once healing is `outrun` by the chain, or `always`
+    #[arg(long, value_name = "WHEN", default_value = "outrun", value_parser = parse_roll_forward)]
+    pub roll_forward: RollForward,
+
+    /// Ask every peer for snap/1's ranges, even one that offers lark/1's smaller ones
+    #[arg(long)]
+    pub plain_snap: bool,
+
     /// Append one line of JSON to this file for each state request served
     #[arg(long, value_name = "FILE")]
     pub request_log: Option<PathBuf>,
@@ -85,6 +97,10 @@ const MIN_MEMORY_BYTES: u64 = 256 << 20;
 fn parse_url(text: &str) -> Result<Uri, &'static str> {
     let url = text.parse::<Uri>().ok().filter(|url| url.scheme_str() == Some("http"));
     url.ok_or("expected a URL such as http://127.0.0.1:8545; https needs a proxy")
+}
+
+fn parse_roll_forward(text: &str) -> Result<RollForward, serde::de::value::Error> {
+    RollForward::deserialize(text.into_deserializer())
 }
 
 impl Default for Settings {

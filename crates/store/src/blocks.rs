@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{AccountState, Block, TrustedHeader};
-use larkspur_trie::{Account, EMPTY_ROOT, Tree};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Tree};
 
 use crate::changes::Changes;
+use crate::ingest::Touched;
 use crate::keys::Position;
 use crate::rehash::{Patch, in_chunks, rehash};
 use crate::{Batch, Error, Result, Store};
@@ -18,11 +19,11 @@ use crate::{Batch, Error, Result, Store};
 #[derive(Debug)]
 pub struct Prepared {
     base: B256,
-    root: B256,
-    changes: Changes,
-    codes: Vec<Bytes>,
-    /// The code that the changed accounts name.
-    named: Vec<B256>,
+    pub(crate) root: B256,
+    pub(crate) changes: Changes,
+    pub(crate) codes: Vec<Bytes>,
+    /// The changed accounts that name code, or that had a debt.
+    pub(crate) accounts: BTreeMap<B256, Touched>,
 }
 
 impl Prepared {
@@ -34,50 +35,63 @@ impl Prepared {
 
 impl Store {
     /// Works out consecutive blocks as one step, in which each touched node is hashed once.
+    /// Changes to parts of the state that have not been downloaded are left out.
     pub fn prepare(&self, blocks: &[Block]) -> Result<Prepared> {
-        if !self.debts.open.is_empty() {
-            return Err(Error::NotWhole(self.meta.root));
-        }
-        let mut changes = Changes::default();
-        let mut states = BTreeMap::new();
-        for change in blocks.iter().flat_map(|block| &block.accounts) {
-            if change.wipe || change.state.is_none() {
-                changes.wipe(change.key);
-            }
-            let at = |key: &B256| Position { tree: Tree::Storage(change.key), key: *key };
-            changes
-                .leaves
-                .extend(change.slots.iter().map(|(key, value)| (at(key), value.to_vec())));
-            states.insert(change.key, change.state);
-        }
+        let (mut changes, states) = self.merge(blocks);
         let patches = changes.patches();
         let roots = rehash(&self.view, &patches, &mut changes.branches)?;
         let roots: BTreeMap<_, _> = patches.iter().map(|patch| patch.tree).zip(roots).collect();
-
-        let states: Vec<_> = states.into_iter().collect();
         let old_roots = self.old_storage_roots(&states, &roots, blocks.len() > 1)?;
-        let (mut accounts, mut named) = (Patch::new(Tree::Accounts), Vec::new());
+
+        let (mut patch, mut accounts) = (Patch::new(Tree::Accounts), BTreeMap::new());
         for ((key, state), old_root) in states.into_iter().zip(old_roots) {
+            let (wiped, debt) = (changes.wipes.contains(&key), self.debts.open.get(&key));
             // Most deleted accounts never had storage, and a wipe is dear to remember and fold.
             if old_root == Some(EMPTY_ROOT) {
                 changes.wipes.remove(&key);
             }
-            let unchanged = old_root.filter(|_| !changes.wipes.contains(&key));
-            let storage_root =
-                roots.get(&Tree::Storage(key)).copied().or(unchanged).unwrap_or(EMPTY_ROOT);
+            let new_root = roots.get(&Tree::Storage(key)).copied();
+            let local_root = new_root.or(old_root.filter(|_| !wiped)).unwrap_or(EMPTY_ROOT);
+            let mut touched = Touched::gone(local_root);
             let slim = state.map_or(Vec::new(), |AccountState { nonce, balance, code_hash }| {
-                named.push(code_hash);
+                // The root of storage that is only partly here cannot be computed.
+                let owed = debt.filter(|debt| debt.owes_storage() && !wiped);
+                let storage_root = owed.map_or(local_root, |debt| debt.storage_root);
+                (touched.storage_root, touched.code_hash) = (storage_root, code_hash);
                 Account { nonce, balance, storage_root, code_hash }.slim()
             });
-            accounts.set(key, &slim);
+            patch.set(key, &slim);
             changes.leaves.insert(Position { tree: Tree::Accounts, key }, slim);
+            if debt.is_some() || touched.code_hash != EMPTY_CODE {
+                accounts.insert(key, touched);
+            }
         }
-        let root = rehash(&self.view, &[accounts], &mut changes.branches)?[0];
+        let root = rehash(&self.view, &[patch], &mut changes.branches)?[0];
         let codes = blocks.iter().flat_map(|block| block.codes.iter().cloned()).collect();
-        Ok(Prepared { base: self.meta.root, root, changes, codes, named })
+        Ok(Prepared { base: self.meta.root, root, changes, codes, accounts })
     }
 
-    /// The storage root that each account has now, except where its slots have given it a new one.
+    /// What the blocks do to storage, and what each changed account ends up as.
+    fn merge(&self, blocks: &[Block]) -> (Changes, Vec<(B256, Option<AccountState>)>) {
+        let (mut changes, mut states) = (Changes::default(), BTreeMap::new());
+        let all = blocks.iter().flat_map(|block| &block.accounts);
+        for change in all.filter(|change| !self.meta.gaps.contains(&change.key)) {
+            if change.wipe || change.state.is_none() {
+                changes.wipe(change.key);
+            }
+            let debt =
+                self.debts.open.get(&change.key).filter(|_| !changes.wipes.contains(&change.key));
+            let here = |(key, _): &(&B256, _)| debt.is_none_or(|debt| !debt.gaps.contains(key));
+            for (key, value) in change.slots.iter().filter(here) {
+                let at = Position { tree: Tree::Storage(change.key), key: *key };
+                changes.leaves.insert(at, value.to_vec());
+            }
+            states.insert(change.key, change.state);
+        }
+        (changes, states.into_iter().collect())
+    }
+
+    /// The root of the slots that each account has now, except where the blocks give it a new one.
     fn old_storage_roots(
         &self,
         states: &[(B256, Option<AccountState>)],
@@ -86,9 +100,10 @@ impl Store {
     ) -> Result<Vec<Option<B256>>> {
         let chunks = in_chunks(states, parallel, |states| {
             let mut cursor = self.view.cursor();
-            let old_root = |(key, _): &(B256, _)| match new.contains_key(&Tree::Storage(*key)) {
-                true => Ok(None),
-                false => Ok(Some(cursor.account(key)?.unwrap_or_default().storage_root)),
+            let old_root = |(key, _): &(B256, _)| match self.debts.open.get(key) {
+                _ if new.contains_key(&Tree::Storage(*key)) => Ok(None),
+                Some(debt) => Ok(Some(debt.local_root)),
+                None => Ok(Some(cursor.account(key)?.unwrap_or_default().storage_root)),
             };
             states.iter().map(old_root).collect::<Result<Vec<_>>>()
         })?;
@@ -99,14 +114,15 @@ impl Store {
     ///
     /// Fails with [`Error::NotWhole`], and changes nothing, if they do not give all of that root.
     pub fn commit(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
-        let Prepared { base, root, changes, codes, named } = prepared;
+        let Prepared { base, root, changes, codes, accounts } = prepared;
         if root != header.root || self.head().is_none_or(|head| head.root != base) {
             return Err(Error::NotWhole(header.root));
         }
         let codes: BTreeMap<_, _> =
             codes.into_iter().map(|code| (keccak256(&code), code)).collect();
         let disk = self.reader.disk.snapshot();
-        for hash in named.into_iter().filter(|hash| !codes.contains_key(hash)) {
+        let named = accounts.values().map(|account| account.code_hash);
+        for hash in named.filter(|hash| !codes.contains_key(hash)) {
             if self.debts.missing(hash, &*disk)?.is_some() {
                 return Err(Error::NotWhole(header.root));
             }

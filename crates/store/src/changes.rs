@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::B256;
 use larkspur_trie::{Branch, Malformed, Path, Span, Tree};
 
-use crate::keys::{Position, put_tree, take_hash, take_tree};
+use crate::keys::{Position, branch_key, put_tree, take_hash, take_tree};
+use crate::{Column, Op};
 
 /// What a block or a heal changes. Wipes come first, then leaves.
 #[derive(Debug, Default)]
@@ -21,10 +22,11 @@ pub(crate) struct Changes {
 #[derive(Debug)]
 pub(crate) struct BranchChange {
     pub tree: Tree,
-    /// Without children if it is gone.
-    pub branch: Branch,
-    /// The children that changed.
-    pub mask: u16,
+    pub path: Path,
+    /// All its children, encoded; nothing if it is gone.
+    pub record: Option<Vec<u8>>,
+    /// The children that changed, encoded.
+    pub patch: Vec<u8>,
 }
 
 /// In the log, in place of a value's length: the start of a tree, and of a tree that is wiped.
@@ -79,7 +81,18 @@ impl Changes {
 }
 
 impl BranchChange {
-    pub(crate) fn place(&self) -> (Tree, Path) {
-        (self.tree, self.branch.path)
+    /// The change to `branch`, which has no children if it is gone, in the children of `mask`.
+    pub(crate) fn new(tree: Tree, branch: &Branch, mask: u16) -> Self {
+        let record = branch.subtrees().next().map(|_| branch.encode(Branch::ALL));
+        Self { tree, path: branch.path, record, patch: branch.encode(mask) }
+    }
+
+    /// The step that makes it on disk.
+    pub(crate) fn into_op(self) -> Op {
+        let key = branch_key(self.tree, &self.path);
+        match self.record {
+            Some(record) => Op::Put(Column::Branches, key, record),
+            None => Op::Delete(Column::Branches, key),
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::B256;
 use larkspur_trie::{Branch, Path, Span, Tree};
 
+use crate::changes::BranchChange;
 use crate::deltas::DeltaCursor;
 use crate::keys::{Position, branch_key, branches_end};
 use crate::pages::PageCursor;
@@ -62,7 +63,8 @@ impl Store {
         }
         let branches: Vec<(Tree, Path)> = view.recent.branches.read().keys().copied().collect();
         for (tree, path) in branches {
-            batch.push(put_branch(tree, &view.branch(tree, path)?.unwrap_or(Branch::empty(path))));
+            let branch = view.branch(tree, path)?.unwrap_or_else(|| Branch::empty(path));
+            batch.push(BranchChange::new(tree, &branch, 0).into_op());
         }
         let records = 0..std::mem::take(&mut self.log).records;
         batch.extend(records.map(|record| Op::Delete(Column::Log, record.to_be_bytes().into())));
@@ -71,15 +73,6 @@ impl Store {
         let batch = rewrite_crowded(&*self.view.snapshot, &samples, self.options.page_bytes)?;
         self.write_straight(batch)?;
         self.reader.disk.checkpoint()
-    }
-}
-
-/// Stores a branch, or deletes it if it has no children.
-pub(crate) fn put_branch(tree: Tree, branch: &Branch) -> Op {
-    let key = branch_key(tree, &branch.path);
-    match branch.subtrees().next() {
-        Some(_) => Op::Put(Column::Branches, key, branch.encode(Branch::ALL)),
-        None => Op::Delete(Column::Branches, key),
     }
 }
 

@@ -26,6 +26,13 @@ impl Gaps {
         self.0.is_empty()
     }
 
+    /// Whether it has `key`.
+    pub fn contains(&self, key: &B256) -> bool {
+        self.0
+            .get(self.0.partition_point(|gap| gap.last < *key))
+            .is_some_and(|gap| gap.first <= *key)
+    }
+
     /// The share of all keys that it has.
     pub fn share(&self) -> f64 {
         self.0.iter().map(Span::share).sum()

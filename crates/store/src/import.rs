@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_trie::{Account, EMPTY_ROOT, Kind, Leaves, Span, Tree};
 
-use crate::fold::put_branch;
+use crate::changes::BranchChange;
 use crate::pages::PageBuilder;
 use crate::rehash::{Patch, rehash};
 use crate::{Batch, Debt, Error, Gaps, Result, Store};
@@ -129,7 +129,7 @@ impl Import<'_> {
             }
             pages.end_page(&mut batch);
         }
-        batch.extend(branches.iter().map(|change| put_branch(change.tree, &change.branch)));
+        batch.extend(branches.into_iter().map(BranchChange::into_op));
         self.store.meta.stored_bytes += std::mem::take(&mut self.bytes) as u64;
         self.store.write_straight(batch)
     }

@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
+use larkspur_chain::Block;
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree};
 
-use crate::changes::Changes;
-use crate::fold::{delete_branches, put_branch};
+use crate::changes::{BranchChange, Changes};
+use crate::fold::delete_branches;
 use crate::keys::Position;
 use crate::rehash::{Patch, rehash};
 use crate::rewrite::Rewriter;
-use crate::{Batch, Column, Cursor, Debt, Op, Result, Store, View};
+use crate::{Batch, Column, Cursor, Debt, Op, Prepared, Result, Store, View};
 
 /// What a write did.
 #[derive(Debug)]
@@ -41,9 +42,9 @@ pub struct DebtChange {
 
 /// An account whose debt has to be worked out again. One that is gone names nothing.
 #[derive(Debug)]
-struct Touched {
-    storage_root: B256,
-    code_hash: B256,
+pub(crate) struct Touched {
+    pub storage_root: B256,
+    pub code_hash: B256,
     local_root: B256,
     proven: bool,
     /// The spans of its storage that were written.
@@ -51,7 +52,7 @@ struct Touched {
 }
 
 impl Touched {
-    fn gone(local_root: B256) -> Self {
+    pub(crate) fn gone(local_root: B256) -> Self {
         let (storage_root, code_hash) = (EMPTY_ROOT, EMPTY_CODE);
         Self { storage_root, code_hash, local_root, proven: false, filled: Vec::new() }
     }
@@ -97,6 +98,26 @@ impl Store {
                 ),
             }
         }
+        self.carry_out(proven, plan)
+    }
+
+    /// Applies blocks to whatever parts of the state are here, so that they need not be healed.
+    ///
+    /// Nothing is checked against a root, and nothing needs to be: every hash is still computed from
+    /// the stored leaves, so whatever this leaves wrong, healing finds.
+    pub fn roll_forward(&mut self, blocks: &[Block]) -> Result<Written> {
+        if self.is_logging() && self.log.memory_bytes > self.options.fold_bytes {
+            self.let_go()?;
+        }
+        let Prepared { root, changes, codes, accounts, .. } = self.prepare(blocks)?;
+        self.meta.root = root;
+        self.carry_out(
+            &Proven::from_codes(codes),
+            Plan { touched: accounts, changes, ..Plan::default() },
+        )
+    }
+
+    fn carry_out(&mut self, proven: &Proven, mut plan: Plan<'_>) -> Result<Written> {
         let mut batch = Batch::new();
         let debts = self.settle(proven, &mut plan, &mut batch)?;
         plan.filled.iter().for_each(|span| self.meta.gaps.remove(*span));
@@ -303,7 +324,7 @@ impl Store {
         batch.extend(
             leaves.into_iter().map(|(at, value)| Op::Put(Column::Deltas, at.to_bytes(), value)),
         );
-        batch.extend(branches.iter().map(|change| put_branch(change.tree, &change.branch)));
+        batch.extend(branches.into_iter().map(BranchChange::into_op));
         Ok(())
     }
 }

@@ -9,7 +9,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{Branch, Malformed, Path, Tree};
 use parking_lot::RwLock;
 
-use crate::changes::Changes;
+use crate::changes::{BranchChange, Changes};
 use crate::keys::Position;
 
 /// Version zero is the disk itself.
@@ -37,9 +37,8 @@ impl Recent {
         for (at, value) in &changes.leaves {
             bytes += self.leaves.write().entry(*at).or_default().push(version, value);
         }
-        for change in &changes.branches {
-            let patch = change.branch.encode(change.mask);
-            bytes += self.branches.write().entry(change.place()).or_default().push(version, &patch);
+        for BranchChange { tree, path, patch, .. } in &changes.branches {
+            bytes += self.branches.write().entry((*tree, *path)).or_default().push(version, patch);
         }
         bytes
     }

@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Branch, Hashed, Hasher, Leaves, Parts, Path, Span, Subtree, Tree, precedes};
+use larkspur_trie::{
+    Branch, EMPTY_ROOT, Hashed, Hasher, Leaves, NodeRef, Parts, Path, Span, Subtree, Tree, precedes,
+};
 use rayon::prelude::*;
 
 use crate::changes::{BranchChange, Changes};
@@ -17,8 +19,12 @@ use crate::{Cursor, Result, View};
 /// than it saves time on an ordinary block.
 const PARALLEL_SPANS: usize = 4096;
 
-/// Trees, or small subtrees of one, that one thread takes at a time.
+/// Trees that are hashed together, and that one thread takes at a time.
 const CHUNK: usize = 128;
+
+/// A patch with more spans is divided among the children of its top branch. What is hashed at once
+/// then stays near a megabyte, within the processor's cache, however large the change.
+const DIVIDE_SPANS: usize = 256;
 
 /// A change to one tree: all old leaves in `spans` go, and `leaves` and `subtrees` come.
 /// Every list ascends, and what comes lies inside the spans.
@@ -47,6 +53,19 @@ impl Patch {
         }
         let last = patches.len() - 1;
         &mut patches[last]
+    }
+
+    /// Its spans and leaves under `path`.
+    fn under(&self, path: &Path) -> Self {
+        let keys = self.leaves.keys();
+        let from = keys.partition_point(|key| precedes(key, path.first_key()));
+        let at = from..from + keys[from..].partition_point(|key| path.covers(key));
+        let leaves = self.leaves.slice(at).map(|(key, value)| (*key, value)).collect();
+        Self {
+            spans: overlapping(&self.spans, path.span()).to_vec(),
+            leaves,
+            ..Self::new(self.tree)
+        }
     }
 
     /// Sets one leaf, or deletes it if `value` is empty.
@@ -80,8 +99,10 @@ pub(crate) fn rehash(
     let parallel = patches.iter().map(|patch| patch.spans.len()).sum::<usize>() >= PARALLEL_SPANS;
     let mut roots = Vec::with_capacity(patches.len());
     for chunk in in_chunks(patches, parallel, |chunk| rehash_together(view, chunk, parallel))? {
-        roots.extend(chunk.0);
-        branches.extend(chunk.1);
+        for Rehashed { top, changes } in chunk {
+            roots.push(top.map_or(EMPTY_ROOT, |top| top.hash()));
+            branches.extend(changes);
+        }
     }
     Ok(roots)
 }
@@ -98,41 +119,110 @@ pub(crate) fn in_chunks<T: Sync, R: Send>(
     }
 }
 
-fn rehash_together(
-    view: &View,
-    patches: &[Patch],
-    parallel: bool,
-) -> Result<(Vec<B256>, Vec<BranchChange>)> {
+/// A tree or subtree after its patch.
+#[derive(Default)]
+struct Rehashed {
+    top: Option<NodeRef>,
+    changes: Vec<BranchChange>,
+}
+
+fn rehash_together(view: &View, patches: &[Patch], parallel: bool) -> Result<Vec<Rehashed>> {
     let (mut cursor, mut hasher) = (view.cursor(), Hasher::default());
-    let mut replaced = Vec::with_capacity(patches.len());
+    let mut added = Vec::with_capacity(patches.len());
     for patch in patches {
-        let mut old = Old::default();
-        if !patch.from_nothing {
-            match view.branch(patch.tree, Path::ROOT)? {
-                Some(root) => old.gather(view, patch.tree, root, &patch.spans)?,
-                None => old.small.push(Path::ROOT),
-            }
-        }
-        let leaves = match parallel && old.small.len() > CHUNK {
-            true => in_chunks(&old.small, true, |some| {
-                Ok(vec![survivors(&mut view.cursor(), patch, some)?])
-            })?
-            .concat(),
-            false => vec![survivors(&mut cursor, patch, &old.small)?],
-        };
-        let leaves = merge(leaves.iter().flat_map(Leaves::iter), &patch.leaves);
-        old.subtrees.extend(&patch.subtrees);
-        old.subtrees.sort_by_key(|subtree| subtree.path);
-        hasher.add(Parts { subtrees: &old.subtrees, ..Parts::of(patch.tree.kind(), &leaves) }, 0);
-        replaced.push(old.branches);
+        let root = if patch.from_nothing { None } else { view.branch(patch.tree, Path::ROOT)? };
+        added.push(add(&mut cursor, patch, root, &mut hasher, parallel)?);
     }
     let hashed = hasher.finish();
-    let mut changes = Vec::new();
-    for (index, (patch, old)) in patches.iter().zip(replaced).enumerate() {
+    let finish = |(index, (patch, added)): (usize, (&Patch, Added))| {
         let new = patch.branches.iter().cloned().chain(kept_branches(&hashed, index));
-        compare(patch.tree, old, new, &mut changes);
+        Rehashed { top: hashed.top(index), changes: added.finish(patch.tree, new) }
+    };
+    Ok(patches.iter().zip(added).enumerate().map(finish).collect())
+}
+
+/// What is known of a subtree's branches before its own hashes are.
+#[derive(Default)]
+struct Added {
+    replaced: BTreeMap<Path, Branch>,
+    changes: Vec<BranchChange>,
+}
+
+impl Added {
+    fn finish(mut self, tree: Tree, new: impl Iterator<Item = Branch>) -> Vec<BranchChange> {
+        for branch in new {
+            let old = self.replaced.remove(&branch.path);
+            let mask = old.map_or(Branch::ALL, |old| old.differences(&branch));
+            self.changes.extend((mask != 0).then(|| BranchChange::new(tree, &branch, mask)));
+        }
+        let gone = |path| BranchChange::new(tree, &Branch::empty(path), Branch::ALL);
+        self.changes.extend(self.replaced.into_keys().map(gone));
+        self.changes
     }
-    Ok(((0..patches.len()).map(|index| hashed.root(index)).collect(), changes))
+}
+
+/// Gives `hasher` what is under `top` after the patch. Without a top, that is a whole small tree.
+fn add(
+    cursor: &mut Cursor<'_>,
+    patch: &Patch,
+    top: Option<Branch>,
+    hasher: &mut Hasher,
+    parallel: bool,
+) -> Result<Added> {
+    let depth = top.as_ref().map_or(0, |top| top.path.depth());
+    let (mut old, mut changes) = (Old::default(), Vec::new());
+    let mut leaves = &patch.leaves;
+    let none = Leaves::default();
+    match top {
+        Some(top) => match divide(cursor.view, patch, &top, parallel)? {
+            Some(children) => {
+                for (child, below) in children {
+                    old.subtrees.push(child);
+                    changes.extend(below);
+                }
+                old.branches.insert(top.path, top);
+                leaves = &none;
+            }
+            None => old.gather(cursor.view, patch.tree, top, &patch.spans)?,
+        },
+        None => old.small.extend((!patch.from_nothing).then_some(Path::ROOT)),
+    }
+    let leaves = merge(cursor, patch, &old.small, leaves)?;
+    old.subtrees.extend(&patch.subtrees);
+    old.subtrees.sort_by_key(|subtree| subtree.path);
+    hasher.add(Parts { subtrees: &old.subtrees, ..Parts::of(patch.tree.kind(), &leaves) }, depth);
+    Ok(Added { replaced: old.branches, changes })
+}
+
+/// A child after its part of a patch, and the changes to the branches under it.
+type Child = (Subtree, Vec<BranchChange>);
+
+/// Rehashes each child of `top` by itself, if the patch is large and each is, and stays, a kept
+/// branch just below it. Any other child might have to be hashed together with its siblings.
+fn divide(view: &View, patch: &Patch, top: &Branch, parallel: bool) -> Result<Option<Vec<Child>>> {
+    let next_to_top = |child: &&Subtree| child.kept && child.path.depth() == top.path.depth() + 1;
+    let children: Vec<_> = top.subtrees().filter(next_to_top).collect();
+    if patch.spans.len() <= DIVIDE_SPANS || !patch.subtrees.is_empty() || children.len() < 16 {
+        return Ok(None);
+    }
+    let rehash_child = |child: &&Subtree| {
+        let (mut hasher, branch) = (Hasher::default(), view.kept(patch.tree, child.path)?);
+        let part = patch.under(&child.path);
+        let added = add(&mut view.cursor(), &part, Some(branch), &mut hasher, parallel)?;
+        let hashed = hasher.finish();
+        let child = hashed.subtree(0, child.path).filter(|child| child.kept);
+        Ok(child.map(|child| (child, added.finish(patch.tree, hashed.branches(0)))))
+    };
+    match parallel {
+        true => children.par_iter().map(rehash_child).collect(),
+        false => children.iter().map(rehash_child).collect(),
+    }
+}
+
+/// Those of the ascending `spans` that hold any of `keys`.
+fn overlapping(spans: &[Span], keys: Span) -> &[Span] {
+    let spans = &spans[spans.partition_point(|span| precedes(&span.last, &keys.first))..];
+    &spans[..spans.partition_point(|span| !precedes(&keys.last, &span.first))]
 }
 
 /// What a patch leaves of a tree, and what it replaces.
@@ -151,8 +241,7 @@ impl Old {
         let (subtrees_before, small_before) = (self.subtrees.len(), self.small.len());
         for child in branch.subtrees() {
             let keys = child.path.span();
-            let spans = &spans[spans.partition_point(|span| precedes(&span.last, &keys.first))..];
-            match &spans[..spans.partition_point(|span| !precedes(&keys.last, &span.first))] {
+            match overlapping(spans, keys) {
                 [] => self.subtrees.push(*child),
                 spans if child.kept => {
                     self.gather(view, tree, view.kept(tree, child.path)?, spans)?
@@ -174,32 +263,25 @@ impl Old {
     }
 }
 
-/// The leaves under `paths` that the patch does not drop.
-fn survivors(cursor: &mut Cursor<'_>, patch: &Patch, paths: &[Path]) -> Result<Leaves> {
-    let mut leaves = Leaves::default();
+/// The leaves under `paths` that the patch does not drop, with `new` among them.
+fn merge(cursor: &mut Cursor<'_>, patch: &Patch, paths: &[Path], new: &Leaves) -> Result<Leaves> {
+    let mut merged = Leaves::with_capacity(new.bytes() + paths.len() * 2048);
+    let mut new = new.iter().peekable();
     for keys in paths.iter().map(Path::span) {
-        let mut next = patch.spans.partition_point(|span| precedes(&span.last, &keys.first));
+        let mut spans = overlapping(&patch.spans, keys).iter().peekable();
         cursor.scan_span(patch.tree, keys, |key, value| {
-            next += patch.spans[next..].iter().take_while(|span| precedes(&span.last, key)).count();
-            if patch.spans.get(next).is_none_or(|span| precedes(key, &span.first)) {
-                leaves.push(*key, value);
+            while spans.next_if(|span| precedes(&span.last, key)).is_some() {}
+            if spans.peek().is_none_or(|span| precedes(key, &span.first)) {
+                while let Some((key, value)) = new.next_if(|(new, _)| precedes(new, key)) {
+                    merged.push(*key, value);
+                }
+                merged.push(*key, value);
             }
             true
         })?;
     }
-    Ok(leaves)
-}
-
-fn merge<'a>(old: impl Iterator<Item = (&'a B256, &'a [u8])>, new: &Leaves) -> Leaves {
-    let (mut merged, mut new) = (Leaves::with_capacity(new.bytes()), new.iter().peekable());
-    for (key, value) in old {
-        while let Some((key, value)) = new.next_if(|(new, _)| precedes(new, key)) {
-            merged.push(*key, value);
-        }
-        merged.push(*key, value);
-    }
     new.for_each(|(key, value)| merged.push(*key, value));
-    merged
+    Ok(merged)
 }
 
 /// A hashed tree's new branches, and one at the root that leads to the top one if that is deeper.
@@ -210,20 +292,4 @@ fn kept_branches(hashed: &Hashed, index: usize) -> impl Iterator<Item = Branch> 
         root.children[usize::from(top.path.nibble(0))] = Some(top);
         root
     }))
-}
-
-fn compare(
-    tree: Tree,
-    mut old: BTreeMap<Path, Branch>,
-    new: impl Iterator<Item = Branch>,
-    changes: &mut Vec<BranchChange>,
-) {
-    for branch in new {
-        let mask = old.remove(&branch.path).map_or(Branch::ALL, |old| old.differences(&branch));
-        if mask != 0 {
-            changes.push(BranchChange { tree, branch, mask });
-        }
-    }
-    let gone = |path| BranchChange { tree, branch: Branch::empty(path), mask: Branch::ALL };
-    changes.extend(old.into_keys().map(gone));
 }

@@ -37,7 +37,7 @@ fn every_held_root_reads_as_the_model_does_while_blocks_fold_and_the_store_reope
 }
 
 #[test]
-fn ranges_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_of_its_leaves() {
+fn ranges_and_blocks_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_of_its_leaves() {
     for seed in 0..12 {
         let mut world = World::new(seed);
         let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
@@ -45,8 +45,12 @@ fn ranges_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_of_its_leav
         let mut store = Store::open(dirs[1].path(), options()).unwrap();
         for step in 0..120 {
             if step % 10 == 9 {
-                let prepared = source.prepare(&[world.block()]).unwrap();
-                source.commit(prepared, world.header()).unwrap();
+                let blocks = [world.block()];
+                source.commit(source.prepare(&blocks).unwrap(), world.header()).unwrap();
+                if world.rng.random() {
+                    store.roll_forward(&blocks).unwrap();
+                    world::assert_consistent(&store);
+                }
             }
             let owed = store.debts().filter(|(_, debt)| debt.owes_storage()).map(|(key, _)| *key);
             let owed: Vec<_> = owed.filter(|key| world.state.accounts.contains_key(key)).collect();
@@ -63,6 +67,19 @@ fn ranges_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_of_its_leav
         world.finish(&source, &mut store);
         store.declare(world.header()).unwrap();
         world.state.assert_read_by(&store.reader().latest().unwrap().1);
+        store.audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn a_change_that_is_divided_among_subtrees_and_threads_gives_the_same_root() {
+    let (mut world, dir) = (World::new(0), tempfile::tempdir().unwrap());
+    let mut store = world.import(dir.path(), options());
+    // Growth, then changes all over, then deletions that leave some subtrees small or empty.
+    for (new, changed, cleared) in [(40_000, 0, 0), (300, 5_000, 0), (0, 500, 0x17), (0, 500, 0xf8)]
+    {
+        let block = world.large_block(new, changed, cleared);
+        store.commit(store.prepare(&[block]).unwrap(), world.header()).unwrap();
         store.audit(|_| {}).unwrap();
     }
 }

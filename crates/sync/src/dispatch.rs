@@ -55,6 +55,18 @@ impl Engine {
         busy.map(|peer| peer.rate()).sum()
     }
 
+    /// Whether ranges of a root before `number` are on their way, and not late.
+    pub(crate) fn expects_ranges_before(&self, number: u64) -> bool {
+        let on_time = self.pending.values().filter(|pending| self.now <= pending.late_at());
+        let answered =
+            self.arrived.iter().chain(self.checking.values()).map(|reply| &reply.pending);
+        on_time.chain(answered).map(|pending| &*pending.assignment).any(
+            |Assignment { task, pivot, .. }| {
+                matches!(task, Task::Accounts(_) | Task::Storage { .. }) && pivot.number < number
+            },
+        )
+    }
+
     /// Notes which requests are late, and gives up on those that are far too late.
     pub(crate) fn expire(&mut self) {
         let now = self.now;

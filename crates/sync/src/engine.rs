@@ -15,7 +15,7 @@ use crate::replies::Arrived;
 use crate::report::Tally;
 use crate::work::Work;
 use crate::write::Outcome;
-use crate::{Action, Blocks, Event, PeerId, Progress, Standing, Stored};
+use crate::{Action, Blocks, Event, PeerId, Progress, RollForward, Standing, Stored};
 
 /// The engine should be polled at least this often. It counts no longer gap between calls as
 /// more than two ticks, so that our own pause makes no peer look slow.
@@ -37,6 +37,8 @@ pub struct Config {
     pub most_request_bytes: usize,
     /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
     pub packed: bool,
+    /// When blocks are applied to a download that is not whole yet.
+    pub roll_forward: RollForward,
 }
 
 impl Config {
@@ -48,6 +50,7 @@ impl Config {
             checkpoint_interval: Duration::from_secs(2),
             most_request_bytes: usize::MAX,
             packed: true,
+            roll_forward: RollForward::default(),
         }
     }
 }

@@ -24,7 +24,7 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// While catching up, blocks are applied together up to this size, which takes ten times as much
 /// memory to work out.
-const MERGED_BYTES: usize = 12 << 20;
+pub(crate) const MERGED_BYTES: usize = 8 << 20;
 
 /// A guess for the first request: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
@@ -50,9 +50,16 @@ pub(crate) struct Follow {
     pub caught_up: bool,
     /// Until when peers that lack the pivot are waited for.
     pivot_new_until: Option<Duration>,
+    /// The last pivot that a partial store was rolled up to, or could not be.
+    pub rolled_to: Option<u64>,
 }
 
 impl Follow {
+    /// Whether the pivot has moved within the last root interval.
+    pub(crate) fn pivot_is_new(&self) -> bool {
+        self.pivot_new_until.is_some()
+    }
+
     /// Blocks for `peer` to send.
     pub(crate) fn take(&mut self, peer: &Peer, blocks: &Blocks, size: usize) -> Option<Assignment> {
         let offered = peer.blocks.as_ref()?;
@@ -116,6 +123,7 @@ impl Engine {
     fn move_store(&mut self, change: Change) {
         let Some(work) = &mut self.work else { return };
         work.drop_all();
+        self.follow.rolled_to = None;
         self.follow.moving_from = Some(work.whole.clone());
         self.actions.push(work.write(change, 0, None));
     }
@@ -164,7 +172,7 @@ impl Engine {
                 Some(head) => header.number > head.number,
                 None => true,
             };
-            let is_new = self.follow.pivot_new_until.is_some();
+            let is_new = self.follow.pivot_is_new();
             let current = Current { pivot: work.pivot, is_new, passes_lost: work.passes_lost };
             let pivot = pivot::choose(current, &self.headers, wanted, self.peers.values());
             if pivot != work.pivot {
@@ -172,15 +180,19 @@ impl Engine {
             }
             self.actions.extend(work.aim(pivot));
         }
+        let rolling = whole.is_none() && self.roll();
+        let Some(work) = &mut self.work else { return };
         let passes = work.heal.pass;
-        work.advance_heal(lead_bytes);
+        if !rolling {
+            work.advance_heal(lead_bytes);
+        }
         self.progress.heal_passes += work.heal.pass - passes;
         self.actions.extend(work.write_facts());
         if whole.is_none() {
             self.follow.caught_up = false;
             let ending = work.accounts.free().is_empty() && work.free_bytes() <= lead_bytes;
             let after = work.pivot.filter(|_| ending).map(|pivot| pivot.number);
-            self.want_blocks_after(after);
+            self.want_blocks_after(self.rolled_to().or(after));
         }
     }
 }

@@ -22,7 +22,7 @@ const MEAGRE: usize = 16;
 #[derive(Debug)]
 pub(crate) struct Arrived {
     id: u64,
-    pending: Pending,
+    pub pending: Pending,
     /// What it counts for in the backlog.
     pub bytes: usize,
     /// How long the peer worked on it.

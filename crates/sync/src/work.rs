@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{DebtChange, Written};
 use larkspur_trie::{Fact, Path, Proven, Tree};
@@ -173,6 +173,12 @@ impl Work {
         self.backlog.checking_bytes -= bytes;
         self.last_facts_write = self.backlog.next_write();
         self.write(Change::Facts(facts), bytes, self.heal.pivot)
+    }
+
+    /// The write of blocks to a store that is not whole. No heal pass starts before it is done.
+    pub(crate) fn roll(&mut self, blocks: Vec<Bytes>) -> Action {
+        self.last_facts_write = self.backlog.next_write();
+        self.write(Change::Roll(blocks), 0, None)
     }
 
     pub(crate) fn write(&mut self, change: Change, bytes: usize, pivot: Option<Pivot>) -> Action {

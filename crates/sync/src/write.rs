@@ -18,6 +18,8 @@ pub(crate) enum Change {
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
     Blocks(Vec<Bytes>, TrustedHeader),
+    /// Consecutive blocks, for a store that is not whole.
+    Roll(Vec<Bytes>),
 }
 
 /// What a [`Write`] did.
@@ -46,16 +48,20 @@ impl Write {
                 store.declare(header.clone())?;
                 Outcome::Whole(header)
             }
+            Change::Roll(blocks) => Outcome::Written(store.roll_forward(&decode(&blocks))?),
             Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
         };
         Ok(Stored { outcome, held: store.reader().held_numbers() })
     }
 }
 
+/// A signed block that does not decode is left out, which then shows in the root.
+fn decode(blocks: &[Bytes]) -> Vec<Block> {
+    blocks.iter().filter_map(|block| Block::decode(block).ok()).collect()
+}
+
 fn apply(blocks: &[Bytes], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    let blocks: Result<Vec<_>, _> = blocks.iter().map(|block| Block::decode(block)).collect();
-    let Ok(blocks) = blocks else { return Ok(Outcome::Unfit) };
-    match store.commit(store.prepare(&blocks)?, header.clone()) {
+    match store.commit(store.prepare(&decode(blocks))?, header.clone()) {
         Ok(()) => Ok(Outcome::Whole(header)),
         Err(Error::NotWhole(_)) => Ok(Outcome::Unfit),
         Err(error) => Err(error),

@@ -77,6 +77,7 @@ impl Joiner {
             checkpoint_interval: setup.checkpoint_interval,
             most_request_bytes: setup.most_request_bytes,
             packed: setup.packed,
+            roll_forward: setup.roll_forward(),
             ..Config::new(network)
         };
         self.process = Some(Process {

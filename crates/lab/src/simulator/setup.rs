@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use larkspur_store::Options;
+use larkspur_sync::RollForward;
 use rand::{Rng, SeedableRng};
 
 use super::state::Shape;
@@ -106,6 +107,11 @@ pub(crate) enum Survives {
 }
 
 impl Setup {
+    /// Each way in a third of the runs.
+    pub(crate) fn roll_forward(&self) -> RollForward {
+        [RollForward::Never, RollForward::Outrun, RollForward::Always][self.checkpoint_bytes % 3]
+    }
+
     pub(crate) fn draw(seed: u64) -> Self {
         let dice = &mut Dice::seed_from_u64(seed);
         let retained_roots = spread(4..24, dice);

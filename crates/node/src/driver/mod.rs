@@ -248,6 +248,8 @@ fn engine_config(network: &Network, settings: &Settings) -> Config {
         checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
             as usize,
         checkpoint_interval: settings.checkpoint_interval,
+        packed: !settings.plain_snap,
+        roll_forward: settings.roll_forward,
         ..Config::new(network.clone())
     }
 }

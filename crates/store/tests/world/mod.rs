@@ -187,6 +187,29 @@ impl World {
         }
     }
 
+    /// A block that adds and changes slots of one account, and deletes those below a first byte.
+    pub(crate) fn large_block(&mut self, new: usize, changed: usize, cleared: u8) -> Block {
+        let key = B256::repeat_byte(7);
+        let (state, mut slots) =
+            self.state.accounts.remove(&key).unwrap_or((self.account(), Slots::new()));
+        let mut keys: Vec<_> =
+            slots.keys().step_by(slots.len() / changed.max(1) + 1).copied().collect();
+        keys.extend((0..new).map(|_| B256::from(self.rng.random::<[u8; 32]>())));
+        let mut changes: Slots = keys.into_iter().map(|key| (key, self.value())).collect();
+        changes.extend(slots.keys().filter(|key| key[0] < cleared).map(|key| (*key, Vec::new())));
+        slots.extend(changes.clone());
+        slots.retain(|_, value| !value.is_empty());
+        self.state.accounts.insert(key, (state, slots));
+        self.number += 1;
+        let change = AccountChange {
+            key,
+            wipe: false,
+            state: Some(state),
+            slots: changes.into_iter().collect(),
+        };
+        Block { accounts: vec![change], codes: Vec::new() }
+    }
+
     fn change(&mut self, key: B256) -> AccountChange {
         let tree = Tree::Storage(key);
         if self.rng.random_ratio(1, 25) {
