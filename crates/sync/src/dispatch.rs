@@ -55,16 +55,12 @@ impl Engine {
         busy.map(|peer| peer.rate()).sum()
     }
 
-    /// Whether ranges of a root before `number` are on their way, and not late.
-    pub(crate) fn expects_ranges_before(&self, number: u64) -> bool {
+    /// Whether a reply to any request that is `wanted` is on its way, and not late.
+    pub(crate) fn expects(&self, wanted: impl Fn(&Assignment) -> bool) -> bool {
         let on_time = self.pending.values().filter(|pending| self.now <= pending.late_at());
         let answered =
             self.arrived.iter().chain(self.checking.values()).map(|reply| &reply.pending);
-        on_time.chain(answered).map(|pending| &*pending.assignment).any(
-            |Assignment { task, pivot, .. }| {
-                matches!(task, Task::Accounts(_) | Task::Storage { .. }) && pivot.number < number
-            },
-        )
+        on_time.chain(answered).any(|pending| wanted(&pending.assignment))
     }
 
     /// Notes which requests are late, and gives up on those that are far too late.

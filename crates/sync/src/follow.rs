@@ -55,11 +55,6 @@ pub(crate) struct Follow {
 }
 
 impl Follow {
-    /// Whether the pivot has moved within the last root interval.
-    pub(crate) fn pivot_is_new(&self) -> bool {
-        self.pivot_new_until.is_some()
-    }
-
     /// Blocks for `peer` to send.
     pub(crate) fn take(&mut self, peer: &Peer, blocks: &Blocks, size: usize) -> Option<Assignment> {
         let offered = peer.blocks.as_ref()?;
@@ -172,7 +167,7 @@ impl Engine {
                 Some(head) => header.number > head.number,
                 None => true,
             };
-            let is_new = self.follow.pivot_is_new();
+            let is_new = self.follow.pivot_new_until.is_some();
             let current = Current { pivot: work.pivot, is_new, passes_lost: work.passes_lost };
             let pivot = pivot::choose(current, &self.headers, wanted, self.peers.values());
             if pivot != work.pivot {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Engine;
 use crate::follow::MERGED_BYTES;
+use crate::task::{Assignment, Task};
 
 /// Healing counts as outrun when this many passes have lost their pivot. One is often cut short
 /// only because it began late in its pivot's window.
@@ -46,13 +47,15 @@ impl Engine {
             self.follow.rolled_to = Some(pivot.number);
             return false;
         };
-        let count = (pivot.number - from) as usize;
-        let lacking = (from + 1..=pivot.number).any(|number| !self.blocks.contains(number));
         // A range from the old pivot that is written after the blocks would miss them.
-        if self.expects_ranges_before(pivot.number) || (lacking && self.follow.pivot_is_new()) {
+        if self.expects(|Assignment { task, pivot: of, .. }| match task {
+            Task::Accounts(_) | Task::Storage { .. } => of.number < pivot.number,
+            Task::Blocks(numbers) => numbers.start <= pivot.number,
+            _ => false,
+        }) {
             return true;
         }
-        let run = self.blocks.run(from + 1, count, MERGED_BYTES);
+        let run = self.blocks.run(from + 1, (pivot.number - from) as usize, MERGED_BYTES);
         self.follow.rolled_to = Some(run.last().map_or(pivot.number, |(last, _)| last.number));
         if let Some(work) = self.work.as_mut().filter(|_| !run.is_empty()) {
             self.actions.push(work.roll(run.into_iter().map(|(_, block)| block).collect()));
