@@ -3,9 +3,10 @@
 //! The list is only a hint. Its records are signed, one that is damaged is skipped, and a failure
 //! to read or write it is no failure of the node.
 
+use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
 use larkspur_net::Network;
 
@@ -39,8 +40,11 @@ pub(super) fn keep(path: &Path, shared: &Shared, net: &Network) {
     }
 }
 
+/// The list lasts through a power cut, after which a whole region may need it at once.
 fn save(path: &Path, records: &[String]) -> io::Result<()> {
     let draft = path.with_extension("new");
     fs::write(&draft, records.join("\n") + "\n")?;
-    fs::rename(draft, path)
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }
