@@ -17,4 +17,4 @@ pub use larkspur_sync::{Cell, Giant, Phase, Progress, Standing};
 pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;
 pub use settings::Settings;
-pub use status::{Peer, Status};
+pub use status::{Liar, Peer, Status};

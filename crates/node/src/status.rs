@@ -45,6 +45,8 @@ pub struct Status {
     pub lies: u64,
     /// Who is connected.
     pub peers: Vec<Peer>,
+    /// The latest nodes to be caught lying, connected or not.
+    pub liars: Vec<Liar>,
 }
 
 impl Status {
@@ -71,6 +73,17 @@ pub struct Peer {
     pub rate: f64,
     /// Its round trip, once measured.
     pub round_trip_ms: Option<f64>,
-    /// Its proven lies.
+    /// How often it was caught lying, on earlier connections too.
+    pub lies: u64,
+}
+
+/// A node that was caught lying.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Liar {
+    /// Its node id.
+    pub id: B256,
+    /// Where it was then.
+    pub addr: SocketAddr,
+    /// How often it was caught.
     pub lies: u64,
 }

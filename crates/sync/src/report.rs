@@ -19,6 +19,10 @@ const MOST_GIANTS: usize = 8;
 /// A tree with more than this share of the state says nothing about the trees yet to be found.
 const OUTLIER_SHARE: f64 = 0.03;
 
+/// A giant cannot be seen until its account arrives. Until then, outliers and code are taken to add
+/// this share to the rest: about as wrong for a state without giants as for one that is a third giant.
+const OUTLIERS_EXPECTED: f64 = 0.3;
+
 /// The engine at one moment.
 #[derive(Clone, Debug, Default)]
 pub struct Report {
@@ -155,13 +159,10 @@ impl Engine {
         giants.sort_by_key(|giant| std::cmp::Reverse(giant.bytes));
         giants.truncate(MOST_GIANTS);
 
-        let open = work.accounts.open().share();
-        let typical = (self.tally.share > 0.0).then(|| self.tally.typical_bytes / self.tally.share);
-        let accounts = if open > 0.0 { typical.map(|whole| whole * open) } else { Some(0.0) };
         Progress {
             phase,
             stored_bytes: work.stored_bytes,
-            remaining_bytes: accounts.map(|bytes| (bytes + work.owed.free_bytes()) as u64),
+            remaining_bytes: self.remaining_bytes(work).map(|bytes| bytes as u64),
             debts: work.owed.len() as u64,
             heal_share: work.heal.pivot.map_or(0.0, |_| work.heal.share_done()),
             heal_pending: work.heal.pending() as u64,
@@ -169,6 +170,19 @@ impl Engine {
             giants,
             ..self.progress.clone()
         }
+    }
+
+    /// What is owed, and what the accounts still to come will bring.
+    fn remaining_bytes(&self, work: &Work) -> Option<f64> {
+        let (open, owed) = (work.accounts.open().share(), work.owed.free_bytes());
+        if open == 0.0 {
+            return Some(owed);
+        }
+        let Tally { share, typical_bytes, .. } = self.tally;
+        let typical = (share > 0.0).then(|| typical_bytes / share)?;
+        let outliers_found = work.stored_bytes as f64 + owed - typical * (1.0 - open);
+        let outliers_hidden = (typical * OUTLIERS_EXPECTED - outliers_found.max(0.0)).max(0.0);
+        Some(owed + (typical + outliers_hidden) * open)
     }
 
     fn cell(&self, work: &Work, byte: u8) -> Cell {

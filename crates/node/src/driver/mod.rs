@@ -11,6 +11,7 @@
 mod acquaintances;
 mod folder;
 mod keeper;
+mod liars;
 mod pump;
 mod root_source;
 mod server;
@@ -162,6 +163,7 @@ impl Backend for Node {
     fn status(&self) -> Status {
         let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
         let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        let liars = self.shared.liars.lock().to_vec();
         let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
             let seen = report.peers.iter().find(|peer| peer.id == id)?;
             Some(Peer {
@@ -172,7 +174,7 @@ impl Backend for Node {
                 bytes: self.net.received(id),
                 rate: seen.rate.unwrap_or(0.0),
                 round_trip_ms: seen.round_trip.map(|time| time.as_secs_f64() * 1e3),
-                lies: seen.lies,
+                lies: liars.iter().find(|liar| liar.id == info.node).map_or(0, |liar| liar.lies),
             })
         });
         Status {
@@ -188,6 +190,7 @@ impl Backend for Node {
             enode: self.net.enode(),
             enr: self.net.enr(),
             peers: peers.collect(),
+            liars,
             undurable_bytes: report.undurable_bytes,
             checkpoints: report.checkpoints,
             disk_wait_seconds: report.held_back.as_secs_f64(),

@@ -97,16 +97,23 @@ fn act(action: Action, shared: &Arc<Shared>, net: &Network, lines: Option<&Lines
         Action::Write(write) => drop(lines.map(|lines| lines.writes.send(write).ok())),
         Action::Checkpoint => drop(lines.map(|lines| lines.checkpoints.send(()))),
         Action::Hungry(hungry) => net.set_hungry(hungry),
-        Action::Judge(peer, standing) => net.judge(
-            peer,
-            match standing {
-                Standing::Unknown => larkspur_net::Standing::Unknown,
-                Standing::Useful => larkspur_net::Standing::Useful,
-                Standing::Useless => larkspur_net::Standing::Useless,
-                Standing::Liar => larkspur_net::Standing::Liar,
-            },
-        ),
+        Action::Judge(peer, standing) => judge(peer, standing, shared, net),
     }
+}
+
+fn judge(peer: PeerId, standing: Standing, shared: &Shared, net: &Network) {
+    let standing = match standing {
+        Standing::Unknown => larkspur_net::Standing::Unknown,
+        Standing::Useful => larkspur_net::Standing::Useful,
+        Standing::Useless => larkspur_net::Standing::Useless,
+        Standing::Liar => {
+            if let Some((_, info)) = net.peers().iter().find(|(id, _)| *id == peer) {
+                shared.liars.lock().caught(info);
+            }
+            larkspur_net::Standing::Liar
+        }
+    };
+    net.judge(peer, standing);
 }
 
 fn spawn_check(check: Check, shared: Arc<Shared>) {

@@ -9,6 +9,7 @@ use larkspur_store::{Error, Reader};
 use larkspur_sync::{Event, Freshness, Report};
 use parking_lot::{Mutex, RwLock};
 
+use super::liars::Liars;
 use super::pump::Input;
 
 pub(super) struct Shared {
@@ -20,6 +21,7 @@ pub(super) struct Shared {
     pub report: Mutex<Report>,
     /// Whether new headers have been seen to keep coming.
     pub chain_moves: AtomicBool,
+    pub liars: Mutex<Liars>,
     pub source_trouble: Mutex<Option<String>>,
     stopping: AtomicBool,
 }
@@ -44,7 +46,7 @@ impl Shared {
         freshness: Freshness,
         root_interval: Duration,
     ) -> Self {
-        let (disk, report, chain_moves, source_trouble, stopping) = Default::default();
+        let (disk, report, chain_moves, liars, source_trouble, stopping) = Default::default();
         Self {
             inputs,
             freshness,
@@ -52,6 +54,7 @@ impl Shared {
             disk,
             report,
             chain_moves,
+            liars,
             source_trouble,
             stopping,
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Phase, Progress, Reason, Status};
 
 /// The part of a join that is set aside for healing until healing itself can be measured.
-const HEAL_PART: f64 = 0.03;
+const HEAL_PART: f64 = 0.05;
 
 /// The rate is averaged over about this part of the time worked so far: a short join forgets its
 /// slow start quickly, and a long one does not twitch.
@@ -21,13 +21,19 @@ const MEMORY_SECONDS: (f64, f64) = (2.0, 120.0);
 /// A heal pass's own speed outweighs what was expected of it once it has done this share.
 const PRIOR_SHARE: f64 = 0.1;
 
-/// What has been learned about the speed of this join.
+/// After a restart the engine estimates the state's size anew. It is fully believed again once it
+/// has seen this share of the state.
+const SAMPLE_SHARE: f64 = 0.1;
+
+/// What has been learned about this join.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pace {
     /// Bytes stored a second, lately.
     rate: f64,
     /// Time spent downloading, over all restarts.
     seconds: f64,
+    /// The size of the state, as last estimated.
+    whole_bytes: f64,
 }
 
 /// A heal pass. It must repair what changed during the stage before it, so healing converges
@@ -61,6 +67,8 @@ impl Pass {
 #[derive(Debug, Default)]
 pub(crate) struct Forecast {
     pace: Pace,
+    /// The size of the state as an earlier process estimated it, or zero.
+    inherited_bytes: f64,
     pass: Option<Pass>,
     /// The furthest that any pass has come, so that a new one does not set the figure back.
     healed: f64,
@@ -69,7 +77,7 @@ pub(crate) struct Forecast {
 impl Forecast {
     /// Goes on from the pace of an earlier process.
     pub(crate) fn resume(pace: Pace) -> Self {
-        Self { pace, ..Self::default() }
+        Self { pace, inherited_bytes: pace.whole_bytes, ..Self::default() }
     }
 
     pub(crate) fn pace(&self) -> Pace {
@@ -96,6 +104,7 @@ impl Forecast {
         }
         let rate = now.stored_bytes.saturating_sub(before.stored_bytes) as f64 / seconds;
         self.pace.seconds += seconds;
+        self.pace.whole_bytes = self.whole_bytes(now).unwrap_or(0.0);
         let memory = (self.pace.seconds * MEMORY_PART).clamp(MEMORY_SECONDS.0, MEMORY_SECONDS.1);
         let weight = (seconds / memory.min(self.pace.seconds)).min(1.0);
         self.pace.rate += (rate - self.pace.rate) * weight;
@@ -119,19 +128,32 @@ impl Forecast {
         self.healed = self.healed.max(share);
     }
 
+    /// The size of the state.
+    fn whole_bytes(&self, progress: &Progress) -> Option<f64> {
+        let (stored, inherited) = (progress.stored_bytes as f64, self.inherited_bytes);
+        let whole = match progress.remaining_bytes.map(|remaining| stored + remaining as f64) {
+            Some(fresh) if inherited > 0.0 => {
+                let weight = (progress.verified_bytes as f64 / inherited / SAMPLE_SHARE).min(1.0);
+                inherited + (fresh - inherited) * weight
+            }
+            fresh => fresh.unwrap_or(inherited),
+        };
+        (whole > 0.0).then(|| whole.max(stored))
+    }
+
     /// How much of the join is done, from 0 to 1. It is 1 only when the node is synced.
     pub(crate) fn done(&self, status: &Status) -> f64 {
         const ALMOST: f64 = 0.999;
-        let Progress { stored_bytes, remaining_bytes, phase, .. } = status.progress;
-        match (phase, remaining_bytes) {
+        let progress = &status.progress;
+        match progress.phase {
             _ if status.synced() => 1.0,
-            (Phase::Download, None) => 0.0,
-            (Phase::Download, Some(remaining)) => {
-                let whole = (stored_bytes as f64 + remaining as f64).max(1.0);
-                (1.0 - HEAL_PART) * stored_bytes as f64 / whole
-            }
-            (Phase::Heal, _) => (1.0 - HEAL_PART * (1.0 - self.healed)).min(ALMOST),
-            (Phase::Follow, _) => ALMOST,
+            Phase::Download => self
+                .whole_bytes(progress)
+                .map_or(0.0, |whole| (1.0 - HEAL_PART) * progress.stored_bytes as f64 / whole),
+            // A node that has only been away had no download, so its healing is all of its join.
+            Phase::Heal if self.pace.seconds == 0.0 => self.healed.min(ALMOST),
+            Phase::Heal => (1.0 - HEAL_PART * (1.0 - self.healed)).min(ALMOST),
+            Phase::Follow => ALMOST,
         }
     }
 
@@ -143,7 +165,8 @@ impl Forecast {
         match status.progress.phase {
             _ if status.synced() => Some(0.0),
             Phase::Download if self.pace.rate >= 1.0 => {
-                let download = status.progress.remaining_bytes? as f64 / self.pace.rate;
+                let stored = status.progress.stored_bytes as f64;
+                let download = (self.whole_bytes(&status.progress)? - stored) / self.pace.rate;
                 Some(download + (self.pace.seconds + download) * HEAL_PART)
             }
             Phase::Download => None,
@@ -210,7 +233,7 @@ mod tests {
         let mut join = Join::default();
         join.download(5, 100_000);
         join.download(25, 1_000_000);
-        join.assert_left(77.0);
+        join.assert_left(80.0);
     }
 
     #[test]
@@ -220,7 +243,7 @@ mod tests {
         join.run(600, Reason::NoPeers, |_| {});
         assert_eq!(join.forecast.seconds_left(&join.status), None);
         join.download(1, 1_000_000);
-        join.assert_left(52.0);
+        join.assert_left(54.0);
     }
 
     #[test]
@@ -229,10 +252,10 @@ mod tests {
         join.download(50, 1_000_000);
         let done = join.forecast.done(&join.status);
         join.forecast = Forecast::resume(join.forecast.pace());
-        join.status.progress.verified_bytes = 0;
+        (join.status.progress.verified_bytes, join.status.progress.remaining_bytes) = (0, None);
         join.run(3, Reason::Downloading, |_| {});
         assert_eq!(join.forecast.done(&join.status), done);
-        join.assert_left(53.0);
+        join.assert_left(55.0);
     }
 
     #[test]

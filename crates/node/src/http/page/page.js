@@ -127,11 +127,14 @@ function showThroughput(points) {
   show("peak", `peak ${size(peak)}/s`);
 }
 
-function showPeers({ peers }) {
+function showPeers({ peers, liars }) {
   const total = peers.reduce((sum, peer) => sum + peer.bytes, 0) || 1;
   const most = Math.max(1, ...peers.map((peer) => peer.bytes));
   const cell = (kind, ...children) => element("td", { class: kind }, ...children);
   show("peer-count", `${peers.length} connected`);
+  const worst = liars.toSorted((a, b) => b.lies - a.lies).slice(0, 12).map((liar) =>
+    element("span", { class: "pill liar", title: liar.id }, `${liar.addr} × ${count(liar.lies)}`));
+  show("liars", ...(worst.length ? [element("small", {}, "Caught lying"), ...worst] : []));
   show("peers", ...peers.toSorted((a, b) => b.bytes - a.bytes).map((peer) =>
     element("tr", { class: peer.standing, title: peer.id },
       cell("", peer.addr),
@@ -141,7 +144,7 @@ function showPeers({ peers }) {
       cell("share", element("div", {}, percent(peer.bytes / total, 1)), bar(peer.bytes / most)),
       cell("number roomy", peer.round_trip_ms === null ? "–" : `${Math.round(peer.round_trip_ms)} ms`),
       cell("number roomy", size(peer.bytes)),
-      cell("number", peer.lies ? count(peer.lies) : "–"))));
+      cell(peer.lies ? "number lied" : "number", peer.lies ? count(peer.lies) : "–"))));
 }
 
 async function refresh() {
