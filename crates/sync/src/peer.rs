@@ -66,7 +66,6 @@ pub(crate) struct Peer {
     /// Whether it has been told what we hold.
     pub greeted: bool,
     pub standing: Standing,
-    pub lies: u64,
     pub connected_at: Duration,
     /// Requests that it has not answered, and the bytes expected of them.
     pub requests: usize,
@@ -194,7 +193,6 @@ impl Peer {
     }
 
     pub(crate) fn lied(&mut self, now: Duration) {
-        self.lies += 1;
         self.failures = self.failures.saturating_add(4);
         self.failed(now);
     }

@@ -57,8 +57,6 @@ pub struct PeerReport {
     pub rate: Option<f64>,
     /// The least time that it has taken to answer.
     pub round_trip: Option<Duration>,
-    /// Its proven lies.
-    pub lies: u64,
 }
 
 /// Counts that only reports need.
@@ -122,7 +120,6 @@ impl Engine {
             standing: peer.standing,
             rate: peer.measured_rate(),
             round_trip: peer.round_trip(),
-            lies: peer.lies,
         });
         Report {
             progress: self

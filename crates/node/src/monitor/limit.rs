@@ -1,12 +1,15 @@
 //! What holds a join back right now, told from counters alone.
+//!
+//! Our own limits can be measured. A full link cannot, but it has a signature: what one peer gives
+//! up, the others take, so the peers' rates move and their sum does not.
 
 use std::collections::{HashMap, VecDeque};
-use std::fmt;
+use std::{fmt, mem};
 
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Standing, Status};
+use crate::{Peer, Status};
 
 /// How many samples are judged together. Fewer would mistake one large reply for a trend.
 const WINDOW: usize = 5;
@@ -17,8 +20,12 @@ const SATURATED: f64 = 0.85;
 /// The disk is the limit if it holds requests back for this share of the time.
 const DISK_BOUND: f64 = 0.25;
 
-/// Peers that have together shown this many times what now arrives are not the limit.
-const SPARE: f64 = 1.25;
+/// The link is the limit if less than this share of the peers' ups and downs shows in their sum.
+/// Measured: mostly 0.1 to 0.2 behind a full link, and 0.35 to 0.9 with thin peers.
+const SHOWS_THROUGH: f64 = 0.3;
+
+/// That share is noisy, so the median of this many is taken.
+const SWINGS: usize = 15;
 
 /// What holds a join back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +35,7 @@ pub enum Limit {
     Link,
     /// The operator's `--download-rate`.
     Cap,
-    /// The peers are sending all that they ever have.
+    /// The link has room, and the peers do not fill it.
     Peers,
     /// Requests wait for writes.
     Disk,
@@ -62,10 +69,10 @@ pub(crate) struct Sample {
 pub(crate) struct Gauge {
     cap: Option<u64>,
     samples: VecDeque<Sample>,
-    /// The best rate that each connected peer has kept up for a whole window.
-    peaks: HashMap<B256, f64>,
-    /// Bytes a second from all peers together.
-    wire_rate: f64,
+    /// Each peer's bytes a second between the last two samples.
+    rates: HashMap<B256, f64>,
+    /// For each of the last changes in those rates, the share that showed in their sum.
+    swings: VecDeque<f64>,
 }
 
 impl Gauge {
@@ -78,25 +85,13 @@ impl Gauge {
     }
 
     pub(crate) fn observe(&mut self, sample: Sample) {
-        if self.samples.len() == WINDOW {
-            self.samples.pop_front();
-        }
-        if let Some(first) = self.samples.front() {
-            let before: HashMap<_, _> =
-                first.status.peers.iter().map(|p| (p.id, p.bytes)).collect();
-            let mut peaks = HashMap::new();
-            self.wire_rate = 0.0;
-            for peer in &sample.status.peers {
-                let bytes = peer.bytes.saturating_sub(*before.get(&peer.id).unwrap_or(&0));
-                let rate = bytes as f64 / (sample.seconds - first.seconds);
-                self.wire_rate += rate;
-                if peer.standing == Standing::Useful {
-                    peaks.insert(peer.id, self.peaks.get(&peer.id).unwrap_or(&0.0).max(rate));
-                }
-            }
-            self.peaks = peaks;
+        if let Some(last) = self.samples.back() {
+            let before = mem::replace(&mut self.rates, peer_rates(last, &sample));
+            self.swings.extend(shown_in_sum(before, &self.rates));
         }
         self.samples.push_back(sample);
+        self.samples.drain(..self.samples.len().saturating_sub(WINDOW));
+        self.swings.drain(..self.swings.len().saturating_sub(SWINGS));
     }
 
     /// How fast `counter` has lately been growing, a second.
@@ -109,19 +104,21 @@ impl Gauge {
         }
     }
 
-    /// The limit, once a whole window has been seen. A full link cannot be seen from inside; what
-    /// shows is that every peer is slower than it has been, as they crowd each other out.
+    /// The limit, once a whole window has been seen.
     pub(crate) fn limit(&self) -> Option<Limit> {
         if self.samples.len() < WINDOW {
             return None;
         }
+        let mut swings = Vec::from(self.swings.clone());
+        swings.sort_by(f64::total_cmp);
+        let received: f64 = self.rates.values().sum();
         Some(if self.rate(|sample| sample.status.disk_wait_seconds) > DISK_BOUND {
             Limit::Disk
         } else if self.rate(|sample| sample.busy_seconds) > SATURATED {
             Limit::Cpu
-        } else if self.cap.is_some_and(|cap| self.wire_rate > cap as f64 * SATURATED) {
+        } else if self.cap.is_some_and(|cap| received > cap as f64 * SATURATED) {
             Limit::Cap
-        } else if self.peaks.values().sum::<f64>() > self.wire_rate * SPARE {
+        } else if swings.get(swings.len() / 2).is_some_and(|median| *median < SHOWS_THROUGH) {
             Limit::Link
         } else {
             Limit::Peers
@@ -129,10 +126,27 @@ impl Gauge {
     }
 }
 
+fn peer_rates(before: &Sample, now: &Sample) -> HashMap<B256, f64> {
+    let earlier: HashMap<_, _> = before.status.peers.iter().map(|p| (p.id, p.bytes)).collect();
+    let rate = |peer: &Peer| {
+        // A count that has fallen is that of a new connection.
+        let earlier = earlier.get(&peer.id).filter(|bytes| **bytes <= peer.bytes).unwrap_or(&0);
+        (peer.id, (peer.bytes - earlier) as f64 / (now.seconds - before.seconds))
+    };
+    now.status.peers.iter().map(rate).collect()
+}
+
+/// The change in the sum of the rates, over the sum of their changes; nothing if none changed.
+fn shown_in_sum(mut falls: HashMap<B256, f64>, now: &HashMap<B256, f64>) -> Option<f64> {
+    now.iter().for_each(|(id, rate)| *falls.entry(*id).or_default() -= rate);
+    let moved: f64 = falls.values().map(|fall| fall.abs()).sum();
+    (moved > 0.0).then(|| falls.values().sum::<f64>().abs() / moved)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Peer;
+    use crate::Standing;
 
     /// The limit after 20 s in which peers have sent `bytes(second)`, and `adjust` has had its way.
     fn limit(cap: Option<u64>, bytes: fn(u64) -> [u64; 2], adjust: fn(&mut Sample)) -> Limit {
@@ -159,14 +173,13 @@ mod tests {
     const STEADY: fn(u64) -> [u64; 2] = |second| [second * 100; 2];
 
     #[test]
-    fn peers_that_send_all_they_ever_have_are_the_limit() {
-        assert_eq!(limit(None, STEADY, |_| {}), Limit::Peers);
+    fn the_peers_are_the_limit_if_nobody_takes_up_what_one_leaves() {
+        assert_eq!(limit(None, |s| [s / 2 * 100, s * 100], |_| {}), Limit::Peers);
     }
 
     #[test]
-    fn a_peer_that_slows_when_another_starts_shows_a_full_link() {
-        let shared = |s: u64| [s * 100 - s.saturating_sub(10) * 50, s.saturating_sub(10) * 50];
-        assert_eq!(limit(None, shared, |_| {}), Limit::Link);
+    fn the_link_is_the_limit_if_one_peer_takes_up_what_another_leaves() {
+        assert_eq!(limit(None, |s| [s / 2 * 100, s * 200 - s / 2 * 100], |_| {}), Limit::Link);
     }
 
     #[test]
