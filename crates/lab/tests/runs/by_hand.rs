@@ -1,0 +1,56 @@
+//! Nodes started by hand, on the network that `up` keeps.
+
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::Path;
+use std::process::Command;
+
+use larkspur_chain::Network;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::lab::{LAB, Started, json, lab, room, scenario, status};
+
+fn larkspur(folder: &Path, line: &str) -> Command {
+    let mut command = Command::new(Path::new(LAB).with_file_name("larkspur"));
+    command.current_dir(folder).args(line.split_whitespace());
+    command
+}
+
+/// Starts a node, and returns it with its status once it is synced.
+fn join(folder: &Path, flags: &str) -> (Started, Value) {
+    // An address of its own, so that no other test can take the ports meanwhile.
+    let ip = Ipv4Addr::new(127, 0, rand::random_range(2..255), rand::random_range(1..255));
+    let [listen, http] =
+        [0; 2].map(|port| TcpListener::bind((ip, port)).unwrap()).map(|l| l.local_addr().unwrap());
+    let line = format!("run --listen {listen} --http {http} {flags}");
+    let mut node = Started::new(&mut larkspur(folder, &line));
+    let synced = || status(&format!("http://{http}")).filter(|status| status["state"] == "synced");
+    let status = node.wait_for("a join", synced);
+    (node, status)
+}
+
+#[test]
+fn the_network_file_is_enough_to_join_and_a_node_that_joined_can_be_the_only_source_of_another() {
+    let (_room, folder) = (room(), tempfile::tempdir().unwrap());
+    let folder = folder.path();
+    let mut up = Started::new(&mut lab(folder, "up", scenario("first-join"), "--dir net"));
+    let network =
+        up.wait_for("the network", || fs::read_to_string(folder.join("net/network.toml")).ok());
+    let peer = &json(folder.join("net/nodes.json")).unwrap()[0];
+    assert_eq!((&peer["name"], &peer["behaviour"]), (&"good-0".into(), &"honest".into()));
+    assert_eq!(status(peer["rpc"].as_str().unwrap()).unwrap()["enode"], peer["enode"]);
+
+    let (_first, first) = join(folder, "--network net/network.toml --datadir first");
+    let static_peers = vec![first["enode"].as_str().unwrap().into()];
+    let alone =
+        Network { bootnodes: Vec::new(), static_peers, ..Network::parse(&network).unwrap() };
+    fs::write(folder.join("alone.toml"), alone.to_toml()).unwrap();
+    let (mut second, status) = join(folder, "--network alone.toml --datadir second");
+    assert_eq!(status["peers"].as_array().unwrap().len(), 1);
+
+    assert!(second.stop(Signal::TERM).success());
+    assert!(larkspur(folder, "verify --datadir second").status().unwrap().success());
+    assert!(up.stop(Signal::INT).success());
+    assert!(!folder.join("net").exists());
+}

@@ -1,0 +1,8 @@
+//! Whole runs of the lab, with the real node. They need `larkspur` built, as `make test` sees to.
+
+mod by_hand;
+mod input;
+mod lab;
+mod machines;
+mod scenarios;
+mod traces;

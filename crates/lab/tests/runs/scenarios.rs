@@ -1,0 +1,72 @@
+//! The shortened scenarios pass, and what they are meant to do did happen.
+
+use serde_json::Value;
+
+use crate::lab::{json, lab, room, scenario};
+
+/// Runs a scenario, and returns its report if the lab exits with `code`.
+fn run(name: &str, flags: &str, code: i32) -> Value {
+    let (_room, folder) = (room(), tempfile::tempdir().unwrap());
+    let flags = format!("--report report.json --html report.html {flags}");
+    let output = lab(folder.path(), "run", scenario(name), &flags).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    assert_eq!(output.status.code(), Some(code), "{said}");
+    assert_eq!(folder.path().read_dir().unwrap().count(), 2, "more than the reports was left");
+    println!("{said}");
+    json(folder.path().join("report.json")).unwrap()
+}
+
+fn pass(name: &str) -> Value {
+    let report = run(name, "", 0);
+    assert_eq!(report["ok"], true);
+    for fault in report["faults"].as_array().unwrap() {
+        assert!(fault["strikes"][0].is_object(), "{fault} never struck");
+    }
+    report
+}
+
+fn number(value: &Value) -> f64 {
+    value.as_f64().unwrap()
+}
+
+#[test]
+fn a_joiner_that_is_killed_halfway_moves_its_pivot_heals_and_is_audited() {
+    let report = pass("first-join");
+    let joiner = &report["joiners"][0];
+    assert_eq!((&joiner["audited"], &joiner["restarts"]), (&true.into(), &1.into()));
+    assert!(number(&joiner["pivots"]) >= 3.0, "{joiner}");
+    assert!(number(&report["reads_checked"]) > 0.0);
+    assert!(number(&joiner["bytes_in"]) <= number(&joiner["seconds"]) * 6e6 / 8.0, "{joiner}");
+    for figure in ["heal_bytes", "cpu_seconds", "peak_rss_bytes", "disk_bytes", "wire_seconds"] {
+        assert!(number(&joiner[figure]) > 0.0, "{figure} of {joiner}");
+    }
+}
+
+#[test]
+fn one_honest_peer_among_every_kind_of_bad_one_is_enough() {
+    pass("one-honest");
+}
+
+#[test]
+fn a_joiner_with_few_slots_finds_and_keeps_the_only_honest_peer() {
+    pass("needle");
+}
+
+#[test]
+fn joiners_and_peers_come_through_every_fault() {
+    pass("gauntlet");
+}
+
+#[test]
+fn without_a_fresh_root_a_joiner_stays_syncing_and_says_why() {
+    let joiner = &pass("no-fresh-root")["joiners"][0];
+    assert_eq!(joiner["synced"], false);
+    assert!(joiner["reason"].as_str().is_some_and(|reason| !reason.is_empty()));
+}
+
+#[test]
+fn a_join_that_outlasts_the_timeout_fails_the_run() {
+    let report = run("too-slow", "--scale 2", 1);
+    assert_eq!((&report["ok"], &report["joiners"][0]["synced"]), (&false.into(), &false.into()));
+    assert_eq!(report["leaves"], 20_000);
+}
