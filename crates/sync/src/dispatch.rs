@@ -22,6 +22,10 @@ pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A request that is on time is asked of an idle peer too if that would be this many times faster.
 const HEDGE_GAIN: u32 = 3;
 
+/// How long a block waits for a peer that has never answered. Its due time would rest on a guess
+/// at its rate, and lie past the time at which a node gives up on blocks.
+const FIRST_BLOCK_WAIT: Duration = Duration::from_millis(500);
+
 /// Replies may be half as large again as asked, and several must fit within the checkpoint limit.
 const REQUESTS_IN_LIMIT: usize = 24;
 
@@ -131,7 +135,10 @@ impl Engine {
     /// Whether one of the `idle` peers should be asked for what `pending` is waiting for.
     fn is_held_up(&self, pending: &Pending, idle: &[PeerId]) -> bool {
         let Assignment { task, pivot, expected_bytes, .. } = &*pending.assignment;
-        let late = self.now > pending.late_at();
+        let unproven = self.peers.get(&pending.peer).is_none_or(|peer| peer.round_trip().is_none());
+        let gates = matches!(task, Task::Blocks(_)) && unproven;
+        let late =
+            self.now > pending.late_at() || gates && self.now > pending.sent + FIRST_BLOCK_WAIT;
         let others = idle.iter().filter(|id| **id != pending.peer).map(|id| &self.peers[id]);
         let mut able = others.filter(|peer| match task {
             Task::Blocks(numbers) => {
