@@ -47,6 +47,8 @@ struct Case {
     head_at_start: u64,
     /// Whether it has answered since.
     heard: bool,
+    /// Whether it has been synced since. It then owes peers its roots, even once they are stale.
+    serves: bool,
     /// Since when `/status` has gone unanswered, with no fault to blame.
     silent_ms: Option<u64>,
     /// The faults that it is under, and when they last changed.
@@ -103,7 +105,7 @@ impl Judge {
         (case.noted_ms, case.silent_ms) = (now_ms, None);
         match note {
             Note::Started => {
-                (case.started_ms, case.heard) = (Some(now_ms), false);
+                (case.started_ms, case.heard, case.serves) = (Some(now_ms), false, false);
                 case.head_at_start = self.findings.head;
             }
             Note::Struck(action) if action.kills() => {
@@ -192,6 +194,9 @@ impl Hearing<'_> {
             *slowest = (*slowest).max(Some(status_ms));
         }
         case.heard |= before.is_some();
+        // A failed write closes the store, and opening it again is as good as a restart.
+        let synced = before.as_ref().is_some_and(|status| status.state == State::Synced);
+        case.serves = (case.serves || synced) && !case.faults.contains(&Action::DiskFull);
         case.silent_ms = (expected && before.is_none()).then(|| case.silent_ms.unwrap_or(sent_ms));
         if case.silent_ms.take_if(|since_ms| sent_ms >= *since_ms + MAX_SILENCE_MS).is_some() {
             self.broke(4, format!("has not answered /status for {} s", MAX_SILENCE_MS / 1_000));
@@ -267,8 +272,9 @@ impl Hearing<'_> {
         if let Some(request) = probe.mismatch() {
             self.broke(5, format!("answered {request:?} with data of another root, or none"));
         }
-        if probe.refused() && visit.surely_held(number) && !self.case().rotted {
-            self.broke(1, format!("is synced and holds block {number}, but refused its root"));
+        let owed = self.case().serves && !self.case().rotted && visit.surely_held(number);
+        if owed && probe.refused() {
+            self.broke(1, format!("holds block {number}, but refused its root"));
         }
         if !probe.served() {
             return self.count("probes_refused");

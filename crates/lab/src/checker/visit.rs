@@ -88,11 +88,11 @@ impl Visit {
         synced.map(|status| status.number.unwrap_or(0)).chain(self.first).chain(self.last)
     }
 
-    /// Whether it was synced throughout, with block `number` so far inside its window that it
-    /// cannot have left meanwhile.
+    /// Whether block `number` was so far inside its window, before and after, that it cannot have
+    /// left meanwhile.
     pub(super) fn surely_held(&self, number: u64) -> bool {
-        let holds = |status: &Status| match (status.state, status.oldest, status.number) {
-            (State::Synced, Some(oldest), Some(newest)) => {
+        let holds = |status: &Status| match (status.oldest, status.number) {
+            (Some(oldest), Some(newest)) => {
                 let inside = oldest.midpoint(newest).saturating_add(1);
                 (inside.max(status.unbroken_from.unwrap_or(oldest))..=newest).contains(&number)
             }

@@ -250,6 +250,19 @@ fn failing_what_is_held_breaks_promise_1_unless_the_disk_has_rotted() {
 }
 
 #[test]
+fn a_node_that_has_gone_stale_still_owes_peers_its_roots() {
+    let node = Node::new();
+    let mut probe = node.probe(Leaf::Account(0), 11, 11, Encoding::Snap);
+    probe.exchanges[0].1 = Response::refusal(&probe.exchanges[0].0);
+    let refusing = Visit { sent_ms: 30_000, probes: vec![probe], ..node.syncing(12) };
+    assert_eq!(node.broken(&refusing), [0u8; 0], "it may not have caught up yet");
+    let mut judge = node.judge();
+    judge.hear(0, &node.visit(12));
+    judge.hear(0, &refusing);
+    assert_eq!(node.verdict(&judge), [1]);
+}
+
+#[test]
 fn a_root_or_hash_or_number_that_was_never_signed_breaks_promise_2() {
     let node = Node::new();
     let mut forged = node.syncing(12);
