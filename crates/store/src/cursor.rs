@@ -152,11 +152,6 @@ impl Cursor<'_> {
         Ok(self.get(Tree::Accounts, key)?.map(|slim| Account::from_slim(&slim)).transpose()?)
     }
 
-    /// Whether `span` has no leaves.
-    pub fn is_empty(&mut self, tree: Tree, span: Span) -> Result<bool> {
-        self.scan_span(tree, span, |_, _| false)
-    }
-
     /// Appends the leaves in `span` to `leaves`.
     pub(crate) fn read(&mut self, tree: Tree, span: Span, leaves: &mut Leaves) -> Result<()> {
         let keep = |key: &B256, value: &[u8]| {

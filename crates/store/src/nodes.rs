@@ -1,9 +1,16 @@
 //! Producing trie nodes, from kept branches above and by rehashing a small subtree below.
 
+use std::ops::Range;
+
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Branch, Hashed, Hasher, Leaves, NodeRef, Parts, Path, Subtree, Tree};
+use larkspur_trie::{
+    Branch, Hashed, Hasher, Leaves, NodeRef, Parts, Path, Span, Subtree, Tree, precedes,
+};
 
 use crate::{Cursor, Error, Result, View};
+
+/// Room for most small subtrees, so that reading one seldom has to grow its list.
+const SMALL_BYTES: usize = 4 << 10;
 
 /// What a cursor found on its way down a tree, kept since the next path is usually close by.
 #[derive(Debug, Default)]
@@ -22,6 +29,20 @@ struct Small {
     nodes: Option<Hashed>,
 }
 
+impl Small {
+    /// The indexes of its leaves in `span`.
+    fn within(&self, span: Span) -> Range<usize> {
+        let keys = self.leaves.keys();
+        keys.partition_point(|key| precedes(key, &span.first))
+            ..keys.partition_point(|key| !precedes(&span.last, key))
+    }
+
+    /// Its leaves under `path`.
+    fn parts(&self, tree: Tree, path: &Path) -> Parts<'_> {
+        Parts { at: self.within(path.span()), ..Parts::of(tree.kind(), &self.leaves) }
+    }
+}
+
 /// What lies below the last branch of the trail, in the direction of a path.
 enum Below {
     /// A small subtree, and its top node unless it is the whole tree.
@@ -38,7 +59,15 @@ impl Cursor<'_> {
             nodes.nodes().find(|(at, _)| *at == path).map(|(_, node)| Bytes::copy_from_slice(node))
         };
         match self.descend(tree, path)? {
-            Below::Small(small, _) => return Ok(find(self.small_nodes(tree, small)?)),
+            Below::Small(small, _) => {
+                // Only the leaves under `path` are hashed. If they have no sibling, that is done
+                // from one level up, where it shows whether a node starts at `path` at all.
+                let above = Path::new(path.first_key(), small.depth().max(path.depth().max(1) - 1));
+                let near = self.small(tree, above)?;
+                let parts = near.parts(tree, path);
+                let top = if parts.at.len() < near.leaves.len() { *path } else { above };
+                return Ok(find(&trace(parts, top)));
+            }
             Below::Kept(kept) if kept.path == *path => {
                 self.trail.branches.push(self.view.kept(tree, kept.path)?);
             }
@@ -69,23 +98,24 @@ impl Cursor<'_> {
         Ok(proof.into_iter().map(|(_, node)| node).collect())
     }
 
-    /// For each of `paths`, none of which is the root, the node that the leaves under it would make
-    /// if one started there. It is the same in two trees exactly when those leaves are.
-    pub fn node_refs(&mut self, tree: Tree, paths: &[Path]) -> Result<Vec<Option<NodeRef>>> {
-        let mut hasher = Hasher::default();
+    /// Adds to `hasher` a tree for each of `children`, which lie below `parent`. Its top is the node
+    /// that the leaves under that child would make if one started there, and so is the same in two
+    /// trees exactly when those leaves are.
+    pub fn hash_children<'p>(
+        &mut self,
+        (tree, parent): (Tree, Path),
+        children: impl Iterator<Item = &'p Path>,
+        hasher: &mut Hasher,
+    ) -> Result<()> {
         let none = Leaves::default();
-        for path in paths {
+        for path in children {
             let subtree = match self.descend(tree, path)? {
                 Below::Small(small, Some(node)) if small == *path => {
                     Some(Subtree { path: small, node, kept: false })
                 }
                 Below::Small(small, _) => {
-                    let leaves = &self.small(tree, small)?.leaves;
-                    let start = leaves.keys().partition_point(|key| key < path.first_key());
-                    let count = leaves.keys()[start..].partition_point(|key| path.covers(key));
-                    let parts =
-                        Parts { at: start..start + count, ..Parts::of(tree.kind(), leaves) };
-                    hasher.add(parts, path.depth());
+                    let least = if small.leads_to(&parent) { parent } else { small };
+                    hasher.add(self.small(tree, least)?.parts(tree, path), path.depth());
                     continue;
                 }
                 Below::Kept(kept) => Some(kept).filter(|kept| path.leads_to(&kept.path)),
@@ -94,8 +124,16 @@ impl Cursor<'_> {
             let parts = Parts { subtrees: subtree.as_slice(), ..Parts::of(tree.kind(), &none) };
             hasher.add(parts, path.depth());
         }
-        let hashed = hasher.finish();
-        Ok((0..paths.len()).map(|index| hashed.top(index)).collect())
+        Ok(())
+    }
+
+    /// Whether `span` has no leaves.
+    pub fn is_empty(&mut self, tree: Tree, span: Span) -> Result<bool> {
+        let at_hand = |small: &&Small| small.path.span().encloses(&span);
+        match self.trail.small.as_ref().filter(at_hand).filter(|_| self.trail.tree == Some(tree)) {
+            Some(small) => Ok(small.within(span).is_empty()),
+            None => self.scan_span(tree, span, |_, _| false),
+        }
     }
 
     /// Makes the trail the kept branches that lie above `path`, and the root's in any case.
@@ -131,7 +169,7 @@ impl Cursor<'_> {
         let small = match self.trail.small.take() {
             Some(small) if small.path == path => small,
             _ => {
-                let mut leaves = Leaves::default();
+                let mut leaves = Leaves::with_capacity(SMALL_BYTES);
                 self.read(tree, path.span(), &mut leaves)?;
                 Small { path, leaves, nodes: None }
             }
@@ -160,7 +198,7 @@ pub(crate) fn nodes_of(tree: Tree, branch: &Branch) -> Hashed {
 }
 
 fn trace(parts: Parts<'_>, path: Path) -> Hashed {
-    let mut hasher = Hasher::tracing();
+    let mut hasher = Hasher::tracing(parts.at.len());
     hasher.add(parts, path.depth());
     hasher.finish()
 }

@@ -12,7 +12,7 @@ use larkspur_store::{Reader, Result};
 use larkspur_trie::{Forgery, Proven, ProvenNode, Span, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Request, Response};
 
-use crate::heal::Compared;
+use crate::heal::{self, Compared};
 use crate::task::{Assignment, Task};
 
 /// A reply that is waiting to be checked.
@@ -121,10 +121,7 @@ fn compare(nodes: &[ProvenNode], bytes: usize, reader: &Reader) -> Result<Verdic
     if nodes.is_empty() {
         return Ok(Verdict::Refusal);
     }
-    let local = reader.working();
-    let mut cursor = local.cursor();
-    let compared = nodes.iter().map(|node| Compared::new(node, &mut cursor));
-    Ok(Verdict::Compared(compared.collect::<Result<_>>()?, bytes))
+    Ok(Verdict::Compared(heal::compare(nodes, &mut reader.working().cursor())?, bytes))
 }
 
 impl Verdict {

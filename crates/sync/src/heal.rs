@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use larkspur_store::{Cursor, Result};
-use larkspur_trie::{Fact, NodeRef, Path, ProvenNode, Span, Tree};
+use larkspur_trie::{Fact, Hasher, NodeRef, Path, ProvenNode, SMALL_SUBTREE, Span, Tree};
 
 use crate::task::{Assignment, Pivot, Ratio, Task, Wanted};
 
@@ -24,6 +24,10 @@ const NODE_BYTES: f64 = 400.0;
 
 /// A branch this full has dozens of leaves or more. If we have none of them, ranges are cheaper.
 const RANGE_CHILDREN: usize = 14;
+
+/// The local subtrees under this many nodes are hashed at once: enough to fill the processor's
+/// lanes, and few enough to stay in its cache.
+const HASHED_TOGETHER: usize = 32;
 
 /// The nodes that the current pass still needs.
 #[derive(Debug, Default)]
@@ -107,41 +111,62 @@ pub(crate) struct Compared {
     pub range: Option<Span>,
 }
 
-impl Compared {
-    pub(crate) fn new(node: &ProvenNode, local: &mut Cursor<'_>) -> Result<Self> {
-        let mut compared =
-            Self { place: node.place(), wanted: Vec::new(), facts: Vec::new(), range: None };
-        compared.add(node, local)?;
-        Ok(compared)
-    }
-
-    fn add(&mut self, node: &ProvenNode, local: &mut Cursor<'_>) -> Result<()> {
-        let (tree, path) = node.place();
-        let paths: Vec<Path> = node.children().iter().map(|(path, _)| *path).collect();
-        let ours = local.node_refs(tree, &paths)?;
-        if (tree, path) == self.place
-            && paths.len() >= RANGE_CHILDREN
-            && ours.iter().all(Option::is_none)
-        {
-            self.range = Some(path.span());
-            return Ok(());
+/// Compares fetched nodes with the local tree.
+pub(crate) fn compare(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<Compared>> {
+    let mut compared = Vec::with_capacity(nodes.len());
+    for nodes in nodes.chunks(HASHED_TOGETHER) {
+        let (mut hasher, first) =
+            (Hasher::with_capacity(nodes.len() * SMALL_SUBTREE / 4), compared.len());
+        for node in nodes {
+            let children = node.children().iter().map(|(path, _)| path);
+            local.hash_children(node.place(), children, &mut hasher)?;
+            let facts = news(node, local)?;
+            compared.push(Compared { place: node.place(), wanted: Vec::new(), facts, range: None });
         }
-        for fact in node.facts() {
-            if fact.leaf().is_some() || !local.is_empty(tree, fact.place().1)? {
-                self.facts.push(fact);
-            }
+        let hashed = hasher.finish();
+        let mut tops = (0..).map(|index| hashed.top(index));
+        for (node, compared) in nodes.iter().zip(&mut compared[first..]) {
+            let ours: Vec<_> = tops.by_ref().take(node.children().len()).collect();
+            compared.add_children(node, &ours, local)?;
+        }
+    }
+    Ok(compared)
+}
+
+/// The node's facts, without those that a span is empty where ours is too.
+fn news(node: &ProvenNode, local: &mut Cursor<'_>) -> Result<Vec<Fact>> {
+    let mut news = Vec::new();
+    for fact in node.facts() {
+        let (tree, span) = fact.place();
+        if fact.leaf().is_some() || !local.is_empty(tree, span)? {
+            news.push(fact);
+        }
+    }
+    Ok(news)
+}
+
+impl Compared {
+    /// Adds what follows from the node's children, given ours in their places.
+    fn add_children(
+        &mut self,
+        node: &ProvenNode,
+        ours: &[Option<NodeRef>],
+        local: &mut Cursor<'_>,
+    ) -> Result<()> {
+        let (tree, path) = self.place;
+        if ours.len() >= RANGE_CHILDREN && ours.iter().all(Option::is_none) {
+            (self.facts, self.range) = (Vec::new(), Some(path.span()));
+            return Ok(());
         }
         for (&(path, theirs), ours) in node.children().iter().zip(ours) {
             match theirs.embedded() {
-                _ if ours == Some(theirs) => {}
+                _ if *ours == Some(theirs) => {}
                 None => self.wanted.push((tree, path, theirs)),
+                // It is too short to name a node by hash, so facts are all that can follow.
                 Some(embedded) => {
-                    for child in ProvenNode::verify_all(&[(tree, path, theirs)], &[embedded])
-                        .iter()
-                        .flatten()
-                    {
-                        self.add(child, local)?;
-                    }
+                    let child = ProvenNode::verify_all(&[(tree, path, theirs)], &[embedded]);
+                    let below = compare(&child.unwrap_or_default(), local)?;
+                    self.facts.extend(below.into_iter().flat_map(|below| below.facts));
                 }
             }
         }

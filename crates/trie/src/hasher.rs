@@ -130,8 +130,8 @@ impl Hasher {
     }
 
     /// A hasher that also remembers every node, for [`Hashed::nodes`].
-    pub fn tracing() -> Self {
-        Self { nodes: Some(Vec::new()), ..Self::default() }
+    pub fn tracing(leaves: usize) -> Self {
+        Self { nodes: Some(Vec::with_capacity(2 * leaves)), ..Self::with_capacity(leaves) }
     }
 
     /// Adds a tree, or a subtree `depth` nibbles down. Trees are numbered from zero as added.

@@ -55,13 +55,13 @@ impl Packer {
 #[derive(Clone, Debug)]
 pub struct Unpacker {
     kind: Kind,
-    key: B256,
+    previous: u64,
 }
 
 impl Unpacker {
     /// Starts a run.
     pub fn new(kind: Kind) -> Self {
-        Self { kind, key: B256::ZERO }
+        Self { kind, previous: 0 }
     }
 
     /// Takes the next leaf off the front of `input`.
@@ -70,7 +70,15 @@ impl Unpacker {
         let (&tag, rest) = input.split_first().ok_or(Malformed)?;
         let shared = usize::from(tag >> 5);
         let (suffix, rest) = rest.split_at_checked(32 - shared).ok_or(Malformed)?;
-        self.key[shared..].copy_from_slice(suffix);
+        // Two copies of fixed length are inlined, where one that varies would be a call.
+        let (Some(start), Some(tail)) = (suffix.first_chunk(), suffix.last_chunk::<24>()) else {
+            return Err(Malformed);
+        };
+        self.previous &= !(u64::MAX >> (8 * shared));
+        self.previous |= u64::from_be_bytes(*start) >> (8 * shared);
+        let mut key = B256::ZERO;
+        key[..8].copy_from_slice(&self.previous.to_be_bytes());
+        key[8..].copy_from_slice(tail);
         let length = match (self.kind, tag & 0x1f, rest) {
             (Kind::Slot, length, _) => usize::from(length) + 1,
             (Kind::Account, 0, [short @ 0xc0..0xf8, ..]) => usize::from(short - 0xc0) + 1,
@@ -79,6 +87,6 @@ impl Unpacker {
         };
         let (value, rest) = rest.split_at_checked(length).ok_or(Malformed)?;
         *input = rest;
-        Ok((self.key, value))
+        Ok((key, value))
     }
 }

@@ -75,7 +75,7 @@ proptest! {
     #[test]
     fn the_root_and_every_node_are_those_of_alloy_trie(tree in trees()) {
         let leaves = tree.leaves.iter().cloned().collect();
-        let mut hasher = Hasher::tracing();
+        let mut hasher = Hasher::tracing(0);
         hasher.add(Parts::of(tree.tree.kind(), &leaves), 0);
         let hashed = hasher.finish();
         let nodes = hashed.nodes().map(|(path, node)| (*path, Bytes::copy_from_slice(node)));
