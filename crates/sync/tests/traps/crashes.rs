@@ -33,7 +33,7 @@ fn progress_never_runs_ahead_of_the_data_that_it_describes() {
     let mut joiner =
         Joiner::with(&chain, 2, |config| config.checkpoint_interval = Duration::from_millis(100));
     let mut losses = 0;
-    for turns in (3..9).cycle() {
+    for turns in (3..9).cycle().take(1000) {
         (0..turns).for_each(|_| joiner.turn(&chain, |_| true));
         if joiner.store().head().is_some() {
             break;

@@ -16,12 +16,8 @@ fn assert_heals(first: fn(&mut State), edits: &[fn(&mut State)]) {
     let mut chain = Chain::with(first);
     let mut whole = Joiner::synced(&chain, Encoding::Packed);
     for edit in edits {
-        let mut unfinished = Joiner::with(&chain, 8, |_| {});
-        let no_code = |exchange: &mut Exchange| !matches!(exchange.request, Request::Codes { .. });
-        unfinished.run(&chain, no_code, |joiner| {
-            joiner.store().root() == chain.head().root
-                && joiner.store().debts().all(|(_, debt)| !debt.owes_storage())
-        });
+        let mut unfinished = Joiner::new(&chain, Encoding::Packed);
+        unfinished.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
         chain.change(edit);
         whole.finish(&chain);
         unfinished.finish(&chain);
@@ -191,10 +187,14 @@ fn a_held_root_reads_the_same_all_through_a_heal_or_is_no_longer_held() {
         let kept = reader.at(&old).unwrap();
         chain.change(edit);
         joiner.run(&chain, |_| true, |joiner| joiner.engine.report().progress.phase == Phase::Heal);
-        while joiner.store().head().is_none_or(|head| head.number == 0) {
-            joiner.turn(&chain, |_| true);
-            reader.at(&old).iter().for_each(|view| chain.assert_is(0, view));
-        }
+        joiner.run(
+            &chain,
+            |_| true,
+            |joiner| {
+                reader.at(&old).iter().for_each(|view| chain.assert_is(0, view));
+                joiner.store().head().is_some_and(|head| head.number == 1)
+            },
+        );
         assert_eq!(reader.at(&old).is_some(), stays_held);
         chain.assert_is(0, &kept);
         joiner.finish(&chain);

@@ -44,6 +44,15 @@ impl Exchange {
         matches!(&self.request, Request::Accounts { span, .. } if span.contains(&key))
     }
 
+    /// Sends every answer, but has no code. The store is then never declared whole, and goes on
+    /// taking what it is sent.
+    pub(crate) fn without_code(&mut self) -> bool {
+        if let Response::Codes(codes) = &mut self.response {
+            codes.clear();
+        }
+        true
+    }
+
     pub(crate) fn is_nodes(&self) -> bool {
         matches!(self.request, Request::Nodes { .. })
     }
@@ -207,6 +216,12 @@ impl Joiner {
     pub(crate) fn finish(&mut self, chain: &Chain) {
         self.finish_with(chain, |_| true);
         assert!(!self.has_judged(Standing::Liar), "{:?}", self.judged);
+    }
+
+    /// Whether it has every leaf of the chain's head, if not all of its code.
+    pub(crate) fn has_all_leaves(&self, chain: &Chain) -> bool {
+        self.store().root() == chain.head().root
+            && self.store().debts().all(|(_, debt)| !debt.owes_storage())
     }
 
     pub(crate) fn has_judged(&self, standing: Standing) -> bool {

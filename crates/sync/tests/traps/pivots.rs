@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_trie::{Span, Tree};
-use larkspur_wire::{Encoding, Request, Response};
+use larkspur_wire::{Encoding, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, Slots, State, hashed};
 use crate::joiner::{ENCODINGS, Exchange, Joiner};
@@ -154,20 +154,15 @@ fn a_late_range_from_an_old_pivot_does_not_undo_a_healed_tree_or_bring_back_a_co
         joiner.run(&chain, |exchange| !is_late(exchange), |joiner| !joiner.withheld.is_empty());
         chain.change(|state| {
             state.remove(&SMALL);
-            state.get_mut(&GIANT).unwrap().slots.values_mut().for_each(|value| *value += 1);
+            let giant = state.get_mut(&GIANT).unwrap();
+            giant.slots.values_mut().for_each(|value| *value += 1);
+            giant.code = Some(7);
         });
-        // Without its code the store is not declared whole, and goes on taking what it is sent.
-        let no_code = |exchange: &mut Exchange| !matches!(exchange.request, Request::Codes { .. });
-        chain.change(|state| state.get_mut(&GIANT).unwrap().code = Some(7));
-        let healed = |joiner: &Joiner| {
-            joiner.store().root() == chain.head().root
-                && joiner.store().debts().all(|(_, debt)| !debt.owes_storage())
-        };
-        joiner.run(&chain, no_code, healed);
-        joiner.withheld.retain(is_late);
+        joiner.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
+        assert!(joiner.now < Duration::from_secs(20), "the late request has timed out");
         joiner.deliver_withheld();
-        joiner.turn(&chain, no_code);
-        assert!(healed(&joiner));
+        joiner.turn(&chain, Exchange::without_code);
+        assert!(joiner.has_all_leaves(&chain));
         joiner.finish(&chain);
     }
 }
