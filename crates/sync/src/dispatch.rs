@@ -72,12 +72,12 @@ impl Engine {
         let now = self.now;
         self.peers.values_mut().for_each(|peer| peer.late_since = None);
         let late = self.pending.iter().filter(|(_, pending)| now > pending.late_at());
-        for (id, peer, late_at) in
-            late.map(|(id, p)| (*id, p.peer, p.late_at())).collect::<Vec<_>>()
+        for (id, peer, sent, late_at) in
+            late.map(|(id, p)| (*id, p.peer, p.sent, p.late_at())).collect::<Vec<_>>()
         {
             if now > late_at + REPLY_TIMEOUT {
                 self.abandon(id);
-                self.peers.entry(peer).and_modify(|peer| peer.failed(now));
+                self.peers.entry(peer).and_modify(|peer| peer.failed(sent, now));
                 continue;
             }
             if now > late_at + LATE_RELEASE {

@@ -82,6 +82,7 @@ pub(crate) struct Peer {
     round_trip: Option<Duration>,
     last_reply: Duration,
     failures: u32,
+    failed_at: Duration,
     rest_until: Duration,
     /// Until when it is not asked for code, having lacked some.
     code_rest_until: Option<Duration>,
@@ -187,14 +188,23 @@ impl Peer {
         (self.failures, self.rest_until) = (0, Duration::ZERO);
     }
 
-    pub(crate) fn failed(&mut self, now: Duration) {
+    /// Notes the failure of a request sent at `sent`. Requests that were on their way together fail
+    /// together, as when it drops our root, and count once.
+    pub(crate) fn failed(&mut self, sent: Duration, now: Duration) {
+        if self.failures == 0 || sent > self.failed_at {
+            self.rest(now);
+        }
+    }
+
+    fn rest(&mut self, now: Duration) {
+        self.failed_at = now;
         self.rest_until = now + (FIRST_REST * (1 << self.failures.min(16))).min(LONGEST_REST);
         self.failures = self.failures.saturating_add(1);
     }
 
     pub(crate) fn lied(&mut self, now: Duration) {
         self.failures = self.failures.saturating_add(4);
-        self.failed(now);
+        self.rest(now);
     }
 
     /// Code that no live account names may be gone from every peer. That is no failure of theirs,

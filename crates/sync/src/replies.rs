@@ -114,7 +114,7 @@ impl Engine {
 
     /// Credits or blames the peer.
     fn score(&mut self, arrived: &Arrived, verdict: &Verdict) {
-        let Pending { peer: id, assignment, .. } = &arrived.pending;
+        let Pending { peer: id, assignment, sent, .. } = &arrived.pending;
         if let Verdict::Lie(forgery) = verdict {
             return self.accuse(*id, forgery);
         }
@@ -132,9 +132,11 @@ impl Engine {
                     *roots = (assignment.pivot.number + 1).max(*roots.start())..=*roots.end();
                 }
                 self.pivot_in_doubt = true;
-                return peer.failed(self.now);
+                return peer.failed(*sent, self.now);
             }
-            _ if !complete && bytes * MEAGRE < assignment.expected_bytes => peer.failed(self.now),
+            _ if !complete && bytes * MEAGRE < assignment.expected_bytes => {
+                peer.failed(*sent, self.now)
+            }
             _ if bytes == 0 && matches!(verdict, Verdict::Proven(_, Some(_))) => return,
             _ => peer.succeeded(),
         }

@@ -181,3 +181,17 @@ fn our_own_pause_is_held_against_no_peer() {
     joiner.finish(&chain);
     assert!(!joiner.has_judged(Standing::Useless));
 }
+
+#[test]
+fn a_peer_that_drops_our_root_under_a_full_pipeline_has_failed_once_and_not_once_a_request() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(GIANT)) > 300);
+    chain.change_every(100);
+    joiner.turn(&chain, |_| true);
+    assert!(joiner.answered.iter().filter(|exchange| exchange.response.is_refusal()).count() > 4);
+
+    joiner.answered.clear();
+    joiner.run_for(&chain, Duration::from_millis(500), |_| true);
+    assert!(joiner.received() > 0 && !joiner.has_judged(Standing::Useless));
+}
