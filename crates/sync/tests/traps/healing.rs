@@ -139,12 +139,21 @@ fn a_heal_pass_keeps_its_root_for_as_long_as_that_is_served() {
     assert_eq!(BTreeSet::from_iter(roots), BTreeSet::from([chain.headers[1].root]));
 }
 
+/// A whole node behind a thin link, and a chain on which all of its 3,000 accounts have changed.
+/// That is many times more nodes than its peers' pipelines hold.
+fn far_behind() -> (Chain, Joiner) {
+    let more = (1000..3558).map(|number| (hashed(number), Contents::default()));
+    let mut chain = Chain::with(|state| state.extend(more));
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.answers_per_turn = 2;
+    chain.change_every(1);
+    (chain, joiner)
+}
+
 #[test]
 fn the_next_pass_skips_the_subtrees_that_the_last_one_finished() {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    chain.change_every(1);
-    heal_accounts(&mut joiner, &chain, 1, 220);
+    let (mut chain, mut joiner) = far_behind();
+    heal_accounts(&mut joiner, &chain, 1, 1500);
     chain.change(|state| state.last_entry().unwrap().get_mut().nonce += 1);
     joiner.answered.clear();
     joiner.finish(&chain);
@@ -156,18 +165,14 @@ fn the_next_pass_skips_the_subtrees_that_the_last_one_finished() {
 
 #[test]
 fn healing_converges_on_a_root_that_keeps_moving_and_says_how_far_it_is() {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    chain.change_every(1);
+    let (mut chain, mut joiner) = far_behind();
     joiner.run(&chain, |_| true, |joiner| joiner.engine.report().progress.heal_pending > 1);
 
     let mut shares = Vec::new();
     while joiner.store().head().is_none_or(|head| head.number == 0) {
         assert!(chain.head().number < 100, "healing does not converge: {shares:?}");
         chain.change_every(150);
-        for _ in 0..10 {
-            joiner.turn(&chain, |_| true);
-        }
+        joiner.run_for(&chain, chain.network.root_interval, |_| true);
         let progress = joiner.engine.report().progress;
         shares.extend((progress.phase == Phase::Heal).then_some(progress.heal_share));
     }

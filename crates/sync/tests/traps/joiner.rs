@@ -76,6 +76,8 @@ pub(crate) struct Joiner {
     /// Peers that claim other roots than the chain's window.
     pub claims: BTreeMap<PeerId, RangeInclusive<u64>>,
     pub disk_stalled: bool,
+    /// How many answers its link carries in a turn.
+    pub answers_per_turn: usize,
     /// Each peer, and what it last said that it holds.
     peers: BTreeMap<PeerId, Option<RangeInclusive<u64>>>,
     asked: Vec<(PeerId, Raw)>,
@@ -103,6 +105,7 @@ impl Joiner {
             judged: Vec::new(),
             claims: BTreeMap::new(),
             disk_stalled: false,
+            answers_per_turn: usize::MAX,
             peers: (0..peers).map(|peer| (peer, None)).collect(),
             asked: Vec::new(),
             for_disk: VecDeque::new(),
@@ -159,7 +162,8 @@ impl Joiner {
     pub(crate) fn turn(&mut self, chain: &Chain, mut send: impl FnMut(&mut Exchange) -> bool) {
         self.now += TURN;
         self.hear_of(chain);
-        for (peer, raw) in std::mem::take(&mut self.asked) {
+        let later = self.asked.split_off(self.asked.len().min(self.answers_per_turn));
+        for (peer, raw) in std::mem::replace(&mut self.asked, later) {
             let (id, encoding, request) = Request::decode(&raw).unwrap();
             let response = chain.answer(&request, encoding);
             let mut exchange = Exchange { peer, id, encoding, request, response };
