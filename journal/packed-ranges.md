@@ -1,0 +1,28 @@
+# Ranges travel packed, with small storage trees inside them
+
+**Problem.** A join is bound by its link, so each byte beyond the leaves themselves is wire ratio.
+snap/1 spends up to five bytes of RLP on a leaf, and a second request on each contract's storage.
+
+**Measured** with `cargo run --release --example serving_cost -- STORE` on the state of
+`scenarios/unlimited.toml`: 20 million leaves, replies of 512 KiB, proofs included, frames and code not.
+The leaves alone are about 48.4 bytes each (`flat_bytes` less 50 MB of code).
+
+| encoding | bytes a leaf | against the leaves alone |
+|---|---|---|
+| snap/1 | 52.47 | 1.085 |
+| packed, no storage with accounts | 48.47 | 1.00 |
+| packed, with trees of up to 16 slots | 47.65 | 0.985 |
+| **packed, with trees of up to 256 slots** | **47.60** | **0.985** |
+| packed, with trees of up to 4,096 slots | 47.63 | 0.985 |
+
+**Why 256.** Bytes hardly tell the last three apart. A tree that comes with its account is never a
+debt, is never asked for, and cannot have changed since its account was proven, which speaks for a high
+limit. Against that, a larger tree is read up to the limit in vain, and one account can overshoot a
+small reply by that much. 256 slots are about 12 KB.
+
+Packing uses the same tag byte as the store's pages, so there is one codec. A shared prefix saves one or
+two key bytes, which about pays for the tag: hashed keys leave no more to take.
+
+**Not built.** A table of repeated code hashes. They are 32 bytes a contract, 2% of this state, and a
+reply holds a few hundred contracts out of 10,000 codes or more, so few repeat within one. A chain whose
+contracts are mostly clones would gain up to its share of that.
