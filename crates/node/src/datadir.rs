@@ -56,6 +56,12 @@ impl DataDir {
         (self.0.join(format!("clone-{ticket}")), self.0.join(format!("clone-{ticket}.wanted")))
     }
 
+    /// The room on its disk, if the system says.
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(&self.0).ok()?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// Reads the node's key. The folder and the key are made if they are missing.
     pub fn key(&self) -> Result<SecretKey, DataDirError> {
         let path = self.0.join("node.key");

@@ -41,7 +41,7 @@ pub struct Progress {
     pub heal_share: f64,
     /// Trie nodes that the current pass knows it still has to fetch.
     pub heal_pending: u64,
-    /// The account keys in 256 equal parts, in order; empty before the first range.
+    /// The account keys in 256 equal parts, in order; empty while the store is not open.
     pub map: Vec<Cell>,
     /// The largest storage trees that are being downloaded.
     pub giants: Vec<Giant>,

@@ -14,8 +14,11 @@ use crate::DataDir;
 /// In the store's folder from before its first write until it has been closed cleanly.
 const RUNNING: &str = "RUNNING";
 
+/// Room for a whole checkpoint. With less, the same data would be downloaded and lost over and over.
+const ROOM_BYTES: u64 = 128 << 20;
+
 pub(super) struct Folder {
-    parent: PathBuf,
+    parent: DataDir,
     state: PathBuf,
     /// Where a new store is filled from a damaged one.
     salvaged: PathBuf,
@@ -29,7 +32,7 @@ impl Folder {
         let state = datadir.state();
         let [salvaged, damaged] =
             ["salvaged", "damaged"].map(|suffix| state.with_extension(suffix));
-        Self { parent: datadir.path().to_owned(), state, salvaged, damaged, options }
+        Self { parent: datadir.clone(), state, salvaged, damaged, options }
     }
 
     /// The outer error is the operator's to put right. The inner one the node can get over.
@@ -45,8 +48,13 @@ impl Folder {
             self.rename(&self.salvaged, &self.state)?;
         }
         let store = Store::open(&self.state, self.options.clone())?;
-        File::open(&self.parent)?.sync_all()?;
+        File::open(self.parent.path())?.sync_all()?;
         Ok(store)
+    }
+
+    /// Whether a disk that was full is worth another try.
+    pub(super) fn has_room(&self) -> bool {
+        self.parent.free_bytes().is_none_or(|free| free >= ROOM_BYTES)
     }
 
     /// Returns whether the last stop was clean.
@@ -89,7 +97,7 @@ impl Folder {
 
     fn rename(&self, from: &Path, to: &Path) -> Result<()> {
         fs::rename(from, to)?;
-        Ok(File::open(&self.parent)?.sync_all()?)
+        Ok(File::open(self.parent.path())?.sync_all()?)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The store's thread: it opens the store, makes the engine's writes, and opens it again if it fails.
 //!
 //! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the last
-//! checkpoint. A full disk is reopened until there is room, and a damaged one is salvaged first.
+//! checkpoint. A full disk is reopened when there is room, and a damaged one is salvaged first.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
     loop {
         let Err(failure) = opened.and_then(|store| keep(shared, folder, store)) else { return };
         damaged |= matches!(failure, Error::Damaged(_));
+        let full = failure == Error::Full;
         // Reads that were under way keep the files locked for a moment.
         if failure != Error::Locked {
             if last_failure.replace(failure.clone()).as_ref() != Some(&failure) {
@@ -33,6 +34,9 @@ pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
             shared.disk.write().failure = Some(failure);
         }
         thread::sleep(RETRY);
+        while full && !folder.has_room() && !shared.is_stopping() {
+            thread::sleep(RETRY);
+        }
         if shared.is_stopping() {
             return;
         }

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Phase, Progress, Reason, Status};
+use crate::{Phase, Progress, Status};
 
 /// The part of a join that is set aside for healing until healing itself can be measured.
 const HEAL_PART: f64 = 0.05;
@@ -34,6 +34,8 @@ pub(crate) struct Pace {
     seconds: f64,
     /// The size of the state, as last estimated.
     whole_bytes: f64,
+    /// The figure, to be shown while the store is not open.
+    done: f64,
 }
 
 /// A heal pass. It must repair what changed during the stage before it, so healing converges
@@ -85,16 +87,19 @@ impl Forecast {
     }
 
     /// Learns from `seconds` that led from one status to the next. Time spent stuck teaches
-    /// nothing about speed, and is left out.
+    /// nothing about speed and is left out, unless the work went on, as it does with a wrong clock.
     pub(crate) fn observe(&mut self, before: &Status, now: &Status, seconds: f64) {
+        let fetched = |status: &Status| status.progress.verified_bytes + status.progress.heal_bytes;
+        let working = now.reason.advice().is_none() || fetched(now) > fetched(before);
         if now.synced() {
             *self = Self::default();
-        } else if now.reason.advice().is_none() {
+        } else if working && is_open(now) {
             match now.progress.phase {
                 Phase::Download => self.download(&before.progress, &now.progress, seconds),
                 Phase::Heal => self.heal(&now.progress, seconds),
-                Phase::Follow => {}
+                Phase::Follow => return,
             }
+            self.pace.done = self.done(now);
         }
     }
 
@@ -102,7 +107,7 @@ impl Forecast {
         if before.verified_bytes == 0 {
             return;
         }
-        let rate = now.stored_bytes.saturating_sub(before.stored_bytes) as f64 / seconds;
+        let rate = now.verified_bytes.saturating_sub(before.verified_bytes) as f64 / seconds;
         self.pace.seconds += seconds;
         self.pace.whole_bytes = self.whole_bytes(now).unwrap_or(0.0);
         let memory = (self.pace.seconds * MEMORY_PART).clamp(MEMORY_SECONDS.0, MEMORY_SECONDS.1);
@@ -147,6 +152,7 @@ impl Forecast {
         let progress = &status.progress;
         match progress.phase {
             _ if status.synced() => 1.0,
+            _ if !is_open(status) => self.pace.done,
             Phase::Download => self
                 .whole_bytes(progress)
                 .map_or(0.0, |whole| (1.0 - HEAL_PART) * progress.stored_bytes as f64 / whole),
@@ -159,7 +165,7 @@ impl Forecast {
 
     /// The time until the node is synced. There is none while it is stuck or losing ground.
     pub(crate) fn seconds_left(&self, status: &Status) -> Option<f64> {
-        if status.reason.advice().is_some() || status.reason == Reason::Starting {
+        if status.reason.advice().is_some() || !is_open(status) {
             return None;
         }
         match status.progress.phase {
@@ -170,10 +176,11 @@ impl Forecast {
                 Some(download + (self.pace.seconds + download) * HEAL_PART)
             }
             Phase::Download => None,
-            Phase::Heal => {
-                let pass = self.pass.filter(|pass| pass.gaining() != Some(false))?;
-                Some(pass.whole_seconds() * (1.0 - pass.share))
-            }
+            Phase::Heal => match self.pass {
+                Some(pass) if pass.gaining() == Some(false) => None,
+                Some(pass) => Some(pass.whole_seconds() * (1.0 - pass.share)),
+                None => Some(self.pace.seconds * HEAL_PART).filter(|seconds| *seconds > 0.0),
+            },
             // What remains is at most a window of blocks, which takes moments.
             Phase::Follow => Some(0.0),
         }
@@ -185,9 +192,15 @@ impl Forecast {
     }
 }
 
+/// While the store is not open, a status knows nothing of what is in it.
+fn is_open(status: &Status) -> bool {
+    !status.progress.map.is_empty()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Cell, Reason};
 
     /// A join of 100 MB, observed once a second.
     #[derive(Default)]
@@ -201,6 +214,7 @@ mod tests {
             for _ in 0..seconds {
                 let before = self.status.clone();
                 self.status.reason = reason.clone();
+                self.status.progress.map = vec![Cell::default(); 256];
                 step(&mut self.status.progress);
                 self.forecast.observe(&before, &self.status, 1.0);
             }
@@ -253,6 +267,7 @@ mod tests {
         let done = join.forecast.done(&join.status);
         join.forecast = Forecast::resume(join.forecast.pace());
         (join.status.progress.verified_bytes, join.status.progress.remaining_bytes) = (0, None);
+        assert_eq!(join.forecast.done(&Status::default()), done);
         join.run(3, Reason::Downloading, |_| {});
         assert_eq!(join.forecast.done(&join.status), done);
         join.assert_left(55.0);

@@ -113,10 +113,10 @@ impl Monitor {
     }
 
     fn visit_disk(&self, datadir: &DataDir, saved: &mut Pace) {
-        let free = rustix::fs::statvfs(datadir.path()).ok();
+        let free = datadir.free_bytes();
         let pace = {
             let mut watch = self.watch.lock();
-            watch.disk_free_bytes = free.map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize));
+            watch.disk_free_bytes = free;
             watch.forecast.pace()
         };
         // The pace is a convenience: if it is lost, it is measured again within seconds.

@@ -52,7 +52,7 @@ pub struct Report {
 
 impl Report {
     /// The time left, in words.
-    pub fn time_left(&self) -> String {
+    fn time_left(&self) -> String {
         match self.seconds_left.and_then(|left| Duration::try_from_secs_f64(left.ceil()).ok()) {
             Some(left) => format!("{} left", units::time(left)),
             None => "no estimate".to_owned(),
@@ -63,14 +63,17 @@ impl Report {
 /// One line that says it all.
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let peers = self.status.peers.len();
+        let peers = match self.status.peers.len() {
+            1 => "1 peer".to_owned(),
+            count => format!("{count} peers"),
+        };
         if let (State::Synced, Some(number)) = (self.state, self.status.number) {
-            return write!(f, "synced at block {number}, {peers} peers");
+            return write!(f, "synced at block {number}, {peers}");
         }
         write!(f, "{:.1}%, {}: {}", self.progress * 100.0, self.time_left(), self.reason)?;
         if let Some(limit) = self.limit {
             let rate = units::size(self.rate as u64);
-            write!(f, " ({rate}/s from {peers} peers, limited by {limit})")?;
+            write!(f, " ({rate}/s from {peers}, limited by {limit})")?;
         }
         match self.heal_gaining {
             Some(true) => f.write_str(", gaining on the chain"),

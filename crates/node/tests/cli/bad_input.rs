@@ -2,6 +2,8 @@
 
 use std::net::{TcpListener, UdpSocket};
 
+use larkspur_store::{Column, Disk, Op, Rocks};
+
 use crate::RUN;
 use crate::harness::{Place, files};
 
@@ -86,6 +88,17 @@ fn a_data_folder_of_another_network_is_refused_and_still_serves_its_own() {
     place.write("other.toml", "id = 8\nroot_interval = '2s'\nretained_roots = 8\n");
     place.refuses(&format!("{RUN} --network other.toml"), 1, &["network 7"]);
     place.start(RUN).wait_for("no_peers");
+}
+
+#[test]
+fn a_data_folder_of_another_format_is_refused_and_not_taken_for_damaged() {
+    let place = Place::new();
+    place.start(RUN).stop();
+    let record = Op::Put(Column::Meta, b"larkspur".into(), alloy_rlp::encode(vec![99u64]));
+    Rocks::open(&place.path("data/state"), 1 << 20).unwrap().write_durably(vec![record]).unwrap();
+    for line in [RUN, "verify --datadir data", RUN] {
+        place.refuses(line, 1, &["data", "format 99"]);
+    }
 }
 
 #[test]

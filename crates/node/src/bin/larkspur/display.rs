@@ -14,6 +14,9 @@ const SYNCING_INTERVAL: Duration = Duration::from_secs(3);
 /// Between lines while synced, and between repeats of advice: only a sign of life.
 const QUIET_INTERVAL: Duration = Duration::from_secs(60);
 
+/// Every node begins without peers or a root, which for this long calls for no advice.
+const GRACE_SECONDS: f64 = 10.0;
+
 /// The steps of a bar, and the width of one, which with its text fits 80 columns.
 pub(crate) const STEPS: f64 = 1_000.0;
 const WIDTH: usize = 30;
@@ -37,8 +40,9 @@ pub(crate) struct Display {
     json: bool,
     /// When the last line was logged, and the reason in it.
     logged: Option<(Instant, String)>,
-    /// When the operator was last warned, and of how many things.
-    warned: (Instant, usize),
+    /// The advice and the number of warnings that were last logged, and when.
+    troubles: (Option<String>, usize),
+    warned_at: Instant,
 }
 
 impl Display {
@@ -60,7 +64,13 @@ impl Display {
         } else {
             log.with_ansi(terminal).init();
         }
-        Self { bar, json: logging.log_json, logged: None, warned: (Instant::now(), 0) }
+        Self {
+            bar,
+            json: logging.log_json,
+            logged: None,
+            troubles: (None, 0),
+            warned_at: Instant::now(),
+        }
     }
 
     pub(crate) fn show(&mut self, report: &Report) {
@@ -75,12 +85,19 @@ impl Display {
             self.log(report);
             self.logged = Some((Instant::now(), report.reason_code.clone()));
         }
-        // Every node begins without peers, which is no cause for alarm.
-        let advice = report.advice.iter().filter(|_| !news && report.uptime_seconds > 10.0);
-        let warnings: Vec<_> = advice.chain(&report.warnings).collect();
-        if warnings.len() > self.warned.1 || self.warned.0.elapsed() >= QUIET_INTERVAL {
-            warnings.iter().for_each(|warning| warn!("{warning}"));
-            self.warned = (Instant::now(), warnings.len());
+        if !news {
+            self.warn(report);
+        }
+    }
+
+    /// Logs advice and warnings when they are new, and now and then again.
+    fn warn(&mut self, report: &Report) {
+        let advice = report.advice.clone().filter(|_| report.uptime_seconds > GRACE_SECONDS);
+        // A warning's figures change all the time, so warnings are only counted.
+        let troubles = (advice, report.warnings.len());
+        if troubles != self.troubles || self.warned_at.elapsed() >= QUIET_INTERVAL {
+            troubles.0.iter().chain(&report.warnings).for_each(|trouble| warn!("{trouble}"));
+            (self.troubles, self.warned_at) = (troubles, Instant::now());
         }
     }
 

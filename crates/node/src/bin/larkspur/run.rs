@@ -73,7 +73,7 @@ async fn run(args: Args) -> Result<()> {
     let site = Site { node: node.clone(), monitor: monitor.clone(), network: id, datadir };
     let server = Server::start(listener, args.access, site)?;
     info!("on network {id} as {}", node.status().enode);
-    info!("the status page and JSON-RPC are at http://{}/", server.addr());
+    info!("status and JSON-RPC: http://{}/", server.addr());
 
     let mut redraw = time::interval(REDRAW_INTERVAL);
     redraw.set_missed_tick_behavior(time::MissedTickBehavior::Skip);

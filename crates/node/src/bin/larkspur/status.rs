@@ -47,7 +47,9 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
     rows.extend([
         ("peers", format!("{}, {useful} useful; {} lies caught", status.peers.len(), status.lies)),
         ("running", units::time(Duration::from_secs(report.uptime_seconds as u64))),
-        ("downloaded", format!("{verified} against {} pivots; healed {healed}", progress.pivots)),
+        ("downloaded", verified),
+        ("pivots", progress.pivots.to_string()),
+        ("healed", healed),
         ("served", served),
         ("enode", status.enode.clone()),
     ]);
