@@ -6,7 +6,7 @@ pub mod disk;
 pub mod lies;
 pub mod link;
 pub mod peer;
-pub mod report;
+mod report;
 pub mod rig;
 pub mod scenario;
 pub mod simulator;

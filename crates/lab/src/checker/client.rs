@@ -21,8 +21,14 @@ pub(crate) struct Client {
 
 impl Client {
     pub(crate) fn new(http: SocketAddr) -> Self {
+        // One timeout for the whole call would cover finding the address too, which ureq then does
+        // on a new thread each time.
         let config = ureq::Agent::config_builder()
-            .timeout_global(Some(TIMEOUT))
+            .timeout_connect(Some(TIMEOUT))
+            .timeout_send_request(Some(TIMEOUT))
+            .timeout_send_body(Some(TIMEOUT))
+            .timeout_recv_response(Some(TIMEOUT))
+            .timeout_recv_body(Some(TIMEOUT))
             .http_status_as_error(false)
             .proxy(None);
         Self { agent: config.build().into(), url: format!("http://{http}/") }

@@ -3,7 +3,7 @@
 use larkspur::units::size;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
-use super::text::{HEADINGS, figure};
+use super::text::{HEADINGS, count, figure};
 use super::{Report, plot};
 
 const STYLE: &str = include_str!("page.css");
@@ -77,15 +77,14 @@ fn evidence(report: &Report) -> [Option<String>; 5] {
         let counts = report.checks.iter().filter(|(what, _)| what.contains(word));
         Some(counts.map(|(_, count)| count).sum::<u64>()).filter(|sum| *sum > 0)
     };
+    let (reads, audited) = (count(report.reads_checked, "read"), count(audited as u64, "disk"));
+    let faults = count(costs.clone().count() as u64, "fault");
     [
-        (report.reads_checked > 0)
-            .then(|| format!("{} reads checked, {audited} disks audited", report.reads_checked)),
-        (bad > 0).then(|| format!("{bad} bad peers were at work")),
-        costs.clone().max().map(|most| {
-            format!("{} faults on joiners; the worst cost {}", costs.count(), size(*most))
-        }),
-        calls("status").map(|calls| format!("{calls} statuses checked")),
-        calls("probes").map(|calls| format!("{calls} requests checked")),
+        (report.reads_checked > 0).then(|| format!("{reads} checked, {audited} audited")),
+        (bad > 0).then(|| format!("{} at work", count(bad as u64, "bad peer"))),
+        costs.max().map(|most| format!("{faults} on joiners; the worst cost {}", size(*most))),
+        calls("status").map(|calls| format!("{} checked", count(calls, "status call"))),
+        calls("probes").map(|calls| format!("{} checked", count(calls, "request"))),
     ]
 }
 

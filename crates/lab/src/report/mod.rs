@@ -19,8 +19,8 @@ use std::{fs, io};
 use alloy_primitives::B256;
 use serde::Serialize;
 
-pub use part::Figures;
-pub(crate) use part::{Audit, Identity, Joined, Part, Record, Sample, Strike};
+pub(crate) use part::{Audit, Figures, Identity, Joined, Part, Record, Sample, Strike};
+pub(crate) use text::count;
 
 use crate::checker::Violation;
 use crate::scenario::{Action, Scenario};
@@ -139,7 +139,7 @@ struct Peer {
 
 /// Where the report goes.
 #[derive(Debug, clap::Args)]
-pub struct Outputs {
+pub(crate) struct Outputs {
     /// Write the report here as JSON; on many machines, this machine's part of it
     #[arg(long, value_name = "FILE.json")]
     report: Option<PathBuf>,

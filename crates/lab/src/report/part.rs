@@ -149,23 +149,23 @@ impl Record {
 
 /// What a node has used and done, over all its restarts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Figures {
+pub(crate) struct Figures {
     /// What its link delivered.
-    pub bytes_in: u64,
+    pub(crate) bytes_in: u64,
     /// Its processor time, by the kernel.
-    pub cpu_seconds: f64,
+    pub(crate) cpu_seconds: f64,
     /// Its most resident memory, by the kernel.
-    pub peak_rss_bytes: u64,
+    pub(crate) peak_rss_bytes: u64,
     /// What it sent to the disk, by the kernel.
-    pub disk_written_bytes: u64,
+    pub(crate) disk_written_bytes: u64,
     /// What it verified, by its own word, as are the rest.
-    pub verified_bytes: u64,
+    pub(crate) verified_bytes: u64,
     /// How many roots its stored ranges were verified against.
-    pub pivots: u64,
+    pub(crate) pivots: u64,
     /// What healing fetched.
-    pub heal_bytes: u64,
+    pub(crate) heal_bytes: u64,
     /// How long it healed.
-    pub heal_seconds: f64,
+    pub(crate) heal_seconds: f64,
 }
 
 impl Figures {

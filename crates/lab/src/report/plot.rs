@@ -7,7 +7,7 @@ use super::{Joiner, Report};
 /// The margins that the axes' labels need: left, and below.
 const LEFT: f64 = 44.0;
 const BELOW: f64 = 22.0;
-/// Room for the faults' names above, and for half a label to the right.
+/// Room for a caption above, and for half a label to the right.
 const ABOVE: f64 = 22.0;
 const RIGHT: f64 = 16.0;
 /// More points than this cannot be told apart, and a page may have hundreds of plots.
@@ -135,10 +135,12 @@ fn faults(report: &Report, joiner: &Joiner, frame: &Frame) -> Markup {
         @for (fault, blow) in others {
             (frame.band("other", span(blow), ABOVE, 4.0, &format!("{} on {}", fault.action, fault.target)))
         }
-        @for (n, (fault, blow)) in own.into_iter().enumerate() {
+        @for (fault, blow) in own {
             (frame.band("fault", span(blow), ABOVE, frame.y(0.0) - ABOVE, &fault.action.to_string()))
-            // On two lines by turns, so that neighbours do not overlap.
-            text.named x=(frame.x(blow.at)) y=(ABOVE - 3.0 - 10.0 * (n % 2) as f64) { (fault.action) }
+            // Upright, so that neighbours seldom overlap.
+            text.named transform=(format!("translate({} {}) rotate(90)", frame.x(blow.at) + 1.0, ABOVE + 7.0)) {
+                (fault.action)
+            }
         }
     }
 }

@@ -33,6 +33,11 @@ pub(super) fn figure(value: Option<f64>, decimals: usize) -> String {
     value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
+/// So many of something, in words.
+pub(crate) fn count(number: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(number), if number == 1 { "" } else { "s" })
+}
+
 impl Joiner {
     pub(super) fn cells(&self) -> [String; 12] {
         let audit = if self.audited {
@@ -71,16 +76,17 @@ impl Fault {
 
 impl Report {
     pub(super) fn headline(&self) -> String {
-        let (leaves, bytes, roots) = (HumanCount(self.leaves), size(self.flat_bytes), self.roots);
+        let (leaves, bytes, roots) =
+            (HumanCount(self.leaves), size(self.flat_bytes), count(self.roots, "root"));
         let machines = if self.machines > 1 {
             format!(" on {} machines", self.machines)
         } else {
             String::new()
         };
-        let (joiners, peers) = (self.joiners.len(), self.peers.len());
+        let (joiners, peers) = (self.joiners.len(), count(self.peers.len() as u64, "peer"));
         let synced = self.joiners.iter().filter(|joiner| joiner.synced).count();
         format!(
-            "{leaves} leaves ({bytes}), {roots} roots, {peers} peers{machines}; {synced} of {joiners} joiners synced"
+            "{leaves} leaves ({bytes}), {roots}, {peers}{machines}; {synced} of {joiners} joiners synced"
         )
     }
 
@@ -161,7 +167,8 @@ impl fmt::Display for Report {
             writeln!(f, "WRONG: {wrong}")?;
         }
         let verdict = if self.ok { "Passed" } else { "FAILED" };
-        let (reads, violations) = (HumanCount(self.reads_checked), self.violations.len());
-        write!(f, "\n{verdict}: {reads} reads checked, {violations} violations of the promises")
+        let (reads, violations) =
+            (count(self.reads_checked, "read"), count(self.violations.len() as u64, "violation"));
+        write!(f, "\n{verdict}: {reads} checked, {violations} of the promises")
     }
 }

@@ -30,6 +30,9 @@ const LAST_LINES: usize = 4;
 
 /// What the nodes of a machine share.
 pub(super) struct Crew {
+    /// How many joiners there are, and honest peers.
+    pub(super) joiners: usize,
+    pub(super) honest_peers: usize,
     pub(super) links: Links,
     pub(super) cores: Cores,
     pub(super) checker: Arc<Checker>,
@@ -44,6 +47,8 @@ pub(super) struct Node {
     pub(super) faults: Vec<Action>,
     /// When a fault was last lifted, if it has not been seen synced since.
     pub(super) lifted_ms: Option<u64>,
+    /// The share of its join that it last said was done.
+    pub(super) done: f64,
     pub(super) running: Option<Running>,
     disk: Option<Disk>,
     datadir: DataDir,
@@ -80,7 +85,16 @@ impl Node {
             disk_options(member, crew).map(|options| Disk::new(datadir.path(), &scratch, options));
         let disk = disk.transpose().at("make a disk at", &scratch)?;
         let (member, faults) = (member.clone(), Vec::new());
-        Ok(Self { member, record, faults, lifted_ms: None, running: None, disk, datadir })
+        Ok(Self {
+            member,
+            record,
+            faults,
+            lifted_ms: None,
+            done: 0.0,
+            running: None,
+            disk,
+            datadir,
+        })
     }
 
     pub(super) fn start(&mut self, crew: &Crew) -> Result<()> {
@@ -100,7 +114,8 @@ impl Node {
             Box::new(move || checker.first_read(&name)) as FirstRead
         });
         let http = crew.launcher.addresses.http(*place);
-        let watch = self.member.is_larkspur().then(|| Watch::start(http, first_read));
+        let alike = if self.member.is_joiner() { crew.joiners } else { crew.honest_peers };
+        let watch = self.member.is_larkspur().then(|| Watch::start(http, alike, first_read));
         let figures_before = self.record.figures;
         self.running =
             Some(Running { process, watch, since_ms, figures_before, link_bytes_before });
@@ -123,7 +138,9 @@ impl Node {
     /// Brings its figures up to date.
     pub(super) fn measure(&mut self, crew: &Crew) {
         let Some(running) = &self.running else { return };
-        let sight = self.sight().unwrap_or_default();
+        let seen = self.sight();
+        self.done = seen.as_ref().map_or(self.done, |sight| sight.progress);
+        let sight = seen.unwrap_or_default();
         let life = Figures {
             bytes_in: crew.links.bytes_in(self.member.place) - running.link_bytes_before,
             verified_bytes: sight.verified_bytes,

@@ -7,6 +7,7 @@ use super::folder::publish;
 use super::node::Node;
 use super::stage::Stage;
 use super::{Error, Result, Trying, audit, now_ms, strikes};
+use crate::report::count;
 use crate::scenario::Expect;
 
 /// How long the peers get to come up, and again to follow the chain. Hundreds may share two cores.
@@ -78,7 +79,7 @@ fn raise(stage: &mut Stage, plain_copy: Duration) -> Result<u64> {
         _ => !node.member.is_honest_peer() || node.sight().is_some_and(|sight| sight.synced()),
     })?;
     let peers = stage.nodes.iter().filter(|node| matches!(node.member.role, Role::Peer(_)));
-    stage.view.say(&format!("The chain and {} peers are up", peers.count()));
+    stage.view.say(&format!("Up: the chain and {}", count(peers.count() as u64, "peer")));
     Ok(now_ms())
 }
 
@@ -93,7 +94,9 @@ fn raise_share(stage: &mut Stage, start_ms: u64, plain_copy: Duration) -> Result
     start_where(stage, |node| matches!(node.member.role, Role::Peer(_)) || node.record.starts > 0)?;
     strikes::restore(stage)?;
     let early = start_ms as f64 / 1e3 - now_ms() as f64 / 1e3;
-    stage.view.say(&format!("{} nodes here; the run begins in {early:.0} s", stage.nodes.len()));
+    let when = if early < 0.0 { "ago" } else { "from now" };
+    let (nodes, off) = (count(stage.nodes.len() as u64, "node"), early.abs());
+    stage.view.say(&format!("{nodes} here; the start time is {off:.0} s {when}"));
 
     wait_until(stage, start_ms)?;
     take_copy(stage, Duration::from_millis(chain_ms.saturating_sub(now_ms())));
@@ -271,6 +274,6 @@ fn measure(stage: &mut Stage) -> Result<()> {
     if !progress.is_empty() {
         publish(&crew.launcher.progress(), &serde_json::Value::Object(progress).to_string())?;
     }
-    stage.view.show(&stage.nodes, &stage.crew, stage.flat_bytes);
+    stage.view.show(&stage.nodes);
     Ok(())
 }

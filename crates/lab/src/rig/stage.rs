@@ -127,7 +127,9 @@ impl Stage {
         let launcher = Launcher { lab, larkspur, addresses, scenario, folder, base, log_requests };
         launcher.write_lists(&cast)?;
         let checker = Arc::new(start_checker(&launcher, &local)?);
-        let crew = Crew { links, cores, checker, launcher };
+        let count = |who: fn(&Member) -> bool| local.iter().filter(|member| who(member)).count();
+        let (joiners, honest_peers) = (count(Member::is_joiner), count(Member::is_honest_peer));
+        let crew = Crew { joiners, honest_peers, links, cores, checker, launcher };
 
         let node = |member: &&Member| match part.nodes.iter().find(|n| n.name == member.name) {
             Some(record) => Node::resume(member, record.clone(), &crew),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressStyle};
 use larkspur::units::size;
 
-use super::node::{Crew, Node};
+use super::node::Node;
 use super::now_ms;
 use crate::report::Record;
 use crate::state::Base;
@@ -94,23 +94,38 @@ impl View {
         }
     }
 
-    pub(super) fn show(&mut self, nodes: &[Node], crew: &Crew, flat_bytes: u64) {
+    pub(super) fn show(&mut self, nodes: &[Node]) {
         let summary = self.summary(nodes);
         let joining = nodes.iter().filter(|node| {
             node.member.is_joiner() && node.record.starts > 0 && node.record.joined.is_none()
         });
-        let mut joining: Vec<_> =
-            joining.map(|n| (n, n.progress(crew, flat_bytes).min(1.0))).collect();
-        joining.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let mut joining: Vec<_> = joining.collect();
+        if let [only] = joining[..] {
+            self.note_pivot(&only.record);
+        }
+        joining.sort_by(|a, b| a.done.total_cmp(&b.done));
         joining.truncate(MAX_BARS);
         if !self.screen.is_hidden() {
-            joining.sort_by_key(|(node, _)| node.member.place);
+            joining.sort_by_key(|node| node.member.place);
             self.draw(summary, &joining);
         } else if now_ms() >= self.next_line_ms {
             self.next_line_ms = now_ms() + LINE_INTERVAL_MS;
-            self.say(&joining.first().map_or(summary.clone(), |(node, share)| {
-                format!("{summary}; {} {:.0}%, {}", node.member.name, share * 100.0, state(node))
+            self.say(&joining.first().map_or(summary.clone(), |node| {
+                format!(
+                    "{summary}; {} {:.0}%, {}",
+                    node.member.name,
+                    node.done * 100.0,
+                    state(node)
+                )
             }));
+        }
+    }
+
+    fn note_pivot(&self, record: &Record) {
+        if let [.., before, now] = record.samples[..]
+            && (1..now.pivots).contains(&before.pivots)
+        {
+            self.say(&format!("{} leaves its pivot for a newer root", record.name));
         }
     }
 
@@ -119,7 +134,7 @@ impl View {
         self.bars.drain(..).for_each(|bar| bar.finish_and_clear());
     }
 
-    fn draw(&mut self, summary: String, joining: &[(&Node, f64)]) {
+    fn draw(&mut self, summary: String, joining: &[&Node]) {
         for bar in self.bars.drain(self.bars.len().min(joining.len() + 1)..) {
             bar.finish_and_clear();
         }
@@ -130,9 +145,9 @@ impl View {
                 .push(self.screen.add(ProgressBar::new(BAR_STEPS).with_style(style(template))));
         }
         self.bars[0].set_message(self.time() + &summary);
-        for (bar, (node, share)) in self.bars[1..].iter().zip(joining) {
+        for (bar, node) in self.bars[1..].iter().zip(joining) {
             bar.set_prefix(node.member.name.clone());
-            bar.set_position((share * BAR_STEPS as f64) as u64);
+            bar.set_position((node.done * BAR_STEPS as f64) as u64);
             bar.set_message(state(node));
         }
     }

@@ -13,9 +13,11 @@ use crate::checker::Client;
 use crate::now_ms;
 
 /// How often a status is fetched: often enough for the plots, and no load worth counting.
-const STATUS_INTERVAL_MS: u64 = 250;
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a joiner is asked the far cheaper `/ready`. This is the error of a join time.
 const READY_INTERVAL: Duration = Duration::from_millis(20);
+/// Of more nodes of a kind than this, each is asked more rarely, so that the load stays the same.
+const FULL_PACE_NODES: f64 = 16.0;
 
 /// What the lab reads of a status. All is optional, so that other builds of the node can be run.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -28,6 +30,7 @@ pub(super) struct Sight {
     pub(super) reason: String,
     pub(super) number: Option<u64>,
     pub(super) root: Option<B256>,
+    pub(super) progress: f64,
     pub(super) pivots: u64,
     pub(super) verified_bytes: u64,
     pub(super) heal_bytes: u64,
@@ -62,11 +65,11 @@ pub(super) type FirstRead = Box<dyn Fn() -> Option<String> + Send>;
 pub(super) struct Watch(Arc<Mutex<Seen>>);
 
 impl Watch {
-    /// With `first_read`, it also looks out for the node's arrival.
-    pub(super) fn start(http: SocketAddr, first_read: Option<FirstRead>) -> Self {
+    /// Watches one of `alike` joiners, or peers. With `first_read`, it looks out for an arrival too.
+    pub(super) fn start(http: SocketAddr, alike: usize, first_read: Option<FirstRead>) -> Self {
         let seen = Arc::default();
         let weak = Arc::downgrade(&seen);
-        thread::spawn(move || watch(&weak, http, first_read));
+        thread::spawn(move || watch(&weak, http, alike, first_read));
         Self(seen)
     }
 
@@ -79,12 +82,20 @@ impl Watch {
     }
 }
 
-fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, mut first_read: Option<FirstRead>) {
+fn watch(
+    seen: &Weak<Mutex<Seen>>,
+    http: SocketAddr,
+    alike: usize,
+    mut first_read: Option<FirstRead>,
+) {
     let client = Client::new(http);
+    let slower = (alike as f64 / FULL_PACE_NODES).max(1.0);
+    let [status_interval, ready_interval] =
+        [STATUS_INTERVAL, READY_INTERVAL].map(|time| time.mul_f64(slower));
     let mut asked_ms = 0;
     while let Some(seen) = seen.upgrade() {
         let ready = first_read.is_some() && client.ready() == Some(true);
-        if ready || now_ms() >= asked_ms + STATUS_INTERVAL_MS {
+        if ready || now_ms() >= asked_ms + status_interval.as_millis() as u64 {
             asked_ms = now_ms();
             if let Some(sight) = client.status().map(|sight| Sight { at_ms: asked_ms, ..sight }) {
                 seen.lock().latest = Some(sight.clone());
@@ -96,8 +107,7 @@ fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, mut first_read: Option<Firs
                 }
             }
         }
-        let idle = Duration::from_millis(STATUS_INTERVAL_MS);
-        thread::sleep(if first_read.is_some() { READY_INTERVAL } else { idle });
+        thread::sleep(if first_read.is_some() { ready_interval } else { status_interval });
     }
 }
 
