@@ -75,6 +75,8 @@ impl Log {
         let mut file = File::options().create(true).append(true).open(&self.path)?;
         file.set_len(self.read_bytes)?;
         file.write_all(&line)?;
+        // After a real power cut, a forgotten root would be signed again with another time.
+        file.sync_data()?;
         self.refresh()
     }
 }

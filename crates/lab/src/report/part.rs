@@ -109,8 +109,8 @@ impl fmt::Display for Part {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let joiners = self.nodes.iter().filter(|node| node.joiner).count();
         let synced = self.nodes.iter().filter(|node| node.joined.is_some()).count();
-        let (machine, nodes) = (self.machine, self.nodes.len());
-        writeln!(f, "Machine {machine}: {nodes} nodes, {synced} of {joiners} joiners synced")?;
+        let (machine, nodes) = (self.machine, super::count(self.nodes.len() as u64, "node"));
+        writeln!(f, "Machine {machine}: {nodes}, {synced} of {joiners} joiners synced")?;
         let mut violations = self.findings.iter().flat_map(|findings| &findings.violations);
         violations.try_for_each(|violation| writeln!(f, "  {violation}"))?;
         self.failures.iter().try_for_each(|failure| writeln!(f, "  {failure}"))?;

@@ -76,7 +76,7 @@ impl Setting {
 /// The machines of a run on more than one. All are given the same values, but for the index.
 #[derive(Debug, Args)]
 #[command(next_help_heading = "On many machines")]
-#[group(requires_all = ["hosts", "index", "start", "dir", "report"])]
+#[group(requires_all = ["hosts", "index", "start", "dir", "report"], conflicts_with = "html")]
 pub struct Fleet {
     /// All machines, as NAME or NAME:PORT, with commas between
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', required = false)]

@@ -111,3 +111,18 @@ impl Genesis {
         Ok(Base { root: import.finish()?, leaves, flat_bytes: flat_bytes as u64 })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_estimate_of_the_flat_bytes_is_within_two_percent() {
+        let text = "state = { accounts = 20_000, contracts = 3_000, slots = 80_000, codes = 100 }";
+        let scenario = Scenario::parse(text, 1.0).unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let exact = generate(&scenario, dir.path(), &|_| {}).unwrap().flat_bytes;
+        let estimate = Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
+        assert!(estimate.abs_diff(exact) < exact / 50, "{estimate} for {exact}");
+    }
+}
