@@ -26,6 +26,12 @@ within 6 s wherever it stands in the order, and is dialled once. Beside a useful
 In a crowd the useless peers are other joiners, judged at once, and they would have kept servers out
 for 5 s. Now a verdict never makes a peer harder to replace than it was without one.
 
+**Overload.** `crowd.toml` on a machine with a load of several hundred showed two things. Servers
+that were only slow were judged useless, and four joiners dropped honest servers 262 times, while most
+candidates were other joiners. Now a node without state replaces one with state only while no peer is
+useful. And 284 of their dials to honest servers ran out of their five seconds, so a greeting now has
+ten. That run has not been repeated.
+
 **Silence.** A cut must be noticed in about 10 s, but a full downlink can delay everything by
 seconds. So any byte counts as life, even inside a message; a connection that has come back from a
 long silence is given three times as long, up to 30 s; and time counts only while we are awake and reading.

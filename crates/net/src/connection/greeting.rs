@@ -16,8 +16,9 @@ use crate::hub::{Admission, Hub};
 use crate::rlpx::{Breach, DISCONNECT, Frame, Goodbye, HELLO, Hello, Layout};
 use crate::{Contact, PeerInfo, node_id};
 
-/// Three round trips on a downlink whose queue is full. Other clients allow the same.
-const TIMEOUT_SECONDS: u32 = 5;
+/// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
+/// the same work again.
+const TIMEOUT_SECONDS: u32 = 10;
 
 /// A connection that is ready for messages.
 pub(super) struct Greeted {

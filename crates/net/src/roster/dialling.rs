@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::node::Merit;
+use super::places::Place;
 use super::{Action, Roster};
 use crate::{Contact, NodeId};
 
@@ -22,7 +23,16 @@ struct Candidate {
     id: NodeId,
     contact: Contact,
     promise: Merit,
+    holds_state: bool,
     due: Duration,
+}
+
+impl Candidate {
+    /// Whether it is worth a swap while we have useful peers. A liar is not. Nor is a joiner worth
+    /// a server that was judged useless, which in a crowd is often only busy.
+    fn beats(&self, place: &Place) -> bool {
+        self.promise > Merit::Liar && (self.holds_state || place.unjudged < Merit::Holder)
+    }
 }
 
 impl Roster {
@@ -51,16 +61,17 @@ impl Roster {
             candidates.retain(|candidate| candidate.promise >= Merit::Holder);
         }
         while lines > 0
-            && let Some(Candidate { id, contact, promise, .. }) = self.pick(&mut candidates)
+            && let Some(candidate) = self.pick(&mut candidates)
         {
-            // A liar comes back to a free slot, or when we have no one better.
-            let may_swap = promise > Merit::Liar || starving;
-            let swap = places.iter().position(|place| place.yields_to(promise, contact.addr.ip()));
+            let Candidate { id, contact, promise, .. } = candidate;
+            let swap = places.iter().position(|place| {
+                place.yields_to(promise, contact.addr.ip()) && (starving || candidate.beats(place))
+            });
             match swap {
                 _ if promise == Merit::Static => {}
                 _ if free > 0 => free -= 1,
-                Some(place) if may_swap => _ = places.remove(place),
-                _ => continue,
+                Some(place) => _ = places.remove(place),
+                None => continue,
             }
             self.know(now, id).dialling_since = Some(now);
             self.actions.push(Action::Dial(contact));
@@ -75,7 +86,14 @@ impl Roster {
         let mut candidates: Vec<_> = idle
             .filter_map(|(&id, node)| {
                 let (promise, due) = (node.promise(), node.due(starving));
-                (due <= now).then_some(Candidate { id, contact: node.contact?, promise, due })
+                let holds_state = node.holds_state || promise >= Merit::Useful;
+                (due <= now).then_some(Candidate {
+                    id,
+                    contact: node.contact?,
+                    promise,
+                    holds_state,
+                    due,
+                })
             })
             .collect();
         // Ties go by the distance from our own id, so that different nodes choose differently.

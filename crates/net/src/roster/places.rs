@@ -35,7 +35,7 @@ pub(super) struct Place {
     pub(super) seat: Seat,
     pub(super) merit: Merit,
     /// What its record promised. A better promise need not wait for a verdict.
-    unjudged: Merit,
+    pub(super) unjudged: Merit,
     /// Whether it has been here long enough to be dropped for being useless.
     settled: bool,
     /// Whether its address has more than half of all slots.
@@ -124,7 +124,7 @@ impl Roster {
         let mut places: Vec<_> = self.seats().map(place).collect();
         places.sort_by_key(|place| {
             let neighbours = std::cmp::Reverse(hosts[&host(place.seat.ip)]);
-            (place.merit, neighbours, place.seat.since)
+            (place.merit, place.unjudged, neighbours, place.seat.since)
         });
         places
     }

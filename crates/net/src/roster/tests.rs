@@ -158,6 +158,17 @@ fn a_joiner_in_a_crowd_of_joiners_ends_up_with_all_the_servers() {
 }
 
 #[test]
+fn a_busy_server_is_swapped_for_a_joiner_only_when_no_peer_is_useful() {
+    let mut world = World::new(4, true);
+    world.hear(0..3, true);
+    world.hear(100..120, false);
+    world.run(60, |n| Some(if n == 0 { Useful } else { Useless }));
+    assert_eq!([0, 1, 2].map(|server| world.dials_of(server)), [1; 3]);
+    world.run(60, |_| Some(Useless));
+    assert!(world.dials_of(1) > 1);
+}
+
+#[test]
 fn the_only_peer_is_tried_again_within_seconds_however_often_it_has_lied_or_been_down() {
     for past in [Some(Liar), None] {
         let mut world = World::new(10, true);
