@@ -5,7 +5,7 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
-.PHONY: build demo test test-ops interop bench-geth lint reference fuzz setup setup-go
+.PHONY: build demo test test-ops interop bench-geth lint doc reference fuzz setup setup-go
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -45,10 +45,13 @@ fuzz: setup
 	scripts/fuzz $(FUZZ_SECONDS)
 
 ## lint: formatting, clippy and the API documents, with warnings denied
-lint: setup
+lint: setup doc
 	cargo fmt --all --check
 	cargo clippy $(ALL) --all-targets -- -D warnings
 	cp Cargo.lock fuzz/ && cd fuzz && cargo fmt --check && cargo clippy --release -- -D warnings
+
+## doc: the API documents, in target/doc
+doc: setup
 	RUSTDOCFLAGS="-D warnings" cargo doc $(ALL) --no-deps --lib --examples
 
 setup:

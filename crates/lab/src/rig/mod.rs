@@ -2,7 +2,7 @@
 //!
 //! A run has four steps. The *cast* says who the nodes are and which machine each is on. The *stage*
 //! is this machine's share of them, with their folders and links. The *play* starts the joiners and
-//! strikes the faults, and writes down what happens as this machine's [`Part`]. The parts of all
+//! strikes the faults, and writes down what happens as this machine's `Part`. The parts of all
 //! machines, often just one, make the report.
 //!
 //! However the lab ends, even by SIGKILL, its processes end with it and its files are removed.
