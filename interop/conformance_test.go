@@ -23,7 +23,7 @@ import (
 )
 
 func TestEveryCaseOfGethsSnapSuitePasses(tt *testing.T) {
-	t := begin(tt)
+	t := beginAlone(tt)
 	module, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/ethereum/go-ethereum").Output()
 	t.check(err)
 	dir := filepath.Join(strings.TrimSpace(string(module)), "cmd/devp2p/internal/ethtest/testdata")
@@ -47,7 +47,7 @@ func TestEveryCaseOfGethsSnapSuitePasses(tt *testing.T) {
 }
 
 func TestEveryCaseOfGethsDiscoverySuitePasses(tt *testing.T) {
-	t := begin(tt)
+	t := beginAlone(tt)
 	node := t.startNode(larkspur.Config{Network: t.networkFile(larkspur.Network{ID: 1337})})
 	status := t.await(node, func(status larkspur.Status) bool { return status.ENR != "" })
 	t.devp2p(10, "discv5", "test", "--listen1", "127.0.0.1", "--listen2", "127.0.0.2", status.ENR)

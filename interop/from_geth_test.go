@@ -85,30 +85,21 @@ func TestReadsGoOnAtTheLastWholeRootWhileWeHeal(tt *testing.T) {
 	head := t.mine(chain, 1)
 	node := t.startNode(t.followerOf(chain, chain.URL()))
 	t.await(node, larkspur.SyncedAt(head.Root))
-	sender := chain.Samples()[0].Address
 	for range 10 {
-		before := chain.Head()
-		after := t.mine(chain, 1)
+		before := chain.Nonce()
+		t.mine(chain, 1)
 		// The sender's nonce differs at every block, so it tells which root was read.
 		for healed := false; !healed; {
 			var nonce hexutil.Uint64
-			t.check(node.RPC.CallContext(t.ctx, &nonce, "eth_getTransactionCount", sender, "latest"))
-			if healed = uint64(nonce) == t.nonceAt(chain, after, sender); !healed && uint64(nonce) != t.nonceAt(chain, before, sender) {
-				t.Fatalf("the nonce %d is of neither block %d nor the next", nonce, before.Number)
+			t.check(node.RPC.CallContext(t.ctx, &nonce, "eth_getTransactionCount", chain.Sender(), "latest"))
+			if healed = uint64(nonce) == chain.Nonce(); !healed && uint64(nonce) != before {
+				t.Fatalf("the nonce is %d, and should be %d or %d", nonce, before, chain.Nonce())
 			}
 		}
 	}
 	if t.await(node, larkspur.Open).HealBytes == 0 {
 		t.Fatal("the node followed without healing")
 	}
-}
-
-func (t test) nonceAt(chain *geth.Chain, at *types.Header, address common.Address) uint64 {
-	client, err := rpc.Dial(chain.URL())
-	t.check(err)
-	var nonce hexutil.Uint64
-	t.check(client.CallContext(t.ctx, &nonce, "eth_getTransactionCount", address, hexutil.EncodeBig(at.Number)))
-	return uint64(nonce)
 }
 
 func TestWeFollowGethAcrossReorganisations(tt *testing.T) {
@@ -124,7 +115,7 @@ func TestWeFollowGethAcrossReorganisations(tt *testing.T) {
 		t.mine(chain, fork.mine)
 		t.sameAnswers(node, chain, chain.Head())
 
-		sender := chain.Samples()[0].Address
+		sender := chain.Sender()
 		var balance, want string
 		err := node.RPC.CallContext(t.ctx, &balance, "eth_getBalance", sender, hexutil.EncodeBig(abandoned.Number))
 		if now := chain.Eth.BlockChain().GetHeaderByNumber(abandoned.Number.Uint64()); err == nil && now != nil {
@@ -154,15 +145,17 @@ func TestARootSourceOfAnotherChainIsRefusedWithAReason(tt *testing.T) {
 	}
 }
 
-func TestARootSourceThatIsDownIsShownAndUsedOnceItIsUp(tt *testing.T) {
+func TestARootSourceThatIsDownIsShownAndCostsNothing(tt *testing.T) {
 	t := begin(tt)
 	chain := t.startGeth(littleState)
 	head := t.mine(chain, 1)
 	target, err := url.Parse(chain.URL())
 	t.check(err)
 	var up atomic.Bool
+	var refused atomic.Int64
 	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !up.Load() {
+			refused.Add(1)
 			panic(http.ErrAbortHandler) // hangs up
 		}
 		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
@@ -171,6 +164,15 @@ func TestARootSourceThatIsDownIsShownAndUsedOnceItIsUp(tt *testing.T) {
 
 	node := t.startNode(t.followerOf(chain, source.URL))
 	t.await(node, reasonHas("root source"))
+	up.Store(true)
+	t.sameAnswers(node, chain, head)
+
+	up.Store(false)
+	for before := refused.Load(); refused.Load() == before; time.Sleep(time.Millisecond) {
+		t.check(t.ctx.Err())
+	}
+	t.sameAnswers(node, chain, head)
+	head = t.mine(chain, 2)
 	up.Store(true)
 	t.sameAnswers(node, chain, head)
 }

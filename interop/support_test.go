@@ -36,6 +36,11 @@ type test struct {
 
 func begin(t *testing.T) test {
 	t.Parallel()
+	return beginAlone(t)
+}
+
+// beginAlone is for go-ethereum's suites, which wait as little as 300 ms for an answer.
+func beginAlone(t *testing.T) test {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	t.Cleanup(cancel)
 	return test{t, ctx}

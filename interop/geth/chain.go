@@ -83,14 +83,16 @@ func (c *Chain) Head() *types.Header { return c.Eth.BlockChain().CurrentBlock() 
 // they have not, and some that never existed.
 func (c *Chain) Samples() []Sample { return c.traffic.samples() }
 
+// Sender is the account that sends every transaction.
+func (c *Chain) Sender() common.Address { return c.traffic.sender }
+
+// Nonce is the sender's, at the head.
+func (c *Chain) Nonce() uint64 { return c.Eth.TxPool().Nonce(c.Sender()) }
+
 // Mine makes a block whose transactions write, clear and create storage, and fails unless every
 // one of them is in it and succeeded.
 func (c *Chain) Mine() (*types.Header, error) {
-	state, err := c.Eth.BlockChain().State()
-	if err != nil {
-		return nil, err
-	}
-	txs := c.traffic.block(c.Genesis.Config, state.GetNonce(c.traffic.sender))
+	txs := c.traffic.block(c.Genesis.Config, c.Nonce())
 	for _, err := range c.Eth.TxPool().Add(txs, true) {
 		if err != nil {
 			return nil, fmt.Errorf("pooling a transaction: %w", err)
@@ -105,7 +107,7 @@ func (c *Chain) Mine() (*types.Header, error) {
 			return nil, fmt.Errorf("transaction %d failed", i)
 		}
 	}
-	return c.Head(), nil
+	return c.Head(), c.Eth.TxPool().Sync()
 }
 
 // Rewind drops the newest blocks, so that the next one mined starts another branch.

@@ -8,7 +8,7 @@ mod sort;
 mod write;
 
 use std::fs::{self, File};
-use std::io::{self, BufRead};
+use std::io::{self, Read};
 use std::path::Path;
 
 use alloy_primitives::{B256, keccak256};
@@ -71,7 +71,7 @@ pub enum Error {
 /// That is header 0 of `network`. It follows from the arguments alone, so all who load the same
 /// file agree on it without signatures.
 pub fn load(
-    input: impl BufRead,
+    input: impl Read,
     datadir: &DataDir,
     network: u64,
     timestamp_ms: u64,
@@ -91,7 +91,7 @@ pub fn load(
     Ok(header)
 }
 
-fn build(input: impl BufRead, dir: &Path, mut header: Header) -> Result<TrustedHeader, Error> {
+fn build(input: impl Read, dir: &Path, mut header: Header) -> Result<TrustedHeader, Error> {
     let mut store = Store::open(dir, Options { network: header.network, ..Options::default() })?;
     let mut import = store.import();
     let mut leaves = Sorter::new(dir, RUN_RECORDS);
@@ -120,7 +120,7 @@ const ACCOUNT: u8 = 1;
 
 /// Reads the whole file: code goes to the store at once, and leaves to the sorter.
 fn gather(
-    input: impl BufRead,
+    input: impl Read,
     dir: &Path,
     import: &mut Import,
     leaves: &mut Sorter,

@@ -5,7 +5,7 @@
 //! one code are held at once.
 
 use std::fmt;
-use std::io::BufRead;
+use std::io::{BufReader, Read};
 
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
 use larkspur_chain::AccountState;
@@ -32,11 +32,12 @@ pub(super) struct Claims {
 
 /// Gives `sink` every item of a file, in the file's order.
 pub(super) fn read(
-    mut input: impl BufRead,
+    input: impl Read,
     sink: &mut dyn FnMut(Item) -> Result<(), Error>,
 ) -> Result<Claims, Error> {
     let mut file = File { sink, claims: Claims::default(), failure: None };
-    let mut json = serde_json::Deserializer::from_reader(&mut input);
+    // It reads byte by byte, which is fast only from a `BufReader` that it owns.
+    let mut json = serde_json::Deserializer::from_reader(BufReader::new(input));
     loop {
         if let Err(error) = json.deserialize_map(Object { file: &mut file, name: None }) {
             return Err(file.failure.unwrap_or(Error::Malformed(error)));

@@ -1,7 +1,7 @@
 //! `larkspur init`: makes a node's store from a genesis file or a state dump.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::Bytes;
@@ -36,7 +36,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let network = read_network(&args.network)?;
     let context = || format!("cannot load {}", args.state.display());
     let bar = bar("loading {wide_bar:.blue/dim} {decimal_bytes} read");
-    let input = BufReader::new(bar.wrap_read(open(&args.state, &bar).with_context(context)?));
+    let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);
     let loaded = dump::load(input, &(&args.datadir).into(), network.id, args.timestamp_ms);
     bar.finish_and_clear();
     let header = loaded.with_context(context)?;
