@@ -21,6 +21,10 @@ use larkspur_lab::state::{Model, clone_store, generate};
 use larkspur_store::{Options, Store};
 use rustix::time::{ClockId, clock_gettime};
 
+/// The node's own.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 struct Args {
     scenario: PathBuf,
@@ -51,7 +55,8 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let mut drawer = Command::new(env::current_exe()?);
-    let mut drawer = drawer.args(env::args().skip(1)).arg("--draw").stdout(Stdio::piped()).spawn()?;
+    let mut drawer =
+        drawer.args(env::args().skip(1)).arg("--draw").stdout(Stdio::piped()).spawn()?;
     let copy = tempfile::tempdir()?;
     clone_store(&args.base, copy.path())?;
     follow(&args, &scenario, copy.path(), drawer.stdout.take().context("no pipe")?)?;

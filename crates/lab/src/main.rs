@@ -5,6 +5,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use larkspur_lab::{chain, link, peer, rig, scenario, simulator, state};
 
+/// The node's own, since the chain and the bad peers are nodes too.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The exit code for a wrong scenario or command line, which is also clap's.
 const BAD_INPUT: u8 = 2;
 

@@ -127,6 +127,8 @@ impl Store {
                 return Err(Error::NotWhole(header.root));
             }
         }
+        // A fold under this snapshot would have to write out the log that it deletes.
+        drop(disk);
         let mut batch = Batch::new();
         codes.iter().for_each(|(hash, code)| self.debts.add_code(*hash, code, &mut batch));
         (self.meta.root, self.meta.head) = (root, Some(header.clone()));

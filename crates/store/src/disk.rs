@@ -35,6 +35,9 @@ impl Column {
 pub enum Op {
     /// Sets a key to a value.
     Put(Column, Vec<u8>, Vec<u8>),
+    /// Lays some children over a record of [`Column::Branches`], without reading or rewriting it.
+    /// The outcome is that of [`Branch::overlay`](larkspur_trie::Branch::overlay).
+    Patch(Vec<u8>, Vec<u8>),
     /// Removes a key.
     Delete(Column, Vec<u8>),
     /// Removes the keys from the first up to, but without, the second.

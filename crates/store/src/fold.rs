@@ -14,7 +14,7 @@ use crate::keys::{Position, branch_key, branches_end};
 use crate::pages::PageCursor;
 use crate::rewrite::Rewriter;
 use crate::store::Log;
-use crate::{Batch, Column, Op, Result, Snapshot, Store};
+use crate::{Batch, Column, Op, Result, Snapshot, Store, View};
 
 /// One changed leaf in this many has its page looked at. A page that is due gets a dozen changes
 /// or so before it is noticed, and the looking costs a sixteenth.
@@ -22,6 +22,10 @@ const SAMPLE: usize = 16;
 
 /// What a delta takes on disk beside its value.
 const DELTA_BYTES: usize = 56;
+
+/// A branch with more changed children is written whole. It is a busy one, and every patch that
+/// lies over a record makes reading it dearer.
+const PATCH_CHILDREN: u32 = 6;
 
 impl Store {
     /// Folds the log if it is long. The store must be whole at its head.
@@ -61,11 +65,7 @@ impl Store {
                 samples.extend((index % SAMPLE == 0).then_some(*at));
             }
         }
-        let branches: Vec<(Tree, Path)> = view.recent.branches.read().keys().copied().collect();
-        for (tree, path) in branches {
-            let branch = view.branch(tree, path)?.unwrap_or_else(|| Branch::empty(path));
-            batch.push(BranchChange::new(tree, &branch, 0).into_op());
-        }
+        fold_branches(&view, &mut batch)?;
         let records = 0..std::mem::take(&mut self.log).records;
         batch.extend(records.map(|record| Op::Delete(Column::Log, record.to_be_bytes().into())));
         self.write_straight(batch)?;
@@ -74,6 +74,28 @@ impl Store {
         self.write_straight(batch)?;
         self.reader.disk.checkpoint()
     }
+}
+
+/// Writes the branches that have changed: as patches, unless much of one has.
+fn fold_branches(view: &View, batch: &mut Batch) -> Result<()> {
+    let mut changed: Vec<(Tree, Path)> = view.recent.branches.read().keys().copied().collect();
+    // The engine takes keys fastest in its own order.
+    changed.sort_unstable_by_key(|(tree, path)| (*tree, path.depth(), *path));
+    for (tree, path) in changed {
+        let (mut branch, wiped) = (Branch::empty(path), view.recent.wiped(tree, view.version));
+        let mask = view.recent.patch(tree, &mut branch, wiped, view.version)?;
+        match mask.count_ones() {
+            0 => {}
+            1..=PATCH_CHILDREN => {
+                batch.push(Op::Patch(branch_key(tree, &path), branch.encode(mask)));
+            }
+            _ => {
+                let whole = view.branch(tree, path)?.unwrap_or(branch);
+                batch.push(BranchChange::new(tree, &whole, 0).into_op());
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Deletes all kept branches of a tree.

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
+use alloy_primitives::map::HashMap;
 use larkspur_trie::{Branch, Malformed, Path, Tree};
 use parking_lot::RwLock;
 
@@ -22,7 +23,7 @@ const ENTRY_BYTES: usize = 140;
 #[derive(Debug, Default)]
 pub(crate) struct Recent {
     pub leaves: RwLock<BTreeMap<Position, History>>,
-    pub branches: RwLock<BTreeMap<(Tree, Path), History>>,
+    pub branches: RwLock<HashMap<(Tree, Path), History>>,
     pub wipes: RwLock<BTreeMap<B256, History>>,
 }
 

@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use larkspur_trie::Branch;
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{
     BlockBasedOptions, Cache, ColumnFamily, ColumnFamilyDescriptor, DB, DBRawIterator, ErrorKind,
@@ -53,7 +54,7 @@ impl Rocks {
 
     fn apply(&self, batch: Batch, durably: bool) -> Result<()> {
         let size = |op: &Op| match op {
-            Op::Put(_, a, b) | Op::DeleteRange(_, a, b) => a.len() + b.len() + 12,
+            Op::Put(_, a, b) | Op::Patch(a, b) | Op::DeleteRange(_, a, b) => a.len() + b.len() + 12,
             Op::Delete(_, key) => key.len() + 12,
         };
         let mut steps = WriteBatch::with_capacity_bytes(batch.iter().map(size).sum());
@@ -61,6 +62,9 @@ impl Rocks {
         for op in batch {
             match op {
                 Op::Put(column, key, value) => steps.put_cf(handles[column as usize], key, value),
+                Op::Patch(key, patch) => {
+                    steps.merge_cf(handles[Column::Branches as usize], key, patch);
+                }
                 Op::Delete(column, key) => steps.delete_cf(handles[column as usize], key),
                 Op::DeleteRange(column, from, to) => {
                     steps.delete_range_cf(handles[column as usize], from, to);
@@ -103,10 +107,15 @@ fn column_options(column: Column, cache: &Cache) -> Result<Options> {
     if matches!(column, Column::Pages | Column::Code) {
         options = options.get_options_from_string(BLOB_SETTINGS)?;
     }
+    if column == Column::Branches {
+        options.set_merge_operator_associative("patch", |_, record, patches| {
+            Branch::overlay(record.into_iter().chain(patches)).ok()
+        });
+    }
+    // Indexes and filters stay out of the cache. They take a thousandth of the state's size, and
+    // one that is pushed out costs as much to read again as a hundred records.
     let mut tables = BlockBasedOptions::default();
     tables.set_block_cache(cache);
-    tables.set_cache_index_and_filter_blocks(true);
-    tables.set_pin_l0_filter_and_index_blocks_in_cache(true);
     if matches!(column, Column::Branches | Column::Code) {
         tables.set_bloom_filter(10.0, false);
     }

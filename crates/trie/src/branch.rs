@@ -78,26 +78,58 @@ impl Branch {
         out
     }
 
+    /// One encoding of all that `encodings` say of a branch. Of two for a child, the later counts.
+    pub fn overlay<'a>(encodings: impl Iterator<Item = &'a [u8]>) -> Result<Vec<u8>, Malformed> {
+        let (mut children, mut mask) = ([&[][..]; 16], 0);
+        for encoded in encodings {
+            mask |= each_child(encoded, |nibble, child| children[usize::from(nibble)] = child)?;
+        }
+        let mut out = Vec::with_capacity(2 + 33 * mask.count_ones() as usize);
+        out.extend(mask.to_le_bytes());
+        children.iter().for_each(|child| out.extend_from_slice(child));
+        Ok(out)
+    }
+
     /// Takes from `encoded` the children that are not in `known`, and returns what is known then.
-    pub fn fill(&mut self, mut encoded: &[u8], known: u16) -> Result<u16, Malformed> {
-        let mut take = |count: usize| encoded.split_off(..count).ok_or(Malformed);
-        let mask = take(2).map(|mask| u16::from_le_bytes([mask[0], mask[1]]))?;
-        if mask & !known == 0 {
-            return Ok(known);
-        }
-        for nibble in (0..16).filter(|nibble| mask >> nibble & 1 == 1) {
-            let tag = take(1)?[0];
-            let node = NodeRef::from_slice(take(usize::from(tag & LENGTH).min(32))?);
-            let mut path = self.path.child(nibble);
-            if tag & EXTENDED != 0 {
-                let depth = usize::from(take(1)?[0]).min(64);
-                path = Path::new(&B256::from_slice(take(32)?), depth);
-            }
+    pub fn fill(&mut self, encoded: &[u8], known: u16) -> Result<u16, Malformed> {
+        let mask = each_child(encoded, |nibble, child| {
             if known >> nibble & 1 == 0 {
-                let child = Subtree { path, node, kept: tag & KEPT != 0 };
-                self.children[usize::from(nibble)] = (tag != 0).then_some(child);
+                self.children[usize::from(nibble)] = self.decode_child(nibble, child);
             }
-        }
+        })?;
         Ok(known | mask)
     }
+
+    #[inline]
+    fn decode_child(&self, nibble: u8, encoded: &[u8]) -> Option<Subtree> {
+        let (&tag, rest) = encoded.split_first().filter(|(tag, _)| **tag != 0)?;
+        let (node, extension) = rest.split_at(node_len(tag));
+        let path = match extension {
+            [depth, key @ ..] => Path::new(&B256::from_slice(key), usize::from(*depth).min(64)),
+            [] => self.path.child(nibble),
+        };
+        Some(Subtree { path, node: NodeRef::from_slice(node), kept: tag & KEPT != 0 })
+    }
+}
+
+fn node_len(tag: u8) -> usize {
+    usize::from(tag & LENGTH).min(32)
+}
+
+/// Shows `visit` the nibble and the bytes of each child in `encoded`, and returns their mask.
+#[inline]
+fn each_child<'a>(
+    encoded: &'a [u8],
+    mut visit: impl FnMut(u8, &'a [u8]),
+) -> Result<u16, Malformed> {
+    let (mask, mut rest) = encoded.split_first_chunk().ok_or(Malformed)?;
+    let mask = u16::from_le_bytes(*mask);
+    let mut left = mask;
+    while left != 0 {
+        let tag = *rest.first().ok_or(Malformed)?;
+        let len = 1 + node_len(tag) + if tag & EXTENDED == 0 { 0 } else { 33 };
+        visit(left.trailing_zeros() as u8, rest.split_off(..len).ok_or(Malformed)?);
+        left &= left - 1;
+    }
+    Ok(mask)
 }

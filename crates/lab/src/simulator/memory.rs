@@ -8,6 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use larkspur_store::{Batch, Column, Disk, Error, Iter, Op, Result, Snapshot};
+use larkspur_trie::Branch;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -36,6 +37,13 @@ impl Image {
     fn apply(&mut self, op: Op) {
         match op {
             Op::Put(column, key, value) => self.0[column as usize].insert_mut(key, Some(value)),
+            Op::Patch(key, patch) => {
+                let branches = &mut self.0[Column::Branches as usize];
+                let old = branches.get(&key).expect("only a branch that is there is patched");
+                let patched = |old: &[u8]| Branch::overlay([old, &patch].into_iter()).ok();
+                let new = old.as_deref().and_then(patched);
+                branches.insert_mut(key, new);
+            }
             Op::Delete(column, key) => drop(self.0[column as usize].remove_mut(&key)),
             Op::DeleteRange(column, from, to) => {
                 for (key, _) in self.0[column as usize].clone().range(from..to) {

@@ -30,6 +30,7 @@ use larkspur_store::{Options, Reader, View};
 use larkspur_sync::{Config, Engine, Event, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
+use secp256k1::PublicKey;
 
 use self::folder::Folder;
 use self::pump::Input;
@@ -86,7 +87,8 @@ impl Node {
         let key = datadir.key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let folder = Folder::new(&datadir, store_options(&network, &settings));
+        let lot = larkspur_net::node_id(&PublicKey::from_secret_key(&key))[0];
+        let folder = Folder::new(&datadir, store_options(&network, &settings, lot));
         let opened =
             folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
 
@@ -235,12 +237,14 @@ impl Backend for Node {
     }
 }
 
-fn store_options(network: &Network, settings: &Settings) -> Options {
+/// `lot` differs from node to node, so that they do not all stop to fold at the same block.
+fn store_options(network: &Network, settings: &Settings, lot: u8) -> Options {
     let defaults = Options::default();
     Options {
         network: network.id,
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
         cache_bytes: (settings.memory_bytes / CACHE_SHARE) as usize,
+        fold_after: defaults.fold_after - u64::from(lot) % (defaults.fold_after / 4),
         fold_bytes: defaults.fold_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
         ..defaults
     }
