@@ -29,9 +29,6 @@ const RANGE_CHILDREN: usize = 14;
 /// lanes, and few enough to stay in its cache.
 const HASHED_TOGETHER: usize = 32;
 
-/// A branch that differs is fetched as a range if we have at most this many leaves under it.
-const RANGE_LEAVES: usize = 16;
-
 /// The nodes that the current pass still needs.
 #[derive(Debug, Default)]
 pub(crate) struct Heal {
@@ -157,13 +154,7 @@ impl Compared {
         local: &mut Cursor<'_>,
     ) -> Result<()> {
         let (tree, path) = self.place;
-        let mut leaves = 0;
-        let count = |_: &_, _: &[u8]| {
-            leaves += 1;
-            leaves <= RANGE_LEAVES
-        };
-        let small = ours.len() > 1 && local.scan_span(tree, path.span(), count)?;
-        if small || (ours.len() >= RANGE_CHILDREN && ours.iter().all(Option::is_none)) {
+        if ours.len() >= RANGE_CHILDREN && ours.iter().all(Option::is_none) {
             (self.facts, self.range) = (Vec::new(), Some(path.span()));
             return Ok(());
         }
