@@ -132,7 +132,7 @@ function showPeers({ peers, liars }) {
   const most = Math.max(1, ...peers.map((peer) => peer.bytes));
   const cell = (kind, ...children) => element("td", { class: kind }, ...children);
   show("peer-count", `${peers.length} connected`);
-  const worst = liars.toSorted((a, b) => b.lies - a.lies).slice(0, 6).map((liar) =>
+  const worst = liars.toSorted((a, b) => b.lies - a.lies).slice(0, 5).map((liar) =>
     element("span", { class: "pill liar", title: liar.id }, `${liar.addr} × ${count(liar.lies)}`));
   show("liars", ...(worst.length ? [element("small", {}, "Caught lying"), ...worst] : []));
   show("peers", ...peers.toSorted((a, b) => b.bytes - a.bytes).map((peer) =>

@@ -1,0 +1,63 @@
+# The time left, and what limits a join
+
+**Problem.** From a quarter of the way on, the estimate should put the end of a join within 20% of the
+truth. `scripts/estimate SCENARIO` measures that: twice a second it compares the time so far plus the
+estimate with the true join time. The machine was shared throughout (32 cores, load 70 to 450).
+
+## The size of the state
+
+The rate is easy: an average whose memory is a fifth of the time worked. The size is not. Keys are
+hashes, so the accounts seen are a fair sample, but a giant tree cannot be seen until its account
+arrives, and says nothing of the others.
+
+| the rest of the state is taken to be | on `treadmill.toml` (1,017 MB) |
+|---|---|
+| like the accounts seen, without their outliers | size put at 813 to 854 MB until the giant was found, 106 to 117 s into a join of about 178 s. At 96 s the end was put at 139 s: 22% early |
+| that, and 30% more in outliers and code unless as much has been found (kept) | from 17% early to 5% late; in a second run from 19% early to 0% |
+
+The second row also raised the part set aside for healing from 3% to 5%; it took 7 to 8% here, and none
+on `standard.toml`. Scaling up the outliers already seen was not tried: one giant found early would
+multiply the estimate.
+
+| with the kept rule | join | error from a quarter on |
+|---|---|---|
+| `standard.toml --scale 0.2`, three runs | 19, 20, 22 s | -17% to 0%, -14% to 0%, **-21%** to +3% |
+| the same, while other work stalled the disk | 49 s | -29% to +47% |
+| `first-join.toml`, killed halfway | 66 s | -19% to +12% |
+| `giant.toml --scale 0.4` | 28 s | **-67%** to 0% |
+
+The error is nearly always on the early side. A state that is mostly one tree defeats the estimate until
+that tree is reached, and then the figure steps back. Only a size in the signed header would cure that.
+
+## Healing
+
+A pass reports the share of the account keys that it has been through. In a pass of 52 MB that share ran
+ahead of the work (0.66 after 5 MB), because the frontier was as wide as the pass; the estimate said
+under a second with eight to go. We left it: such a pass is short. A long one goes depth first behind a
+bounded frontier, so its share should be nearer the truth, but we have not measured one.
+
+## Link or peers
+
+The first rule was: the link is the limit if the peers' best rates add up to more than now arrives. It
+was wrong for the whole of `treadmill.toml`, where a 50 Mbit/s link is shared fairly from the first
+second and no peer ever shows what it can do.
+
+What does show is that on a full link one peer's loss is another's gain. Taking the change in the sum
+of the peers' rates over the sum of their changes, each second, as medians of ten:
+
+| | limit | that share |
+|---|---|---|
+| `treadmill.toml` | link | 0.09 to 0.23 |
+| `first-join.toml` | link | 0.09 to 0.38 |
+| the same with 2 Mbit/s peers and a 100 Mbit/s link | peers | 0.35 to 0.72 |
+| `giant.toml --scale 0.4` | peers | 0.39 to 0.91 |
+
+The line is at 0.3. In a later run of `treadmill.toml` it named the link in 237 answers of 258. The
+root of the sum of squares, which is the right divisor for independent peers, separated the cases worse
+(0.23 to 0.88 against 0.59 and up). The price is that many thin, jittery peers can pass for a link.
+
+## Found by watching a full disk
+
+On a 60 MB disk the node reopened its store as soon as a small write fitted, downloaded 6 MB, failed,
+and did so again every 2.5 s. Its status flickered between full and downloading, so an alert on being
+stuck would never have fired. It now waits for room for a whole checkpoint.
