@@ -12,7 +12,7 @@ use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Proven, ProvenRange
 use crate::changes::{BranchChange, Changes};
 use crate::fold::delete_branches;
 use crate::keys::Position;
-use crate::rehash::{Patch, rehash};
+use crate::rehash::{PARALLEL_SPANS, Patch, in_chunks, rehash};
 use crate::rewrite::Rewriter;
 use crate::{Batch, Column, Cursor, Debt, Op, Prepared, Result, Store, View};
 
@@ -135,12 +135,15 @@ impl Store {
 
     fn plan<'a>(&self, proven: &'a Proven) -> Result<Plan<'a>> {
         let (mut plan, mut cursor) = (Plan::default(), self.view.cursor());
+        let mut read_ahead = self.read_ahead(proven.ranges())?.into_iter();
         for range in proven.ranges() {
-            let leaves = proven.leaves(range.tree);
+            let (leaves, ahead) = (proven.leaves(range.tree), read_ahead.next());
+            let old = |cursor: &mut _| ahead.map_or_else(|| self.old(cursor, range), Ok);
             let Tree::Storage(account) = range.tree else {
-                self.touch_accounts(&mut cursor, range, leaves, &mut plan.touched)?;
+                let old = old(&mut cursor)?;
+                self.touch_accounts(&mut cursor, range, old.as_ref(), leaves, &mut plan.touched)?;
                 plan.filled.push(range.span);
-                self.plan_range(&mut cursor, range, leaves, &mut plan)?;
+                self.plan_range(&mut cursor, range, old, leaves, &mut plan)?;
                 continue;
             };
             if !plan.touched.contains_key(&account) {
@@ -166,9 +169,38 @@ impl Store {
                 continue;
             }
             touched.filled.push(range.span);
-            self.plan_range(&mut cursor, range, leaves, &mut plan)?;
+            let old = old(&mut cursor)?;
+            self.plan_range(&mut cursor, range, old, leaves, &mut plan)?;
         }
         Ok(plan)
+    }
+
+    /// The most bytes of a range that are written leaf by leaf.
+    fn most_by_leaf(&self) -> usize {
+        if self.is_logging() { self.options.fold_bytes / 16 } else { self.options.page_bytes }
+    }
+
+    /// The leaves that a range replaces, unless they are too many for that.
+    fn old(&self, cursor: &mut Cursor<'_>, range: &ProvenRange) -> Result<Option<Leaves>> {
+        let (mut old, most) = (Leaves::default(), self.most_by_leaf());
+        let all = cursor.scan_span(range.tree, range.span, |key, value| {
+            old.push(*key, value);
+            old.bytes() <= most
+        })?;
+        Ok(all.then_some(old))
+    }
+
+    /// [`Self::old`] for each range of a large heal, and nothing for any other write. Healed leaves
+    /// lie a page apart, so these reads are most of a plan, and worth all the cores.
+    fn read_ahead(&self, ranges: &[ProvenRange]) -> Result<Vec<Option<Leaves>>> {
+        if ranges.len() < PARALLEL_SPANS || ranges.iter().any(|range| range.root.is_some()) {
+            return Ok(Vec::new());
+        }
+        let read = |ranges: &[ProvenRange]| {
+            let mut cursor = self.view.cursor();
+            ranges.iter().map(|range| self.old(&mut cursor, range)).collect::<Result<Vec<_>>>()
+        };
+        Ok(in_chunks(ranges, true, read)?.into_iter().flatten().collect())
     }
 
     /// Notes the accounts in a range, old and new, that name storage or code.
@@ -176,17 +208,22 @@ impl Store {
         &self,
         cursor: &mut Cursor<'_>,
         range: &ProvenRange,
+        old: Option<&Leaves>,
         leaves: &Leaves,
         touched: &mut BTreeMap<B256, Touched>,
     ) -> Result<()> {
-        cursor.scan_span(Tree::Accounts, range.span, |key, slim| {
+        let mut note = |key: &B256, slim: &[u8]| {
             match (self.debts.open.get(key), Account::links(slim)) {
                 (None, (EMPTY_ROOT, _)) => {}
                 (None, (root, _)) => drop(touched.insert(*key, Touched::gone(root))),
                 (Some(debt), _) => drop(touched.insert(*key, Touched::gone(debt.local_root))),
             }
             true
-        })?;
+        };
+        match old {
+            Some(old) => old.iter().all(|(key, slim)| note(key, slim)),
+            None => cursor.scan_span(Tree::Accounts, range.span, note)?,
+        };
         for (key, slim) in leaves.slice(range.at.clone()) {
             let (storage_root, code_hash) = Account::links(slim);
             if storage_root != EMPTY_ROOT || code_hash != EMPTY_CODE {
@@ -200,25 +237,24 @@ impl Store {
 
     /// Whether writing a range as pages would rewrite one, or disturb a held root.
     fn goes_by_leaf(&self, cursor: &mut Cursor<'_>, range: &ProvenRange) -> Result<bool> {
+        if self.is_logging() {
+            return Ok(true);
+        }
         let (first, last) = Position::ends(range.tree, range.span);
         cursor.pages.seek(first)?;
-        Ok(self.is_logging() || cursor.pages.page().is_some_and(|(_, start, _)| start <= last))
+        Ok(cursor.pages.page().is_some_and(|(_, start, _)| start <= last))
     }
 
     fn plan_range<'a>(
         &self,
         cursor: &mut Cursor<'_>,
         range: &'a ProvenRange,
+        old: Option<Leaves>,
         leaves: &Leaves,
         plan: &mut Plan<'a>,
     ) -> Result<()> {
-        let most =
-            if self.is_logging() { self.options.fold_bytes / 16 } else { self.options.page_bytes };
-        let (mut old, new_bytes) = (Leaves::default(), leaves.bytes_at(range.at.clone()));
-        let all_old = cursor.scan_span(range.tree, range.span, |key, value| {
-            old.push(*key, value);
-            old.bytes() <= most
-        })?;
+        let (all_old, old) = (old.is_some(), old.unwrap_or_default());
+        let (new_bytes, most) = (leaves.bytes_at(range.at.clone()), self.most_by_leaf());
         if all_old && old.iter().eq(leaves.slice(range.at.clone())) {
             return Ok(());
         }

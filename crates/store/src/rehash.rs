@@ -17,7 +17,7 @@ use crate::{Cursor, Result, View};
 
 /// With at least this many spans the work is spread over the cores. Waking them costs more CPU
 /// than it saves time on an ordinary block.
-const PARALLEL_SPANS: usize = 4096;
+pub(crate) const PARALLEL_SPANS: usize = 4096;
 
 /// Trees that are hashed together, and that one thread takes at a time.
 const CHUNK: usize = 128;
