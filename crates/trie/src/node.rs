@@ -21,17 +21,20 @@ impl NodeRef {
     }
 
     /// From a hash, or an encoding of fewer than 32 bytes.
+    #[inline]
     pub(crate) fn from_slice(slice: &[u8]) -> Self {
         let mut bytes = [0; 32];
         bytes[..slice.len()].copy_from_slice(slice);
         Self { bytes, len: slice.len() as u8 }
     }
 
+    #[inline]
     pub(crate) fn as_slice(&self) -> &[u8] {
         &self.bytes[..self.len.into()]
     }
 
     /// The node's encoding, if its parent embeds it.
+    #[inline]
     pub fn embedded(&self) -> Option<&[u8]> {
         (self.len < 32).then(|| self.as_slice())
     }

@@ -59,6 +59,7 @@ impl Path {
     pub const ROOT: Self = Self { bits: B256::ZERO, len: 0 };
 
     /// The first `len` nibbles of `key`, 64 at most.
+    #[inline]
     pub fn new(key: &B256, len: usize) -> Self {
         let mut bits = *key;
         bits[len.div_ceil(2)..].fill(0);
@@ -81,11 +82,13 @@ impl Path {
     }
 
     /// Its nibble at `depth`.
+    #[inline]
     pub fn nibble(&self, depth: usize) -> u8 {
         nibble(&self.bits, depth)
     }
 
     /// This path, which must be shorter than a key, and one more nibble.
+    #[inline]
     pub fn child(mut self, nibble: u8) -> Self {
         self.bits[usize::from(self.len / 2)] |= nibble << (4 - self.len % 2 * 4);
         self.len += 1;
@@ -93,16 +96,19 @@ impl Path {
     }
 
     /// Whether `key` lies under it.
+    #[inline]
     pub fn covers(&self, key: &B256) -> bool {
         shared_nibbles(&self.bits, key) >= self.depth()
     }
 
     /// Whether `other` is this path or lies under it.
+    #[inline]
     pub fn leads_to(&self, other: &Self) -> bool {
         self.len <= other.len && self.covers(&other.bits)
     }
 
     /// The keys under it.
+    #[inline]
     pub fn span(&self) -> Span {
         let mut last = self.bits;
         last[self.depth().div_ceil(2)..].fill(0xff);
@@ -156,32 +162,38 @@ impl Span {
     pub const ALL: Self = Self { first: B256::ZERO, last: B256::repeat_byte(0xff) };
 
     /// One key.
+    #[inline]
     pub fn only(key: B256) -> Self {
         Self { first: key, last: key }
     }
 
     /// Whether `key` is in it.
+    #[inline]
     pub fn contains(&self, key: &B256) -> bool {
         self.first <= *key && *key <= self.last
     }
 
     /// Whether all of `other` is in it.
+    #[inline]
     pub fn encloses(&self, other: &Self) -> bool {
         self.first <= other.first && other.last <= self.last
     }
 
     /// Whether any of `other` is in it.
+    #[inline]
     pub fn overlaps(&self, other: &Self) -> bool {
         self.first <= other.last && other.first <= self.last
     }
 
     /// Its keys that are less than `key`.
+    #[inline]
     pub fn before(&self, key: &B256) -> Option<Self> {
         let last = B256::from(U256::from_be_bytes(key.0).checked_sub(U256::ONE)?).min(self.last);
         (self.first <= last).then_some(Self { first: self.first, last })
     }
 
     /// Its keys that are greater than `key`.
+    #[inline]
     pub fn after(&self, key: &B256) -> Option<Self> {
         let first = B256::from(U256::from_be_bytes(key.0).checked_add(U256::ONE)?).max(self.first);
         (first <= self.last).then_some(Self { first, last: self.last })
