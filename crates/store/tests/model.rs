@@ -83,3 +83,18 @@ fn a_change_that_is_divided_among_subtrees_and_threads_gives_the_same_root() {
         store.audit(|_| {}).unwrap();
     }
 }
+
+#[test]
+fn a_heal_that_is_large_enough_for_all_cores_ends_at_the_same_root() {
+    let (mut world, dirs) = (World::new(2), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    world.large_block(6_000, 0, 0);
+    let mut store = world.import(dirs[0].path(), options());
+    world.block();
+    world.large_block(300, 3_000, 0x17);
+    let source = world.import(dirs[1].path(), options());
+
+    store.write(&world.heal(&source)).unwrap();
+    world::assert_consistent(&store);
+    store.declare(world.header()).unwrap();
+    world.state.assert_read_by(&store.reader().latest().unwrap().1);
+}

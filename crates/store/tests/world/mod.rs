@@ -7,7 +7,9 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_store::{Options, Store, View};
-use larkspur_trie::{Account, EMPTY_CODE, Leaves, Proven, Span, Tree, verify_range};
+use larkspur_trie::{
+    Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Proven, ProvenNode, Span, Tree, verify_range,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -249,6 +251,29 @@ impl World {
             Tree::Storage(key) => view.account(&key).unwrap().unwrap().storage_root,
         };
         verify_range(tree, root, span, leaves, &cursor.prove(tree, &ends).unwrap()).unwrap()
+    }
+
+    /// What every node of the source's head says, in one write.
+    pub(crate) fn heal(&self, source: &Store) -> Proven {
+        let view = source.reader().latest().unwrap().1;
+        let (mut cursor, mut facts) = (view.cursor(), Vec::new());
+        let storage = self
+            .state
+            .accounts
+            .keys()
+            .map(|key| (Tree::Storage(*key), view.account(key).unwrap().unwrap().storage_root));
+        let trees = storage.chain([(Tree::Accounts, source.root())]);
+        let mut wanted: Vec<_> = trees
+            .filter(|(_, root)| *root != EMPTY_ROOT)
+            .map(|(tree, root)| (tree, larkspur_trie::Path::ROOT, root.into()))
+            .collect();
+        while let Some((tree, path, hash)) = wanted.pop() {
+            let node = cursor.node(tree, &path).unwrap().unwrap();
+            let node = ProvenNode::verify_all(&[(tree, path, hash)], &[&node]).unwrap().remove(0);
+            wanted.extend(node.children().iter().map(|&(path, child)| (tree, path, child)));
+            facts.extend(node.facts());
+        }
+        Proven::from_facts(facts)
     }
 
     /// Brings `store` to the source's head with one range for each tree.
