@@ -54,6 +54,12 @@ impl Backlog {
         self.bytes() + more <= self.limit_bytes
     }
 
+    /// Whether it has more than a checkpoint that is being written and one that is gathering.
+    /// If not, it is requests on their way that fill the limit, and no fault of the disk.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.bytes() > self.limit_bytes / CHECKPOINT_SHARE * 2
+    }
+
     /// The number that the next write will have, counting from one.
     pub(crate) fn next_write(&self) -> u64 {
         self.writes_done + self.writes.len() as u64 + 1

@@ -175,7 +175,9 @@ impl Engine {
         self.advance();
         self.tell();
         let replies_wait = self.start_checks();
-        self.tally.held_back = self.dispatch() || replies_wait;
+        let no_room = self.dispatch();
+        let behind = self.work.as_ref().is_some_and(|work| work.backlog.is_behind());
+        self.tally.held_back = replies_wait || (no_room && behind);
         if let Some(work) = &mut self.work
             && work.backlog.begin_checkpoint(self.now, replies_wait)
         {

@@ -168,7 +168,12 @@ impl Engine {
                 None => true,
             };
             let is_new = self.follow.pivot_new_until.is_some();
-            let current = Current { pivot: work.pivot, is_new, passes_lost: work.passes_lost };
+            let current = Current {
+                pivot: work.pivot,
+                is_new,
+                passes_lost: work.passes_lost,
+                unmixed_left: work.unmixed_left(),
+            };
             let pivot = pivot::choose(current, &self.headers, wanted, self.peers.values());
             if pivot != work.pivot {
                 self.follow.pivot_new_until = Some(self.now + self.config.network.root_interval);

@@ -20,6 +20,14 @@ const MARGIN_ROOTS: u64 = 2;
 /// that it needed before. So fast peers that keep few roots cannot restart healing for ever.
 const PERSISTENCE: f64 = 0.25;
 
+/// Peers that have yet to reach the pivot are mostly just a moment behind, so an older root's
+/// support counts only this much against it.
+const BACKWARD: f64 = 0.5;
+
+/// The first move costs a heal, and gains only on what is left. So until then the pivot stays on
+/// less support the further the download is, down to this share of [`ENOUGH`].
+const LEAST_UNMIXED: f64 = 0.3;
+
 /// The pivot that we have, and what speaks for keeping it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Current {
@@ -28,11 +36,13 @@ pub(crate) struct Current {
     pub is_new: bool,
     /// How many heal passes have been cut short by a move.
     pub passes_lost: u32,
+    /// The share of the download that is left, if all so far is of this one pivot.
+    pub unmixed_left: Option<f64>,
 }
 
 /// The pivot to use next. `wanted` says which headers would be progress.
 pub(crate) fn choose<'a>(
-    Current { pivot: current, is_new, passes_lost }: Current,
+    Current { pivot: current, is_new, passes_lost, unmixed_left }: Current,
     headers: &Headers,
     wanted: impl Fn(&TrustedHeader) -> bool,
     peers: impl Iterator<Item = &'a Peer> + Clone,
@@ -49,7 +59,14 @@ pub(crate) fn choose<'a>(
     let current =
         current.filter(|pivot| candidates.iter().any(|(candidate, _)| candidate == pivot));
     let margin = if passes_lost == 0 { MARGIN_ROOTS } else { 0 };
-    let enough = best * ENOUGH * PERSISTENCE.powi(passes_lost.min(8) as i32);
+    let against = |(other, support): &(Pivot, f64)| match current {
+        Some(pivot) if other.number < pivot.number => support * BACKWARD,
+        _ => *support,
+    };
+    let enough = candidates.iter().map(against).fold(0.0, f64::max)
+        * ENOUGH
+        * PERSISTENCE.powi(passes_lost.min(8) as i32)
+        * unmixed_left.map_or(1.0, |left| left.sqrt().max(LEAST_UNMIXED));
     current.filter(|pivot| support(pivot.number, margin, is_new.into()) >= enough).or_else(|| {
         let good = candidates.iter().rfind(|(_, support)| best > 0.0 && *support >= best * ENOUGH);
         good.map(|(pivot, _)| *pivot)

@@ -42,6 +42,8 @@ pub(crate) struct Work {
     pub heal: Heal,
     /// The heal passes that moves of the pivot have cut short since the store was last whole.
     pub passes_lost: u32,
+    /// Whether the store has leaves of another root than the pivot.
+    mixed: bool,
     pub backlog: Backlog,
     /// Healed leaves that gather while the last ones are being written.
     facts: Vec<Fact>,
@@ -68,6 +70,7 @@ impl Work {
             owed,
             heal: Heal::default(),
             passes_lost: 0,
+            mixed: stored_bytes > 0,
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             facts: Vec::new(),
             last_accounts_write: 0,
@@ -78,6 +81,12 @@ impl Work {
     /// About how many bytes of ranges and code have yet to be asked for.
     pub(crate) fn free_bytes(&self) -> f64 {
         self.accounts.free_bytes() + self.owed.free_bytes()
+    }
+
+    /// The share of the download that is left, if it can still end without healing.
+    pub(crate) fn unmixed_left(&self) -> Option<f64> {
+        let (left, done) = (self.free_bytes(), self.stored_bytes as f64);
+        (!self.mixed && done > 0.0).then(|| left / (left + done))
     }
 
     /// Whether any range is open.
@@ -211,6 +220,7 @@ impl Work {
         if std::mem::replace(&mut self.pivot, pivot) == pivot {
             return None;
         }
+        self.mixed |= self.stored_bytes > 0;
         self.passes_lost = self.passes_lost.saturating_add(self.heal.pivot.is_some().into());
         self.end_pass()
     }
