@@ -29,6 +29,7 @@ struct Ailments {
     stopped: Duration,
     cut: Duration,
     stalled: Duration,
+    flush_stalled: Duration,
     full: Duration,
     /// The crash that its disk is set to cause.
     doom: Option<Fault>,
@@ -57,7 +58,10 @@ impl Troubles {
             Happening::Think { joiner, .. } | Happening::Run(joiner, Job::Check) => {
                 self.joiners[joiner].stopped
             }
-            Happening::Run(joiner, _) => self.healthy_since(joiner),
+            Happening::Run(joiner, Job::Write) => {
+                self.joiners[joiner].stopped.max(self.joiners[joiner].stalled)
+            }
+            Happening::Run(joiner, Job::Checkpoint) => self.healthy_since(joiner),
             Happening::Connect(joiner, end) => {
                 unreachable(End::Joiner(joiner)).max(unreachable(end))
             }
@@ -66,9 +70,10 @@ impl Troubles {
         }
     }
 
-    /// Since when, or from when on, a joiner's writes go through.
+    /// Since when, or from when on, a joiner's checkpoints go through.
     pub(super) fn healthy_since(&self, joiner: usize) -> Duration {
-        self.joiners[joiner].stopped.max(self.joiners[joiner].stalled)
+        let Ailments { stopped, stalled, flush_stalled, .. } = self.joiners[joiner];
+        stopped.max(stalled).max(flush_stalled)
     }
 }
 
@@ -92,6 +97,7 @@ impl World {
             Kind::Pause => extend(&mut ailments.stopped),
             Kind::Cut => extend(&mut ailments.cut),
             Kind::DiskStall => extend(&mut ailments.stalled),
+            Kind::FlushStall => extend(&mut ailments.flush_stalled),
             Kind::DiskFull => extend(&mut ailments.full),
             Kind::ChainPause => extend(&mut self.troubles.chain_paused),
             Kind::HonestDown => {
@@ -169,6 +175,7 @@ impl Kind {
             Self::Wipe => "faults: wipe",
             Self::Rollback => "faults: rollback",
             Self::DiskStall => "faults: disk-stall",
+            Self::FlushStall => "faults: checkpoints stalled",
             Self::DiskFull => "faults: disk-full",
             Self::BitRot => "faults: bit-rot",
             Self::ChainPause => "faults: chain paused",

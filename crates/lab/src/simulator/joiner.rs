@@ -197,6 +197,10 @@ impl Joiner {
         })?;
 
         let latest = reader.latest().map(|(header, _)| header);
+        promise(1, latest.is_none() || self.disk.is_durable(), || "a held root is at risk".into())?;
+        if job == Job::Write && !self.rotten && dice.random_ratio(1, 64) {
+            promises::is_consistent(store, chain)?;
+        }
         let Some(header) = latest.filter(|header| before.as_ref() != Some(header)) else {
             return Ok(());
         };

@@ -1,7 +1,7 @@
 //! The promises, as checks of a store against the states that the chain really had.
 
 use alloy_primitives::{B256, keccak256};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{AccountState, TrustedHeader};
 use larkspur_store::{Options, Reader, Store, View};
 use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Span, Tree};
 use larkspur_wire::{Encoding, Request};
@@ -94,7 +94,9 @@ pub(super) fn is_consistent(store: &Store, chain: &Chain) -> Verdict {
     }
     for (key, slim) in accounts.iter() {
         let (storage_root, code_hash) = Account::links(slim);
-        let local_root = larkspur_trie::root(Kind::Slot, &leaves(&view, Tree::Storage(*key))?);
+        let slots = leaves(&view, Tree::Storage(*key))?;
+        were_true(key, slim, &slots, chain)?;
+        let local_root = larkspur_trie::root(Kind::Slot, &slots);
         let has_code = reader.code(&code_hash)?.is_some_and(|code| keccak256(code) == code_hash);
         let code = (code_hash != EMPTY_CODE && !has_code).then_some(code_hash);
         let debt = debts.next_if(|(account, _)| *account == key).map(|(_, debt)| debt);
@@ -107,6 +109,20 @@ pub(super) fn is_consistent(store: &Store, chain: &Chain) -> Verdict {
         Some((account, _)) => broken("a debt without its account", account),
         None => no_orphans(&view, &accounts, chain),
     }
+}
+
+/// More than promise 2 asks: no lie is stored even for a while. Healing would remove one, and so
+/// hide a hole in the verifier.
+fn were_true(key: &B256, slim: &[u8], slots: &Leaves, chain: &Chain) -> Verdict {
+    let Account { nonce, balance, code_hash, .. } =
+        Account::from_slim(slim).map_err(larkspur_store::Error::from)?;
+    let history = || chain.states.iter().rev().filter_map(|state| state.0.get(key));
+    let had = |(slot, value): (&B256, &[u8])| {
+        history().any(|holder| holder.slots.get(slot).is_some_and(|was| was == value))
+    };
+    let state = AccountState { nonce, balance, code_hash };
+    let real = history().any(|holder| holder.state() == state) && slots.iter().all(had);
+    promise(2, real, || format!("{key} has a leaf that the chain never had"))
 }
 
 /// No slot outlives its account.

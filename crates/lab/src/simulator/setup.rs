@@ -90,6 +90,8 @@ pub(crate) enum Kind {
     Wipe,
     Rollback,
     DiskStall,
+    /// Writes go on into memory, and checkpoints block.
+    FlushStall,
     DiskFull,
     BitRot,
     /// No new roots.
@@ -194,6 +196,7 @@ impl Fault {
             Kind::Wipe,
             Kind::Rollback,
             Kind::DiskStall,
+            Kind::FlushStall,
             Kind::DiskFull,
             Kind::BitRot,
             Kind::ChainPause,
