@@ -1,9 +1,7 @@
-use super::setup::{Fault, Kind, Survives};
+use super::setup::{Fault, Kind, PeerSetup, Survives};
 use super::state::Shape;
 use super::*;
-
-/// Seeds that once failed. `journal/simulator.md` says what each found.
-const REGRESSIONS: [u64; 6] = [182, 1894, 2155, 2587, 3518, 4793];
+use crate::scenario::Behaviour;
 
 fn assert_passed(summary: &Summary) {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
@@ -23,12 +21,6 @@ fn random_networks_keep_every_promise_and_converge() {
     for what in work.into_iter().chain(["roots reached by blocks", "requests hoarded"]) {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
     }
-}
-
-#[test]
-fn seeds_that_once_failed_pass() {
-    let run = |index| run_seed(REGRESSIONS[index as usize]);
-    assert_passed(&sweep(0..REGRESSIONS.len() as u64, None, run));
 }
 
 #[test]
@@ -92,13 +84,69 @@ fn a_sync_resumes_rightly_after_a_crash_at_any_write() {
     });
     assert_passed(&summary);
     assert_eq!(summary.tally.0["writes cut short"], crashes);
-    println!("{} write points", plain["writes"]);
 }
 
 #[test]
 fn a_joiner_that_no_honest_peer_serves_fails_its_run() {
     let mut setup = small_sync();
-    setup.peers[0].behaviour = crate::scenario::Behaviour::Gappy;
+    setup.peers[0].behaviour = Behaviour::Gappy;
     setup.peers[0].turns_after = Duration::ZERO;
     assert!(simulate(setup, false).unwrap_err().contains("no convergence"));
+}
+
+// Bugs that seeds have found. What a seed does shifts with every change to the engine, so each test
+// keeps the conditions of its bug instead, and runs them in many orders.
+
+/// Runs `small_sync` without its faults, changed by `change`, under 40 seeds. Returns the longest
+/// time that one took to settle.
+fn passes_with(change: impl Fn(&mut Setup) + Sync) -> Duration {
+    let summary = sweep(0..40, None, |seed| {
+        let mut setup = Setup { seed, faults: Vec::new(), calm: Duration::ZERO, ..small_sync() };
+        change(&mut setup);
+        simulate(setup, false)
+    });
+    assert_passed(&summary);
+    summary.slowest.0
+}
+
+#[test]
+fn a_node_with_a_root_source_calls_no_peer_a_liar_for_its_blocks() {
+    passes_with(|setup| setup.root_source = true);
+}
+
+#[test]
+fn a_write_meant_for_a_store_that_failed_never_reaches_the_next() {
+    passes_with(|setup| {
+        (setup.peers[0].round_trip, setup.peers[0].bytes_per_second) = (Duration::ZERO, 1 << 20);
+        setup.peers = vec![setup.peers[0].clone(); 8];
+        (setup.job_time, setup.calm) = (Duration::from_millis(20), Duration::from_secs(2));
+        let at = Duration::from_millis(50);
+        setup.faults = vec![Fault { at, lasts: setup.calm - at, joiner: 0, kind: Kind::DiskFull }];
+    });
+}
+
+#[test]
+fn a_fast_peer_that_keeps_one_root_cannot_restart_healing_for_ever() {
+    passes_with(|setup| {
+        (setup.shape.clustered, setup.shape.changes, setup.shape.upheavals) = (0.5, 15, 0.0);
+        (setup.root_interval, setup.store.retained_roots) = (Duration::from_millis(500), 16);
+        let round_trip = Duration::from_millis(100);
+        let steady = PeerSetup { window: 16, round_trip, ..setup.peers[0].clone() };
+        let fast = PeerSetup { window: 1, bytes_per_second: 1 << 20, ..steady.clone() };
+        setup.peers = vec![steady, fast];
+        setup.most_request_bytes = 10_000;
+        setup.checkpoint_bytes = 1 << 20;
+    });
+}
+
+#[test]
+fn a_silent_peer_that_is_asked_for_a_block_holds_up_nothing_else() {
+    let slowest = passes_with(|setup| {
+        (setup.shape.accounts, setup.shape.giants) = (3, 0);
+        setup.peers[0].has_blocks = false;
+        let silent = PeerSetup { behaviour: Behaviour::Silent, ..setup.peers[0].clone() };
+        setup.peers.push(PeerSetup { turns_after: Duration::ZERO, ..silent });
+    });
+    // In virtual time: four heals, each after waiting five seconds for the block.
+    assert!(slowest < Duration::from_secs(35), "{slowest:?}");
 }
