@@ -62,7 +62,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Dump(args) => state::dump::main(args)?,
         Command::Links => link::gauge()?,
         Command::Chain(args) => chain::main(args)?,
-        Command::Peer(args) => peer::main(args)?,
+        Command::Peer(args) => peer::main(&args)?,
     }
     Ok(true)
 }

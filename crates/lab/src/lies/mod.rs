@@ -17,6 +17,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use alloy_primitives::B256;
 use larkspur_wire::{Encoding, Gossip, Raw, Request, Response};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -317,7 +318,7 @@ fn least(request: &Request) -> Request {
 }
 
 /// The same request of another state.
-fn at_root(request: &Request, other: alloy_primitives::B256) -> Request {
+fn at_root(request: &Request, other: B256) -> Request {
     let mut moved = request.clone();
     if let Request::Accounts { root, .. }
     | Request::Storage { root, .. }

@@ -13,10 +13,10 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
 use std::time::Duration;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use larkspur::DataDir;
-use larkspur_net::{Config, Enr, Network, NodeId, node_id};
+use larkspur_net::{Config, Contact, Enr, Network, NodeId, node_id};
 use larkspur_serve::RequestLog;
 use larkspur_store::{Options, Store};
 use rand::SeedableRng;
@@ -30,6 +30,9 @@ use rogue::{Character, Rogue};
 
 /// How many honest peers it stays connected to for blocks. One may be down, or tired of it.
 const SOURCES: usize = 2;
+
+/// How often a disk that has failed is tried again.
+const RETRY: Duration = Duration::from_millis(500);
 
 /// Serves, and lies, as a scenario's behaviour says.
 #[derive(Debug, clap::Args)]
@@ -102,7 +105,18 @@ pub enum Error {
 }
 
 /// Runs the peer until it is killed.
-pub fn main(args: Args) -> Result<(), Error> {
+pub fn main(args: &Args) -> Result<(), Error> {
+    loop {
+        match run(args) {
+            Err(Error::Store(error)) => eprintln!("{error}; starting again"),
+            ended => return ended,
+        }
+        thread::sleep(RETRY);
+    }
+}
+
+/// Runs it until its store fails, which a disk fault can cause.
+fn run(args: &Args) -> Result<(), Error> {
     let chain = larkspur_chain::Network::parse(&fs::read_to_string(&args.network)?)?;
     let datadir = DataDir::from(&args.datadir);
     let key = datadir.key()?;
@@ -114,11 +128,7 @@ pub fn main(args: Args) -> Result<(), Error> {
         turns_after: Duration::from_millis(args.turns_after_ms),
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
-        honest: honest
-            .iter()
-            .map(|url| url.parse().map(|it: larkspur_net::Contact| it.id()))
-            .filter_map(Result::ok)
-            .collect(),
+        honest: honest.iter().map(|url| id_at(url)).collect::<Result<_, _>>()?,
     };
 
     let mut config = Config::new(key, chain.id, args.listen);
@@ -132,12 +142,12 @@ pub fn main(args: Args) -> Result<(), Error> {
     let plain = args.behaviour == Behaviour::Garbage && args.turns_after_ms == 0;
     config.lark = !(plain && seed.is_multiple_of(3));
 
-    let replica = Replica::new(open(&datadir.state(), chain.id, &args)?, args.retained_roots);
-    let log = args.request_log.map(RequestLog::open).transpose()?;
-    let records = Records::open(args.tally, args.progress, log);
+    let replica = Replica::new(open(&datadir.state(), chain.id, args)?, args.retained_roots);
+    let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;
+    let records = Records::open(args.tally.clone(), args.progress.clone(), log);
     let (events, heard) = channel();
     let network = Network::start(config, move |event| drop(events.send(event)))?;
-    Ok(Rogue::new(character, chain, network, replica, records).run(&heard)?)
+    Rogue::new(character, chain, network, replica, records).run(&heard)
 }
 
 /// A bad peer cannot heal. If its store has been damaged it goes on without one, refusing all.
@@ -154,6 +164,10 @@ fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
 
 fn lines(file: &Path) -> io::Result<Vec<String>> {
     Ok(fs::read_to_string(file)?.split_whitespace().map(String::from).collect())
+}
+
+fn id_at(url: &str) -> Result<NodeId, larkspur_net::Error> {
+    Ok(url.parse::<Contact>().map_err(|_| larkspur_net::Error::Enode(url.into()))?.id())
 }
 
 fn id_of(record: &str) -> Result<NodeId, larkspur_net::Error> {

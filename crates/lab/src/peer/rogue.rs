@@ -11,10 +11,11 @@ use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Class, Encoding, Gossip, MAX_ITEMS, Raw, Request, Response};
 
+use super::Error;
 use super::acts::perform;
 use super::follower::Follower;
 use super::records::Records;
-use crate::lies::{Arsenal, Asked, Deed, Liar, Plan, Replica, Victim};
+use crate::lies::{Arsenal, Asked, Deed, Liar, Plan, Replica, ReplicaError, Victim};
 use crate::scenario::Behaviour;
 
 /// How long it sleeps while something waits for a time or for a socket to drain.
@@ -79,6 +80,8 @@ pub(super) struct Rogue {
     pending: Vec<(Instant, Pending)>,
     /// When block one was made, in milliseconds since 1970, as far as the headers show.
     epoch_ms: Option<u64>,
+    /// After a failed write the store must not be written again.
+    failure: Option<larkspur_store::Error>,
 }
 
 impl Rogue {
@@ -104,13 +107,15 @@ impl Rogue {
             waiting: Queue::default(),
             pending: Vec::new(),
             epoch_ms: None,
+            failure: None,
         }
     }
 
-    pub(super) fn run(mut self, events: &Receiver<Event>) -> io::Result<()> {
+    pub(super) fn run(mut self, events: &Receiver<Event>) -> Result<(), Error> {
         for tick in 0u64.. {
             self.turn_if_due();
             self.records.exchange(self.liar.tally())?;
+            self.failure.take().map_or(Ok(()), Err)?;
             self.harass(tick.is_multiple_of(5));
             let next_tick = Instant::now() + TICK;
             while Instant::now() < next_tick {
@@ -194,7 +199,8 @@ impl Rogue {
     }
 
     fn ask_for_blocks(&mut self) {
-        let head = self.replica.number().filter(|_| self.liar.behaviour() != Behaviour::Stale);
+        let follows = self.liar.behaviour() != Behaviour::Stale && self.failure.is_none();
+        let head = self.replica.number().filter(|_| follows);
         if let Some((peer, request)) = head.and_then(|n| self.follower.ask(n + 1, Instant::now())) {
             self.network.send(peer, request.encode(0, Encoding::Packed));
         }
@@ -204,7 +210,15 @@ impl Rogue {
         let Response::Blocks(blocks) = response else { return None };
         for (signed, block) in blocks {
             let header = self.chain.trust(signed).ok()?;
-            self.replica.follow(&header, block, self.liar.behaviour() == Behaviour::Forger).ok()?;
+            let forging = self.liar.behaviour() == Behaviour::Forger;
+            match self.replica.follow(&header, block, forging) {
+                Ok(()) => {}
+                Err(ReplicaError::Unfit) => return None,
+                Err(ReplicaError::Store(error)) => {
+                    self.failure = Some(error);
+                    return None;
+                }
+            }
             self.liar.count("blocks followed");
             self.follower.advanced();
             self.network.judge(peer, Standing::Useful);

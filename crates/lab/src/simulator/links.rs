@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use larkspur_sync::{Event, PeerId, Standing};
-use larkspur_wire::{Class, Protocol, Raw, Request};
+use larkspur_wire::{Class, Gossip, Protocol, Raw, Request};
 use rand::Rng;
 
 use super::millis;
@@ -125,7 +125,9 @@ impl World {
         let request = (raw.class() == Ok(Class::Request)).then(|| Request::decode(&raw).ok());
         let Some((number, encoding, request)) = request.flatten() else {
             if let End::Joiner(joiner) = at {
-                self.trace(format_args!("link {id} brings {}", describe(&raw)));
+                if self.tracing {
+                    self.trace(format_args!("link {id} brings {}", describe(&raw)));
+                }
                 self.tell(joiner, Event::Message(id, raw));
             }
             return Ok(());
@@ -204,17 +206,9 @@ impl World {
 }
 
 /// A message in a line of the trace.
-fn describe(raw: &Raw) -> impl std::fmt::Display {
-    struct Line<'a>(&'a Raw);
-    impl std::fmt::Display for Line<'_> {
-        fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            match (self.0.class(), larkspur_wire::Gossip::decode(self.0)) {
-                (_, Ok(holding @ larkspur_wire::Gossip::Holding { .. })) => {
-                    write!(f, "{holding:?}")
-                }
-                (class, _) => write!(f, "{class:?} in {} bytes", self.0.payload.len()),
-            }
-        }
+fn describe(raw: &Raw) -> String {
+    match Gossip::decode(raw) {
+        Ok(holding @ Gossip::Holding { .. }) => format!("{holding:?}"),
+        _ => format!("{:?} in {} bytes", raw.class(), raw.payload.len()),
     }
-    Line(raw)
 }

@@ -148,5 +148,5 @@ fn a_silent_peer_that_is_asked_for_a_block_holds_up_nothing_else() {
         setup.peers.push(PeerSetup { turns_after: Duration::ZERO, ..silent });
     });
     // In virtual time: four heals, each after waiting five seconds for the block.
-    assert!(slowest < Duration::from_secs(35), "{slowest:?}");
+    assert!(slowest < Duration::from_secs(23), "{slowest:?}");
 }
