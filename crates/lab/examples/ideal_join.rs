@@ -177,7 +177,7 @@ impl World {
         let block = model.advance();
         let bytes = block.encode();
         let head = by.next(head, 0, self.replica.root_after(&block)?, &bytes);
-        self.replica.follow(&head, bytes, false)?;
+        self.replica.follow(vec![block], &head, false)?;
         (0..self.peers.len()).for_each(|index| self.announce(index));
         Ok(head)
     }

@@ -25,7 +25,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::scenario::Behaviour;
 pub use leech::Arsenal;
-pub use replica::{Replica, ReplicaError};
+pub use replica::Replica;
 
 /// A `slow` peer's delay: from one that is merely annoying to one that outlasts a timeout.
 const SLOW_MILLIS: std::ops::Range<u64> = 1_500..9_000;
@@ -209,16 +209,6 @@ impl Liar {
             Behaviour::Leech => vec![headers, Gossip::Holding { roots: None, blocks: None }],
             _ => vec![headers, replica.holding()],
         }
-    }
-
-    /// What it tells another bad peer instead: the truth, so that the other can follow the chain.
-    pub fn confide(&self, replica: &Replica) -> Vec<Gossip> {
-        let headers = replica.newest().map(|newest| newest.signed().clone());
-        let blocks = replica.blocks().filter(|_| self.behaviour != Behaviour::Forger);
-        vec![
-            Gossip::Headers(headers.into_iter().collect()),
-            Gossip::Holding { roots: None, blocks },
-        ]
     }
 
     /// What it does to a peer unasked. Call it about once a second for each.

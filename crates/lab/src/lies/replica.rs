@@ -5,24 +5,13 @@ use std::ops::RangeInclusive;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
-use larkspur_store::{Reader, Store};
+use larkspur_store::{Reader, Result, Store};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use super::forger;
 
 /// The most blocks' bytes in one reply, as on an honest node.
 const MAX_BLOCK_BYTES: u64 = 2 << 20;
-
-/// Why a block was not applied.
-#[derive(Debug, thiserror::Error)]
-pub enum ReplicaError {
-    /// It is not the next one, or not the one that its header names.
-    #[error("the block does not fit")]
-    Unfit,
-    /// The store failed.
-    #[error(transparent)]
-    Store(#[from] larkspur_store::Error),
-}
 
 /// A whole state and its recent history, which answers as an honest node would.
 pub struct Replica {
@@ -58,32 +47,33 @@ impl Replica {
     }
 
     /// The root that its state would have after `block`.
-    pub fn root_after(&self, block: &Block) -> Result<B256, ReplicaError> {
+    pub fn root_after(&self, block: &Block) -> Result<B256> {
         Ok(self.store.prepare(std::slice::from_ref(block))?.root())
     }
 
-    /// Applies the next block. When `forging`, it adds a theft, and so leaves the real chain.
+    /// Applies the blocks from its own state up to `header`'s, and holds the last root only. When
+    /// `forging` it adds a theft, and so leaves the real chain.
     pub fn follow(
         &mut self,
+        mut blocks: Vec<Block>,
         header: &TrustedHeader,
-        mut bytes: Bytes,
         forging: bool,
-    ) -> Result<(), ReplicaError> {
-        let is_next = self.number().is_some_and(|number| number + 1 == header.number);
-        let fits = is_next && keccak256(&bytes) == header.block_hash;
-        let block = fits.then(|| Block::decode(&bytes).ok()).flatten();
-        let mut block = block.ok_or(ReplicaError::Unfit)?;
+    ) -> Result<()> {
+        let Some(last) = blocks.last_mut() else { return Ok(()) };
         if forging {
-            forger::steal(&mut block);
-            bytes = block.encode();
+            forger::steal(last);
         }
-        let prepared = self.store.prepare(&[block])?;
+        let bytes = last.encode();
+        let prepared = self.store.prepare(&blocks)?;
         let own = Header { root: prepared.root(), block_hash: keccak256(&bytes), ..**header };
         // Under the real hash, so that the store sees the next header build on it, and keeps it.
         let held =
             if forging { TrustedHeader::vouched(own, header.hash()) } else { header.clone() };
         self.store.commit(prepared, held)?;
         self.hear(header);
+        if blocks.len() > 1 {
+            self.recent.clear();
+        }
         self.recent.push_back((SignedHeader { header: own, ..header.signed().clone() }, bytes));
         if self.recent.len() > self.retained {
             self.recent.pop_front();

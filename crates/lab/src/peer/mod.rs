@@ -2,10 +2,12 @@
 //!
 //! It has a real store, follows the real chain and speaks the real protocols, so nothing but its
 //! conduct gives it away. What it says is decided in [`lies`](crate::lies); this module carries it
-//! out. Bad peers recommend only each other, and give each other true blocks.
+//! out. Bad peers recommend only each other, and tell each other the true headers.
+//!
+//! It works each block out from the scenario rather than fetch it. So it keeps up however the
+//! honest peers treat it, and after any fault it is soon as dangerous as before.
 
 mod acts;
-mod follower;
 mod records;
 mod rogue;
 
@@ -25,10 +27,11 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::lies::Replica;
 use crate::scenario::{self, Behaviour, Scenario};
+use crate::state::{Model, clone_store};
 use records::Records;
 use rogue::{Character, Rogue};
 
-/// How many honest peers it stays connected to for blocks. One may be down, or tired of it.
+/// How many honest peers it stays connected to for headers. One may be down, or tired of it.
 const SOURCES: usize = 2;
 
 /// How often a disk that has failed is tried again.
@@ -43,7 +46,7 @@ pub struct Args {
     /// How many milliseconds after the first block it stops being honest.
     #[arg(long, default_value_t = 0)]
     turns_after_ms: u64,
-    /// The scenario, for its seed.
+    /// The scenario, for its seed and its blocks.
     #[arg(long)]
     scenario: PathBuf,
     /// The network file.
@@ -52,6 +55,9 @@ pub struct Args {
     /// Its key, and its own clone of the base.
     #[arg(long)]
     datadir: PathBuf,
+    /// The base, which is cloned again if that clone is lost or damaged.
+    #[arg(long)]
+    base: PathBuf,
     /// Where it listens.
     #[arg(long)]
     listen: SocketAddr,
@@ -121,7 +127,8 @@ fn run(args: &Args) -> Result<(), Error> {
     let datadir = DataDir::from(&args.datadir);
     let key = datadir.key()?;
     let own = u64::from_be_bytes(*node_id(&key.public_key()).first_chunk().unwrap_or(&[0; 8]));
-    let seed = Scenario::load(&args.scenario, 1.0)?.seed ^ own;
+    let scenario = Scenario::load(&args.scenario, 1.0)?;
+    let seed = scenario.seed ^ own;
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
     let character = Character {
         behaviour: args.behaviour,
@@ -147,19 +154,25 @@ fn run(args: &Args) -> Result<(), Error> {
     let records = Records::open(args.tally.clone(), args.progress.clone(), log);
     let (events, heard) = channel();
     let network = Network::start(config, move |event| drop(events.send(event)))?;
-    Rogue::new(character, chain, network, replica, records).run(&heard)
+    Rogue::new(character, chain, network, replica, Model::of(&scenario), records).run(&heard)
 }
 
-/// A bad peer cannot heal. If its store has been damaged it goes on without one, refusing all.
+/// Opens its store, or a new clone of the base if that has been wiped or damaged.
 fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
     let options = Options { network, retained_roots: args.retained_roots, ..Options::default() };
-    match Store::open(dir, options.clone()) {
-        Err(larkspur_store::Error::Damaged(_)) => {
-            fs::remove_dir_all(dir)?;
-            Ok(Store::open(dir, options)?)
-        }
-        opened => Ok(opened?),
+    let sound = |store: Store| {
+        // Reading every file takes long, and only a peer that has run before can have been harmed.
+        let checked = !args.tally.exists() || store.reader().scrub(|| true)?;
+        Ok((checked && store.head().is_some()).then_some(store))
+    };
+    match Store::open(dir, options.clone()).and_then(sound) {
+        Ok(Some(store)) => return Ok(store),
+        Ok(None) | Err(larkspur_store::Error::Damaged(_)) => {}
+        Err(error) => return Err(error.into()),
     }
+    let cloned = fs::remove_dir_all(dir).and_then(|()| clone_store(&args.base, dir));
+    cloned.map_err(larkspur_store::Error::from)?;
+    Ok(Store::open(dir, options)?)
 }
 
 fn lines(file: &Path) -> io::Result<Vec<String>> {

@@ -6,17 +6,17 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use larkspur_chain::SignedHeader;
-use larkspur_net::{Event, Network, NodeId, PeerId, PeerInfo, Standing};
+use larkspur_net::{Event, Network, NodeId, PeerId, PeerInfo};
 use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
-use larkspur_wire::{Class, Encoding, Gossip, MAX_ITEMS, Raw, Request, Response};
+use larkspur_wire::{Class, Gossip, MAX_ITEMS, Raw, Request};
 
 use super::Error;
 use super::acts::perform;
-use super::follower::Follower;
 use super::records::Records;
-use crate::lies::{Arsenal, Asked, Deed, Liar, Plan, Replica, ReplicaError, Victim};
+use crate::lies::{Arsenal, Asked, Deed, Liar, Plan, Replica, Victim};
 use crate::scenario::Behaviour;
+use crate::state::Model;
 
 /// How long it sleeps while something waits for a time or for a socket to drain.
 const POLL: Duration = Duration::from_millis(5);
@@ -74,14 +74,12 @@ pub(super) struct Rogue {
     records: Records,
     liar: Liar,
     arsenal: Option<Arsenal>,
-    follower: Follower,
+    model: Model,
     peers: BTreeMap<PeerId, Peer>,
     waiting: Queue<Asked>,
     pending: Vec<(Instant, Pending)>,
     /// When block one was made, in milliseconds since 1970, as far as the headers show.
     epoch_ms: Option<u64>,
-    /// After a failed write the store must not be written again.
-    failure: Option<larkspur_store::Error>,
 }
 
 impl Rogue {
@@ -90,6 +88,7 @@ impl Rogue {
         chain: larkspur_chain::Network,
         network: Network,
         replica: Replica,
+        model: Model,
         records: Records,
     ) -> Self {
         let arsenal = (character.behaviour == Behaviour::Leech)
@@ -102,12 +101,11 @@ impl Rogue {
             replica,
             records,
             arsenal,
-            follower: Follower::default(),
+            model,
             peers: BTreeMap::new(),
             waiting: Queue::default(),
             pending: Vec::new(),
             epoch_ms: None,
-            failure: None,
         }
     }
 
@@ -115,18 +113,16 @@ impl Rogue {
         for tick in 0u64.. {
             self.turn_if_due();
             self.records.exchange(self.liar.tally())?;
-            self.failure.take().map_or(Ok(()), Err)?;
             self.harass(tick.is_multiple_of(5));
             let next_tick = Instant::now() + TICK;
             while Instant::now() < next_tick {
                 let wait = if self.serve_one() { Duration::ZERO } else { POLL };
                 self.act_due()?;
                 match events.recv_timeout(wait) {
-                    Ok(event) => self.hear(event),
+                    Ok(event) => self.hear(event)?,
                     Err(RecvTimeoutError::Timeout) => {}
                     Err(RecvTimeoutError::Disconnected) => return Ok(()),
                 }
-                self.ask_for_blocks();
             }
         }
         Ok(())
@@ -145,86 +141,60 @@ impl Rogue {
         }
     }
 
-    fn hear(&mut self, event: Event) {
+    fn hear(&mut self, event: Event) -> Result<(), Error> {
         match event {
             Event::Connected { peer, info } => {
                 let is_ally = self.character.allies.contains(&info.node);
                 self.peers.insert(peer, Peer { info, is_ally, heals: false, owes: 0 });
                 self.announce(peer);
             }
-            Event::Message { peer, raw, .. } => drop(self.read(peer, &raw)),
+            Event::Message { peer, raw, .. } => self.read(peer, &raw)?,
             Event::Disconnected { peer } => {
                 self.peers.remove(&peer);
-                self.follower.offer(peer, None);
                 self.waiting.remove(peer);
                 self.pending.retain(|(_, pending)| pending.peer != peer);
             }
         }
+        Ok(())
     }
 
     /// Takes in a message. What makes no sense is ignored.
-    fn read(&mut self, peer: PeerId, raw: &Raw) -> Option<()> {
-        match raw.class().ok()? {
-            Class::Request => {
-                let (id, encoding, request) = Request::decode(raw).ok()?;
-                self.peers.get_mut(&peer)?.heals |= matches!(request, Request::Nodes { .. });
-                self.waiting.push(peer, raw.payload.len(), Asked { id, encoding, request }).ok()?;
-            }
-            // Its own requests for blocks have the id zero, and a leech's are random.
-            Class::Response { id: 0 } => self.follow(peer, Response::decode(raw).ok()?)?,
-            Class::Response { .. } => {
-                let owes = &mut self.peers.get_mut(&peer)?.owes;
-                *owes = owes.saturating_sub(1);
-                self.liar.count("flood requests answered");
-                self.flood(peer, 0);
-            }
-            Class::Gossip => match Gossip::decode(raw).ok()? {
-                Gossip::Headers(headers) => self.hear_of(headers.into_iter().last()?)?,
-                Gossip::Holding { blocks, .. } => self.follower.offer(peer, blocks),
-                Gossip::Status { .. } => {}
-            },
-            Class::Eth => {}
+    fn read(&mut self, id: PeerId, raw: &Raw) -> Result<(), Error> {
+        let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
+        if let Ok(Gossip::Headers(mut headers)) = Gossip::decode(raw) {
+            headers.sort_by_key(|signed| signed.header.number);
+            return headers.into_iter().try_for_each(|signed| self.follow(signed));
         }
-        Some(())
+        if let Ok((number, encoding, request)) = Request::decode(raw) {
+            peer.heals |= matches!(request, Request::Nodes { .. });
+            let _ =
+                self.waiting.push(id, raw.payload.len(), Asked { id: number, encoding, request });
+        } else if peer.owes > 0 && matches!(raw.class(), Ok(Class::Response { .. })) {
+            peer.owes -= 1;
+            self.liar.count("flood requests answered");
+            self.flood(id, 0);
+        }
+        Ok(())
     }
 
-    fn hear_of(&mut self, signed: SignedHeader) -> Option<()> {
+    /// Moves on to a header, if it is a new one of the real chain.
+    fn follow(&mut self, signed: SignedHeader) -> Result<(), Error> {
         let known = self.replica.newest().map_or(0, |newest| newest.number);
-        let header = (signed.header.number > known).then(|| self.chain.trust(signed))?.ok()?;
+        let news = (signed.header.number > known).then(|| self.chain.trust(signed));
+        let Some(Ok(header)) = news else { return Ok(()) };
         let since_first = self.chain.root_interval.as_millis() as u64 * (header.number - 1);
         self.epoch_ms.get_or_insert(header.timestamp_ms.saturating_sub(since_first));
         self.replica.hear(&header);
+
+        let behaviour = self.liar.behaviour();
+        if let Some(own) = self.replica.number().filter(|_| behaviour != Behaviour::Stale) {
+            self.model.reach(header.number);
+            let blocks = (own + 1..=header.number).map(|number| self.model.block(number));
+            self.replica.follow(blocks.collect(), &header, behaviour == Behaviour::Forger)?;
+            self.liar.count("roots followed");
+        }
         self.announce_to_all();
-        Some(())
-    }
-
-    fn ask_for_blocks(&mut self) {
-        let follows = self.liar.behaviour() != Behaviour::Stale && self.failure.is_none();
-        let head = self.replica.number().filter(|_| follows);
-        if let Some((peer, request)) = head.and_then(|n| self.follower.ask(n + 1, Instant::now())) {
-            self.network.send(peer, request.encode(0, Encoding::Packed));
-        }
-    }
-
-    fn follow(&mut self, peer: PeerId, response: Response) -> Option<()> {
-        let Response::Blocks(blocks) = response else { return None };
-        for (signed, block) in blocks {
-            let header = self.chain.trust(signed).ok()?;
-            let forging = self.liar.behaviour() == Behaviour::Forger;
-            match self.replica.follow(&header, block, forging) {
-                Ok(()) => {}
-                Err(ReplicaError::Unfit) => return None,
-                Err(ReplicaError::Store(error)) => {
-                    self.failure = Some(error);
-                    return None;
-                }
-            }
-            self.liar.count("blocks followed");
-            self.follower.advanced();
-            self.network.judge(peer, Standing::Useful);
-            self.announce_to_all();
-        }
-        Some(())
+        Ok(())
     }
 
     fn announce_to_all(&mut self) {
@@ -234,8 +204,9 @@ impl Rogue {
     }
 
     fn announce(&mut self, peer: PeerId) {
+        let newest = self.replica.newest().map(|newest| newest.signed().clone());
         let gossip = match self.peers[&peer].is_ally {
-            true => self.liar.confide(&self.replica),
+            true => vec![Gossip::Headers(newest.into_iter().collect())],
             false => self.liar.announce(&self.replica),
         };
         gossip.iter().for_each(|gossip| self.network.send(peer, gossip.encode()));
@@ -277,13 +248,10 @@ impl Rogue {
         let Some((id, asked)) = self.waiting.pop(ready) else { return false };
         self.waiting.charge(id, 1);
         let peer = &self.peers[&id];
-        let plan = if peer.is_ally {
-            vec![asked.reply(&self.replica.answer(&asked.request, asked.encoding))].into()
-        } else {
-            let progress = self.records.progress(peer.info.addr.ip());
-            let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);
-            self.liar.answer(&asked, Victim { nearly_done, patience: REPLY_TIMEOUT }, &self.replica)
-        };
+        let progress = self.records.progress(peer.info.addr.ip());
+        let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);
+        let victim = Victim { nearly_done, patience: REPLY_TIMEOUT };
+        let plan = self.liar.answer(&asked, victim, &self.replica);
         self.schedule(Pending { peer: id, plan, request: Some(asked.request) });
         true
     }

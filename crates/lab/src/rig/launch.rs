@@ -134,6 +134,7 @@ impl Launcher {
             .flag("--scenario", self.folder.scenario())
             .flag("--behaviour", group.behaviour.to_string())
             .flag("--turns-after-ms", group.turns_after.as_millis().to_string())
+            .flag("--base", &self.base)
             .flag("--allies", self.folder.own("allies"))
             .flag("--honest", self.folder.own("honest"))
             .flag("--tally", self.tally(member))

@@ -117,9 +117,9 @@ impl Chain {
             network: NETWORK_ID,
         };
         let header = sign(header, &self.key, &self.network);
-        self.honest.follow(&header, bytes.clone(), false).expect("a block can be applied");
+        self.honest.follow(vec![block.clone()], &header, false).expect("a block can be applied");
         if let Some(forged) = &mut self.forged {
-            forged.follow(&header, bytes, true).expect("a forged block can be applied");
+            forged.follow(vec![block], &header, true).expect("a forged block can be applied");
         }
         self.stale.hear(&header);
         self.vouch(&header, calm);
