@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use larkspur_wire::Encoding;
 
+use crate::peer::Peer;
 use crate::task::{Assignment, Task};
 use crate::{Action, Engine, PeerId};
 
@@ -147,10 +148,15 @@ impl Engine {
             _ => peer.roots.is_some() && (pivot.root.is_zero() || late || peer.holds(pivot.number)),
         });
         let wait = pending.due.saturating_sub(self.now);
+        // Each level of a heal waits for the one above, and all must end within the window. Were
+        // every doubtful peer given its time at every level, enough of them would prevent that.
+        let healing = self.work.as_ref().is_some_and(|work| work.heal.pivot.is_some());
+        let doubted = healing && !self.peers.get(&pending.peer).is_some_and(Peer::is_sound);
         !pending.released
             && able.any(|peer| {
                 let instead = peer.due(*expected_bytes, self.now) - self.now;
-                late || (peer.round_trip().is_some() && instead * HEDGE_GAIN + LATE_SLACK < wait)
+                late || (doubted && peer.is_sound())
+                    || (peer.round_trip().is_some() && instead * HEDGE_GAIN + LATE_SLACK < wait)
             })
     }
 
@@ -166,7 +172,7 @@ impl Engine {
         let mut coming: usize = on_time.map(|pending| pending.assignment.backlog_bytes()).sum();
         coming += self.arrived.iter().map(|arrived| arrived.bytes).sum::<usize>();
 
-        let rank = |id: PeerId, peer: &crate::peer::Peer| {
+        let rank = |id: PeerId, peer: &Peer| {
             peer.has_room(now).then(|| Reverse((peer.due(peer.brief_size() / 4, now), id)))
         };
         let mut ready: BinaryHeap<_> =

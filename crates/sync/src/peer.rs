@@ -115,6 +115,11 @@ impl Peer {
         self.round_trip
     }
 
+    /// Whether it has answered, its last answer was good, and none is overdue.
+    pub(crate) fn is_sound(&self) -> bool {
+        self.round_trip.is_some() && self.failures == 0 && self.late_since.is_none()
+    }
+
     /// How much its holding a root speaks for that root as the pivot.
     pub(crate) fn weight(&self) -> f64 {
         self.rate() * 0.25f64.powi(self.failures.min(8) as i32)
