@@ -60,9 +60,15 @@ impl Engine {
         busy.map(|peer| peer.rate()).sum()
     }
 
-    /// Whether a reply to any request that is `wanted` is on its way, and not late.
+    /// Whether a reply to any request that is `wanted` is worth waiting for: it has arrived, or is
+    /// due from a sound peer, which was not given up on, within a quarter of the window.
     pub(crate) fn expects(&self, wanted: impl Fn(&Assignment) -> bool) -> bool {
-        let on_time = self.pending.values().filter(|pending| self.now <= pending.late_at());
+        let network = &self.config.network;
+        let soon = self.now + network.root_interval * network.retained_roots / 4;
+        let on_time = self.pending.values().filter(|pending| {
+            let sound = self.peers.get(&pending.peer).is_some_and(Peer::is_sound);
+            sound && !pending.released && pending.due <= soon
+        });
         let answered =
             self.arrived.iter().chain(self.checking.values()).map(|reply| &reply.pending);
         on_time.chain(answered).any(|pending| wanted(&pending.assignment))

@@ -150,3 +150,12 @@ fn a_silent_peer_that_is_asked_for_a_block_holds_up_nothing_else() {
     // In virtual time: four heals, each after waiting five seconds for the block.
     assert!(slowest < Duration::from_secs(23), "{slowest:?}");
 }
+
+/// In both, a heal needs most of a short window, and converges if the honest peer is alone. These
+/// two are kept as seeds: it takes that whole crowd of bad peers to stall it.
+#[test]
+fn bad_peers_cannot_hold_a_heal_up_until_its_root_is_gone() {
+    for seed in [23_360, 24_739] {
+        run_seed(seed).unwrap();
+    }
+}
