@@ -142,8 +142,9 @@ impl Engine {
     /// Whether one of the `idle` peers should be asked for what `pending` is waiting for.
     fn is_held_up(&self, pending: &Pending, idle: &[PeerId]) -> bool {
         let Assignment { task, pivot, expected_bytes, .. } = &*pending.assignment;
-        let unproven = self.peers.get(&pending.peer).is_none_or(|peer| peer.round_trip().is_none());
-        let gates = matches!(task, Task::Blocks(_)) && unproven;
+        let holder = self.peers.get(&pending.peer);
+        let gates = matches!(task, Task::Blocks(_))
+            && holder.is_none_or(|peer| peer.round_trip().is_none());
         let late =
             self.now > pending.late_at() || gates && self.now > pending.sent + FIRST_BLOCK_WAIT;
         let others = idle.iter().filter(|id| **id != pending.peer).map(|id| &self.peers[id]);
@@ -153,11 +154,11 @@ impl Engine {
             }
             _ => peer.roots.is_some() && (pivot.root.is_zero() || late || peer.holds(pivot.number)),
         });
-        let wait = pending.due.saturating_sub(self.now);
-        // Each level of a heal waits for the one above, and all must end within the window. Were
-        // every doubtful peer given its time at every level, enough of them would prevent that.
-        let healing = self.work.as_ref().is_some_and(|work| work.heal.pivot.is_some());
-        let doubted = healing && !self.peers.get(&pending.peer).is_some_and(Peer::is_sound);
+        // One that is overdue may well take as long again.
+        let wait = pending.due.checked_sub(self.now).unwrap_or(self.now - pending.sent);
+        // Peers are idle when each step waits for the last: at the end of a download, and at the
+        // narrow levels of a heal. Enough doubtful peers, each given its time, would hold that up for ever.
+        let doubted = !matches!(task, Task::Blocks(_)) && !holder.is_some_and(Peer::is_sound);
         !pending.released
             && able.any(|peer| {
                 let instead = peer.due(*expected_bytes, self.now) - self.now;
