@@ -4,7 +4,7 @@
 //! code live in blob files, which compaction leaves alone. So downloaded data is written once.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use larkspur_trie::Branch;
 use rocksdb::checkpoint::Checkpoint;
@@ -16,9 +16,12 @@ use rocksdb::{
 use crate::{Batch, Column, Disk, Error, Iter, Op, Result, Snapshot};
 
 /// Preallocation is off because it would count a hundred megabytes of empty log as used.
+/// The kernel's read-ahead is on because a scan reads its pages one by one: without it, each is a
+/// request to the disk.
 const SETTINGS: &str = "create_if_missing=true; create_missing_column_families=true; \
     atomic_flush=true; avoid_flush_during_shutdown=true; allow_fallocate=false; \
     max_background_jobs=3; max_open_files=4096; max_file_opening_threads=4; \
+    advise_random_on_open=false; \
     max_bgerror_resume_count=0; allow_concurrent_memtable_write=false; \
     info_log_level=WARN_LEVEL; keep_log_file_num=2; max_log_file_size=1048576; \
     stats_dump_period_sec=0; stats_persist_period_sec=0";
@@ -139,7 +142,8 @@ impl Disk for Rocks {
     }
 
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        Arc::new(Frozen::new(self.0.clone(), |db| db.snapshot()))
+        let moment = Moment::new(self.0.clone(), |db| db.snapshot());
+        Arc::new(Frozen { moment, lacks_deltas: OnceLock::new() })
     }
 
     fn clone_to(&self, dir: &Path) -> Result<()> {
@@ -156,20 +160,54 @@ type Borrowed<'db> = rocksdb::Snapshot<'db>;
 
 self_cell::self_cell! {
     /// A snapshot that keeps its database open.
-    struct Frozen {
+    struct Moment {
         owner: Arc<DB>,
         #[covariant]
         dependent: Borrowed,
     }
 }
 
+struct Frozen {
+    moment: Moment,
+    /// A seek steps over every key written since the snapshot, until it finds an older one. A store
+    /// that has just joined has no deltas, so after its first fold each seek would pass them all.
+    lacks_deltas: OnceLock<bool>,
+}
+
 impl Snapshot for Frozen {
     fn get(&self, column: Column, key: &[u8]) -> Result<Option<Vec<u8>>> {
-        Ok(self.borrow_dependent().get_cf(handle(self.borrow_owner(), column), key)?)
+        self.moment.with_dependent(|db, snapshot| Ok(snapshot.get_cf(handle(db, column), key)?))
     }
 
     fn iter(&self, column: Column) -> Box<dyn Iter + '_> {
-        Box::new(self.borrow_dependent().raw_iterator_cf(handle(self.borrow_owner(), column)))
+        let handle = handle(self.moment.borrow_owner(), column);
+        let open = || self.moment.borrow_dependent().raw_iterator_cf(handle);
+        let is_empty = || {
+            let mut iter = open();
+            iter.seek_to_first();
+            !iter.valid() && iter.status().is_ok()
+        };
+        if column == Column::Deltas && *self.lacks_deltas.get_or_init(is_empty) {
+            return Box::new(Nothing);
+        }
+        Box::new(open())
+    }
+}
+
+/// The iterator of an empty column.
+struct Nothing;
+
+impl Iter for Nothing {
+    fn seek(&mut self, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
+
+    fn next(&mut self) -> Result<()> {
+        Ok(())
+    }
+
+    fn item(&self) -> Option<(&[u8], &[u8])> {
+        None
     }
 }
 
