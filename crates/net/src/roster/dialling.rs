@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::node::Merit;
 use super::places::Place;
-use super::{Action, Roster};
+use super::{Action, Roster, Standing};
 use crate::{Contact, NodeId};
 
 /// Enough for a joiner to call all its peers at once. It bounds the sockets that dials hold.
@@ -19,12 +19,18 @@ const SLOW_DIAL: Duration = Duration::from_secs(1);
 /// promises. Otherwise a stream of new strangers could keep a misjudged node out for ever.
 const FAIR_TURN: u64 = 4;
 
+/// Nodes that we hear of within one such stretch have waited equally long for their first dial. Every
+/// joiner hears first of the same few in the bootnodes' tables, so who came first must not decide.
+const SAME_NEWS_SECONDS: u64 = 30;
+
 struct Candidate {
     id: NodeId,
     contact: Contact,
     promise: Merit,
     holds_state: bool,
+    /// When its back-off ended, or else the stretch in which we heard of it ends.
     due: Duration,
+    is_untried: bool,
 }
 
 impl Candidate {
@@ -87,17 +93,18 @@ impl Roster {
             .filter_map(|(&id, node)| {
                 let (promise, due) = (node.promise(), node.due(starving));
                 let holds_state = node.holds_state || promise >= Merit::Useful;
-                (due <= now).then_some(Candidate {
-                    id,
-                    contact: node.contact?,
-                    promise,
-                    holds_state,
-                    due,
-                })
+                let is_untried = node.failures == 0 && node.reputation == Standing::Unknown;
+                let stretch_end = (due.as_secs() + 1).next_multiple_of(SAME_NEWS_SECONDS);
+                let contact = node.contact.filter(|_| due <= now)?;
+                let due = if is_untried { Duration::from_secs(stretch_end) } else { due };
+                Some(Candidate { id, contact, promise, holds_state, due, is_untried })
             })
             .collect();
         // Ties go by the distance from our own id, so that different nodes choose differently.
-        candidates.sort_by_key(|it| (it.promise, Reverse(it.due), it.id ^ self.local));
+        // The nearest go first: discovery knows those best, and nobody else has the same.
+        candidates.sort_by_key(|it| {
+            (it.promise, it.is_untried, Reverse(it.due), Reverse(it.id ^ self.local))
+        });
         candidates
     }
 

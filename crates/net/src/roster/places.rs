@@ -93,7 +93,8 @@ impl Roster {
         Ok(())
     }
 
-    /// Drops one of the dialled peers that a fed node has too many of, now and then.
+    /// Drops half of the dialled peers that a fed node has too many of, now and then. When the chain
+    /// stalls every node gets hungry and fills its slots, and joiners find no room until this is done.
     pub(super) fn shed(&mut self, now: Duration) {
         let is_time = now >= self.appetite_since + DIGESTION || self.is_full();
         if self.hungry || !is_time || now < self.next_room {
@@ -101,9 +102,10 @@ impl Roster {
         }
         let mut dialled = self.places(now);
         dialled.retain(|place| !place.seat.inbound && place.merit != Merit::Static);
-        if dialled.len() > self.wanted_dials() {
+        dialled.truncate(dialled.len().saturating_sub(self.wanted_dials()).div_ceil(2));
+        for place in dialled {
             self.next_room = now + ROOM_INTERVAL;
-            self.displace(now, dialled[0]);
+            self.displace(now, place);
         }
     }
 

@@ -101,6 +101,28 @@ fn a_hungry_node_dials_for_every_slot_at_once() {
 }
 
 #[test]
+fn the_nodes_nearest_to_us_are_dialled_and_not_those_that_we_heard_of_first() {
+    let mut world = World::new(10, true);
+    world.hear(0..100, true);
+    world.now += STEP;
+    world.hear(100..200, true);
+    world.run(1, |_| Some(Useful));
+    let mut all: Vec<u32> = (0..200).collect();
+    all.sort_by_cached_key(|n| contact(*n).id() ^ world.roster.local);
+    assert_eq!(world.dials, all[..10]);
+}
+
+#[test]
+fn a_node_that_filled_its_slots_while_the_chain_stalled_soon_has_room_again() {
+    let mut world = World::new(100, true);
+    world.hear(0..100, true);
+    world.run(2, |_| Some(Useful));
+    world.roster.set_hungry(world.now, false);
+    world.run(1, |_| Some(Useful));
+    assert!((100..140).all(|n| world.guest(n).is_ok()));
+}
+
+#[test]
 fn dials_that_hang_do_not_keep_their_slots_and_are_bounded() {
     let mut world = World::new(10, true);
     world.hear(0..500, true);
