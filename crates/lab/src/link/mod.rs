@@ -90,4 +90,9 @@ impl Links {
     pub fn bytes_in(&self, node: usize) -> u64 {
         self.routes.link(node).bytes_in()
     }
+
+    /// The bytes carried away from a node of this machine so far.
+    pub fn bytes_out(&self, node: usize) -> u64 {
+        self.routes.link(node).bytes_out()
+    }
 }

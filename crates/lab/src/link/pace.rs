@@ -41,6 +41,7 @@ pub(super) struct Link {
     down: Option<Timetable>,
     cut: watch::Sender<bool>,
     bytes_in: AtomicU64,
+    bytes_out: AtomicU64,
 }
 
 impl Link {
@@ -51,6 +52,7 @@ impl Link {
             down: shape.downlink.map(Timetable::new),
             cut: watch::Sender::new(false),
             bytes_in: AtomicU64::new(0),
+            bytes_out: AtomicU64::new(0),
         }
     }
 
@@ -60,6 +62,10 @@ impl Link {
 
     pub(super) fn bytes_in(&self) -> u64 {
         self.bytes_in.load(Relaxed)
+    }
+
+    pub(super) fn bytes_out(&self) -> u64 {
+        self.bytes_out.load(Relaxed)
     }
 }
 
@@ -95,8 +101,11 @@ impl Leg {
         free_from.map_or(Duration::ZERO, |at| at.saturating_duration_since(Instant::now()))
     }
 
-    /// Counts bytes that the receiver was handed.
+    /// Counts bytes that have come to the end of the leg.
     pub(super) fn delivered(&self, bytes: usize) {
+        if let Some(sender) = &self.sender {
+            sender.bytes_out.fetch_add(bytes as u64, Relaxed);
+        }
         if let Some(receiver) = &self.receiver {
             receiver.bytes_in.fetch_add(bytes as u64, Relaxed);
         }

@@ -49,12 +49,14 @@ impl Routes {
     pub(super) fn new(addresses: Addresses, shapes: &[Shape], machines: Machines) -> Self {
         let slowest =
             shapes.iter().flat_map(|shape| [shape.uplink, shape.downlink]).flatten().min();
+        // Each turn through a tunnel is a packet, which a virtual machine pays for whatever its size.
+        let turns = if machines.tunnels.is_empty() { 1000 } else { 100 };
         Self {
             addresses,
             links: shapes.iter().map(|shape| Arc::new(Link::new(*shape))).collect(),
             machines,
             turn_bytes: slowest
-                .map(|rate| (rate / 1000).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()) as usize),
+                .map(|rate| (rate / turns).clamp(*TURN_BYTES.start(), *TURN_BYTES.end()) as usize),
         }
     }
 

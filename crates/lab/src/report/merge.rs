@@ -338,6 +338,7 @@ impl<'a> Run<'a> {
                 name: member.name.clone(),
                 behaviour: member.behaviour(),
                 cpu_seconds: member.is_honest_peer().then_some(record.figures.cpu_seconds),
+                bytes_out: member.is_honest_peer().then_some(record.figures.bytes_out),
                 deeds: record.deeds.clone(),
                 disk: record.disk.clone(),
             })

@@ -133,6 +133,7 @@ struct Peer {
     name: String,
     behaviour: String,
     cpu_seconds: Option<f64>,
+    bytes_out: Option<u64>,
     deeds: BTreeMap<String, u64>,
     disk: Option<serde_json::Value>,
 }

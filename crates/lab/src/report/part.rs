@@ -152,6 +152,8 @@ impl Record {
 pub(crate) struct Figures {
     /// What its link delivered.
     pub(crate) bytes_in: u64,
+    /// What its link carried away.
+    pub(crate) bytes_out: u64,
     /// Its processor time, by the kernel.
     pub(crate) cpu_seconds: f64,
     /// Its most resident memory, by the kernel.
@@ -173,6 +175,7 @@ impl Figures {
     pub(crate) fn followed_by(self, life: Self) -> Self {
         Self {
             bytes_in: self.bytes_in + life.bytes_in,
+            bytes_out: self.bytes_out + life.bytes_out,
             cpu_seconds: self.cpu_seconds + life.cpu_seconds,
             peak_rss_bytes: self.peak_rss_bytes.max(life.peak_rss_bytes),
             disk_written_bytes: self.disk_written_bytes + life.disk_written_bytes,

@@ -61,7 +61,8 @@ pub(super) struct Running {
     since_ms: u64,
     /// The node's figures, and its link's count, when this life began.
     figures_before: Figures,
-    link_bytes_before: u64,
+    /// What its link had carried, in and out.
+    link_bytes_before: (u64, u64),
 }
 
 impl Node {
@@ -104,7 +105,8 @@ impl Node {
             disk.mount(&mut command);
         }
         self.tell(crew, Note::Started);
-        let (since_ms, link_bytes_before) = (now_ms(), crew.links.bytes_in(*place));
+        let since_ms = now_ms();
+        let link_bytes_before = (crew.links.bytes_in(*place), crew.links.bytes_out(*place));
         let cores = self.member.is_joiner().then(|| crew.cores.of_joiner(*place));
         let log = crew.launcher.log(&self.member, "log");
         let process = Process::spawn(command, Some(&log), cores).trying(format!("start {name}"))?;
@@ -142,7 +144,8 @@ impl Node {
         self.done = seen.as_ref().map_or(self.done, |sight| sight.progress);
         let sight = seen.unwrap_or_default();
         let life = Figures {
-            bytes_in: crew.links.bytes_in(self.member.place) - running.link_bytes_before,
+            bytes_in: crew.links.bytes_in(self.member.place) - running.link_bytes_before.0,
+            bytes_out: crew.links.bytes_out(self.member.place) - running.link_bytes_before.1,
             verified_bytes: sight.verified_bytes,
             pivots: sight.pivots,
             heal_bytes: sight.heal_bytes,
@@ -159,7 +162,7 @@ impl Node {
         let figures = self.record.figures;
         let bytes_in = self.running.as_ref().map_or(figures.bytes_in, |running| {
             running.figures_before.bytes_in + crew.links.bytes_in(self.member.place)
-                - running.link_bytes_before
+                - running.link_bytes_before.0
         });
         let share = bytes_in.max(figures.verified_bytes) as f64 / flat_bytes.max(1) as f64;
         if self.record.joined.is_some() { share.max(1.0) } else { share }
