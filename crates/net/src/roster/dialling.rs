@@ -23,6 +23,10 @@ const FAIR_TURN: u64 = 4;
 /// joiner hears first of the same few in the bootnodes' tables, so who came first must not decide.
 const SAME_NEWS_SECONDS: u64 = 30;
 
+/// A hungry node with a quarter of its slots in good hands tries a node that is not known to hold
+/// state only this often. In a crowd those are other joiners, and each try costs both a handshake.
+const LONG_SHOT_INTERVAL: Duration = Duration::from_secs(2);
+
 struct Candidate {
     id: NodeId,
     contact: Contact,
@@ -53,6 +57,8 @@ impl Roster {
         let vacant = self.wanted_dials().saturating_sub(taken);
         let mut free = vacant.saturating_sub(expected);
         let mut places = self.places(now);
+        let good = places.iter().filter(|place| place.merit >= Merit::Holder).count();
+        let choosy = self.hungry && good > self.max_peers / 4;
         places.retain(|place| place.merit < Merit::Useful);
         if !self.hungry {
             places.retain(|place| !place.seat.inbound && place.merit == Merit::Useless);
@@ -69,7 +75,11 @@ impl Roster {
         while lines > 0
             && let Some(candidate) = self.pick(&mut candidates)
         {
-            let Candidate { id, contact, promise, .. } = candidate;
+            let Candidate { id, contact, promise, holds_state, .. } = candidate;
+            let long_shot = choosy && !holds_state;
+            if long_shot && now < self.next_long_shot {
+                continue;
+            }
             let swap = places.iter().position(|place| {
                 place.yields_to(promise, contact.addr.ip()) && (starving || candidate.beats(place))
             });
@@ -78,6 +88,9 @@ impl Roster {
                 _ if free > 0 => free -= 1,
                 Some(place) => _ = places.remove(place),
                 None => continue,
+            }
+            if long_shot {
+                self.next_long_shot = now + LONG_SHOT_INTERVAL;
             }
             self.know(now, id).dialling_since = Some(now);
             self.actions.push(Action::Dial(contact));

@@ -74,6 +74,8 @@ pub(crate) struct Roster {
     seated: BTreeMap<PeerId, NodeId>,
     /// When a peer may next be dropped only to make room.
     next_room: Duration,
+    /// When a node that is not known to hold state may next be dialled, if we can choose.
+    next_long_shot: Duration,
     dials: u64,
     actions: Vec<Action>,
 }
@@ -89,6 +91,7 @@ impl Roster {
             nodes: BTreeMap::new(),
             seated: BTreeMap::new(),
             next_room: Duration::ZERO,
+            next_long_shot: Duration::ZERO,
             dials: 0,
             actions: Vec::new(),
         }
