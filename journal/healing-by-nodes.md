@@ -1,0 +1,26 @@
+# Healing fetches single nodes, not small ranges
+
+**The problem.** Near the bottom of the tree a heal walks two or three more levels, a round trip each, to reach
+one leaf. Fetching the small subtree as a range would take one.
+
+**Both were built.** Commit `5e7ba36b` fetches a differing branch as a range when we have at most 16 leaves
+under it (whole small storage trees go in batches, without proofs). On ideal machines
+(`cargo run --release --example ideal_join -- SCENARIO --roll-forward never`):
+
+| | | wire ratio | bytes received, of flat | healing |
+|---|---|---|---|---|
+| `first-join.toml` | nodes | 1.06 | 1.05 | 4.3 s |
+| | small ranges | 1.41 | 1.34 | 22.3 s |
+| `treadmill.toml` | nodes | 1.08 | 1.07 | 9.8 s |
+| | small ranges | 1.68 | 1.57 | 102.2 s |
+
+**Why.** snap/1 takes one range a request, and each comes with about 4.5 KB of proof for a few hundred bytes of
+leaves. Nodes go by the thousand and need no proof, since the parent has named their hash. Round trips were the
+wrong worry: a pass keeps 30,000 nodes in flight, and the link is full from its third second to its last.
+
+**Chosen.** Nodes. A range is used only where a nearly full branch has nothing under it locally, as after
+damage to the disk.
+
+**Not built.** A lark/1 request that sends our child hashes and gets back only those that differ. It would cut a
+heal's bytes to perhaps a third, which is 4% of `treadmill.toml`; [blocks](healing-against-blocks.md) gain as much
+with no new message.
