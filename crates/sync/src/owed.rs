@@ -254,10 +254,11 @@ impl Owed {
         account: B256,
         span: Span,
         bytes: usize,
+        old: bool,
         write: u64,
     ) -> bool {
         let accept = |entry: &mut Entry| {
-            let wanted = entry.ranges.accept(span, bytes);
+            let wanted = entry.ranges.accept(span, bytes, old);
             entry.last_write = if wanted { write } else { entry.last_write };
             wanted
         };

@@ -69,9 +69,11 @@ impl Ranges {
         }
     }
 
-    /// Closes a span that was proven to hold `bytes`. False if none of it was open.
-    pub(crate) fn accept(&mut self, span: Span, bytes: usize) -> bool {
-        let wanted = self.open.spans().iter().any(|gap| gap.overlaps(&span));
+    /// Closes a span that was proven to hold `bytes`. False if none of it was open, or if it is of an
+    /// `old` pivot and would be written over newer leaves.
+    pub(crate) fn accept(&mut self, span: Span, bytes: usize, old: bool) -> bool {
+        let takes = |gap: &Span| if old { gap.encloses(&span) } else { gap.overlaps(&span) };
+        let wanted = self.open.spans().iter().any(takes);
         if wanted {
             self.open.remove(span);
             self.free.remove(span);

@@ -126,9 +126,11 @@ impl Work {
     pub(crate) fn accept(&mut self, assignment: &Assignment, mut proven: Proven) -> Option<Action> {
         let (write, bytes) = (self.backlog.next_write(), proven.bytes());
         self.owed.measure(&assignment.task, proven.ranges().len() + proven.codes().len(), bytes);
+        // Only a heal has anything to lose to an older range.
+        let old = self.heal.pivot.is_some_and(|pivot| pivot != assignment.pivot);
         let wanted = match &assignment.task {
             Task::Accounts(_) => {
-                let wanted = self.accounts.accept(proven.ranges().first()?.span, bytes);
+                let wanted = self.accounts.accept(proven.ranges().first()?.span, bytes, old);
                 self.last_accounts_write = if wanted { write } else { self.last_accounts_write };
                 wanted
             }
@@ -139,7 +141,7 @@ impl Work {
             Task::Storage { .. } => {
                 proven.retain(|range, bytes| {
                     let account = range.tree.account().unwrap_or_default();
-                    self.owed.accept_storage(account, range.span, bytes, write)
+                    self.owed.accept_storage(account, range.span, bytes, old, write)
                 });
                 !proven.ranges().is_empty()
             }
