@@ -36,6 +36,13 @@ A wrong guess: the last two seeds looked impossible, with a 2 s window, an 85 ms
 that share 60 nibbles, and easing the setup was tempting. With the honest peer alone they settled in
 4.5 and 21.6 s. So the liars were stalling them, and the engine was at fault.
 
+## 100,000 seeds
+
+`larkspur-lab simulate --seeds 0..100000 --jobs 10`, at commit fffc6cbc: all passed, in 731 s on a busy
+machine. They had 16.5 million writes, of which 41,139 were cut short by a crash, 334,961 heal passes,
+16,799 salvages and 1.3 million liars dropped. The slowest, 52678, took 401 of its 600 virtual seconds:
+the largest state, a 2 s window and an honest peer at 36 KB/s.
+
 ## Planted bugs
 
 Each was planted alone. `lab-checker.md` has eight more, planted in the whole node.

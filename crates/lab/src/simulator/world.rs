@@ -22,8 +22,8 @@ use super::setup::Setup;
 use super::{Dice, Tally};
 use crate::lies::Act;
 
-/// How long after the calm every joiner must be synced: several times what the largest state takes
-/// on the slowest link.
+/// How long after the calm every joiner must be synced: the largest state on the slowest link takes
+/// two thirds of it.
 const PATIENCE: Duration = Duration::from_secs(600);
 
 /// A run ends when every joiner has been seen synced at this many roots that were made in the calm.
