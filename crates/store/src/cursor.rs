@@ -58,12 +58,12 @@ impl View {
 
     /// The kept branch at `path`.
     pub(crate) fn branch(&self, tree: Tree, path: Path) -> Result<Option<Branch>> {
-        let mut branch = Branch::empty(path);
+        let (key, mut branch) = (branch_key(tree, &path), Branch::empty(path));
         let wiped = self.recent.wiped(tree, self.version);
-        let known = self.recent.patch(tree, &mut branch, wiped, self.version)?;
+        let known = self.recent.patch(&key, &mut branch, wiped, self.version)?;
         if known != Branch::ALL
             && wiped == 0
-            && let Some(record) = self.snapshot.get(Column::Branches, &branch_key(tree, &path))?
+            && let Some(record) = self.snapshot.get(Column::Branches, &key)?
         {
             branch.fill(&record, known)?;
         }

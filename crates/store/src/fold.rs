@@ -8,9 +8,8 @@ use std::collections::BTreeMap;
 use alloy_primitives::B256;
 use larkspur_trie::{Branch, Path, Span, Tree};
 
-use crate::changes::BranchChange;
 use crate::deltas::DeltaCursor;
-use crate::keys::{Position, branch_key, branches_end};
+use crate::keys::{Position, branch_key, branches_end, take_tree};
 use crate::pages::PageCursor;
 use crate::rewrite::Rewriter;
 use crate::store::Log;
@@ -78,22 +77,25 @@ impl Store {
 
 /// Writes the branches that have changed: as patches, unless much of one has.
 fn fold_branches(view: &View, batch: &mut Batch) -> Result<()> {
-    let mut changed: Vec<(Tree, Path)> = view.recent.branches.read().keys().copied().collect();
-    // The engine takes keys fastest in its own order.
-    changed.sort_unstable_by_key(|(tree, path)| (*tree, path.depth(), *path));
-    for (tree, path) in changed {
-        let (mut branch, wiped) = (Branch::empty(path), view.recent.wiped(tree, view.version));
-        let mask = view.recent.patch(tree, &mut branch, wiped, view.version)?;
-        match mask.count_ones() {
-            0 => {}
-            1..=PATCH_CHILDREN => {
-                batch.push(Op::Patch(branch_key(tree, &path), branch.encode(mask)));
-            }
+    let branches = view.recent.branches.read();
+    let mut branches: Vec<_> = branches.iter().collect();
+    // The engine takes keys fastest in order.
+    branches.sort_unstable_by_key(|(key, _)| *key);
+    for (key, history) in branches {
+        let wiped = view.recent.wiped(take_tree(&mut &key[..])?, view.version);
+        let patches: Vec<_> = history.between(wiped, view.version).collect();
+        let patch = Branch::overlay(patches.iter().rev().map(|(_, patch)| *patch))?;
+        batch.push(match Branch::count(&patch)? {
+            (0, _) => continue,
+            (..=PATCH_CHILDREN, _) => Op::Patch(key.to_vec(), patch),
+            (16, 0) => Op::Delete(Column::Branches, key.to_vec()),
+            (16, _) => Op::Put(Column::Branches, key.to_vec(), patch),
             _ => {
-                let whole = view.branch(tree, path)?.unwrap_or(branch);
-                batch.push(BranchChange::new(tree, &whole, 0).into_op());
+                let old = view.snapshot.get(Column::Branches, key)?;
+                let whole = Branch::overlay(old.iter().chain([&patch]).map(Vec::as_slice))?;
+                Op::Put(Column::Branches, key.to_vec(), whole)
             }
-        }
+        });
     }
     Ok(())
 }

@@ -7,23 +7,24 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::HashMap;
-use larkspur_trie::{Branch, Malformed, Path, Tree};
+use larkspur_trie::{Branch, Malformed, Tree};
 use parking_lot::RwLock;
 
 use crate::changes::{BranchChange, Changes};
-use crate::keys::Position;
+use crate::keys::{Position, branch_key};
 
 /// Version zero is the disk itself.
 pub(crate) type Version = u32;
 
 /// About what an entry of a map costs beside its history.
-const ENTRY_BYTES: usize = 140;
+const ENTRY_BYTES: usize = 110;
 
 /// Every change since the disk was last brought up to date.
 #[derive(Debug, Default)]
 pub(crate) struct Recent {
     pub leaves: RwLock<BTreeMap<Position, History>>,
-    pub branches: RwLock<HashMap<(Tree, Path), History>>,
+    /// By their keys on disk.
+    pub branches: RwLock<HashMap<Box<[u8]>, History>>,
     pub wipes: RwLock<BTreeMap<B256, History>>,
 }
 
@@ -39,7 +40,8 @@ impl Recent {
             bytes += self.leaves.write().entry(*at).or_default().push(version, value);
         }
         for BranchChange { tree, path, patch, .. } in &changes.branches {
-            bytes += self.branches.write().entry((*tree, *path)).or_default().push(version, patch);
+            let key = branch_key(*tree, path).as_slice().into();
+            bytes += self.branches.write().entry(key).or_default().push(version, patch);
         }
         bytes
     }
@@ -63,13 +65,13 @@ impl Recent {
     /// Gives `branch` the children that versions `since..=version` set, and returns their mask.
     pub(crate) fn patch(
         &self,
-        tree: Tree,
+        key: &[u8],
         branch: &mut Branch,
         since: Version,
         version: Version,
     ) -> Result<u16, Malformed> {
         let mut known = 0;
-        if let Some(history) = self.branches.read().get(&(tree, branch.path)) {
+        if let Some(history) = self.branches.read().get(key) {
             for (_, patch) in history.between(since, version) {
                 known = branch.fill(patch, known)?;
                 if known == Branch::ALL {
@@ -89,16 +91,19 @@ pub(crate) struct RecentLeaf {
 }
 
 /// One key's values, oldest first, each followed by its length and version, in one allocation.
+/// That has no room to spare, since these are most of a node's memory.
 #[derive(Debug, Default)]
-pub(crate) struct History(Vec<u8>);
+pub(crate) struct History(Box<[u8]>);
 
 impl History {
     fn push(&mut self, version: Version, value: &[u8]) -> usize {
         let entry = if self.0.is_empty() { ENTRY_BYTES } else { 0 };
-        self.0.reserve(value.len() + 6);
-        self.0.extend_from_slice(value);
-        self.0.extend((value.len() as u16).to_le_bytes());
-        self.0.extend(version.to_le_bytes());
+        let mut bytes = std::mem::take(&mut self.0).into_vec();
+        bytes.reserve_exact(value.len() + 6);
+        bytes.extend_from_slice(value);
+        bytes.extend((value.len() as u16).to_le_bytes());
+        bytes.extend(version.to_le_bytes());
+        self.0 = bytes.into_boxed_slice();
         entry + value.len() + 6
     }
 

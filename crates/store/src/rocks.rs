@@ -35,6 +35,11 @@ const COLUMN_SETTINGS: &str = "compression=kNoCompression; write_buffer_size=134
 /// A record in a blob file costs about 100 bytes more than one in a table.
 const BLOB_SETTINGS: &str = "enable_blob_files=true; min_blob_size=1024";
 
+/// Every fold writes a little all over these columns. Merging it by levels would rewrite the whole
+/// column every fourth fold; this merges runs of like size, and all of them once half is new.
+const SCATTERED_SETTINGS: &str = "compaction_style=kCompactionStyleUniversal; \
+    compaction_options_universal={max_size_amplification_percent=50}";
+
 /// Blob files are rewritten only while more than this share of them is dead. Collection rewrites
 /// live pages too, so it must not run during a download, or for a few replaced pages.
 const GARBAGE_SHARE: f64 = 0.3;
@@ -107,8 +112,12 @@ fn handle(db: &DB, column: Column) -> &ColumnFamily {
 
 fn column_options(column: Column, cache: &Cache) -> Result<Options> {
     let mut options = Options::default().get_options_from_string(COLUMN_SETTINGS)?;
-    if matches!(column, Column::Pages | Column::Code) {
-        options = options.get_options_from_string(BLOB_SETTINGS)?;
+    match column {
+        Column::Pages | Column::Code => options = options.get_options_from_string(BLOB_SETTINGS)?,
+        Column::Deltas | Column::Branches => {
+            options = options.get_options_from_string(SCATTERED_SETTINGS)?;
+        }
+        Column::Meta | Column::Debts | Column::Log => {}
     }
     if column == Column::Branches {
         options.set_merge_operator_associative("patch", |_, record, patches| {

@@ -69,7 +69,7 @@ impl Branch {
             let extended = path.depth() > self.path.depth() + 1;
             let flags = (u8::from(*kept) * KEPT) | (u8::from(extended) * EXTENDED);
             out.push(node.as_slice().len() as u8 | flags);
-            out.extend(node.as_slice());
+            out.extend_from_slice(node.as_slice());
             if extended {
                 out.push(path.depth() as u8);
                 out.extend(path.first_key());
@@ -88,6 +88,13 @@ impl Branch {
         out.extend(mask.to_le_bytes());
         children.iter().for_each(|child| out.extend_from_slice(child));
         Ok(out)
+    }
+
+    /// How many children `encoded` speaks of, and how many of those are there.
+    pub fn count(encoded: &[u8]) -> Result<(u32, u32), Malformed> {
+        let mut present = 0;
+        let mask = each_child(encoded, |_, child| present += u32::from(child != [0]))?;
+        Ok((mask.count_ones(), present))
     }
 
     /// Takes from `encoded` the children that are not in `known`, and returns what is known then.

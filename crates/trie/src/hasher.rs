@@ -10,8 +10,12 @@ use alloy_primitives::B256;
 
 use crate::account::Fields;
 use crate::keccak::keccak_each;
-use crate::path::{hex_prefix, nibble, shared_nibbles};
+use crate::path::{hex_prefix, nibble, precedes, shared_nibbles};
 use crate::{Branch, EMPTY_ROOT, Kind, Leaves, NodeRef, Path, SMALL_SUBTREE, Subtree};
+
+/// About what a leaf and a subtree take in the arena, with their shares of the branches.
+const LEAF_BYTES: usize = 140;
+const SUBTREE_BYTES: usize = 70;
 
 /// The root of the tree of these leaves, which must be well formed and in ascending order.
 pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
@@ -48,7 +52,11 @@ impl<'a> Parts<'a> {
     #[inline]
     fn first_key(&self) -> Option<&'a B256> {
         match (self.keys().first(), self.subtrees.first()) {
-            (Some(key), Some(subtree)) => Some(key.min(subtree.path.first_key())),
+            (Some(key), Some(subtree)) => Some(if precedes(key, subtree.path.first_key()) {
+                key
+            } else {
+                subtree.path.first_key()
+            }),
             (key, subtree) => key.or(subtree.map(|subtree| subtree.path.first_key())),
         }
     }
@@ -126,7 +134,7 @@ pub struct Hasher {
 impl Hasher {
     /// A hasher with room for trees of about this many leaves.
     pub fn with_capacity(leaves: usize) -> Self {
-        Self { arena: Vec::with_capacity(leaves * 140), ..Self::default() }
+        Self { arena: Vec::with_capacity(leaves * LEAF_BYTES), ..Self::default() }
     }
 
     /// A hasher that also remembers every node, for [`Hashed::nodes`].
@@ -136,6 +144,7 @@ impl Hasher {
 
     /// Adds a tree, or a subtree `depth` nibbles down. Trees are numbered from zero as added.
     pub fn add(&mut self, parts: Parts<'_>, depth: usize) {
+        self.arena.reserve(parts.at.len() * LEAF_BYTES + parts.subtrees.len() * SUBTREE_BYTES);
         let top = self.build(parts, depth);
         self.tops.push(top);
     }

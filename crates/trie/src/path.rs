@@ -14,6 +14,17 @@ pub struct Path {
     len: u8,
 }
 
+/// For each depth, the bits of a key that come after that many nibbles.
+static AFTER: [B256; 65] = {
+    let (mut masks, mut depth) = ([B256::ZERO; 65], 64);
+    while depth > 0 {
+        depth -= 1;
+        masks[depth] = masks[depth + 1];
+        masks[depth].0[depth / 2] |= 0xf0 >> (depth % 2 * 4);
+    }
+    masks
+};
+
 /// The nibble of `key` at `depth`.
 #[inline]
 pub(crate) fn nibble(key: &B256, depth: usize) -> u8 {
@@ -61,12 +72,7 @@ impl Path {
     /// The first `len` nibbles of `key`, 64 at most.
     #[inline]
     pub fn new(key: &B256, len: usize) -> Self {
-        let mut bits = *key;
-        bits[len.div_ceil(2)..].fill(0);
-        if len % 2 == 1 {
-            bits[len / 2] &= 0xf0;
-        }
-        Self { bits, len: len as u8 }
+        Self { bits: *key & !AFTER[len], len: len as u8 }
     }
 
     /// How many nibbles it has.
@@ -110,12 +116,7 @@ impl Path {
     /// The keys under it.
     #[inline]
     pub fn span(&self) -> Span {
-        let mut last = self.bits;
-        last[self.depth().div_ceil(2)..].fill(0xff);
-        if self.len % 2 == 1 {
-            last[self.depth() / 2] |= 0x0f;
-        }
-        Span { first: self.bits, last }
+        Span { first: self.bits, last: self.bits | AFTER[self.depth()] }
     }
 
     /// Its hex-prefix encoding, by which snap/1 names a node.
