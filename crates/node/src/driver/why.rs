@@ -6,11 +6,14 @@ use std::time::Duration;
 use larkspur_store::Error;
 use larkspur_sync::Phase;
 
-use super::shared::{Shared, now_ms};
+use super::shared::{DiskState, Shared, now_ms};
 use crate::Reason;
 
-/// A write that takes this long is stalled. The longest healthy one, a fold, takes about a second.
-const STALLED: Duration = Duration::from_secs(4);
+/// A checkpoint that takes this long is stalled: it only writes.
+const STALLED_CHECKPOINT: Duration = Duration::from_secs(4);
+
+/// A write also hashes. The longest, of a whole window of blocks, takes one slow core 18 s.
+const STALLED_WRITE: Duration = Duration::from_secs(30);
 
 /// Nothing useful for this long is more than a change of peers or pivot.
 const UNSERVED: Duration = Duration::from_secs(5);
@@ -55,9 +58,14 @@ fn disk_trouble(shared: &Shared) -> Result<bool, Reason> {
         Some(Error::Damaged(_)) => Err(Reason::Repairing),
         Some(error) => Err(Reason::DiskFailed(error.to_string())),
         None if disk.reader.is_none() => Err(Reason::Starting),
-        None if disk.busy_since.iter().flatten().any(|since| since.elapsed() > STALLED) => {
-            Err(Reason::DiskStalled)
-        }
+        None if is_stalled(&disk) => Err(Reason::DiskStalled),
         None => Ok(disk.checked),
     }
+}
+
+fn is_stalled(disk: &DiskState) -> bool {
+    let [checkpoint, write] = disk.busy_since.map(|since| since.map(|since| since.elapsed()));
+    // Once caught up, a write is of one block.
+    let patience = if disk.caught_up { STALLED_CHECKPOINT } else { STALLED_WRITE };
+    checkpoint > Some(STALLED_CHECKPOINT) || write > Some(patience)
 }
