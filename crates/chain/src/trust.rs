@@ -76,6 +76,11 @@ impl TrustedHeader {
         self.0.hash
     }
 
+    /// Whether peers would trust it too. A root source's headers have no signatures, and no blocks.
+    pub fn is_signed(&self) -> bool {
+        !self.0.signed.signatures.is_empty()
+    }
+
     /// The header with its signatures, to pass on.
     pub fn signed(&self) -> &SignedHeader {
         &self.0.signed

@@ -5,10 +5,7 @@ use std::net::SocketAddr;
 use larkspur_wire::Raw;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::NodeId;
-
-/// Names one connection. A node that comes back gets a new one.
-pub type PeerId = u64;
+use crate::{NodeId, PeerId};
 
 /// Something that happened. Each peer has one `Connected`, its messages in order, and one
 /// `Disconnected`.

@@ -217,7 +217,7 @@ impl Store {
         let mut published = self.reader.published.write();
         // Signed headers are final. A root source's may be reorganised away, so the roots before
         // one of those are kept only if it is seen to build on them.
-        let is_final = !header.signed().signatures.is_empty();
+        let is_final = header.is_signed();
         let follows = published.held.back().is_some_and(|(last, _)| last.hash() == header.parent);
         let oldest =
             header.number.saturating_sub(u64::from(self.options.retained_roots).max(1) - 1);

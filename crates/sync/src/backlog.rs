@@ -13,6 +13,20 @@ use crate::task::Pivot;
 /// busy while it runs.
 const CHECKPOINT_SHARE: usize = 4;
 
+/// A write that has been handed out and not yet reported.
+#[derive(Debug, Default)]
+struct Writing {
+    bytes: usize,
+    pivot: Option<Pivot>,
+}
+
+/// What has been written since the last checkpoint began.
+#[derive(Clone, Copy, Debug)]
+struct Unflushed {
+    bytes: usize,
+    since: Duration,
+}
+
 /// Bytes at each stage after their arrival.
 #[derive(Debug)]
 pub(crate) struct Backlog {
@@ -21,11 +35,11 @@ pub(crate) struct Backlog {
     /// Replies being checked, and healed leaves gathered for a write.
     pub checking_bytes: usize,
     /// The writes under way, oldest first.
-    writes: VecDeque<(usize, Option<Pivot>)>,
+    writes: VecDeque<Writing>,
     writing_bytes: usize,
     writes_done: u64,
-    /// Written since the last checkpoint began, and when the first of it was.
-    unflushed: Option<(usize, Duration)>,
+    unflushed: Option<Unflushed>,
+    /// What the checkpoint that is under way covers.
     flushing_bytes: Option<usize>,
 }
 
@@ -45,7 +59,7 @@ impl Backlog {
 
     /// Bytes that are verified, or about to be, and not yet durable.
     pub(crate) fn bytes(&self) -> usize {
-        let unflushed = self.unflushed.map_or(0, |(bytes, _)| bytes);
+        let unflushed = self.unflushed.map_or(0, |unflushed| unflushed.bytes);
         self.checking_bytes + self.writing_bytes + unflushed + self.flushing_bytes.unwrap_or(0)
     }
 
@@ -74,30 +88,35 @@ impl Backlog {
     }
 
     pub(crate) fn begin_write(&mut self, bytes: usize, pivot: Option<Pivot>) {
-        self.writes.push_back((bytes, pivot));
+        self.writes.push_back(Writing { bytes, pivot });
         self.writing_bytes += bytes;
     }
 
     /// Ends the oldest write, and returns its number and pivot.
     pub(crate) fn end_write(&mut self, durable: bool, now: Duration) -> (u64, Option<Pivot>) {
-        let (bytes, pivot) = self.writes.pop_front().unwrap_or_default();
+        let Writing { bytes, pivot } = self.writes.pop_front().unwrap_or_default();
         self.writing_bytes -= bytes;
         self.writes_done += 1;
-        // A durable write comes after a checkpoint of all before it.
-        let (before, since) = self.unflushed.unwrap_or((0, now));
-        self.unflushed = (!durable).then_some((before + bytes, since));
+        if durable {
+            // A durable write comes after a checkpoint of all before it.
+            self.unflushed = None;
+        } else {
+            self.unflushed.get_or_insert(Unflushed { bytes: 0, since: now }).bytes += bytes;
+        }
         (self.writes_done, pivot)
     }
 
     /// Begins a checkpoint if one is due. Half the interval is left for queues and the flush itself.
+    /// It is `pressed` when replies are waiting for the room that a checkpoint makes.
     pub(crate) fn begin_checkpoint(&mut self, now: Duration, pressed: bool) -> bool {
-        let due = |&mut (bytes, since): &mut (usize, Duration)| {
-            self.flushing_bytes.is_none()
-                && (bytes >= self.limit_bytes / CHECKPOINT_SHARE
-                    || now >= since + self.interval / 2
-                    || (pressed && self.writes.is_empty()))
-        };
-        let Some((bytes, _)) = self.unflushed.take_if(due) else { return false };
+        let Some(Unflushed { bytes, since }) = self.unflushed else { return false };
+        let due = bytes >= self.limit_bytes / CHECKPOINT_SHARE
+            || now >= since + self.interval / 2
+            || (pressed && self.writes.is_empty());
+        if !due || self.flushing_bytes.is_some() {
+            return false;
+        }
+        self.unflushed = None;
         self.flushing_bytes = Some(bytes);
         true
     }

@@ -35,13 +35,18 @@ impl Blocks {
         count: usize,
         bytes: usize,
     ) -> Vec<(TrustedHeader, Bytes)> {
-        let (blocks, mut taken) = (self.0.read(), 0);
-        let run = (first..=u64::MAX).take(count).map_while(|number| blocks.get(&number));
-        let fits = |(_, block): &&(_, Bytes)| {
+        let blocks = self.0.read();
+        let mut run = Vec::new();
+        let mut taken = 0;
+        for number in (first..=u64::MAX).take(count) {
+            let Some((header, block)) = blocks.get(&number) else { break };
+            run.push((header.clone(), block.clone()));
             taken += block.len();
-            taken - block.len() <= bytes
-        };
-        run.take_while(fits).cloned().collect()
+            if taken > bytes {
+                break;
+            }
+        }
+        run
     }
 
     pub(crate) fn contains(&self, number: u64) -> bool {
@@ -56,9 +61,8 @@ impl Blocks {
     pub(crate) fn numbers(&self) -> Option<RangeInclusive<u64>> {
         let blocks = self.0.read();
         let newest = *blocks.keys().next_back()?;
-        let run =
-            blocks.keys().rev().zip((0..=newest).rev()).take_while(|(had, next)| *had == next);
-        Some(run.last()?.1..=newest)
+        let oldest = (0..=newest).rev().take_while(|number| blocks.contains_key(number)).last()?;
+        Some(oldest..=newest)
     }
 
     /// Forgets, of the blocks before `needed`, those before `oldest` and any that take too much
@@ -70,7 +74,8 @@ impl Blocks {
             && *first.key() < needed
             && (*first.key() < oldest || bytes > MOST_BYTES)
         {
-            bytes -= first.remove().1.len();
+            let (_, block) = first.remove();
+            bytes -= block.len();
         }
         bytes <= MOST_BYTES
     }

@@ -3,16 +3,17 @@
 //! It tells apart the peer that lied, the peer that lacks what was asked, and, as an error, our own
 //! disk failing.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, Result};
-use larkspur_trie::{Forgery, Proven, ProvenNode, Span, verify_accounts, verify_storage};
+use larkspur_trie::{Forgery, Proven, ProvenNode, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Request, Response};
 
-use crate::heal::{self, Compared};
+use crate::compare::{self, Compared};
 use crate::task::{Assignment, Task};
 
 /// A reply that is waiting to be checked.
@@ -31,15 +32,23 @@ pub struct Checked {
     pub(crate) verdict: Verdict,
 }
 
+/// What a reply turned out to be.
 #[derive(Debug)]
 pub(crate) enum Verdict {
     Lie(Forgery),
     /// The peer says that it lacks the root, the code or the blocks.
     Refusal,
-    /// Ranges or code, and an account whose storage turned out not to be as last proven.
-    Proven(Proven, Option<B256>),
+    /// Ranges or code.
+    Proven {
+        proven: Proven,
+        /// An account whose storage turned out not to be as last proven.
+        changed: Option<B256>,
+    },
     /// Healed nodes, and their size.
-    Compared(Vec<Compared>, usize),
+    Compared {
+        nodes: Vec<Compared>,
+        bytes: usize,
+    },
     Blocks(Vec<(TrustedHeader, Bytes)>),
 }
 
@@ -50,7 +59,8 @@ impl Check {
             (_, Err(malformed)) => Err(malformed.into()),
             (Task::Storage { trees, proven: false, .. }, Ok(reply)) if reply.is_refusal() => {
                 // An honest peer says the same if the first account is gone.
-                Ok(Verdict::Proven(Proven::default(), trees.first().map(|(account, _)| *account)))
+                let changed = trees.first().map(|(account, _)| *account);
+                Ok(Verdict::Proven { proven: Proven::default(), changed })
             }
             (_, Ok(reply)) if reply.is_refusal() => Ok(Verdict::Refusal),
             (Task::Nodes { nodes: wanted, .. }, Ok(Response::Nodes(nodes))) => {
@@ -75,79 +85,99 @@ impl Check {
                 let inline: Vec<_> =
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
                 let proven = verify_accounts(root, span, &accounts, &inline, slots, &proof)?;
-                Ok(Verdict::Proven(proven, None))
+                Ok(Verdict::Proven { proven, changed: None })
             }
             (
                 Task::Storage { trees, proven: sure, .. },
                 Request::Storage { span, .. },
                 Response::Storage { slots, counts, proof },
             ) => {
-                match verify_storage(trees, span, slots, &counts, &proof)? {
-                    (_, failed) if *sure && !failed.is_empty() => Err(Forgery::Mismatch),
-                    // Only the first is suspect: a server that leaves out a tree shifts the rest.
-                    (proven, failed) => Ok(Verdict::Proven(proven, failed.first().copied())),
+                let (proven, failed) = verify_storage(trees, span, slots, &counts, &proof)?;
+                if *sure && !failed.is_empty() {
+                    return Err(Forgery::Mismatch);
                 }
+                // Only the first is suspect: a server that leaves out a tree shifts the rest.
+                Ok(Verdict::Proven { proven, changed: failed.first().copied() })
             }
-            (Task::Codes(asked), _, Response::Codes(codes)) if codes.len() <= asked.len() => {
-                let (proven, asked) =
-                    (Proven::from_codes(codes), B256Set::from_iter(asked.iter().copied()));
-                let all_asked = proven.codes().iter().all(|(hash, _)| asked.contains(hash));
-                all_asked.then_some(Verdict::Proven(proven, None)).ok_or(Forgery::Mismatch)
-            }
-            (Task::Blocks(asked), _, Response::Blocks(blocks))
-                if blocks.len() <= asked.clone().count() =>
-            {
-                let trusted =
-                    asked.clone().zip(blocks).map(|(number, block)| self.trust(number, block));
-                trusted.collect::<Option<_>>().map(Verdict::Blocks).ok_or(Forgery::Mismatch)
+            (Task::Codes(asked), _, Response::Codes(codes)) => verify_codes(asked, codes),
+            (Task::Blocks(asked), _, Response::Blocks(blocks)) => {
+                verify_blocks(asked.clone(), blocks, &self.network)
             }
             _ => Err(Forgery::Surplus),
         }
     }
+}
 
-    fn trust(
-        &self,
-        number: u64,
-        (header, block): (SignedHeader, Bytes),
-    ) -> Option<(TrustedHeader, Bytes)> {
-        let header = self.network.trust(header).ok()?;
-        // A copy, so that keeping one block does not keep the whole reply.
-        (header.number == number && header.block_hash == keccak256(&block))
-            .then(|| (header, Bytes::copy_from_slice(&block)))
+fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {
+    if codes.len() > asked.len() {
+        return Err(Forgery::Surplus);
     }
+    let proven = Proven::from_codes(codes);
+    let asked: B256Set = asked.iter().copied().collect();
+    if proven.codes().iter().any(|(hash, _)| !asked.contains(hash)) {
+        return Err(Forgery::Mismatch);
+    }
+    Ok(Verdict::Proven { proven, changed: None })
+}
+
+fn verify_blocks(
+    asked: Range<u64>,
+    blocks: Vec<(SignedHeader, Bytes)>,
+    network: &Network,
+) -> Result<Verdict, Forgery> {
+    if blocks.len() > asked.clone().count() {
+        return Err(Forgery::Surplus);
+    }
+    let mut trusted = Vec::with_capacity(blocks.len());
+    for (number, (header, block)) in asked.zip(blocks) {
+        let header = network.trust(header).map_err(|_| Forgery::Mismatch)?;
+        if header.number != number || header.block_hash != keccak256(&block) {
+            return Err(Forgery::Mismatch);
+        }
+        // A copy, so that keeping one block does not keep the whole reply.
+        trusted.push((header, Bytes::copy_from_slice(&block)));
+    }
+    Ok(Verdict::Blocks(trusted))
 }
 
 fn compare(nodes: &[ProvenNode], bytes: usize, reader: &Reader) -> Result<Verdict> {
     if nodes.is_empty() {
         return Ok(Verdict::Refusal);
     }
-    Ok(Verdict::Compared(heal::compare(nodes, &mut reader.working().cursor())?, bytes))
+    let nodes = compare::nodes(nodes, &mut reader.working().cursor())?;
+    Ok(Verdict::Compared { nodes, bytes })
 }
 
 impl Verdict {
-    /// The size of what it proves, and whether that is all that `task` asked for.
-    pub(crate) fn extent(&self, task: &Task) -> (usize, bool) {
-        let reaches = |proven: &Proven, asked: &Span| {
-            proven.ranges().first().is_some_and(|range| range.span.last >= asked.last)
-        };
+    /// The size of what it proves.
+    pub(crate) fn bytes(&self) -> usize {
+        match self {
+            Self::Lie(_) | Self::Refusal => 0,
+            Self::Proven { proven, .. } => proven.bytes(),
+            Self::Compared { bytes, .. } => *bytes,
+            Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
+        }
+    }
+
+    /// Whether it proves all that `task` asked for.
+    pub(crate) fn completes(&self, task: &Task) -> bool {
         match (self, task) {
-            (Self::Proven(proven, _), Task::Accounts(span)) => {
-                (proven.bytes(), reaches(proven, span))
+            (Self::Proven { proven, .. }, Task::Accounts(span)) => {
+                proven.ranges().first().is_some_and(|range| range.span.last >= span.last)
             }
-            (Self::Proven(proven, changed), Task::Storage { trees, span, .. }) => {
+            (Self::Proven { proven, changed }, Task::Storage { trees, span, .. }) => {
                 let all = proven.ranges().len() == trees.len()
                     && proven.ranges().iter().all(|range| range.span.last >= span.last);
-                (proven.bytes(), all || changed.is_some())
+                all || changed.is_some()
             }
-            (Self::Proven(proven, _), Task::Codes(asked)) => {
-                (proven.bytes(), proven.codes().len() == asked.len())
+            (Self::Proven { proven, .. }, Task::Codes(asked)) => {
+                proven.codes().len() == asked.len()
             }
-            (Self::Proven(proven, _), _) => (proven.bytes(), true),
-            (Self::Compared(compared, bytes), Task::Nodes { nodes, .. }) => {
-                (*bytes, compared.len() == nodes.len())
+            (Self::Compared { nodes, .. }, Task::Nodes { nodes: asked, .. }) => {
+                nodes.len() == asked.len()
             }
-            (Self::Blocks(blocks), _) => (blocks.iter().map(|(_, block)| block.len()).sum(), true),
-            _ => (0, false),
+            (Self::Proven { .. } | Self::Blocks(_), _) => true,
+            _ => false,
         }
     }
 }

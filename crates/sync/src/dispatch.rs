@@ -30,6 +30,10 @@ const FIRST_BLOCK_WAIT: Duration = Duration::from_millis(500);
 /// Replies may be half as large again as asked, and several must fit within the checkpoint limit.
 const REQUESTS_IN_LIMIT: usize = 24;
 
+/// Peers are ranked by when they would deliver one part in this many of a brief request, so that
+/// both their round trip and their rate count.
+const RANKING_SHARE: usize = 4;
+
 /// A request that has not been answered.
 #[derive(Debug)]
 pub(crate) struct Pending {
@@ -70,29 +74,35 @@ impl Engine {
             sound && !pending.released && pending.due <= soon
         });
         let answered =
-            self.arrived.iter().chain(self.checking.values()).map(|reply| &reply.pending);
-        on_time.chain(answered).any(|pending| wanted(&pending.assignment))
+            self.arrived.iter().map(|(arrived, _)| arrived).chain(self.checking.values());
+        let mut expected = on_time.chain(answered.map(|arrived| &arrived.pending));
+        expected.any(|pending| wanted(&pending.assignment))
+    }
+
+    /// The ids of the unanswered requests `which` picks.
+    pub(crate) fn pending_ids(&self, which: impl Fn(&Pending) -> bool) -> Vec<u64> {
+        self.pending.iter().filter(|(_, pending)| which(pending)).map(|(id, _)| *id).collect()
     }
 
     /// Notes which requests are late, and gives up on those that are far too late.
     pub(crate) fn expire(&mut self) {
         let now = self.now;
         self.peers.values_mut().for_each(|peer| peer.late_since = None);
-        let late = self.pending.iter().filter(|(_, pending)| now > pending.late_at());
-        for (id, peer, sent, late_at) in
-            late.map(|(id, p)| (*id, p.peer, p.sent, p.late_at())).collect::<Vec<_>>()
-        {
-            if now > late_at + REPLY_TIMEOUT {
+        for id in self.pending_ids(|pending| now > pending.late_at()) {
+            let pending = &self.pending[&id];
+            let (holder, sent, late_at) = (pending.peer, pending.sent, pending.late_at());
+            let timed_out = now > late_at + REPLY_TIMEOUT;
+            if timed_out {
                 self.abandon(id);
-                self.peers.entry(peer).and_modify(|peer| peer.failed(sent, now));
-                continue;
-            }
-            if now > late_at + LATE_RELEASE {
+            } else if now > late_at + LATE_RELEASE {
                 self.hedge(id);
             }
-            self.peers
-                .entry(peer)
-                .and_modify(|peer| peer.late_since = peer.late_since.or(Some(late_at)));
+            let Some(peer) = self.peers.get_mut(&holder) else { continue };
+            if timed_out {
+                peer.failed(sent, now);
+            } else {
+                peer.late_since.get_or_insert(late_at);
+            }
         }
     }
 
@@ -133,38 +143,43 @@ impl Engine {
     /// Fills every peer's pipeline. Returns whether the backlog's limit held any request back.
     pub(crate) fn dispatch(&mut self) -> bool {
         let Some(idle) = self.fill() else { return true };
-        let held_up = self.pending.iter().filter(|(_, pending)| self.is_held_up(pending, &idle));
-        let held_up: Vec<u64> = held_up.map(|(id, _)| *id).collect();
-        held_up.iter().for_each(|id| self.hedge(*id));
+        let held_up = self.pending_ids(|pending| self.is_held_up(pending, &idle));
+        for id in &held_up {
+            self.hedge(*id);
+        }
         !held_up.is_empty() && self.fill().is_none()
     }
 
     /// Whether one of the `idle` peers should be asked for what `pending` is waiting for.
     fn is_held_up(&self, pending: &Pending, idle: &[PeerId]) -> bool {
+        if pending.released {
+            return false;
+        }
         let Assignment { task, pivot, expected_bytes, .. } = &*pending.assignment;
         let holder = self.peers.get(&pending.peer);
-        let gates = matches!(task, Task::Blocks(_))
-            && holder.is_none_or(|peer| peer.round_trip().is_none());
-        let late =
-            self.now > pending.late_at() || gates && self.now > pending.sent + FIRST_BLOCK_WAIT;
-        let others = idle.iter().filter(|id| **id != pending.peer).map(|id| &self.peers[id]);
-        let mut able = others.filter(|peer| match task {
-            Task::Blocks(numbers) => {
-                peer.blocks.as_ref().is_some_and(|all| all.contains(&numbers.start))
-            }
-            _ => peer.roots.is_some() && (pivot.root.is_zero() || late || peer.holds(pivot.number)),
-        });
+        let is_blocks = matches!(task, Task::Blocks(_));
+        let untried = holder.is_none_or(|peer| peer.round_trip().is_none());
+        let late = self.now > pending.late_at()
+            || (is_blocks && untried && self.now > pending.sent + FIRST_BLOCK_WAIT);
+        // Peers are idle when each step waits for the last: at the end of a download, and at the
+        // narrow levels of a heal. Enough doubtful peers, each given its time, would hold that up
+        // for ever.
+        let doubted = !is_blocks && !holder.is_some_and(Peer::is_sound);
         // One that is overdue may well take as long again.
         let wait = pending.due.checked_sub(self.now).unwrap_or(self.now - pending.sent);
-        // Peers are idle when each step waits for the last: at the end of a download, and at the
-        // narrow levels of a heal. Enough doubtful peers, each given its time, would hold that up for ever.
-        let doubted = !matches!(task, Task::Blocks(_)) && !holder.is_some_and(Peer::is_sound);
-        !pending.released
-            && able.any(|peer| {
-                let instead = peer.due(*expected_bytes, self.now) - self.now;
-                late || (doubted && peer.is_sound())
-                    || (peer.round_trip().is_some() && instead * HEDGE_GAIN + LATE_SLACK < wait)
-            })
+
+        let is_able = |peer: &Peer| match task {
+            Task::Blocks(numbers) => peer.has_block(numbers.start),
+            _ => peer.roots.is_some() && (pivot.root.is_zero() || late || peer.holds(pivot.number)),
+        };
+        let is_much_faster = |peer: &Peer| {
+            let instead = peer.due(*expected_bytes, self.now) - self.now;
+            peer.round_trip().is_some() && instead * HEDGE_GAIN + LATE_SLACK < wait
+        };
+        let mut others = idle.iter().filter(|id| **id != pending.peer).map(|id| &self.peers[id]);
+        others.any(|peer| {
+            is_able(peer) && (late || (doubted && peer.is_sound()) || is_much_faster(peer))
+        })
     }
 
     /// Gives out work, each piece to the peer that would deliver it first. Returns the peers that
@@ -175,12 +190,11 @@ impl Engine {
         let ending = work.accounts.total_bytes().is_some() || work.accounts.open().is_empty();
         let seconds_left =
             if ending { work.free_bytes() / self.total_rate().max(1.0) } else { f64::MAX };
-        let on_time = self.pending.values().filter(|pending| now <= pending.late_at());
-        let mut coming: usize = on_time.map(|pending| pending.assignment.backlog_bytes()).sum();
-        coming += self.arrived.iter().map(|arrived| arrived.bytes).sum::<usize>();
+        let mut coming = self.coming_bytes();
 
         let rank = |id: PeerId, peer: &Peer| {
-            peer.has_room(now).then(|| Reverse((peer.due(peer.brief_size() / 4, now), id)))
+            let bytes = peer.brief_size() / RANKING_SHARE;
+            peer.has_room(now).then(|| Reverse((peer.due(bytes, now), id)))
         };
         let mut ready: BinaryHeap<_> =
             self.peers.iter().filter_map(|(id, peer)| rank(*id, peer)).collect();
@@ -203,14 +217,22 @@ impl Engine {
         Some(idle)
     }
 
+    /// The room in the backlog that is kept for replies which are on time or waiting.
+    fn coming_bytes(&self) -> usize {
+        let on_time = self.pending.values().filter(|pending| self.now <= pending.late_at());
+        let expected: usize = on_time.map(|pending| pending.assignment.backlog_bytes()).sum();
+        expected + self.arrived.iter().map(|(arrived, _)| arrived.bytes).sum::<usize>()
+    }
+
     fn send(&mut self, id: PeerId, assignment: Assignment) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let encoding =
             if peer.lark && self.config.packed { Encoding::Packed } else { Encoding::Snap };
         self.requests_sent += 1;
-        self.actions
-            .push(Action::Send(id, assignment.request().encode(self.requests_sent, encoding)));
-        let (sent, due) = (self.now, peer.ask(assignment.expected_bytes, self.now));
+        let request = assignment.request().encode(self.requests_sent, encoding);
+        self.actions.push(Action::Send(id, request));
+        let sent = self.now;
+        let due = peer.ask(assignment.expected_bytes, sent);
         let pending =
             Pending { peer: id, assignment: Arc::new(assignment), sent, due, released: false };
         self.pending.insert(self.requests_sent, pending);

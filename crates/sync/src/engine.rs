@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_chain::{Network, TrustedHeader};
-use larkspur_wire::{Class, Gossip};
+use larkspur_wire::{Class, Gossip, Raw};
 
 use crate::dispatch::Pending;
-use crate::follow::Follow;
+use crate::follow::{Follow, Step};
 use crate::headers::Headers;
 use crate::peer::Peer;
 use crate::replies::Arrived;
@@ -80,11 +80,12 @@ pub struct Engine {
     /// Present while the store is open.
     pub(crate) work: Option<Work>,
     pub(crate) follow: Follow,
+    /// Whether anything that the choice of pivot rests on has changed.
     pub(crate) pivot_in_doubt: bool,
 
     /// Requests, as they wait for a reply, for room in the backlog, and for their check.
     pub(crate) pending: BTreeMap<u64, Pending>,
-    pub(crate) arrived: VecDeque<Arrived>,
+    pub(crate) arrived: VecDeque<(Arrived, Raw)>,
     pub(crate) checking: BTreeMap<u64, Arrived>,
     pub(crate) requests_sent: u64,
 
@@ -156,13 +157,17 @@ impl Engine {
                 Err(malformed) => self.accuse(peer, &malformed),
             },
             Event::Header(header, block) => {
-                block.into_iter().for_each(|block| self.blocks.insert(header.clone(), block));
+                if let Some(block) = block {
+                    self.blocks.insert(header.clone(), block);
+                }
                 self.learn(header);
             }
             Event::Checked(checked) => self.checked(checked),
             Event::Stored(stored) => self.stored(stored),
             Event::Checkpointed => {
-                self.work.iter_mut().for_each(|work| work.backlog.end_checkpoint());
+                if let Some(work) = &mut self.work {
+                    work.backlog.end_checkpoint();
+                }
                 self.tally.checkpoints += 1;
             }
         }
@@ -195,9 +200,9 @@ impl Engine {
     }
 
     fn abandon_all(&mut self, which: impl Fn(&Pending) -> bool) {
-        let ids: Vec<u64> =
-            self.pending.iter().filter(|(_, p)| which(p)).map(|(id, _)| *id).collect();
-        ids.into_iter().for_each(|id| self.abandon(id));
+        for id in self.pending_ids(which) {
+            self.abandon(id);
+        }
     }
 
     fn close(&mut self) {
@@ -216,21 +221,29 @@ impl Engine {
             Outcome::Written(written) => work.written(written, self.now),
             Outcome::Whole(header) => {
                 work.became_whole(header, self.now);
-                (self.follow.moving_from, self.follow.behind_since) = (None, None);
+                self.follow.step = None;
+                self.follow.behind_since = None;
             }
             Outcome::Unfit => {
                 tracing::warn!("a signed block does not give its header's root; healing instead");
-                let Some(head) = self.follow.moving_from.take().flatten() else { return };
+                let Some(Step { from: Some(head) }) = self.follow.step.take() else { return };
                 self.follow.unfit_after = Some(head.number);
                 work.became_whole(head, self.now);
             }
         }
     }
 
+    /// Whether the store is whole at a root, or is taking the last step to one.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.work.as_ref().is_some_and(|work| work.whole.is_some()) || self.follow.step.is_some()
+    }
+
     /// Tells the caller whether we need peers, and which of them are worth their place.
     fn review_peers(&mut self) {
-        let Some(work) = &self.work else { return };
-        let whole = work.whole.is_some() || self.follow.moving_from.is_some();
+        if self.work.is_none() {
+            return;
+        }
+        let whole = self.is_whole();
         let quiet = self.config.network.root_interval * QUIET_ROOTS;
         let stuck = self.follow.behind_since.is_some_and(|since| self.now > since + quiet);
         let hungry = !whole || stuck || self.now > self.heard_at + quiet;
@@ -239,10 +252,10 @@ impl Engine {
         }
         let oldest = self.headers.newest().map(|_| self.headers.oldest_number());
         for (id, peer) in &mut self.peers {
-            let newest = [&peer.roots, &peer.blocks].map(|all| all.as_ref().map(|all| *all.end()));
-            let has_root =
-                oldest.is_some() && (newest[0] >= oldest || (whole && newest[1] >= oldest));
-            let standing = peer.review(has_root || !hungry, self.now);
+            let is_recent = |newest| oldest.is_some() && newest >= oldest;
+            let has_something =
+                is_recent(peer.newest_root()) || (whole && is_recent(peer.newest_block()));
+            let standing = peer.review(has_something || !hungry, self.now);
             if peer.standing != standing && peer.standing != Standing::Liar {
                 peer.standing = standing;
                 self.actions.push(Action::Judge(*id, standing));

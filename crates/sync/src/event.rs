@@ -7,10 +7,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, Gaps, Store};
 use larkspur_wire::Raw;
 
-use crate::{Check, Checked, Standing, Stored, Write};
-
-/// Names one connection. A peer that comes back has a new one.
-pub type PeerId = u64;
+use crate::{Check, Checked, PeerId, Standing, Stored, Write};
 
 /// Something that happened.
 #[derive(Debug)]

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use larkspur_chain::TrustedHeader;
 
-use crate::headers::is_signed;
 use crate::peer::Peer;
 use crate::pivot::Current;
-use crate::task::{Assignment, Pivot, Ratio, Task};
-use crate::work::Work;
+use crate::ratio::Ratio;
+use crate::task::{Assignment, Pivot, Task};
 use crate::write::Change;
 use crate::{Blocks, Engine, pivot};
 
@@ -29,8 +28,18 @@ pub(crate) const MERGED_BYTES: usize = 8 << 20;
 /// A guess for the first request: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
 
+/// Half a window, so that even small blocks are caught up on from more than one peer.
+const MOST_BLOCKS: usize = 64;
+
 /// Healing and fetching the blocks after the pivot start this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
+
+/// A declaration or blocks that have been sent to the store, and should leave it whole at a root.
+#[derive(Debug)]
+pub(crate) struct Step {
+    /// The header that it was whole at before.
+    pub from: Option<TrustedHeader>,
+}
 
 /// The state of following.
 #[derive(Debug, Default)]
@@ -39,8 +48,8 @@ pub(crate) struct Follow {
     wanted: Range<u64>,
     asked: BTreeSet<u64>,
     pub block_bytes: Ratio,
-    /// The header that the store was whole at when a declaration or blocks were sent to it.
-    pub moving_from: Option<Option<TrustedHeader>>,
+    /// Nothing else is decided while a step is under way.
+    pub step: Option<Step>,
     /// Since when the store has been whole at a root that is not the newest.
     pub behind_since: Option<Duration>,
     /// The root number whose next block did not fit.
@@ -62,7 +71,7 @@ impl Follow {
             offered.contains(number) && !self.asked.contains(number) && !blocks.contains(*number)
         };
         let first = self.wanted.clone().find(free)?;
-        let (most, each) = self.block_bytes.fit(size, BLOCK_BYTES, 64);
+        let (most, each) = self.block_bytes.fit(size, BLOCK_BYTES, MOST_BLOCKS);
         let count = (first..self.wanted.end).take(most).take_while(free).count();
         let numbers = first..first + count as u64;
         self.asked.extend(numbers.clone());
@@ -78,14 +87,17 @@ impl Engine {
     /// Takes the store one step further, if it can go without a peer's reply.
     pub(crate) fn advance(&mut self) {
         let Some(work) = &self.work else { return };
-        if self.follow.moving_from.is_some() {
+        if self.follow.step.is_some() {
             return;
         }
         let whole = work.whole.clone();
         if let Some(head) = &whole {
             self.want_blocks_after(Some(head.number));
             if self.apply_blocks(head) || !self.must_heal(head) {
-                return self.work.iter_mut().for_each(Work::drop_all);
+                if let Some(work) = &mut self.work {
+                    work.drop_all();
+                }
+                return;
             }
         }
         if !self.declare(whole.as_ref()) {
@@ -93,33 +105,34 @@ impl Engine {
         }
     }
 
+    /// Sets the blocks to be fetched: those after `number`, or only the next if memory is short.
     fn want_blocks_after(&mut self, number: Option<u64>) {
         let (oldest, newest) = (self.headers.oldest_number(), self.headers.newest());
         let next = number.map_or(u64::MAX, |number| number.saturating_add(1));
         // A root source's headers have no blocks, and one from a peer could not be checked.
-        let last = newest.filter(|newest| is_signed(newest) && next >= oldest);
+        let last = newest.filter(|newest| newest.is_signed() && next >= oldest);
         let end = last.map_or(0, |last| last.number.saturating_add(1));
         let room = self.blocks.trim(oldest, next);
         self.follow.wanted = next..if room { end } else { end.min(next.saturating_add(1)) };
     }
 
+    /// Applies the blocks after `head`. False if the next is not here, or is known not to fit.
     fn apply_blocks(&mut self, head: &TrustedHeader) -> bool {
+        if self.follow.unfit_after == Some(head.number) {
+            return false;
+        }
         let most = if self.follow.caught_up { 1 } else { usize::MAX };
         let run = self.blocks.run(head.number.saturating_add(1), most, MERGED_BYTES);
-        let Some((last, _)) = run.last().filter(|_| self.follow.unfit_after != Some(head.number))
-        else {
-            return false;
-        };
-        let last = last.clone();
-        self.move_store(Change::Blocks(run.into_iter().map(|(_, block)| block).collect(), last));
+        let Some((last, _)) = run.last().cloned() else { return false };
+        self.take_step(Change::Blocks(run.into_iter().map(|(_, block)| block).collect(), last));
         true
     }
 
-    fn move_store(&mut self, change: Change) {
+    fn take_step(&mut self, change: Change) {
         let Some(work) = &mut self.work else { return };
         work.drop_all();
         self.follow.rolled_to = None;
-        self.follow.moving_from = Some(work.whole.clone());
+        self.follow.step = Some(Step { from: work.whole.clone() });
         self.actions.push(work.write(change, 0, None));
     }
 
@@ -131,11 +144,9 @@ impl Engine {
         };
         let waited = self.now - *self.follow.behind_since.get_or_insert(self.now);
         let next = head.number.saturating_add(1);
-        let peers = || self.peers.values();
-        let offered =
-            peers().any(|peer| peer.blocks.as_ref().is_some_and(|all| all.contains(&next)));
-        let passed = peers().any(|peer| peer.roots.as_ref().is_some_and(|all| *all.end() > next));
-        !is_signed(newest)
+        let offered = self.peers.values().any(|peer| peer.has_block(next));
+        let passed = self.peers.values().any(|peer| peer.newest_root() > Some(next));
+        !newest.is_signed()
             || self.follow.unfit_after == Some(head.number)
             || next < self.headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)
@@ -150,36 +161,39 @@ impl Engine {
         else {
             return false;
         };
-        self.move_store(Change::Declare(header.clone()));
+        self.take_step(Change::Declare(header.clone()));
         true
     }
 
+    /// Chooses the pivot again, if anything that the choice rests on has changed.
+    fn review_pivot(&mut self, whole: Option<&TrustedHeader>) {
+        let Some(work) = &mut self.work else { return };
+        let grew_old = self.follow.pivot_new_until.take_if(|end| self.now >= *end).is_some();
+        let in_doubt = std::mem::take(&mut self.pivot_in_doubt);
+        if !(in_doubt || grew_old || work.pivot.is_none()) {
+            return;
+        }
+        let wanted = |header: &TrustedHeader| {
+            let is_source_head = !header.is_signed() && self.headers.newest() == Some(header);
+            is_source_head || whole.is_none_or(|head| header.number > head.number)
+        };
+        let current = Current {
+            pivot: work.pivot,
+            is_new: self.follow.pivot_new_until.is_some(),
+            passes_lost: work.passes_lost,
+            unmixed_left: work.unmixed_left(),
+        };
+        let pivot = pivot::choose(current, &self.headers, wanted, self.peers.values());
+        if pivot != work.pivot {
+            self.follow.pivot_new_until = Some(self.now + self.config.network.root_interval);
+        }
+        self.actions.extend(work.aim(pivot));
+    }
+
+    /// Goes on toward the pivot by ranges and healing.
     fn reconcile(&mut self, whole: Option<&TrustedHeader>) {
         let lead_bytes = self.total_rate() * LEAD_SECONDS;
-        let Some(work) = &mut self.work else { return };
-        self.pivot_in_doubt |=
-            self.follow.pivot_new_until.take_if(|end| self.now >= *end).is_some();
-        if std::mem::take(&mut self.pivot_in_doubt) || work.pivot.is_none() {
-            let wanted = |header: &TrustedHeader| match whole {
-                Some(head) if !is_signed(header) => {
-                    self.headers.newest() == Some(header) || header.number > head.number
-                }
-                Some(head) => header.number > head.number,
-                None => true,
-            };
-            let is_new = self.follow.pivot_new_until.is_some();
-            let current = Current {
-                pivot: work.pivot,
-                is_new,
-                passes_lost: work.passes_lost,
-                unmixed_left: work.unmixed_left(),
-            };
-            let pivot = pivot::choose(current, &self.headers, wanted, self.peers.values());
-            if pivot != work.pivot {
-                self.follow.pivot_new_until = Some(self.now + self.config.network.root_interval);
-            }
-            self.actions.extend(work.aim(pivot));
-        }
+        self.review_pivot(whole);
         let rolling = whole.is_none() && self.roll();
         let Some(work) = &mut self.work else { return };
         let passes = work.heal.pass;
@@ -199,5 +213,5 @@ impl Engine {
 
 /// Whether going from `head` to `header` is progress. A root source may also step back or aside.
 fn is_ahead(header: &TrustedHeader, head: &TrustedHeader) -> bool {
-    header.number > head.number || (!is_signed(header) && header.hash() != head.hash())
+    header.number > head.number || (!header.is_signed() && header.hash() != head.hash())
 }

@@ -6,18 +6,20 @@
 use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_wire::{Gossip, MAX_HEADERS, Raw};
 
-use crate::headers::is_signed;
+use crate::headers::Headers;
 use crate::{Action, Engine, PeerId};
 
+/// A peer that is behind is told this many of the newest headers. Each costs it a check of the
+/// signatures, and the rest come with their blocks.
+const HEADERS_TOLD: usize = MAX_HEADERS / 4;
+
 impl Engine {
+    /// Takes in a peer's gossip.
     pub(crate) fn hear(&mut self, id: PeerId, raw: &Raw) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         match Gossip::decode(raw) {
             Ok(Gossip::Holding { roots, blocks }) => {
-                let oldest =
-                    [&peer.roots, &roots].map(|roots| roots.as_ref().map(|all| *all.start()));
-                peer.sliding = matches!(oldest, [Some(was), Some(is)] if is > was || (is == was && peer.sliding));
-                (peer.roots, peer.blocks) = (roots, blocks);
+                peer.announced(roots, blocks);
                 self.pivot_in_doubt = true;
             }
             // Without validators our roots come from the operator, and nobody's signature counts.
@@ -43,6 +45,7 @@ impl Engine {
         }
     }
 
+    /// Takes in a trusted header, from any source.
     pub(crate) fn learn(&mut self, header: TrustedHeader) {
         let newest = self.headers.newest().map(TrustedHeader::hash);
         self.headers.insert(header);
@@ -53,15 +56,11 @@ impl Engine {
         }
     }
 
-    /// A peer that speaks only snap/1 cannot say what it holds, and is taken to hold the window.
+    /// Brings up to date what the peers that speak only snap/1 are taken to hold.
     pub(crate) fn assume_windows(&mut self) {
-        let window =
-            self.headers.newest().map(|newest| self.headers.oldest_number()..=newest.number);
+        let Some(newest) = self.headers.newest() else { return };
         for peer in self.peers.values_mut().filter(|peer| !peer.lark) {
-            let refused_to = peer.roots.as_ref().map_or(0, |roots| *roots.start());
-            peer.roots =
-                window.clone().map(|all| refused_to.clamp(*all.start(), *all.end())..=*all.end());
-            peer.sliding = window.as_ref().is_some_and(|all| *all.start() > 0);
+            peer.assume(self.headers.oldest_number()..=newest.number);
         }
     }
 
@@ -71,24 +70,25 @@ impl Engine {
         let holding = Gossip::Holding { roots, blocks: self.blocks.numbers() };
         let changed = self.told != holding;
         let newest =
-            self.headers.newest().filter(|newest| is_signed(newest)).map(|newest| newest.number);
+            self.headers.newest().filter(|newest| newest.is_signed()).map(|newest| newest.number);
         for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.lark) {
             if peer.knows < newest {
-                let lacked = self
-                    .headers
-                    .window()
-                    .rev()
-                    .take_while(|header| Some(header.number) > peer.knows);
-                let lacked = lacked.filter(|header| is_signed(header)).take(MAX_HEADERS / 4);
-                let headers =
-                    Gossip::Headers(lacked.map(|header| header.signed().clone()).collect());
-                self.actions.push(Action::Send(*id, headers.encode()));
+                self.actions
+                    .push(Action::Send(*id, newest_after(peer.knows, &self.headers).encode()));
                 peer.knows = newest;
             }
-            if !std::mem::replace(&mut peer.greeted, true) || changed {
+            if changed || !peer.greeted {
+                peer.greeted = true;
                 self.actions.push(Action::Send(*id, holding.encode()));
             }
         }
         self.told = holding;
     }
+}
+
+/// The newest signed headers whose numbers are above `known`.
+fn newest_after(known: Option<u64>, headers: &Headers) -> Gossip {
+    let lacked = headers.window().rev().take_while(|header| Some(header.number) > known);
+    let told = lacked.filter(|header| header.is_signed()).take(HEADERS_TOLD);
+    Gossip::Headers(told.map(|header| header.signed().clone()).collect())
 }

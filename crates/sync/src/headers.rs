@@ -45,20 +45,16 @@ impl Headers {
     /// Signed headers are final, so the first for a number stays. A root source's latest word is the
     /// head, whatever it said before.
     pub(crate) fn insert(&mut self, header: TrustedHeader) {
-        if !is_signed(&header) {
+        if !header.is_signed() {
             self.by_number.split_off(&header.number);
-            if self.newest().is_some_and(|last| {
+            let forks = |last: &TrustedHeader| {
                 last.number + 1 == header.number && last.hash() != header.parent
-            }) {
+            };
+            if self.newest().is_some_and(forks) {
                 self.by_number.clear();
             }
         }
         self.by_number.entry(header.number).or_insert(header);
         self.by_number = self.by_number.split_off(&self.oldest_number());
     }
-}
-
-/// Whether peers would trust it too. A root source's headers have no signatures, and no blocks.
-pub(crate) fn is_signed(header: &TrustedHeader) -> bool {
-    !header.signed().signatures.is_empty()
 }

@@ -9,20 +9,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use larkspur_store::{Debt, DebtChange};
+use larkspur_store::DebtChange;
 use larkspur_trie::Span;
 
+use crate::codes::Codes;
 use crate::peer::Peer;
 use crate::ranges::Ranges;
-use crate::task::{Assignment, Pivot, Ratio, Task};
+use crate::ratio::Ratio;
+use crate::task::{Assignment, Pivot, Task};
 
-/// go-ethereum answers at most this many codes at once; more trees would make a request of more
-/// than 100 KB.
-const MOST_CODES: usize = 1024;
+/// More trees would make a request of more than 100 KB.
 const MOST_TREES: usize = 3072;
 
-/// Guesses for the first requests, from Ethereum's main network.
-const CODE_BYTES: f64 = 6000.0;
+/// A guess for the first request, from Ethereum's main network.
 const TREE_BYTES: f64 = 1000.0;
 
 /// All that is owed.
@@ -37,17 +36,13 @@ pub(crate) struct Owed {
     unproven: BTreeSet<B256>,
     /// Accounts whose storage has no gaps, does not match, and is in no heal pass.
     unhealed: BTreeSet<B256>,
-    /// Each missing code, and how many accounts name it.
-    codes: BTreeMap<B256, usize>,
-    /// Those not yet accepted, and of these, those that nobody has been asked for.
-    open_codes: BTreeSet<B256>,
-    free_codes: BTreeSet<B256>,
+    pub codes: Codes,
     tree_bytes: Ratio,
-    code_bytes: Ratio,
     /// How many accounts have open ranges.
     downloading: usize,
 }
 
+/// One account's debt, and how far its payment has got.
 #[derive(Debug, Default)]
 struct Entry {
     storage_root: B256,
@@ -60,6 +55,28 @@ struct Entry {
     last_write: u64,
     /// Whether its storage is in the current heal pass.
     healing: bool,
+}
+
+impl Entry {
+    /// Takes in what the store says is owed. Returns whether only a heal can pay it now.
+    fn update(&mut self, change: &DebtChange, pivot: Option<Pivot>, write: u64) -> bool {
+        let code = change.debt.as_ref().and_then(|debt| debt.code);
+        let Some(debt) = change.debt.as_ref().filter(|debt| debt.owes_storage()) else {
+            *self = Self { code, ..Self::default() };
+            return false;
+        };
+        (self.storage_root, self.code) = (debt.storage_root, code);
+        if change.proven {
+            (self.proven, self.reproving) = (pivot, Reproving::No);
+        }
+        if !self.ranges.open().is_empty() || write < self.last_write {
+            return false;
+        }
+        for gap in debt.gaps.spans() {
+            self.ranges.add(*gap);
+        }
+        debt.gaps.is_empty() && !self.healing
+    }
 }
 
 /// How far a call for a new proof of an account has got.
@@ -95,57 +112,21 @@ impl Owed {
     pub(crate) fn free_bytes(&self) -> f64 {
         self.large().map(|(_, ranges)| ranges.free_bytes()).sum::<f64>()
             + self.whole.len() as f64 * self.tree_bytes.get().unwrap_or(TREE_BYTES)
-            + self.free_codes.len() as f64 * self.code_bytes.get().unwrap_or(CODE_BYTES)
+            + self.codes.free_bytes()
     }
 
     /// Takes in what the store says that an account owes after write number `write`.
     pub(crate) fn update(&mut self, change: DebtChange, pivot: Option<Pivot>, write: u64) {
-        let DebtChange { account, debt, proven } = change;
-        let old_code = self.accounts.get(&account).and_then(|entry| entry.code);
-        self.name_code(old_code, debt.as_ref().and_then(|debt| debt.code));
-        self.accounts.entry(account).or_default();
-        self.unhealed.remove(&account);
-        let mut unhealed = false;
-        self.edit(account, |entry| {
-            let Some(debt) = debt.as_ref().filter(|debt| debt.owes_storage()) else {
-                let code = debt.as_ref().and_then(|debt| debt.code);
-                return *entry = Entry { code, ..Entry::default() };
-            };
-            let Debt { storage_root, code, gaps, .. } = debt;
-            (entry.storage_root, entry.code) = (*storage_root, *code);
-            if proven {
-                (entry.proven, entry.reproving) = (pivot, Reproving::No);
-            }
-            if entry.ranges.open().is_empty() && write >= entry.last_write {
-                gaps.spans().iter().for_each(|gap| entry.ranges.add(*gap));
-                unhealed = gaps.is_empty() && !entry.healing;
-            }
-        });
+        let account = change.account;
+        let entry = self.accounts.entry(account).or_default();
+        self.codes.rename(entry.code, change.debt.as_ref().and_then(|debt| debt.code));
+        let unhealed = self.edit(account, |entry| entry.update(&change, pivot, write));
+        file(&mut self.unhealed, account, unhealed == Some(true));
         if self.accounts[&account].reproving == Reproving::No {
             self.unproven.remove(&account);
         }
-        self.unhealed.extend(unhealed.then_some(account));
-        if debt.is_none() {
+        if change.debt.is_none() {
             self.accounts.remove(&account);
-        }
-    }
-
-    fn name_code(&mut self, old: Option<B256>, new: Option<B256>) {
-        if let Some(code) = new {
-            let naming = self.codes.entry(code).or_default();
-            *naming += 1;
-            if *naming == 1 {
-                self.open_codes.insert(code);
-                self.free_codes.insert(code);
-            }
-        }
-        if let Some((code, naming)) = old.and_then(|code| Some((code, self.codes.get_mut(&code)?)))
-        {
-            *naming -= 1;
-            if *naming == 0 {
-                self.codes.remove(&code);
-                self.accept_code(&code);
-            }
         }
     }
 
@@ -158,9 +139,8 @@ impl Owed {
         self.downloading += usize::from(!open.is_empty());
         let whole = free == [Span::ALL] && entry.reproving == Reproving::No;
         let large = !open.is_empty() && open != [Span::ALL];
-        for (set, member) in [(&mut self.whole, whole), (&mut self.large, large)] {
-            let _ = if member { set.insert(account) } else { set.remove(&account) };
-        }
+        file(&mut self.whole, account, whole);
+        file(&mut self.large, account, large);
         Some(result)
     }
 
@@ -177,9 +157,13 @@ impl Owed {
     /// Accepts a new proof of an account. False if none was called for.
     pub(crate) fn accept_reprove(&mut self, account: B256) -> bool {
         self.unproven.remove(&account);
-        let entry =
-            self.accounts.get_mut(&account).filter(|entry| entry.reproving == Reproving::Open);
-        entry.map(|entry| entry.reproving = Reproving::Accepted).is_some()
+        match self.accounts.get_mut(&account) {
+            Some(entry) if entry.reproving == Reproving::Open => {
+                entry.reproving = Reproving::Accepted;
+                true
+            }
+            _ => false,
+        }
     }
 
     /// Work for `peer`, which holds `pivot`.
@@ -192,22 +176,13 @@ impl Owed {
         if let Some(account) = self.unproven.pop_first() {
             return Some(Assignment::new(Task::Reprove(account), pivot, 0, size));
         }
-        self.take_codes(peer, size)
+        self.codes
+            .take(peer, size)
             .or_else(|| self.take_whole(peer, pivot, size))
             .or_else(|| self.take_span(peer, size))
     }
 
-    fn take_codes(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
-        if self.free_codes.is_empty() || peer.lacks_code() {
-            return None;
-        }
-        let (count, each) = self.code_bytes.fit(size, CODE_BYTES, MOST_CODES);
-        let codes: Vec<_> =
-            std::iter::from_fn(|| self.free_codes.pop_first()).take(count).collect();
-        let expected = codes.len() * each;
-        Some(Assignment::new(Task::Codes(codes), Pivot::default(), expected, size))
-    }
-
+    /// A batch of untouched trees whose accounts were proven at one pivot.
     fn take_whole(&mut self, peer: &Peer, pivot: Pivot, size: usize) -> Option<Assignment> {
         let usable =
             |account: &B256| self.accounts[account].proven.filter(|at| peer.holds(at.number));
@@ -223,6 +198,7 @@ impl Owed {
         Some(Assignment::new(task, proven.unwrap_or(pivot), expected, size))
     }
 
+    /// The next span of a large tree.
     fn take_span(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
         self.large.iter().find_map(|account| {
             let entry = self.accounts.get_mut(account)?;
@@ -244,10 +220,6 @@ impl Owed {
         self.edit(account, |entry| entry.ranges.release(span));
     }
 
-    pub(crate) fn release_codes(&mut self, codes: impl Iterator<Item = B256>) {
-        self.free_codes.extend(codes.filter(|code| self.open_codes.contains(code)));
-    }
-
     /// Accepts a span of storage into write number `write`. False if none of it was open.
     pub(crate) fn accept_storage(
         &mut self,
@@ -259,7 +231,9 @@ impl Owed {
     ) -> bool {
         let accept = |entry: &mut Entry| {
             let wanted = entry.ranges.accept(span, bytes, old);
-            entry.last_write = if wanted { write } else { entry.last_write };
+            if wanted {
+                entry.last_write = write;
+            }
             wanted
         };
         self.edit(account, accept) == Some(true)
@@ -271,15 +245,9 @@ impl Owed {
             Task::Storage { span: Span::ALL, .. } => {
                 self.tree_bytes.add(bytes as f64, items as f64)
             }
-            Task::Codes(_) => self.code_bytes.add(bytes as f64, items as f64),
+            Task::Codes(_) => self.codes.measure(items, bytes),
             _ => {}
         }
-    }
-
-    /// Accepts a code. False if it was not open.
-    pub(crate) fn accept_code(&mut self, code: &B256) -> bool {
-        self.free_codes.remove(code);
-        self.open_codes.remove(code)
     }
 
     /// Has a subtree that healing found to be missing downloaded as ranges.
@@ -316,5 +284,14 @@ impl Owed {
     /// Whether any storage waits for a heal pass.
     pub(crate) fn needs_healing(&self) -> bool {
         !self.unhealed.is_empty()
+    }
+}
+
+/// Puts `account` in `set` if it `belongs` there, and otherwise takes it out.
+fn file(set: &mut BTreeSet<B256>, account: B256, belongs: bool) {
+    if belongs {
+        set.insert(account);
+    } else {
+        set.remove(&account);
     }
 }

@@ -6,13 +6,21 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::task::Ratio;
+use crate::Standing;
+use crate::ratio::Ratio;
 
 /// What a peer is assumed to do until it has been measured. Its first request then has 64 KB.
 const FIRST_RATE: f64 = 32_000.0;
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// Rates are divided by, so none is taken to be less than this.
+const LEAST_RATE: f64 = 1000.0;
+
+/// A first rate is taken only from a request of more than this share of the full size.
+const FIRST_SAMPLE_SHARE: f64 = 0.25;
+
+/// Replies that arrive together are taken to be this far apart, so that their rate is finite.
+const LEAST_REPLY_SECONDS: f64 = 1e-4;
 
 /// A reply carries about 5 KB of proof, which is 1% of this. A request grows toward this size
 /// while it takes no longer than [`LONG_REQUEST`], and beyond it to take [`SHORT_REQUEST`].
@@ -35,26 +43,24 @@ const FIRST_REST: Duration = Duration::from_millis(100);
 const LONGEST_REST: Duration = Duration::from_secs(8);
 
 /// A peer that keeps us waiting this long, for an answer or for a root, may as well be replaced.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(2);
 
-/// What we think of a peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Standing {
-    /// It has not been tried.
-    #[default]
-    Unknown,
-    /// Its answers verify.
-    Useful,
-    /// It refuses, or is too slow.
-    Useless,
-    /// It was caught lying.
-    Liar,
-}
+/// A peer that has failed this many times in a row is useless.
+const USELESS_FAILURES: u32 = 2;
+
+/// A lie counts as this many failures more than a refusal does.
+const LIE_FAILURES: u32 = 4;
+
+/// Each failure leaves a peer this share of its say in the pivot.
+const WEIGHT_AFTER_FAILURE: f64 = 0.25;
+
+/// Further failures change neither its say nor its rest, which is then the longest.
+const MOST_FAILURES_COUNTED: u32 = 8;
 
 /// One connected peer.
 #[derive(Debug, Default)]
 pub(crate) struct Peer {
+    /// Whether it speaks lark/1.
     pub lark: bool,
     /// The roots and blocks that it says it has.
     pub roots: Option<RangeInclusive<u64>>,
@@ -97,6 +103,51 @@ impl Peer {
         self.roots.as_ref().is_some_and(|roots| roots.contains(&number))
     }
 
+    pub(crate) fn has_block(&self, number: u64) -> bool {
+        self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
+    }
+
+    pub(crate) fn newest_root(&self) -> Option<u64> {
+        self.roots.as_ref().map(|roots| *roots.end())
+    }
+
+    pub(crate) fn newest_block(&self) -> Option<u64> {
+        self.blocks.as_ref().map(|blocks| *blocks.end())
+    }
+
+    /// Notes what it says that it has.
+    pub(crate) fn announced(
+        &mut self,
+        roots: Option<RangeInclusive<u64>>,
+        blocks: Option<RangeInclusive<u64>>,
+    ) {
+        self.sliding = match (&self.roots, &roots) {
+            (Some(was), Some(is)) if is.start() == was.start() => self.sliding,
+            (Some(was), Some(is)) => is.start() > was.start(),
+            _ => false,
+        };
+        (self.roots, self.blocks) = (roots, blocks);
+    }
+
+    /// A peer that speaks only snap/1 cannot say what it holds. It is taken to hold the `window`,
+    /// apart from the old roots that it has refused.
+    pub(crate) fn assume(&mut self, window: RangeInclusive<u64>) {
+        let (oldest, newest) = window.into_inner();
+        let refused_before = self.roots.as_ref().map_or(0, |roots| *roots.start());
+        self.roots = Some(refused_before.clamp(oldest, newest)..=newest);
+        self.sliding = oldest > 0;
+    }
+
+    /// Notes that it refused root `number`, which is how such a peer shows where its window ends.
+    pub(crate) fn refused(&mut self, number: u64) {
+        if !self.lark
+            && let Some(roots) = &mut self.roots
+            && number < *roots.end()
+        {
+            *roots = (number + 1).max(*roots.start())..=*roots.end();
+        }
+    }
+
     pub(crate) fn lacks_code(&self) -> bool {
         self.code_rest_until.is_some()
     }
@@ -107,7 +158,7 @@ impl Peer {
 
     /// The useful bytes that it delivers in a second.
     pub(crate) fn rate(&self) -> f64 {
-        self.rate.get().unwrap_or(FIRST_RATE).max(1000.0)
+        self.rate.get().unwrap_or(FIRST_RATE).max(LEAST_RATE)
     }
 
     /// The least time that it has taken to answer.
@@ -122,7 +173,7 @@ impl Peer {
 
     /// How much its holding a root speaks for that root as the pivot.
     pub(crate) fn weight(&self) -> f64 {
-        self.rate() * 0.25f64.powi(self.failures.min(8) as i32)
+        self.rate() * WEIGHT_AFTER_FAILURE.powi(self.failures.min(MOST_FAILURES_COUNTED) as i32)
     }
 
     /// How many bytes to ask of it at once, with `seconds_left` of the download to go. Requests
@@ -146,6 +197,7 @@ impl Peer {
 
     /// Whether it should be sent another request now.
     pub(crate) fn has_room(&self, now: Duration) -> bool {
+        // Until it has been measured, and after a failure, it gets one request at a time.
         let (Some(round_trip), Some(rate), 0) = (self.round_trip, self.rate.get(), self.failures)
         else {
             return self.requests == 0 && now >= self.rest_until;
@@ -176,7 +228,9 @@ impl Peer {
     /// Notes a reply to a request sent at `sent`, and returns how long the peer worked on it alone.
     pub(crate) fn replied(&mut self, sent: Duration, now: Duration) -> Duration {
         self.round_trip = Some(self.round_trip.map_or(now - sent, |least| least.min(now - sent)));
-        now - sent.max(std::mem::replace(&mut self.last_reply, now))
+        let began = sent.max(self.last_reply);
+        self.last_reply = now;
+        now - began
     }
 
     /// Credits it with `bytes` that verified, of `expected_bytes`, which took it `took`.
@@ -184,8 +238,9 @@ impl Peer {
         // A small request says little about the rate: its time is mostly the round trip.
         let weight =
             (expected_bytes.max(bytes) as f64 / self.request_size(f64::MAX) as f64).min(1.0);
-        if self.rate.get().is_some() || weight > 0.25 {
-            self.rate.add_weighted(bytes as f64, took.as_secs_f64().max(1e-4), weight * weight);
+        if self.rate.get().is_some() || weight > FIRST_SAMPLE_SHARE {
+            let seconds = took.as_secs_f64().max(LEAST_REPLY_SECONDS);
+            self.rate.add_weighted(bytes as f64, seconds, weight * weight);
         }
     }
 
@@ -203,12 +258,13 @@ impl Peer {
 
     fn rest(&mut self, now: Duration) {
         self.failed_at = now;
-        self.rest_until = now + (FIRST_REST * (1 << self.failures.min(16))).min(LONGEST_REST);
+        let rest = FIRST_REST * (1 << self.failures.min(MOST_FAILURES_COUNTED));
+        self.rest_until = now + rest.min(LONGEST_REST);
         self.failures = self.failures.saturating_add(1);
     }
 
     pub(crate) fn lied(&mut self, now: Duration) {
-        self.failures = self.failures.saturating_add(4);
+        self.failures = self.failures.saturating_add(LIE_FAILURES);
         self.rest(now);
     }
 
@@ -221,7 +277,7 @@ impl Peer {
     /// Lets time pass, and returns the standing that it has earned.
     pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Standing {
         self.code_rest_until.take_if(|until| now >= *until);
-        let useless = self.failures >= 2
+        let useless = self.failures >= USELESS_FAILURES
             || self.late_since.is_some_and(|since| now > since + PATIENCE)
             || self.round_trip.is_some_and(|least| least > PATIENCE)
             || (!has_something && now > self.connected_at + PATIENCE);

@@ -20,6 +20,9 @@ const MARGIN_ROOTS: u64 = 2;
 /// that it needed before. So fast peers that keep few roots cannot restart healing for ever.
 const PERSISTENCE: f64 = 0.25;
 
+/// After this many lost passes any support at all is enough.
+const MOST_PASSES_COUNTED: u32 = 8;
+
 /// Peers that have yet to reach the pivot are mostly just a moment behind, so an older root's
 /// support counts only this much against it.
 const BACKWARD: f64 = 0.5;
@@ -40,49 +43,66 @@ pub(crate) struct Current {
     pub unmixed_left: Option<f64>,
 }
 
+/// A root that could be the pivot, and the capacity of the peers that would serve it.
+struct Candidate {
+    pivot: Pivot,
+    support: f64,
+}
+
 /// The pivot to use next. `wanted` says which headers would be progress.
 pub(crate) fn choose<'a>(
-    Current { pivot: current, is_new, passes_lost, unmixed_left }: Current,
+    current: Current,
     headers: &Headers,
     wanted: impl Fn(&TrustedHeader) -> bool,
     peers: impl Iterator<Item = &'a Peer> + Clone,
 ) -> Option<Pivot> {
-    let support = |number: u64, margin: u64, grace: u64| -> f64 {
-        let serving = peers.clone().filter(|peer| will_serve(peer, number, margin, grace));
-        serving.map(Peer::weight).sum()
-    };
-    let candidates = headers.window().filter(|header| wanted(header));
-    let candidates: Vec<_> = candidates
-        .map(|header| (Pivot::of(header), support(header.number, MARGIN_ROOTS, 0)))
+    let candidates: Vec<_> = headers
+        .window()
+        .filter(|header| wanted(header))
+        .map(|header| Candidate {
+            pivot: Pivot::of(header),
+            support: support(peers.clone(), header.number, MARGIN_ROOTS, 0),
+        })
         .collect();
-    let best = candidates.iter().map(|(_, support)| *support).fold(0.0, f64::max);
-    let current =
-        current.filter(|pivot| candidates.iter().any(|(candidate, _)| candidate == pivot));
-    let margin = if passes_lost == 0 { MARGIN_ROOTS } else { 0 };
-    let against = |(other, support): &(Pivot, f64)| match current {
-        Some(pivot) if other.number < pivot.number => support * BACKWARD,
-        _ => *support,
-    };
-    let enough = candidates.iter().map(against).fold(0.0, f64::max)
-        * ENOUGH
-        * PERSISTENCE.powi(passes_lost.min(8) as i32)
-        * unmixed_left.map_or(1.0, |left| left.sqrt().max(LEAST_UNMIXED));
-    current.filter(|pivot| support(pivot.number, margin, is_new.into()) >= enough).or_else(|| {
-        let good = candidates.iter().rfind(|(_, support)| best > 0.0 && *support >= best * ENOUGH);
-        good.map(|(pivot, _)| *pivot)
-    })
+
+    if let Some(pivot) = current.pivot
+        && candidates.iter().any(|candidate| candidate.pivot == pivot)
+    {
+        let margin = if current.passes_lost == 0 { MARGIN_ROOTS } else { 0 };
+        let grace = u64::from(current.is_new);
+        if support(peers, pivot.number, margin, grace) >= current.needs(pivot, &candidates) {
+            return Some(pivot);
+        }
+    }
+    let best = candidates.iter().map(|candidate| candidate.support).fold(0.0, f64::max);
+    let newest_good =
+        candidates.iter().rfind(|candidate| best > 0.0 && candidate.support >= best * ENOUGH);
+    newest_good.map(|candidate| candidate.pivot)
 }
 
+impl Current {
+    /// The support that `pivot` needs in order to stay.
+    fn needs(&self, pivot: Pivot, candidates: &[Candidate]) -> f64 {
+        let against = candidates.iter().map(|other| {
+            if other.pivot.number < pivot.number { other.support * BACKWARD } else { other.support }
+        });
+        let persistence = PERSISTENCE.powi(self.passes_lost.min(MOST_PASSES_COUNTED) as i32);
+        let unmixed = self.unmixed_left.map_or(1.0, |left| left.sqrt().max(LEAST_UNMIXED));
+        against.fold(0.0, f64::max) * ENOUGH * persistence * unmixed
+    }
+}
+
+/// The capacity of the peers that will serve root `number`.
+fn support<'a>(peers: impl Iterator<Item = &'a Peer>, number: u64, margin: u64, grace: u64) -> f64 {
+    peers.filter(|peer| will_serve(peer, number, margin, grace)).map(Peer::weight).sum()
+}
+
+/// Whether `number` is in the peer's window, less `margin` roots at its old end and with `grace`
+/// more at its new end.
 fn will_serve(peer: &Peer, number: u64, margin: u64, grace: u64) -> bool {
     let Some((oldest, newest)) = peer.roots.clone().map(|roots| roots.into_inner()) else {
         return false;
     };
     let margin = if peer.sliding { margin.min(newest.saturating_sub(oldest) / 2) } else { 0 };
     (oldest + margin..=newest.saturating_add(grace)).contains(&number)
-}
-
-impl Pivot {
-    pub(crate) fn of(header: &TrustedHeader) -> Self {
-        Self { number: header.number, root: header.root }
-    }
 }

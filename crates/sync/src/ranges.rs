@@ -6,11 +6,15 @@
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
 
-use crate::task::Ratio;
+use crate::ratio::Ratio;
 
 /// The share of the keys that a request covers while nothing is known of their density: enough
 /// first requests for a full set of peers.
 const FIRST_CUT: f64 = 1.0 / 64.0;
+
+/// A gap up to this many times the size wanted is taken whole. A sliver left over would cost a
+/// request and two proofs of its own.
+const STRETCH: f64 = 1.25;
 
 /// What is missing of a tree.
 #[derive(Debug, Default)]
@@ -51,8 +55,7 @@ impl Ranges {
     pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
         let gap = *self.free.spans().first()?;
         let share = self.total_bytes().map_or(FIRST_CUT, |total| size as f64 / total.max(1.0));
-        // A sliver left over would cost a request and two proofs of its own.
-        let span = if gap.share() < share * 1.25 { gap } else { gap.cut(share) };
+        let span = if gap.share() < share * STRETCH { gap } else { gap.cut(share) };
         self.free.remove(span);
         Some((span, self.total_bytes().map_or(size, |total| (total * span.share()) as usize)))
     }
@@ -63,9 +66,8 @@ impl Ranges {
 
     /// Frees what is still open of `span`.
     pub(crate) fn release(&mut self, span: Span) {
-        for gap in self.open.spans().iter().filter(|gap| gap.overlaps(&span)) {
-            self.free
-                .insert(Span { first: gap.first.max(span.first), last: gap.last.min(span.last) });
+        for open in self.open.spans().iter().filter_map(|gap| gap.intersection(&span)) {
+            self.free.insert(open);
         }
     }
 

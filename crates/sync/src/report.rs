@@ -16,6 +16,12 @@ const GIANT_BYTES: f64 = 4e6;
 /// The most giants that are reported.
 const MOST_GIANTS: usize = 8;
 
+/// The map has a cell for each first byte of a key.
+const CELLS: usize = 256;
+
+/// This many pivots are remembered, so that each is counted once. An older one gets no replies.
+const RECENT_PIVOTS: usize = 16;
+
 /// A tree with more than this share of the state says nothing about the trees yet to be found.
 const OUTLIER_SHARE: f64 = 0.03;
 
@@ -65,7 +71,7 @@ pub(crate) struct Tally {
     pub checkpoints: u64,
     pub held_back: bool,
     held_back_for: Duration,
-    /// The roots of the last pivots. An older one no longer gets replies.
+    /// The roots of the last pivots, newest first.
     pivots: Vec<B256>,
     /// The pivot of the last range in each 256th of the accounts.
     map: Vec<Option<u64>>,
@@ -84,21 +90,18 @@ impl Engine {
         if !tally.pivots.contains(&pivot.root) {
             self.progress.pivots += 1;
             tally.pivots.insert(0, pivot.root);
-            tally.pivots.truncate(16);
+            tally.pivots.truncate(RECENT_PIVOTS);
         }
+        let outlier_bytes = OUTLIER_SHARE * work.accounts.total_bytes().unwrap_or(0.0);
         match &assignment.task {
             Task::Accounts(_) => {
-                tally.map.resize(256, None);
+                tally.map.resize(CELLS, None);
                 tally.map[usize::from(span.first[0])..=usize::from(span.last[0])]
                     .fill(Some(pivot.number));
                 tally.share += span.share();
             }
             Task::Storage { span: Span::ALL, .. } => {}
-            _ if bytes as f64 / span.share()
-                > OUTLIER_SHARE * work.accounts.total_bytes().unwrap_or(0.0) =>
-            {
-                return;
-            }
+            _ if bytes as f64 / span.share() > outlier_bytes => return,
             _ => {}
         }
         tally.typical_bytes += bytes as f64;
@@ -122,10 +125,10 @@ impl Engine {
             round_trip: peer.round_trip(),
         });
         Report {
-            progress: self
-                .work
-                .as_ref()
-                .map_or_else(|| self.progress.clone(), |work| self.progress_of(work)),
+            progress: match &self.work {
+                Some(work) => self.progress_of(work),
+                None => self.progress.clone(),
+            },
             head: self.headers.newest().cloned(),
             heard_ago: self.now - self.heard_at,
             served_ago: self.now - self.served_at,
@@ -138,24 +141,12 @@ impl Engine {
     }
 
     fn progress_of(&self, work: &Work) -> Progress {
-        let whole = work.whole.is_some() || self.follow.moving_from.is_some();
         let phase = match work.heal.pivot {
             Some(_) => Phase::Heal,
-            None if whole => Phase::Follow,
+            None if self.is_whole() => Phase::Follow,
             None if work.is_downloading() || !work.owed.needs_healing() => Phase::Download,
             None => Phase::Heal,
         };
-        let mut giants: Vec<_> = work
-            .owed
-            .large()
-            .filter_map(|(account, ranges)| {
-                let bytes = ranges.total_bytes().filter(|bytes| *bytes >= GIANT_BYTES)? as u64;
-                Some(Giant { account: *account, done: 1.0 - ranges.open().share() as f32, bytes })
-            })
-            .collect();
-        giants.sort_by_key(|giant| std::cmp::Reverse(giant.bytes));
-        giants.truncate(MOST_GIANTS);
-
         Progress {
             phase,
             stored_bytes: work.stored_bytes,
@@ -164,7 +155,7 @@ impl Engine {
             heal_share: work.heal.pivot.map_or(0.0, |_| work.heal.share_done()),
             heal_pending: work.heal.pending() as u64,
             map: (0..=255).map(|byte| self.cell(work, byte)).collect(),
-            giants,
+            giants: giants(work),
             ..self.progress.clone()
         }
     }
@@ -184,10 +175,20 @@ impl Engine {
 
     fn cell(&self, work: &Work, byte: u8) -> Cell {
         let keys = Path::ROOT.child(byte >> 4).child(byte & 0xf).span();
-        let gaps = work.accounts.open().spans().iter().filter(|gap| gap.overlaps(&keys));
-        let open = gaps
-            .map(|gap| Span { first: gap.first.max(keys.first), last: gap.last.min(keys.last) });
-        let done = 1.0 - open.map(|span| span.share() * 256.0).sum::<f64>() as f32;
+        let open = work.accounts.open().spans().iter().filter_map(|gap| gap.intersection(&keys));
+        let done = 1.0 - open.map(|span| span.share() * CELLS as f64).sum::<f64>() as f32;
         Cell { done, pivot: self.tally.map.get(usize::from(byte)).copied().flatten() }
     }
+}
+
+/// The largest trees that are being downloaded, largest first.
+fn giants(work: &Work) -> Vec<Giant> {
+    let giants = work.owed.large().filter_map(|(account, ranges)| {
+        let bytes = ranges.total_bytes().filter(|bytes| *bytes >= GIANT_BYTES)? as u64;
+        Some(Giant { account: *account, done: 1.0 - ranges.open().share() as f32, bytes })
+    });
+    let mut giants: Vec<_> = giants.collect();
+    giants.sort_by_key(|giant| std::cmp::Reverse(giant.bytes));
+    giants.truncate(MOST_GIANTS);
+    giants
 }

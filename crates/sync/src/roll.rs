@@ -31,13 +31,12 @@ pub enum RollForward {
 impl Engine {
     /// The number after which blocks are needed for rolling, if they are.
     pub(crate) fn rolled_to(&self) -> Option<u64> {
-        self.follow.rolled_to.filter(|_| match self.config.roll_forward {
-            RollForward::Never => false,
-            RollForward::Outrun => {
-                self.work.as_ref().is_some_and(|work| work.passes_lost >= OUTRUN_PASSES)
-            }
-            RollForward::Always => true,
-        })
+        let passes_lost = self.work.as_ref().map_or(0, |work| work.passes_lost);
+        match self.config.roll_forward {
+            RollForward::Never => None,
+            RollForward::Outrun if passes_lost < OUTRUN_PASSES => None,
+            RollForward::Outrun | RollForward::Always => self.follow.rolled_to,
+        }
     }
 
     /// Rolls the store toward the pivot. Returns whether healing should wait for that.
@@ -48,16 +47,19 @@ impl Engine {
             return false;
         };
         // A range from the old pivot that is written after the blocks would miss them.
-        if self.expects(|Assignment { task, pivot: of, .. }| match task {
-            Task::Accounts(_) | Task::Storage { .. } => of.number < pivot.number,
+        let comes_first = |assignment: &Assignment| match &assignment.task {
+            Task::Accounts(_) | Task::Storage { .. } => assignment.pivot.number < pivot.number,
             Task::Blocks(numbers) => numbers.start <= pivot.number,
             _ => false,
-        }) {
+        };
+        if self.expects(comes_first) {
             return true;
         }
         let run = self.blocks.run(from + 1, (pivot.number - from) as usize, MERGED_BYTES);
         self.follow.rolled_to = Some(run.last().map_or(pivot.number, |(last, _)| last.number));
-        if let Some(work) = self.work.as_mut().filter(|_| !run.is_empty()) {
+        if !run.is_empty()
+            && let Some(work) = &mut self.work
+        {
             self.actions.push(work.roll(run.into_iter().map(|(_, block)| block).collect()));
         }
         true

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
 use larkspur_trie::{NodeRef, Path, Span, Tree};
 use larkspur_wire::Request;
 
@@ -11,6 +12,12 @@ use larkspur_wire::Request;
 pub(crate) struct Pivot {
     pub number: u64,
     pub root: B256,
+}
+
+impl Pivot {
+    pub(crate) fn of(header: &TrustedHeader) -> Self {
+        Self { number: header.number, root: header.root }
+    }
 }
 
 /// A node that healing needs, and how its parent names it.
@@ -31,11 +38,11 @@ pub(crate) enum Task {
         /// Whether that was at the request's own pivot. If not, a mismatch is no lie.
         proven: bool,
     },
+    /// Code, by its hashes.
     Codes(Vec<B256>),
-    Nodes {
-        pass: u64,
-        nodes: Vec<Wanted>,
-    },
+    /// Nodes of one heal pass.
+    Nodes { pass: u64, nodes: Vec<Wanted> },
+    /// Consecutive blocks, by number.
     Blocks(Range<u64>),
 }
 
@@ -56,12 +63,8 @@ impl Assignment {
     /// An assignment for a peer that should be asked for about `size` bytes at a time.
     pub(crate) fn new(task: Task, pivot: Pivot, expected_bytes: usize, size: usize) -> Self {
         // With room to spare most answers are complete, and leave no crumbs to ask for.
-        Self {
-            task,
-            pivot,
-            expected_bytes: expected_bytes.min(size * 3 / 2),
-            budget_bytes: size * 3 / 2,
-        }
+        let budget_bytes = size * 3 / 2;
+        Self { task, pivot, expected_bytes: expected_bytes.min(budget_bytes), budget_bytes }
     }
 
     /// The room to keep for its answer. A block cannot be cut to fit, and has a bound of its own:
@@ -96,37 +99,4 @@ impl Assignment {
 /// so a range that starts at zero is asked for without one.
 fn storage_span(span: Span) -> Span {
     if span.first.is_zero() { Span::ALL } else { span }
-}
-
-/// The recent ratio of two amounts, such as bytes to items.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Ratio {
-    above: f64,
-    below: f64,
-}
-
-impl Ratio {
-    /// Each sample leaves this much weight to those before it, so about the last five count.
-    const MEMORY: f64 = 0.8;
-
-    pub(crate) fn add(&mut self, above: f64, below: f64) {
-        self.add_weighted(above, below, 1.0);
-    }
-
-    /// Adds a sample that counts for `weight`, from 0 to 1, of a full one.
-    pub(crate) fn add_weighted(&mut self, above: f64, below: f64, weight: f64) {
-        let memory = 1.0 - (1.0 - Self::MEMORY) * weight;
-        self.above = self.above * memory + above * weight;
-        self.below = self.below * memory + below * weight;
-    }
-
-    pub(crate) fn get(&self) -> Option<f64> {
-        (self.below > 0.0).then(|| self.above / self.below)
-    }
-
-    /// How many items make `size` bytes, and how many bytes each has, going by `guess` at first.
-    pub(crate) fn fit(&self, size: usize, guess: f64, most: usize) -> (usize, usize) {
-        let each = self.get().unwrap_or(guess).max(1.0) as usize;
-        ((size / each).clamp(1, most), each)
-    }
 }

@@ -13,7 +13,8 @@ use larkspur_store::{DebtChange, Written};
 use larkspur_trie::{Fact, Path, Proven, Tree};
 
 use crate::backlog::Backlog;
-use crate::heal::{Compared, Heal};
+use crate::compare::Compared;
+use crate::heal::Heal;
 use crate::owed::Owed;
 use crate::peer::Peer;
 use crate::ranges::Ranges;
@@ -116,7 +117,7 @@ impl Work {
             Task::Storage { trees, span, .. } => {
                 trees.iter().for_each(|(account, _)| self.owed.release_storage(*account, *span));
             }
-            Task::Codes(codes) => self.owed.release_codes(codes.iter().copied()),
+            Task::Codes(codes) => self.owed.codes.release(codes),
             Task::Nodes { pass, nodes } => self.heal.release(*pass, nodes),
             Task::Blocks(_) => {}
         }
@@ -131,7 +132,9 @@ impl Work {
         let wanted = match &assignment.task {
             Task::Accounts(_) => {
                 let wanted = self.accounts.accept(proven.ranges().first()?.span, bytes, old);
-                self.last_accounts_write = if wanted { write } else { self.last_accounts_write };
+                if wanted {
+                    self.last_accounts_write = write;
+                }
                 wanted
             }
             // At an older pivot it could undo what the heal pass has done.
@@ -145,7 +148,8 @@ impl Work {
                 });
                 !proven.ranges().is_empty()
             }
-            _ => proven.codes().iter().filter(|(code, _)| self.owed.accept_code(code)).count() > 0,
+            Task::Codes(_) => self.owed.codes.accept(proven.codes().iter().map(|(hash, _)| hash)),
+            Task::Nodes { .. } | Task::Blocks(_) => false,
         };
         wanted.then(|| self.write(Change::Proven(proven), bytes, Some(assignment.pivot)))
     }
@@ -159,10 +163,10 @@ impl Work {
             }
             wanted.into_iter().for_each(|node| self.heal.want(node));
             self.add_facts(facts);
-            match (place.0, range) {
-                (Tree::Accounts, Some(span)) => self.accounts.add(span),
-                (Tree::Storage(account), Some(span)) => self.owed.add_range(account, span),
-                (_, None) => {}
+            let ((tree, _), Some(span)) = (place, range) else { continue };
+            match tree {
+                Tree::Accounts => self.accounts.add(span),
+                Tree::Storage(account) => self.owed.add_range(account, span),
             }
         }
     }
@@ -219,12 +223,27 @@ impl Work {
     /// Aims new requests at `pivot`. Ranges and replies on their way all still count; only the heal
     /// pass starts again from the top, after the write of what it has found.
     pub(crate) fn aim(&mut self, pivot: Option<Pivot>) -> Option<Action> {
-        if std::mem::replace(&mut self.pivot, pivot) == pivot {
+        if self.pivot == pivot {
             return None;
         }
+        self.pivot = pivot;
         self.mixed |= self.stored_bytes > 0;
-        self.passes_lost = self.passes_lost.saturating_add(self.heal.pivot.is_some().into());
+        if self.heal.pivot.is_some() {
+            self.passes_lost = self.passes_lost.saturating_add(1);
+        }
         self.end_pass()
+    }
+
+    /// Starts a pass, at the top of the account tree unless that is the pivot's already.
+    fn start_pass(&mut self, pivot: Pivot) {
+        self.heal.start(pivot);
+        if self.root == pivot.root {
+            return;
+        }
+        match Fact::empty_tree(Tree::Accounts, pivot.root) {
+            Some(empty) => self.add_facts(vec![empty]),
+            None => self.heal.want((Tree::Accounts, Path::ROOT, pivot.root.into())),
+        }
     }
 
     fn end_pass(&mut self) -> Option<Action> {
@@ -259,12 +278,7 @@ impl Work {
             if !(differs && ready && self.owed.free_bytes() <= lead_bytes) {
                 return;
             }
-            self.heal.start(pivot);
-            match Fact::empty_tree(Tree::Accounts, pivot.root) {
-                _ if self.root == pivot.root => {}
-                Some(empty) => self.add_facts(vec![empty]),
-                None => self.heal.want((Tree::Accounts, Path::ROOT, pivot.root.into())),
-            }
+            self.start_pass(pivot);
         }
         let all_proven = self.root == pivot.root && accounts_written;
         for (account, root) in self.owed.start_healing(pivot, all_proven) {

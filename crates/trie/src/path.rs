@@ -186,6 +186,12 @@ impl Span {
         self.first <= other.last && other.first <= self.last
     }
 
+    /// Its keys that are also in `other`.
+    pub fn intersection(&self, other: &Self) -> Option<Self> {
+        let (first, last) = (self.first.max(other.first), self.last.min(other.last));
+        (first <= last).then_some(Self { first, last })
+    }
+
     /// Its keys that are less than `key`.
     #[inline]
     pub fn before(&self, key: &B256) -> Option<Self> {

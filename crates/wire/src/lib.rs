@@ -7,6 +7,7 @@
 pub mod eth;
 mod gossip;
 mod leaves;
+mod peer;
 mod raw;
 mod reader;
 mod request;
@@ -14,6 +15,7 @@ mod response;
 
 pub use gossip::{Gossip, MAX_HEADERS};
 pub use larkspur_trie::Malformed;
+pub use peer::{PeerId, Standing};
 pub use raw::{Class, Encoding, MAX_MESSAGE_BYTES, Protocol, Raw};
 pub use request::{MAX_ITEMS, Request};
 pub use response::{Inline, Response};

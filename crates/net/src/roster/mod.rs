@@ -18,10 +18,9 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-pub use self::node::Standing;
 use self::node::{Merit, Node, Seat};
 use crate::rlpx::Goodbye;
-use crate::{Contact, NodeId, PeerId};
+use crate::{Contact, NodeId, PeerId, Standing};
 
 /// Many times the slots of any node, and few enough to look through at every decision.
 const MAX_KNOWN: usize = 1024;

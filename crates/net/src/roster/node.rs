@@ -3,21 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use crate::{Contact, PeerId};
-
-/// What a peer is worth, as the network's owner sees it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Standing {
-    /// It has not shown yet. Every connection starts so.
-    #[default]
-    Unknown,
-    /// It gives us what we need. While we are hungry it keeps its place, and is redialled if lost.
-    Useful,
-    /// It gives us nothing. It keeps its place only until another node wants it.
-    Useless,
-    /// It has provably lied. It is dropped now, and tried again later.
-    Liar,
-}
+use crate::{Contact, PeerId, Standing};
 
 /// The order in which nodes get places, from last to first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

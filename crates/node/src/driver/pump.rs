@@ -102,17 +102,11 @@ fn act(action: Action, shared: &Arc<Shared>, net: &Network, lines: Option<&Lines
 }
 
 fn judge(peer: PeerId, standing: Standing, shared: &Shared, net: &Network) {
-    let standing = match standing {
-        Standing::Unknown => larkspur_net::Standing::Unknown,
-        Standing::Useful => larkspur_net::Standing::Useful,
-        Standing::Useless => larkspur_net::Standing::Useless,
-        Standing::Liar => {
-            if let Some((_, info)) = net.peers().iter().find(|(id, _)| *id == peer) {
-                shared.liars.lock().caught(info);
-            }
-            larkspur_net::Standing::Liar
-        }
-    };
+    if standing == Standing::Liar
+        && let Some((_, info)) = net.peers().iter().find(|(id, _)| *id == peer)
+    {
+        shared.liars.lock().caught(info);
+    }
     net.judge(peer, standing);
 }
 

@@ -117,7 +117,7 @@ fn open(site: &Site, block: BlockId) -> Result<(TrustedHeader, View), Error> {
     let named = |header: &TrustedHeader| match block {
         BlockId::Latest => true,
         // A root source can reorganise, and does not say what is final. A signature is final.
-        BlockId::Final => !header.signed().signatures.is_empty(),
+        BlockId::Final => header.is_signed(),
         BlockId::Number(number) => header.number == number,
         BlockId::Hash(hash) => header.hash() == hash,
     };

@@ -1,0 +1,93 @@
+//! Comparing healed nodes with the local tree.
+//!
+//! Children that match are done, children that differ are wanted in turn, and the rest of what a
+//! node says (a leaf, or that a span is empty) is to be written.
+
+use larkspur_store::{Cursor, Result};
+use larkspur_trie::{Fact, Hasher, NodeRef, Path, ProvenNode, SMALL_SUBTREE, Span, Tree};
+
+use crate::task::Wanted;
+
+/// A branch this full has dozens of leaves or more. If we have none of them, ranges are cheaper.
+const RANGE_CHILDREN: usize = 14;
+
+/// The local subtrees under this many nodes are hashed at once: enough to fill the processor's
+/// lanes, and few enough to stay in its cache.
+const HASHED_TOGETHER: usize = 32;
+
+/// What follows from one fetched node.
+#[derive(Debug)]
+pub(crate) struct Compared {
+    pub place: (Tree, Path),
+    /// Children that differ.
+    pub wanted: Vec<Wanted>,
+    /// What has to be written.
+    pub facts: Vec<Fact>,
+    /// The node's keys, if they are better fetched as a range.
+    pub range: Option<Span>,
+}
+
+/// Compares fetched nodes with the local tree.
+pub(crate) fn nodes(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<Compared>> {
+    let mut compared = Vec::with_capacity(nodes.len());
+    for nodes in nodes.chunks(HASHED_TOGETHER) {
+        let mut hasher = Hasher::with_capacity(nodes.len() * SMALL_SUBTREE / 4);
+        let first = compared.len();
+        for node in nodes {
+            let children = node.children().iter().map(|(path, _)| path);
+            local.hash_children(node.place(), children, &mut hasher)?;
+            let facts = news(node, local)?;
+            compared.push(Compared { place: node.place(), wanted: Vec::new(), facts, range: None });
+        }
+        let hashed = hasher.finish();
+        let mut tops = (0..).map(|index| hashed.top(index));
+        for (node, compared) in nodes.iter().zip(&mut compared[first..]) {
+            let ours: Vec<_> = tops.by_ref().take(node.children().len()).collect();
+            compared.add_children(node, &ours, local)?;
+        }
+    }
+    Ok(compared)
+}
+
+/// The node's facts, without those that a span is empty where ours is too.
+fn news(node: &ProvenNode, local: &mut Cursor<'_>) -> Result<Vec<Fact>> {
+    let mut news = Vec::new();
+    for fact in node.facts() {
+        let (tree, span) = fact.place();
+        if fact.leaf().is_some() || !local.is_empty(tree, span)? {
+            news.push(fact);
+        }
+    }
+    Ok(news)
+}
+
+impl Compared {
+    /// Adds what follows from the node's children, given ours in their places.
+    fn add_children(
+        &mut self,
+        node: &ProvenNode,
+        ours: &[Option<NodeRef>],
+        local: &mut Cursor<'_>,
+    ) -> Result<()> {
+        let (tree, path) = self.place;
+        if ours.len() >= RANGE_CHILDREN && ours.iter().all(Option::is_none) {
+            (self.facts, self.range) = (Vec::new(), Some(path.span()));
+            return Ok(());
+        }
+        for (&(path, theirs), ours) in node.children().iter().zip(ours) {
+            if *ours == Some(theirs) {
+                continue;
+            }
+            match theirs.embedded() {
+                None => self.wanted.push((tree, path, theirs)),
+                // It is too short to name a node by hash, so facts are all that can follow.
+                Some(embedded) => {
+                    let child = ProvenNode::verify_all(&[(tree, path, theirs)], &[embedded]);
+                    let below = nodes(&child.unwrap_or_default(), local)?;
+                    self.facts.extend(below.into_iter().flat_map(|below| below.facts));
+                }
+            }
+        }
+        Ok(())
+    }
+}
