@@ -86,6 +86,11 @@ impl Import<'_> {
         self.added(56)
     }
 
+    /// How many of the accounts written so far are debts.
+    pub(crate) fn debts(&self) -> usize {
+        self.store.debts.open.len()
+    }
+
     fn added(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
         if self.bytes >= BATCH_BYTES { self.write() } else { Ok(()) }

@@ -11,18 +11,19 @@ use larkspur_trie::{Account, EMPTY_ROOT, Span, Tree};
 use crate::meta::Meta;
 use crate::{Column, Cursor, Disk, Error, Result, Store, View};
 
-/// After this many failed reads a store is more damage than data, and the rest is left behind.
-const MOST_FAILURES: u32 = 20_000;
+/// Debts are kept in memory, so the accounts after this many are left behind. It is twice what a
+/// download can have open.
+const MOST_DEBTS: usize = 200_000;
 
 impl Store {
     /// Fills this empty store with all that can be read from a damaged one.
     /// Gives up, and returns false, as soon as `go_on` does.
     pub fn salvage(&mut self, damaged: &dyn Disk, go_on: impl Fn() -> bool) -> Result<bool> {
-        let (view, failures) = (View::of(damaged.snapshot()), Cell::new(0));
+        let (view, debts) = (View::of(damaged.snapshot()), Cell::new(0));
         let (mut accounts, mut slots) = (view.cursor(), view.cursor());
         let mut import = self.import();
         let mut codes = view.snapshot.iter(Column::Code);
-        around_damage(&failures, |rest, reached| {
+        around_damage(|rest, reached| {
             codes.seek(&rest.first.0)?;
             while let Some((hash, code)) = codes.item().filter(|_| go_on()) {
                 import.code(code)?;
@@ -31,12 +32,14 @@ impl Store {
             }
             Ok(())
         })?;
-        copy(&mut accounts, Tree::Accounts, &failures, &go_on, |key, slim| {
+        let has_room = || go_on() && debts.get() < MOST_DEBTS;
+        copy(&mut accounts, Tree::Accounts, &has_room, |key, slim| {
             let account = Account::from_slim(slim)?;
             if account.storage_root != EMPTY_ROOT {
                 let slot = |slot: &B256, value: &[u8]| import.slot(*key, *slot, value);
-                copy(&mut slots, Tree::Storage(*key), &failures, &go_on, slot)?;
+                copy(&mut slots, Tree::Storage(*key), &go_on, slot)?;
             }
+            debts.set(import.debts());
             import.push(*key, account, true)
         })?;
         import.finish()?;
@@ -52,11 +55,10 @@ impl Store {
 fn copy(
     cursor: &mut Cursor<'_>,
     tree: Tree,
-    failures: &Cell<u32>,
     go_on: &impl Fn() -> bool,
     mut keep: impl FnMut(&B256, &[u8]) -> Result<()>,
 ) -> Result<()> {
-    around_damage(failures, |rest, reached| {
+    around_damage(|rest, reached| {
         let mut kept = Ok(());
         cursor.scan_span(tree, rest, |key, value| {
             (kept, *reached) = (keep(key, value), Some(*key));
@@ -68,17 +70,14 @@ fn copy(
 
 /// Has `read` go through all keys. Where it meets damage, it is started again after the key that it
 /// reached, by steps that grow until one clears the damage.
-fn around_damage(
-    failures: &Cell<u32>,
-    mut read: impl FnMut(Span, &mut Option<B256>) -> Result<()>,
-) -> Result<()> {
+fn around_damage(mut read: impl FnMut(Span, &mut Option<B256>) -> Result<()>) -> Result<()> {
     /// About one page of a tree of ten billion leaves.
     const FIRST_STEP: f64 = 1e-8;
     let (mut rest, mut step) = (Some(Span::ALL), FIRST_STEP);
-    while let Some(span) = rest.filter(|_| failures.get() < MOST_FAILURES) {
+    while let Some(span) = rest {
         let mut reached = None;
         match read(span, &mut reached) {
-            Err(Error::Damaged(_)) => failures.set(failures.get() + 1),
+            Err(Error::Damaged(_)) => {}
             done => return done,
         }
         step = if reached.is_some() { FIRST_STEP } else { step * 4.0 };
