@@ -16,6 +16,9 @@ use crate::rehash::{PARALLEL_SPANS, Patch, in_chunks, rehash};
 use crate::rewrite::Rewriter;
 use crate::{Batch, Column, Cursor, Debt, Op, Prepared, Result, Store, View};
 
+/// The most that is read ahead for one range. A healed leaf replaces one or a few.
+const READ_AHEAD_BYTES: usize = 1 << 10;
+
 /// What a write did.
 #[derive(Debug)]
 pub struct Written {
@@ -137,8 +140,11 @@ impl Store {
         let (mut plan, mut cursor) = (Plan::default(), self.view.cursor());
         let mut read_ahead = self.read_ahead(proven.ranges())?.into_iter();
         for range in proven.ranges() {
-            let (leaves, ahead) = (proven.leaves(range.tree), read_ahead.next());
-            let old = |cursor: &mut _| ahead.map_or_else(|| self.old(cursor, range), Ok);
+            let (leaves, ahead) = (proven.leaves(range.tree), read_ahead.next().flatten());
+            let old = |cursor: &mut _| match ahead {
+                None => old_leaves(cursor, range, self.most_by_leaf()),
+                some => Ok(some),
+            };
             let Tree::Storage(account) = range.tree else {
                 let old = old(&mut cursor)?;
                 self.touch_accounts(&mut cursor, range, old.as_ref(), leaves, &mut plan.touched)?;
@@ -180,17 +186,7 @@ impl Store {
         if self.is_logging() { self.options.fold_bytes / 16 } else { self.options.page_bytes }
     }
 
-    /// The leaves that a range replaces, unless they are too many for that.
-    fn old(&self, cursor: &mut Cursor<'_>, range: &ProvenRange) -> Result<Option<Leaves>> {
-        let (mut old, most) = (Leaves::default(), self.most_by_leaf());
-        let all = cursor.scan_span(range.tree, range.span, |key, value| {
-            old.push(*key, value);
-            old.bytes() <= most
-        })?;
-        Ok(all.then_some(old))
-    }
-
-    /// [`Self::old`] for each range of a large heal, and nothing for any other write. Healed leaves
+    /// [`old_leaves`] for each range of a large heal, and nothing for any other write. Healed leaves
     /// lie a page apart, so these reads are most of a plan, and worth all the cores.
     fn read_ahead(&self, ranges: &[ProvenRange]) -> Result<Vec<Option<Leaves>>> {
         if ranges.len() < PARALLEL_SPANS || ranges.iter().any(|range| range.root.is_some()) {
@@ -198,7 +194,8 @@ impl Store {
         }
         let read = |ranges: &[ProvenRange]| {
             let mut cursor = self.view.cursor();
-            ranges.iter().map(|range| self.old(&mut cursor, range)).collect::<Result<Vec<_>>>()
+            let old = |range| old_leaves(&mut cursor, range, READ_AHEAD_BYTES);
+            ranges.iter().map(old).collect::<Result<Vec<_>>>()
         };
         Ok(in_chunks(ranges, true, read)?.into_iter().flatten().collect())
     }
@@ -259,7 +256,14 @@ impl Store {
             return Ok(());
         }
         plan.added_bytes += if all_old { new_bytes as i64 - old.bytes() as i64 } else { 0 };
-        if all_old && new_bytes <= most && (!old.is_empty() || self.goes_by_leaf(cursor, range)?) {
+        // A few facts can empty most of a giant tree, so what they drop is bounded in all.
+        let dropped = plan.added_bytes.min(0).unsigned_abs() as usize;
+        let too_much = old.bytes() > new_bytes && dropped > self.options.fold_bytes / 16;
+        if all_old
+            && new_bytes <= most
+            && !too_much
+            && (!old.is_empty() || self.goes_by_leaf(cursor, range)?)
+        {
             let at = |key: &B256| Position { tree: range.tree, key: *key };
             let changed = &mut plan.changes.leaves;
             changed.extend(old.keys().iter().map(|key| (at(key), Vec::new())));
@@ -363,4 +367,14 @@ impl Store {
         batch.extend(branches.into_iter().map(BranchChange::into_op));
         Ok(())
     }
+}
+
+/// The leaves that a range replaces, unless they take more than `most` bytes.
+fn old_leaves(cursor: &mut Cursor<'_>, range: &ProvenRange, most: usize) -> Result<Option<Leaves>> {
+    let mut old = Leaves::default();
+    let all = cursor.scan_span(range.tree, range.span, |key, value| {
+        old.push(*key, value);
+        old.bytes() <= most
+    })?;
+    Ok(all.then_some(old))
 }

@@ -98,3 +98,18 @@ fn a_heal_that_is_large_enough_for_all_cores_ends_at_the_same_root() {
     store.declare(world.header()).unwrap();
     world.state.assert_read_by(&store.reader().latest().unwrap().1);
 }
+
+#[test]
+fn a_heal_that_thins_out_a_giant_tree_is_not_kept_in_memory_leaf_by_leaf() {
+    let (mut world, dirs) = (World::new(0), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+    let giant = world.large_block(40_000, 0, 0).accounts[0].key;
+    let mut store = world.import(dirs[0].path(), Options { fold_bytes: 1 << 20, ..options() });
+    world.state.accounts.get_mut(&giant).unwrap().1.retain(|key, _| key[31] == 0);
+    let source = world.import(dirs[1].path(), options());
+
+    // Each emptied span is small, and together they are several times what the log may take.
+    assert!(!store.write(&world.heal(&source)).unwrap().durable, "it was logged");
+    world::assert_consistent(&store);
+    store.declare(world.header()).unwrap();
+    world.state.assert_read_by(&store.reader().latest().unwrap().1);
+}
