@@ -44,17 +44,25 @@ impl Folder {
     }
 
     pub(super) fn open(&self) -> Result<Store> {
-        if !self.state.exists() && self.salvaged.exists() {
-            self.rename(&self.salvaged, &self.state)?;
-        }
+        self.finish_repair()?;
         let store = Store::open(&self.state, self.options.clone())?;
+        remove(&self.salvaged)?;
         File::open(self.parent.path())?.sync_all()?;
         Ok(store)
     }
 
-    /// Whether a disk that was full is worth another try.
-    pub(super) fn has_room(&self) -> bool {
-        self.parent.free_bytes().is_none_or(|free| free >= ROOM_BYTES)
+    /// Whether there is room for a checkpoint, and with `for_copy` for a second store as well.
+    pub(super) fn has_room(&self, for_copy: bool) -> bool {
+        let files = fs::read_dir(&self.state).into_iter().flatten().filter(|_| for_copy);
+        let copy: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
+        self.parent.free_bytes().is_none_or(|free| free >= ROOM_BYTES + copy)
+    }
+
+    /// Frees the room that earlier repairs take.
+    pub(super) fn clear_for_repair(&self) -> Result<()> {
+        self.finish_repair()?;
+        remove(&self.salvaged)?;
+        Ok(remove(&self.damaged)?)
     }
 
     /// Returns whether the last stop was clean.
@@ -70,12 +78,10 @@ impl Folder {
     }
 
     /// Replaces a damaged store by one with every leaf that can still be read, or by none if it
-    /// cannot be opened at all.
+    /// cannot be opened at all. Call [`Self::clear_for_repair`] first.
     pub(super) fn repair(&self, go_on: impl Fn() -> bool) -> Result<()> {
-        remove(&self.damaged)?;
         let old = match Rocks::open(&self.state, self.options.cache_bytes) {
             Err(Error::Damaged(why)) => {
-                remove(&self.salvaged)?;
                 let aside = self.damaged.display();
                 warn!(
                     "the store cannot be opened ({why}); it is set aside as {aside}, and the node starts afresh"
@@ -85,14 +91,21 @@ impl Folder {
             old => old?,
         };
         info!("copying what is sound to a new store; what is lost will be fetched again");
-        remove(&self.salvaged)?;
         if !Store::open(&self.salvaged, self.options.clone())?.salvage(&old, go_on)? {
             return Err(Error::Io("the repair was interrupted".into()));
         }
         drop(old);
         self.rename(&self.state, &self.damaged)?;
-        self.rename(&self.salvaged, &self.state)?;
-        Ok(remove(&self.damaged)?)
+        self.finish_repair()
+    }
+
+    /// A copy is complete only if the store that it was made from has been moved aside for it.
+    fn finish_repair(&self) -> Result<()> {
+        if !self.state.exists() && self.salvaged.exists() && self.damaged.exists() {
+            self.rename(&self.salvaged, &self.state)?;
+            remove(&self.damaged)?;
+        }
+        Ok(())
     }
 
     fn rename(&self, from: &Path, to: &Path) -> Result<()> {

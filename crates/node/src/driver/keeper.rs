@@ -14,6 +14,7 @@ use tracing::{info, warn};
 use super::folder::Folder;
 use super::pump::{Input, Lines};
 use super::shared::{DiskState, Shared};
+use super::vital::Vital;
 
 /// How often a disk that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -34,16 +35,36 @@ pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
             shared.disk.write().failure = Some(failure);
         }
         thread::sleep(RETRY);
-        while full && !folder.has_room() && !shared.is_stopping() {
-            thread::sleep(RETRY);
+        if full && !damaged {
+            wait_for_room(shared, folder, false);
         }
         if shared.is_stopping() {
             return;
         }
-        let repaired = if damaged { folder.repair(|| !shared.is_stopping()) } else { Ok(()) };
+        let repaired = if damaged { repair(shared, folder) } else { Ok(()) };
         damaged &= repaired.is_err();
         opened = repaired.and_then(|()| folder.open());
     }
+}
+
+fn wait_for_room(shared: &Shared, folder: &Folder, for_copy: bool) {
+    while !folder.has_room(for_copy) && !shared.is_stopping() {
+        thread::sleep(RETRY);
+    }
+}
+
+/// A copy that does not fit would fill the disk and get nowhere, so room for it is waited for.
+fn repair(shared: &Shared, folder: &Folder) -> Result<()> {
+    folder.clear_for_repair()?;
+    if !folder.has_room(true) {
+        warn!(
+            "repairing the store needs room for a copy of it; make room, or delete it to start afresh"
+        );
+        shared.disk.write().failure = Some(Error::Full);
+        wait_for_room(shared, folder, true);
+    }
+    shared.disk.write().failure = Some(Error::Damaged("it is being repaired".into()));
+    folder.repair(|| !shared.is_stopping())
 }
 
 /// Runs one opening of the store, until the node stops or the store fails.
@@ -86,6 +107,7 @@ fn work_off<T>(
     queue: Receiver<T>,
     mut run: impl FnMut(T) -> Result<Event>,
 ) {
+    let _vital = Vital;
     while goes_on(shared) {
         let job = match queue.recv_timeout(TICK * 2) {
             Ok(job) => job,
@@ -104,6 +126,7 @@ fn work_off<T>(
 /// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
 /// read before anything is answered from them. The download goes on meanwhile.
 fn check_files(shared: &Shared, reader: &Reader) {
+    let _vital = Vital;
     match reader.scrub(|| goes_on(shared)) {
         Ok(false) => {}
         Ok(true) => {

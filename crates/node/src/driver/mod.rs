@@ -16,6 +16,7 @@ mod pump;
 mod root_source;
 mod server;
 mod shared;
+mod vital;
 mod why;
 
 use std::io;
@@ -36,6 +37,7 @@ use self::folder::Folder;
 use self::pump::Input;
 use self::server::Server;
 use self::shared::Shared;
+use self::vital::Vital;
 use crate::{Backend, DataDir, DataDirError, Peer, Reason, Settings, Status};
 
 /// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
@@ -133,7 +135,10 @@ impl Node {
         run: impl FnOnce(Arc<Shared>, larkspur_net::Network) + Send + 'static,
     ) -> io::Result<()> {
         let (shared, net) = (self.shared.clone(), self.net.clone());
-        let thread = thread::Builder::new().name(name.into()).spawn(move || run(shared, net))?;
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            let _vital = Vital;
+            run(shared, net);
+        })?;
         self.threads.lock().push(thread);
         Ok(())
     }

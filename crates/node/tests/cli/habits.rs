@@ -4,11 +4,11 @@ use std::fs;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::SignedHeader;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::RUN;
 use crate::common::{self, USER};
-use crate::harness::{Place, Running, files};
+use crate::harness::Place;
 
 /// A place whose folder `data` is whole at block 0, and the block after that.
 fn seeded() -> (Place, SignedHeader, Bytes) {
@@ -17,10 +17,6 @@ fn seeded() -> (Place, SignedHeader, Bytes) {
     common::genesis(&place.path("data/state"));
     let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
     (place, header.signed().clone(), block.encode())
-}
-
-fn submit(node: &Running, header: &SignedHeader, block: &Bytes) -> Value {
-    node.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
 }
 
 #[test]
@@ -60,9 +56,9 @@ fn a_block_handed_to_a_node_is_applied_and_a_forged_one_is_refused() {
     let node = place.start(RUN);
     let mut forged = header.clone();
     forged.header.timestamp_ms += 1;
-    assert_eq!(submit(&node, &forged, &block)["error"]["code"], -32003);
-    assert_eq!(submit(&node, &header, &Bytes::new())["error"]["code"], -32003);
-    assert_eq!(submit(&node, &header, &block)["result"], json!(header.header.hash()));
+    assert_eq!(node.submit(&forged, &block)["error"]["code"], -32003);
+    assert_eq!(node.submit(&header, &Bytes::new())["error"]["code"], -32003);
+    assert_eq!(node.submit(&header, &block)["result"], json!(header.header.hash()));
     assert_eq!(node.wait_for("following")["number"], 1);
     assert_eq!(node.call("eth_getBalance", json!([USER]))["result"], "0x65");
 }
@@ -71,7 +67,7 @@ fn a_block_handed_to_a_node_is_applied_and_a_forged_one_is_refused() {
 fn a_backup_of_a_running_node_verifies_and_starts_another() {
     let (place, header, block) = seeded();
     let node = place.start(RUN);
-    submit(&node, &header, &block);
+    node.submit(&header, &block);
     let status = node.wait_for("following");
     let (root, enode) = (&status["root"], status["enode"].as_str().unwrap());
     let source = format!("--datadir data --http {}", node.http);
@@ -94,13 +90,7 @@ fn a_backup_of_a_running_node_verifies_and_starts_another() {
 fn verify_finds_one_flipped_bit() {
     let (place, ..) = seeded();
     place.output("verify --datadir data");
-    let blobs = files(&place.path("data"))
-        .into_iter()
-        .filter(|(path, _)| path.extension() == Some("blob".as_ref()));
-    let (path, mut bytes) = blobs.max_by_key(|(_, bytes)| bytes.len()).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    place.flip_a_bit("data");
     place.refuses("verify --datadir data", 1, &["damaged"]);
 }
 

@@ -8,6 +8,8 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use alloy_primitives::Bytes;
+use larkspur_chain::SignedHeader;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -30,6 +32,16 @@ impl Place {
 
     pub(crate) fn write(&self, name: &str, text: &str) {
         fs::write(self.path(name), text).unwrap();
+    }
+
+    /// Flips one bit in the largest file of pages under `name`.
+    pub(crate) fn flip_a_bit(&self, name: &str) {
+        let mut blobs = files(&self.path(name));
+        blobs.retain(|path, _| path.extension() == Some("blob".as_ref()));
+        let (path, mut bytes) = blobs.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(path, bytes).unwrap();
     }
 
     /// `larkspur` with the words of `line`. Of those, `NAME=value` goes to the environment.
@@ -100,6 +112,10 @@ impl Running {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let mut response = agent().post(format!("http://{}/", self.http)).send_json(call).unwrap();
         response.body_mut().read_json().unwrap()
+    }
+
+    pub(crate) fn submit(&self, header: &SignedHeader, block: &Bytes) -> Value {
+        self.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
     }
 
     /// Sends SIGTERM, on which it must exit with success.

@@ -1,0 +1,42 @@
+//! A node is never left half alive.
+//!
+//! Without any one of its threads it would still answer `/status`, and never sync again. A crash it
+//! recovers from, as soon as whatever runs it starts it again.
+
+/// Ends the process if the thread that holds it panics.
+pub(super) struct Vital;
+
+impl Drop for Vital {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            std::process::abort();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+    use std::{env, thread};
+
+    use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+    use super::*;
+
+    #[test]
+    fn a_panic_in_a_vital_thread_ends_the_process() {
+        const IS_CHILD: &str = "VITAL_TEST_CHILD";
+        if env::var_os(IS_CHILD).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            let fail = || {
+                let _vital = Vital;
+                panic!("a bug");
+            };
+            return drop(thread::spawn(fail).join());
+        }
+        let mut child = Command::new(env::current_exe().unwrap());
+        let output = child.arg("in_a_vital_thread").env(IS_CHILD, "").output();
+        assert_eq!(output.unwrap().status.signal(), Some(Signal::ABORT.as_raw()));
+    }
+}
