@@ -5,7 +5,7 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
-.PHONY: build demo test test-ops interop bench-geth lint doc reference fuzz setup setup-go
+.PHONY: build demo test test-ops interop outside bench-geth lint doc reference fuzz setup setup-go
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -31,6 +31,11 @@ interop: build setup-go
 	cd interop/clients && npm ci --no-audit --no-fund --ignore-scripts
 	cd interop && ! gofmt -l . | grep . && go vet ./... && go tool devp2p --version
 	cd interop && go test -count=1 -v .
+
+## outside: every promise, checked from outside under faults and attacks; flags go in OUTSIDE
+outside: build setup-go
+	@scripts/need e2fsprogs mount
+	cd outside && ! gofmt -l . | grep . && go vet . && go run . $(OUTSIDE)
 
 ## bench-geth: joins and heals by go-ethereum and by Larkspur, side by side; flags go in BENCH
 bench-geth: build setup-go

@@ -1,0 +1,215 @@
+package main
+
+// The truth: a state and a signed chain, made from docs/lark-1.md with go-ethereum's trie. Every
+// root ever made stays readable, so any answer can be judged after the run.
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"encoding/json"
+	"maps"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/ethereum/go-ethereum/trie"
+	"github.com/ethereum/go-ethereum/triedb/database"
+	"github.com/holiman/uint256"
+)
+
+type hash = common.Hash
+
+const (
+	networkID  = 77
+	intervalMs = 1000
+	freshMs    = 8 * intervalMs
+	retained   = 12 // a join lasts several windows
+	accounts   = 30_000
+	contracts  = 3_000  // the first accounts; their storage shrinks from a giant to a dozen slots
+	giant      = 50_000 // more than one checkpoint of the strictest joiner
+)
+
+type header struct {
+	Network, Number uint64
+	Parent          hash
+	TimeMs          uint64
+	Root, Block     hash
+}
+
+type block struct {
+	header
+	body []byte
+}
+
+type chain struct {
+	validators []*ecdsa.PrivateKey
+	blobs      sync.Map // trie nodes and code, by hash
+	mu         sync.Mutex
+	blocks     []block
+}
+
+func address(i int) common.Address { return common.BigToAddress(big.NewInt(int64(i) + 1)) }
+func slot(i, j int) hash           { return common.BigToHash(big.NewInt(int64(i)<<32 | int64(j))) }
+func slotsOf(i int) int            { return 12 + giant/(i+1)/(1+i/3) }
+func keccak(b ...[]byte) hash      { return crypto.Keccak256Hash(b...) }
+func encode(v ...any) []byte       { return must(rlp.EncodeToBytes(v)) }
+func newKey() *ecdsa.PrivateKey    { return must(crypto.GenerateKey()) }
+func (h header) hash() hash        { return keccak(must(rlp.EncodeToBytes(h))) }
+
+func noise(n int) []byte {
+	b := make([]byte, n)
+	for i := range b {
+		b[i] = byte(1 + rand.N(255))
+	}
+	return b
+}
+
+// skewed draws below n, mostly small numbers, so that reads meet what blocks change.
+func skewed(n int) int { return rand.N(1 + rand.N(1+rand.N(1+n>>rand.N(12)))) }
+
+func (h header) signedBy(keys ...*ecdsa.PrivateKey) []any {
+	var signatures [][]byte
+	for _, key := range keys {
+		digest := keccak([]byte("lark/1 header"), h.hash().Bytes())
+		signatures = append(signatures, must(crypto.Sign(digest[:], key)))
+	}
+	return []any{h, signatures}
+}
+
+// sign uses three validators of four: the fewest that are enough.
+func (c *chain) sign(h header) []any { return h.signedBy(c.validators[:3]...) }
+
+func (c *chain) NodeReader(hash) (database.NodeReader, error)  { return c, nil }
+func (c *chain) Node(_ hash, _ []byte, h hash) ([]byte, error) { return c.blob(h), nil }
+func (c *chain) open(root hash) *trie.Trie                     { return must(trie.New(trie.TrieID(root), c)) }
+
+func (c *chain) blob(h hash) []byte {
+	found, _ := c.blobs.Load(h)
+	blob, _ := found.([]byte)
+	return blob
+}
+
+func (c *chain) all() []block {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.blocks
+}
+
+func (c *chain) head() block { return c.all()[len(c.all())-1] }
+
+func (c *chain) commit(t *trie.Trie) hash {
+	root, set := t.Commit(false)
+	if set != nil {
+		for _, node := range set.Nodes {
+			c.blobs.Store(node.Hash, node.Blob)
+		}
+	}
+	return root
+}
+
+func accountIn(state *trie.Trie, key hash) *types.StateAccount {
+	account := types.NewEmptyStateAccount()
+	if blob := must(state.Get(key[:])); blob != nil {
+		check(rlp.DecodeBytes(blob, account))
+	}
+	return account
+}
+
+// write changes one account, and returns the change as a block spells it.
+func (c *chain) write(state *trie.Trie, key hash, wipe bool, code []byte, slots map[hash][]byte) []any {
+	account := accountIn(state, key)
+	account.Nonce++
+	account.Balance = uint256.NewInt(rand.Uint64())
+	if wipe {
+		account.Root = types.EmptyRootHash
+	}
+	if code != nil {
+		account.CodeHash = crypto.Keccak256(code)
+		c.blobs.Store(hash(account.CodeHash), code)
+	}
+	fields := []any{account.Nonce, account.Balance}
+	if hash(account.CodeHash) != types.EmptyCodeHash {
+		fields = append(fields, account.CodeHash)
+	}
+	change, storage := []any{key, wipe, fields}, c.open(account.Root)
+	for _, k := range slices.SortedFunc(maps.Keys(slots), hash.Cmp) {
+		if value := slots[k]; value == nil {
+			check(storage.Delete(k[:]))
+		} else {
+			check(storage.Update(k[:], must(rlp.EncodeToBytes(value))))
+		}
+		change = append(change, k, slots[k])
+	}
+	account.Root = c.commit(storage)
+	check(state.Update(key[:], must(rlp.EncodeToBytes(account))))
+	return change
+}
+
+// newChain makes block 0, and the genesis file from which `larkspur init` must get the same.
+func newChain() (*chain, []byte) {
+	c := &chain{validators: []*ecdsa.PrivateKey{newKey(), newKey(), newKey(), newKey()}}
+	state, alloc := c.open(types.EmptyRootHash), types.GenesisAlloc{}
+	for i := range accounts {
+		entry, slots := types.Account{Nonce: 1, Storage: map[hash]hash{}}, map[hash][]byte{}
+		if i < contracts {
+			entry.Code = bytes.Repeat([]byte{byte(i % 100)}, 1+i%100*40)
+			for j := range slotsOf(i) {
+				value := noise(1 + rand.N(32))
+				entry.Storage[slot(i, j)] = common.BytesToHash(value)
+				slots[keccak(slot(i, j).Bytes())] = value
+			}
+		}
+		key := keccak(address(i).Bytes())
+		c.write(state, key, false, entry.Code, slots)
+		entry.Balance = accountIn(state, key).Balance.ToBig()
+		alloc[address(i)] = entry
+	}
+	c.blocks = []block{{header: header{Network: networkID, Root: c.commit(state), Block: keccak(encode([]any{}, []any{}))}}}
+	return c, must(json.Marshal(map[string]any{"alloc": alloc}))
+}
+
+// grow adds a block that makes, changes, wipes and deletes accounts, slots and code.
+func (c *chain) grow() {
+	parent := c.head()
+	state, changes, codes := c.open(parent.Root), map[hash][]any{}, [][]byte{}
+	for range 20 {
+		i := skewed(2 * accounts)
+		key := keccak(address(i).Bytes())
+		if changes[key] != nil {
+			continue
+		}
+		small := i > 30
+		if small && rand.N(8) == 0 {
+			check(state.Delete(key[:]))
+			changes[key] = []any{key, false, []any{}}
+			continue
+		}
+		var code []byte
+		if rand.N(20) == 0 {
+			code = noise(1 + rand.N(500))
+			codes = append(codes, code)
+		}
+		slots := map[hash][]byte{}
+		for range rand.N(4) {
+			k := keccak(slot(i, skewed(2*slotsOf(i))).Bytes())
+			if slots[k] = noise(1 + rand.N(32)); rand.N(4) == 0 {
+				slots[k] = nil
+			}
+		}
+		changes[key] = c.write(state, key, small && rand.N(8) == 0, code, slots)
+	}
+	var sorted []any
+	for _, key := range slices.SortedFunc(maps.Keys(changes), hash.Cmp) {
+		sorted = append(sorted, changes[key])
+	}
+	body := encode(sorted, codes)
+	next := header{networkID, parent.Number + 1, parent.hash(), uint64(now()), c.commit(state), keccak(body)}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocks = append(c.blocks, block{next, body})
+}

@@ -1,0 +1,232 @@
+package main
+
+// Holds the record against each claim. A claim that nothing put to the test fails too.
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// claims are those that this check tests. journal/outside-check.md says where each is made.
+var claims = map[string]string{
+	"root":      "1, 2: a root that /status names is the chain's at that number",
+	"read":      "1, 2: a read gives exactly the network's value, or an error",
+	"stored":    "1, 2: all of a claimed root is on the disk, also after a power cut",
+	"recovers":  "2, 3: it gets to the head despite liars, and after every fault",
+	"refetch":   "3: an outage costs at most one checkpoint interval of bytes",
+	"durable":   "3: verified data waits at most 2 s to be durable",
+	"resumes":   "3: it downloads again within 3 s of a restart",
+	"fresh":     "4: `synced`, /ready and reads only at a fresh root",
+	"says why":  "4: it gives the documented reason for being stuck",
+	"signed":    "4: no head but what enough validators signed",
+	"served":    "5: a peer gets the named root's data, or a refusal",
+	"expired":   "5: roots that are expired or invented are refused",
+	"restarted": "5: after a restart it serves nobody until it has a fresh root",
+	"alive":     "no panic, no hang, and memory within bounds",
+	"identity":  "it keeps its identity",
+	"http":      "the limits and errors of docs/rpc.md",
+	"folder":    "what docs/operating.md says of the data folder and of stopping",
+}
+
+type verdict struct {
+	chain  *chain
+	events []event // in the order of their ends
+	tested map[string]int
+	broken map[string][]string
+}
+
+func judge(c *chain, events []event) *verdict {
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Got, b.Got) })
+	v := &verdict{c, events, map[string]int{}, map[string][]string{}}
+	for i, e := range events {
+		switch e.Kind {
+		case "expect":
+			v.hold(e.Claim, e, e.Met)
+		case "status":
+			v.status(e)
+		case "ready":
+			v.hold("fresh", e, e.Value != 200 || len(v.fresh(e)) > 0)
+		case "read":
+			v.read(e)
+		case "served":
+			v.served(i, e)
+		case "refetched":
+			v.hold("refetch", e, e.Value <= e.Limit)
+		case "span":
+			v.hold(e.Claim, e, e.Value <= e.Limit+v.hiccups(e))
+		}
+	}
+	return v
+}
+
+func (v *verdict) hold(claim string, e event, met bool) {
+	v.tested[claim]++
+	if !met {
+		v.broken[claim] = append(v.broken[claim], fmt.Sprintf("at %d s: %.600s", (e.Got-began)/1000, must(json.Marshal(e))))
+	}
+}
+
+// fresh lists the blocks that existed and were fresh at some moment of a call.
+func (v *verdict) fresh(e event) (found []block) {
+	for _, b := range v.chain.all() {
+		if made := int64(b.TimeMs); made <= e.Got && e.Sent-made <= freshMs {
+			found = append(found, b)
+		}
+	}
+	return found
+}
+
+func (v *verdict) hiccups(during event) (ms int64) {
+	for _, e := range v.events {
+		if e.Kind == "hiccup" {
+			ms += max(0, min(e.Got, during.Got)-max(e.Sent, during.Sent))
+		}
+	}
+	return ms
+}
+
+func (v *verdict) status(e event) {
+	s, blocks := e.Status, v.chain.all()
+	made := func(number *uint64) bool {
+		return number != nil && *number < uint64(len(blocks)) && int64(blocks[*number].TimeMs) <= e.Got
+	}
+	v.hold("signed", e, s.Head == nil || made(s.Head))
+	if s.Root != nil || s.State == "synced" {
+		v.hold("root", e, made(s.Number) && s.Root != nil && blocks[*s.Number].Root == *s.Root)
+	}
+	if s.State == "synced" {
+		v.hold("fresh", e, made(s.Number) && e.Sent-int64(blocks[*s.Number].TimeMs) <= freshMs)
+	} else {
+		v.hold("says why", e, s.State == "syncing" && s.Reason != "")
+	}
+}
+
+func (v *verdict) read(e event) {
+	r, candidates := e.Read, v.fresh(e)
+	if r.Error != nil {
+		v.hold("http", e, slices.Contains([]int{-32001, -32002, -32603}, r.Error.Code))
+		return
+	}
+	if v.hold("fresh", e, len(candidates) > 0); r.Block != latest {
+		candidates = v.chain.all()[r.Block:][:1]
+	}
+	slices.Reverse(candidates)
+	v.hold("read", e, slices.ContainsFunc(candidates, func(b block) bool { return r.trueAt(v.chain, b.Root) }))
+}
+
+func (v *verdict) served(i int, e event) {
+	s, blocks := e.Served, v.chain.all()
+	started, before, after := v.around(i)
+	if s.Block == invented || before != nil && *before >= uint64(s.Block+retained) {
+		v.hold("expired", e, s.refused())
+	}
+	if s.refused() || s.Block == invented {
+		return
+	}
+	v.hold("served", e, attempt(func() { s.checkAt(v.chain, blocks[s.Block].Root) }) == nil)
+	if after != nil && *after < uint64(len(blocks)) {
+		v.hold("restarted", e, started-int64(blocks[*after].TimeMs) <= freshMs)
+	}
+}
+
+// around finds when the process that answered call i started, and the newest blocks that it said
+// it held just before the call and just after.
+func (v *verdict) around(i int) (started int64, before, after *uint64) {
+	call := v.events[i]
+	for _, e := range slices.Backward(v.events[:i]) {
+		if e.Node == call.Node && e.Kind == "start" {
+			started = e.Got
+			break
+		} else if e.Node == call.Node && e.Kind == "status" && before == nil && e.Got < call.Sent {
+			before = e.Status.Number
+		}
+	}
+	for _, e := range v.events[i:] {
+		if e.Node == call.Node && e.Kind == "start" {
+			break
+		} else if e.Node == call.Node && e.Kind == "status" && e.Sent > call.Got {
+			return started, before, e.Status.Number
+		}
+	}
+	return started, before, nil
+}
+
+// forgeries each spoil one kind of true event, in a way that the named claim must notice.
+var forgeries = map[string]func(e event) (event, bool){
+	"root": func(e event) (event, bool) {
+		return changed(e, e.Kind == "status" && e.Status.Root != nil, func(e *event) { e.Status.Root[0]++ })
+	},
+	"fresh": func(e event) (event, bool) {
+		return changed(e, e.Kind == "status" && e.Status.Code == "no_fresh_root", func(e *event) { e.Status.State = "synced" })
+	},
+	"read": func(e event) (event, bool) {
+		applies := e.Kind == "read" && e.Read.Method == "eth_getProof" && e.Read.Error == nil && e.Read.Block > 1
+		return changed(e, applies, func(e *event) { e.Read.Block-- })
+	},
+	"served": func(e event) (event, bool) {
+		applies := e.Kind == "served" && e.Served.Request == getAccountRange && !e.Served.refused() && e.Served.Block > 1
+		return changed(e, applies, func(e *event) { e.Served.Block-- })
+	},
+	"expired": func(e event) (event, bool) {
+		return changed(e, e.Kind == "served" && !e.Served.refused(), func(e *event) { e.Served.Block = invented })
+	},
+}
+
+func changed(e event, applies bool, change func(*event)) (copied event, ok bool) {
+	if applies {
+		check(json.Unmarshal(must(json.Marshal(e)), &copied))
+		change(&copied)
+	}
+	return copied, applies
+}
+
+// notices tells whether the judge sees a forgery against the claim.
+func (v *verdict) notices(claim string) bool {
+	for _, e := range v.events {
+		if forged, ok := forgeries[claim](e); ok {
+			return len(judge(v.chain, []event{forged}).broken[claim]) > 0
+		}
+	}
+	return false
+}
+
+// report prints the faults, the figures and the verdicts, and returns how many claims failed.
+func (v *verdict) report() (failed int) {
+	faults, figures := map[string]int{}, map[string][]int64{}
+	for _, e := range v.events {
+		switch e.Kind {
+		case "fault":
+			faults[e.What]++
+		case "figure", "span":
+			figures[e.What] = append(figures[e.What], e.Value)
+		case "refetched":
+			figures["refetched after an outage, KiB"] = append(figures["refetched after an outage, KiB"], e.Value>>10)
+		}
+	}
+	fmt.Printf("\nFaults: %v\nThe machine itself was late for %d ms.\n\n", faults, v.hiccups(event{Sent: began, Got: now()}))
+	for _, what := range slices.Sorted(maps.Keys(figures)) {
+		all := slices.Sorted(slices.Values(figures[what]))
+		fmt.Printf("%-52s median %5d, most %5d, of %d\n", what, all[len(all)/2], all[len(all)-1], len(all))
+	}
+	fmt.Println()
+	for _, claim := range slices.SortedFunc(maps.Keys(claims), func(a, b string) int { return cmp.Compare(claims[a], claims[b]) }) {
+		broken, word := v.broken[claim], "ok"
+		if len(broken) > 0 {
+			word = "BROKEN"
+		} else if v.tested[claim] == 0 || forgeries[claim] != nil && !v.notices(claim) {
+			word = "BLIND"
+		}
+		fmt.Printf("%-6s %5d of %6d wrong  %s\n", word, len(broken), v.tested[claim], claims[claim])
+		for _, text := range broken[:min(5, len(broken))] {
+			fmt.Println("         ", text)
+		}
+		if word != "ok" {
+			failed++
+		}
+	}
+	fmt.Printf("\n%d passed, %d failed\n", len(claims)-failed, failed)
+	return failed
+}

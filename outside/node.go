@@ -1,0 +1,258 @@
+package main
+
+// A `larkspur` process, the ways to talk to it, and the faults of its process and its folder.
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+type node struct {
+	name, ip string
+	disk     *disk
+	flags    []string
+	id       []byte
+	process  atomic.Pointer[os.Process] // nil while it is meant to be down
+	ended    chan struct{}
+}
+
+type status struct {
+	State, Reason, Phase string
+	Code                 string `json:"reason_code"`
+	Number, Head         *uint64
+	Root                 *hash
+	Progress             float64
+	Stored               int64 `json:"stored_bytes"`
+	Lies                 int
+	Enode, Enr           string `json:",omitempty"`
+}
+
+var (
+	web    = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+	subnet = fmt.Sprintf("127.%d", 100+rand.N(100)) // so that two checks can share a machine
+	hosts  atomic.Uint32
+)
+
+// newIP gives each party its own address, as it would have on a real network.
+func newIP() string {
+	n := hosts.Add(1)
+	return fmt.Sprintf("%s.%d.%d", subnet, n%250, 1+n/250%250)
+}
+
+func newNode(name string, flags ...string) *node {
+	n := &node{name: name, ip: newIP(), disk: newDisk(name), flags: flags}
+	atExit(func() { n.disk.thaw(); n.end(syscall.SIGKILL) })
+	return n
+}
+
+func (n *node) folder() string { return filepath.Join(n.disk.path, "data") }
+func (n *node) addr() string   { return n.ip + ":30311" }
+func (n *node) url() string    { return "http://" + n.ip + ":8511" }
+func (n *node) enode() string  { return fmt.Sprintf("enode://%x@%s", n.id, n.addr()) }
+
+func (n *node) command(args ...string) *exec.Cmd {
+	cmd := exec.Command(*program, append(args, "--datadir", n.folder())...)
+	cmd.Dir = work
+	cmd.Env = append(os.Environ(), "LARKSPUR_NETWORK=network.toml", "LARKSPUR_LISTEN="+n.addr(),
+		"LARKSPUR_HTTP="+n.ip+":8511", "LARKSPUR_MEMORY=256MiB", "RAYON_NUM_THREADS=2", "TOKIO_WORKER_THREADS=2")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	return cmd
+}
+
+func (n *node) start() {
+	log := must(os.OpenFile(filepath.Join(work, n.name+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
+	defer log.Close()
+	cmd := n.command(append([]string{"run"}, append(n.flags, strings.Fields(*plant)...)...)...)
+	cmd.Stdout, cmd.Stderr = log, log
+	record(event{Node: n.name, Kind: "start"})
+	check(cmd.Start())
+	ended := make(chan struct{})
+	n.ended = ended
+	n.process.Store(cmd.Process)
+	go func() {
+		cmd.Wait()
+		untold := n.process.CompareAndSwap(cmd.Process, nil)
+		close(ended)
+		n.expect("alive", !untold, "it ends only when told to: %v", cmd.ProcessState)
+	}()
+	n.until("alive", "it answers /status", func(s status) bool {
+		if n.id == nil {
+			n.id = common.FromHex(s.Enode[len("enode://"):][:128])
+		}
+		n.expect("identity", s.Enode == n.enode(), "it keeps its identity")
+		return true
+	})
+}
+
+func (n *node) end(signal syscall.Signal) {
+	if process := n.process.Swap(nil); process != nil {
+		process.Signal(signal)
+		<-n.ended
+	}
+}
+
+// weigh records the most memory that the process has had.
+func (n *node) weigh(after string) {
+	if process := n.process.Load(); process != nil {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", process.Pid))
+		_, rest, _ := strings.Cut(string(text), "VmHWM:")
+		var kib int64
+		fmt.Sscan(rest, &kib)
+		n.measure("peak memory after "+after+", MiB", kib>>10)
+		n.expect("alive", kib>>10 <= mostMemoryMiB, "it had %d MiB after %s", kib>>10, after)
+	}
+}
+
+func (n *node) kill() {
+	n.fault("kill")
+	n.end(syscall.SIGKILL)
+}
+
+func (n *node) losePower() {
+	n.kill()
+	if n.disk.own {
+		n.fault("power-loss")
+		n.disk.losePower()
+	}
+}
+
+func (n *node) pause(length time.Duration) {
+	if process := n.process.Load(); process != nil {
+		n.fault("pause")
+		process.Signal(syscall.SIGSTOP)
+		time.Sleep(length)
+		process.Signal(syscall.SIGCONT)
+	}
+}
+
+// files lists those of the store that match and are not empty.
+func (n *node) files(patterns ...string) (found []string) {
+	for _, pattern := range patterns {
+		for _, path := range must(filepath.Glob(filepath.Join(n.folder(), "state", pattern))) {
+			if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+				found = append(found, path)
+			}
+		}
+	}
+	return found
+}
+
+// rot overwrites a few bytes of each file in place, also under a running node.
+func (n *node) rot(patterns ...string) {
+	for _, path := range n.files(patterns...) {
+		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+			file.WriteAt(noise(4), rand.N(must(file.Stat()).Size()))
+			file.Close()
+		}
+	}
+}
+
+// fetch makes one HTTP request, a POST if there is a body. The code is 0 if nothing answered.
+func (n *node) fetch(path string, body []byte, header ...string) (int, []byte) {
+	request := must(http.NewRequest(map[bool]string{true: "GET", false: "POST"}[body == nil], n.url()+path, bytes.NewReader(body)))
+	request.Header.Set("Content-Type", "application/json")
+	if header != nil {
+		request.Header.Set(header[0], header[1])
+		request.Host = request.Header.Get("Host")
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, answer
+}
+
+type reply struct {
+	Result json.RawMessage `json:",omitempty"`
+	Error  *struct {
+		Code    int
+		Message string
+	} `json:",omitempty"`
+}
+
+func request(method string, params ...any) []byte {
+	return must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}))
+}
+
+func (n *node) call(method string, params ...any) (r reply) {
+	_, answer := n.fetch("/", request(method, params...))
+	json.Unmarshal(answer, &r)
+	return r
+}
+
+// status asks, and records the answer.
+func (n *node) status() (s status, ok bool) {
+	sent := now()
+	if code, answer := n.fetch("/status", nil); code != 200 || json.Unmarshal(answer, &s) != nil {
+		return s, false
+	}
+	short := s
+	short.Enode, short.Enr = "", ""
+	record(event{Node: n.name, Kind: "status", Sent: sent, Status: &short})
+	return s, true
+}
+
+// until waits for a status, and records a broken claim if none comes. The limit only tells a hang.
+func (n *node) until(claim, what string, holds func(status) bool) (last status) {
+	met := false
+	for end := now() + 90_000; !met && now() < end && n.process.Load() != nil; time.Sleep(20 * time.Millisecond) {
+		if s, ok := n.status(); ok {
+			last, met = s, holds(s)
+		}
+	}
+	n.expect(claim, met, "%s (it says: %s)", what, last.Reason)
+	return last
+}
+
+// recovers waits until the node is synced at a block that is still to come.
+func (n *node) recovers(c *chain, after string) status {
+	head := c.head().Number
+	return n.until("recovers", "it is synced after "+after, func(s status) bool { return s.State == "synced" && *s.Number > head })
+}
+
+func (n *node) socket(from string) (net.Conn, error) {
+	return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}, Timeout: time.Second}).Dial("tcp", n.addr())
+}
+
+// greet connects as a new node, up to the end of the Hellos.
+func (n *node) greet(from string) (*peer, error) {
+	conn, err := n.socket(from)
+	if err != nil {
+		return nil, err
+	}
+	key := newKey()
+	p, err := shake(conn, key, n.id, hello(key))
+	if err != nil {
+		conn.Close()
+	}
+	return p, err
+}
+
+// dial is greet and a Status. It returns nil if the node cannot be reached.
+func (n *node) dial(from string) *peer {
+	p, err := n.greet(from)
+	if err != nil {
+		return nil
+	}
+	p.send(larkStatus, encode(uint(networkID)))
+	return p
+}
