@@ -41,6 +41,7 @@ func attack(c *chain, n *node) {
 		{"extreme messages", a.extremeMessages},
 		{"bad calls", a.calls},
 		{"unread answers", a.unreadAnswers},
+		{"huge requests", a.hugeRequests},
 		{"unfinished frames", a.unfinishedFrames},
 	} {
 		n.fault(step.what)
@@ -233,7 +234,24 @@ func (a *attacker) unreadAnswers() {
 			}
 		})
 	}
-	sleep(5000)
+	sleep(3000)
+	a.with(newIP(), func(p *peer) {
+		answer, _ := p.ask(getAccountRange, encode(uint(0), a.chain.head().Root, hash{}, lastKey, uint(math.MaxUint64)))
+		a.expect("alive", len(answer) < 1<<20, "a crowd gets shorter answers: %d bytes", len(answer))
+	})
+}
+
+// hugeRequests leaves the largest requests waiting behind answers that are not read.
+func (a *attacker) hugeRequests() {
+	huge := encode(uint(0), make([]hash, 300_000), uint(1))
+	for range 60 {
+		a.with(newIP(), func(p *peer) {
+			for id := range uint(20) {
+				p.send(getAccountRange, encode(id, a.chain.head().Root, hash{}, lastKey, uint(math.MaxUint64)))
+			}
+			p.send(getCode, huge)
+		})
+	}
 }
 
 // unfinishedFrames sends all but the end of the largest message, from many addresses.

@@ -56,7 +56,7 @@ func judge(c *chain, events []event) *verdict {
 		case "refetched":
 			v.hold("refetch", e, e.Value <= e.Limit)
 		case "span":
-			v.hold(e.Claim, e, e.Value <= e.Limit+v.hiccups(e))
+			v.hold(e.Claim, e, e.Value <= e.Limit+v.hiccups(event{Sent: e.Sent, Got: e.Sent + e.Value}))
 		}
 	}
 	return v

@@ -101,6 +101,9 @@ func play(c *chain, genesis []byte) {
 		}
 		together(stories...)
 	}
+	anchor.until("stored", "having had every block, it holds the whole window", func(s status) bool {
+		return s.Unbroken != nil && number(s)-*s.Unbroken == retained-1
+	})
 	halted.Store(true)
 	each(func(n *node) { goStale(c, n) })
 	halted.Store(false)

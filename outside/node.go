@@ -34,6 +34,7 @@ type status struct {
 	State, Reason, Phase string
 	Code                 string `json:"reason_code"`
 	Number, Head         *uint64
+	Unbroken             *uint64 `json:"unbroken_from"`
 	Root                 *hash
 	Progress             float64
 	Stored               int64 `json:"stored_bytes"`
