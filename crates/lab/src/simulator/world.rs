@@ -29,6 +29,11 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// A run ends when every joiner has been seen synced at this many roots that were made in the calm.
 const CALM_ROOTS: usize = 4;
 
+/// If blocks can be had, all must also have been this near the head at this many new roots in a
+/// row. Without them a node waits four roots before each heal.
+const NEAR_ROOTS: u64 = 3;
+const STEADY_ROOTS: u32 = 3;
+
 /// Something that will happen.
 #[derive(Debug)]
 pub(super) enum Happening {
@@ -68,6 +73,7 @@ pub(super) struct World {
     pub(super) troubles: Troubles,
     /// The numbers of those roots, for each joiner.
     calm_roots: Vec<BTreeSet<u64>>,
+    steady_roots: u32,
     pub(super) tally: Tally,
     /// Of all that has happened, to show that a seed replays.
     pub(super) digest: DefaultHasher,
@@ -90,6 +96,7 @@ impl World {
             links_made: 0,
             troubles: Troubles::new(&setup),
             calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
+            steady_roots: 0,
             tally: Tally::default(),
             digest: DefaultHasher::new(),
             tracing,
@@ -121,7 +128,8 @@ impl World {
 
     /// Runs until every joiner follows the chain, with all faults lifted.
     pub(super) fn run(&mut self) -> Verdict {
-        while self.calm_roots.iter().any(|roots| roots.len() < CALM_ROOTS)
+        while (self.steady_roots < STEADY_ROOTS
+            || self.calm_roots.iter().any(|roots| roots.len() < CALM_ROOTS))
             && let Some(((at, _), happening)) = self.future.pop_first()
         {
             self.now = at;
@@ -175,6 +183,13 @@ impl World {
             let counts = synced.filter(|header| !joiner.rotten && header.timestamp_ms >= calm_ms);
             roots.extend(counts.map(|header| header.number));
         }
+        let near = |joiner: &Joiner| {
+            let latest = joiner.store().and_then(|store| store.reader().latest());
+            !joiner.rotten && latest.is_some_and(|(header, _)| header.number + NEAR_ROOTS > head)
+        };
+        let by_blocks = !self.setup.root_source && self.setup.peers[0].has_blocks;
+        let steady = calm && (!by_blocks || self.joiners.iter().all(near));
+        self.steady_roots = if steady { self.steady_roots + 1 } else { 0 };
 
         self.chain.advance(self.now.as_millis() as u64, calm);
         self.trace(format_args!("block {}: {:#}", head + 1, self.chain.head().root));

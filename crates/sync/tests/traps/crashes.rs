@@ -51,6 +51,7 @@ fn progress_never_runs_ahead_of_the_data_that_it_describes() {
             assert!(all.keys().iter().all(|key| in_gap(key) || stored.keys().contains(key)));
         }
     }
+    assert!(joiner.store().head().is_some(), "it never finished between crashes");
     assert!(losses > 2, "the crashes lost nothing");
     joiner.finish(&chain);
 }

@@ -16,7 +16,7 @@ fn assert_heals(first: fn(&mut State), edits: &[fn(&mut State)]) {
     let mut chain = Chain::with(first);
     let mut whole = Joiner::synced(&chain, Encoding::Packed);
     for edit in edits {
-        let mut unfinished = Joiner::new(&chain, Encoding::Packed);
+        let mut unfinished = Joiner::with(&chain, 8, |_| {});
         unfinished.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
         chain.change(edit);
         whole.finish(&chain);
@@ -157,6 +157,7 @@ fn the_next_pass_skips_the_subtrees_that_the_last_one_finished() {
     chain.change(|state| state.last_entry().unwrap().get_mut().nonce += 1);
     joiner.answered.clear();
     joiner.finish(&chain);
+    assert!(!nodes_served(&joiner).is_empty(), "there was no second pass");
     let again = nodes_served(&joiner)
         .into_iter()
         .filter(|(_, path)| path.depth() > 0 && path.nibble(0) < 4);
@@ -170,7 +171,7 @@ fn healing_converges_on_a_root_that_keeps_moving_and_says_how_far_it_is() {
 
     let mut shares = Vec::new();
     while joiner.store().head().is_none_or(|head| head.number == 0) {
-        assert!(chain.head().number < 100, "healing does not converge: {shares:?}");
+        assert!(chain.head().number < 20, "healing does not converge: {shares:?}");
         chain.change_every(150);
         joiner.run_for(&chain, chain.network.root_interval, |_| true);
         let progress = joiner.engine.report().progress;

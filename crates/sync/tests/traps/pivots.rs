@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Response};
 
@@ -159,7 +160,7 @@ fn a_late_range_from_an_old_pivot_does_not_undo_a_healed_tree_or_bring_back_a_co
             giant.code = Some(7);
         });
         joiner.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
-        assert!(joiner.now < Duration::from_secs(20), "the late request has timed out");
+        assert!(joiner.now < REPLY_TIMEOUT, "the late request has timed out");
         joiner.deliver_withheld();
         joiner.turn(&chain, Exchange::without_code);
         assert!(joiner.has_all_leaves(&chain));
