@@ -32,6 +32,9 @@ pub struct Config {
     pub download_rate: Option<u64>,
     /// A cap on the bytes that we write a second, to all peers together.
     pub upload_rate: Option<u64>,
+    /// The most that unfinished messages may hold, from all peers together. Beyond it, the
+    /// connection with the oldest is closed. It must exceed all the replies that are awaited at once.
+    pub intake_bytes: usize,
     /// Whether we start hungry: see [`Network::set_hungry`](crate::Network::set_hungry).
     pub hungry: bool,
     /// Whether we offer lark/1 beside snap/1.
@@ -55,6 +58,7 @@ impl Config {
             recommend_only: None,
             download_rate: None,
             upload_rate: None,
+            intake_bytes: 256 << 20,
             hungry: true,
             lark: true,
             eth: None,

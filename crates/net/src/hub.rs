@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
-use crate::connection::{self, Link, Throttle};
+use crate::connection::{self, Intake, Link, Throttle};
 use crate::rlpx::Goodbye;
 use crate::roster::{Action, Arrival, Roster};
 use crate::{Config, Error, Event, PeerId, PeerInfo, node_id};
@@ -26,6 +26,7 @@ pub(crate) struct Hub {
     pub(crate) eth: Mutex<Option<eth::Status>>,
     pub(crate) download: Throttle,
     pub(crate) upload: Throttle,
+    pub(crate) intake: Intake,
     pub(crate) on_event: Box<dyn Fn(Event) + Send + Sync>,
     roster: Mutex<Roster>,
     roster_changed: Notify,
@@ -48,6 +49,7 @@ impl Hub {
             eth: Mutex::new(config.eth),
             download: Throttle::new(config.download_rate),
             upload: Throttle::new(config.upload_rate),
+            intake: Intake::new(config.intake_bytes),
             config,
             on_event,
             roster: Mutex::new(roster),

@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 /// The most requests that wait for one peer: several times the deepest useful pipeline.
 const MAX_WAITING: usize = 128;
 
-/// A peer with this many bytes of requests waiting can add no more. It is room for four of the
-/// longest requests that are read whole.
+/// The most bytes of requests that wait for one peer: room for four of the longest that are read
+/// whole.
 const MAX_WAITING_BYTES: usize = 2 << 20;
 
 /// The requests of all peers. It has no lock, thread or clock of its own.
@@ -47,7 +47,7 @@ impl<T> Queue<T> {
             in_service: 0,
             charged: self.floor,
         });
-        if lane.waiting.len() >= MAX_WAITING || lane.waiting_bytes >= MAX_WAITING_BYTES {
+        if lane.waiting.len() >= MAX_WAITING || lane.waiting_bytes + bytes > MAX_WAITING_BYTES {
             return Err(request);
         }
         lane.waiting_bytes += bytes;
@@ -159,6 +159,8 @@ mod tests {
         };
         assert_eq!(room(1), MAX_WAITING);
         assert_eq!(room(MAX_WAITING_BYTES / 2), 2);
+        assert_eq!(room(MAX_WAITING_BYTES - 1), 1);
+        assert_eq!(Queue::default().push(LEECH, MAX_WAITING_BYTES + 1, ()), Err(()));
     }
 
     #[test]

@@ -87,6 +87,16 @@ impl Request {
         *bytes
     }
 
+    /// Lowers the soft limit on the reply to `most`, if it is higher.
+    pub fn limit(&mut self, most: u64) {
+        let (Self::Accounts { bytes, .. }
+        | Self::Storage { bytes, .. }
+        | Self::Codes { bytes, .. }
+        | Self::Nodes { bytes, .. }
+        | Self::Blocks { bytes, .. }) = self;
+        *bytes = most.min(*bytes);
+    }
+
     /// Encodes it under an `id` that the reply will repeat.
     pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
         let subject = match self {

@@ -80,7 +80,7 @@ impl<'a> Greeting<'a> {
             }
             Err(end) => {
                 let goodbye = Frame { id: DISCONNECT, payload: end.goodbye().encode().into() };
-                let _ = self.writer.send(&[goodbye]).await;
+                let _ = self.writer.send(vec![goodbye]).await;
                 Err(end)
             }
         }
@@ -91,7 +91,7 @@ impl<'a> Greeting<'a> {
         offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
         offered.extend(self.eth.map(|_| Protocol::Eth));
         let ours = Hello::new(self.hub.config.key.public_key(), &offered);
-        self.writer.send(&[Frame { id: HELLO, payload: ours.encode().into() }]).await?;
+        self.writer.send(vec![Frame { id: HELLO, payload: ours.encode().into() }]).await?;
 
         let frame = self.reader.frame().await?;
         let theirs = Hello::decode(&frame.payload)?;
@@ -123,9 +123,9 @@ impl<'a> Greeting<'a> {
         let lark = Gossip::Status { network: self.hub.config.network }.encode();
         let ours: Vec<_> =
             eth.into_iter().chain([lark]).filter_map(|raw| link.frame(raw)).collect();
-        self.writer.send(&ours).await?;
-
         let mut awaited: Vec<u8> = ours.iter().map(|frame| frame.id).collect();
+        self.writer.send(ours).await?;
+
         while !awaited.is_empty() {
             let frame = self.reader.frame().await?;
             let id = frame.id;

@@ -4,6 +4,7 @@
 //! three waits for another.
 
 mod greeting;
+mod intake;
 mod link;
 mod outbox;
 mod pulse;
@@ -21,8 +22,9 @@ use tokio::net::TcpStream;
 use tracing::debug;
 
 use self::greeting::Greeted;
+pub(crate) use self::intake::Intake;
 pub(crate) use self::link::Link;
-use self::outbox::{Next, Outbox};
+use self::outbox::{Next, Outbox, batch_footprint};
 use self::socket::{Reader, Writer};
 pub(crate) use self::throttle::Throttle;
 use crate::hub::Hub;
@@ -45,6 +47,8 @@ enum End {
     Refused(Goodbye),
     #[error("it fell silent")]
     Silent,
+    #[error("its message was the oldest of too many unfinished ones")]
+    CrowdedOut,
     #[error("we closed it")]
     Closed,
 }
@@ -55,6 +59,7 @@ impl End {
             Self::Breach(_) => Goodbye::BREACH,
             Self::Refused(goodbye) => *goodbye,
             Self::Silent => Goodbye::TIMEOUT,
+            Self::CrowdedOut => Goodbye::FULL,
             Self::Socket(_) | Self::Left(_) | Self::Closed => Goodbye::REQUESTED,
         }
     }
@@ -140,8 +145,9 @@ async fn write(mut writer: Writer, outbox: &Outbox) -> io::Result<()> {
     loop {
         match outbox.next().await {
             Next::Frames(batch) => {
-                writer.send(&batch).await?;
-                outbox.written(&batch);
+                let bytes = batch_footprint(&batch);
+                writer.send(batch).await?;
+                outbox.written(bytes);
             }
             Next::LastWords(last_words) => return writer.finish(last_words).await,
         }

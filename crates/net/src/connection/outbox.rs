@@ -23,6 +23,10 @@ pub(super) fn footprint(bytes: usize) -> usize {
     bytes + OVERHEAD_BYTES
 }
 
+pub(super) fn batch_footprint(batch: &[Frame]) -> usize {
+    batch.iter().map(|frame| footprint(frame.payload.len())).sum()
+}
+
 /// Makes the last bytes of a connection.
 pub(crate) type LastWords = Box<dyn FnOnce(&mut Sealer) -> Vec<u8> + Send>;
 
@@ -112,9 +116,8 @@ impl Outbox {
         }
     }
 
-    /// Takes a batch off the backlog, once the socket has it.
-    pub(super) fn written(&self, batch: &[Frame]) {
-        let bytes = batch.iter().map(|frame| footprint(frame.payload.len())).sum();
+    /// Takes a batch's footprint off the backlog, once the socket has it.
+    pub(super) fn written(&self, bytes: usize) {
         let mut state = self.state.lock();
         state.backlog = state.backlog.saturating_sub(bytes);
     }
@@ -146,7 +149,7 @@ mod tests {
 
     fn next_ids(outbox: &Outbox) -> Vec<u8> {
         let Some(Next::Frames(batch)) = outbox.take() else { panic!("no frames") };
-        outbox.written(&batch);
+        outbox.written(batch_footprint(&batch));
         batch.iter().map(|frame| frame.id).collect()
     }
 

@@ -13,6 +13,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use super::End;
+use super::intake::LARGE_BYTES;
 use super::outbox::LastWords;
 use super::pulse::Traffic;
 use crate::Contact;
@@ -103,9 +104,10 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) async fn send(&mut self, frames: &[Frame]) -> io::Result<()> {
+    /// Frees the frames before it waits, so that a peer that does not read holds only one copy.
+    pub(super) async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         let mut bytes = Vec::new();
-        frames.iter().for_each(|frame| self.sealer.seal(frame.id, &frame.payload, &mut bytes));
+        frames.into_iter().for_each(|frame| self.sealer.seal(frame.id, &frame.payload, &mut bytes));
         self.sink.write(&bytes).await
     }
 
@@ -123,7 +125,19 @@ struct Source {
 }
 
 impl Source {
-    async fn read(&mut self, count: usize) -> io::Result<Vec<u8>> {
+    async fn read(&mut self, count: usize) -> Result<Vec<u8>, End> {
+        if count < LARGE_BYTES {
+            return Ok(self.fill(count, drop).await?);
+        }
+        let hub = self.hub.clone();
+        let (arriving, given_up) = hub.intake.begin();
+        tokio::select! {
+            bytes = self.fill(count, |read| arriving.count(read)) => Ok(bytes?),
+            _ = given_up => Err(End::CrowdedOut),
+        }
+    }
+
+    async fn fill(&mut self, count: usize, on_read: impl Fn(usize)) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(count);
         while bytes.len() < count {
             let turn = (count - bytes.len()).min(self.hub.download.turn_bytes());
@@ -131,6 +145,7 @@ impl Source {
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            on_read(read);
             self.traffic.count_received(read);
             self.traffic.set_held(true);
             self.hub.download.pay(read).await;

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use larkspur_net::rlpx::Goodbye;
-use larkspur_net::{Event, Standing};
+use larkspur_net::{Config, Event, Standing};
 use larkspur_wire::Gossip;
 
 use crate::support::{Client, Node, PATIENCE, config, pair, reply, until};
@@ -63,6 +63,31 @@ fn a_peer_that_asks_without_reading_is_dropped() {
     (0..64).for_each(|_| node.network.send(peer, raw.clone()));
     assert_eq!(node.network.backlog(peer), 0);
     assert_eq!(node.disconnected(), peer);
+}
+
+#[test]
+fn messages_that_are_never_finished_make_room_for_newer_ones() {
+    let node = Node::start(Config { intake_bytes: 3 << 20, ..config() });
+    let (raw, mut clients) = (reply(1, 2 << 20), Vec::new());
+    let peers = [(); 2].map(|()| {
+        let (mut client, mut bytes) = (Client::snap(&node), Vec::new());
+        let (peer, _) = node.connected();
+        client.sealer.seal(client.layout.id(&raw).unwrap(), &raw.payload, &mut bytes);
+        let last = bytes.pop().unwrap();
+        client.stream.write_all(&bytes).unwrap();
+        until("it has been read", || node.network.received(peer) > 2 << 20);
+        clients.push((client, last));
+        peer
+    });
+    assert_eq!(node.disconnected(), peers[0]);
+    let (client, last) = &mut clients[1];
+    client.stream.write_all(&[*last]).unwrap();
+    assert_eq!(node.message().0.payload, raw.payload);
+
+    // What is finished no longer counts, and the first was not dropped for its silence.
+    client.send_raw(&raw);
+    node.message();
+    assert_eq!(clients[0].0.goodbye(), Goodbye::FULL);
 }
 
 #[test]

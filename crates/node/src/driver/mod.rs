@@ -47,6 +47,14 @@ const BACKLOG_SHARE: u64 = 6;
 /// The share of it that is the store's cache.
 const CACHE_SHARE: u64 = 24;
 
+/// The share of it for messages that are still arriving. It is above the backlog's, which bounds
+/// the replies that we await.
+const INTAKE_SHARE: u64 = 4;
+
+/// The share of it for answers that peers have not read yet. By default that shortens no answer
+/// until there are 64 peers.
+const UNREAD_SHARE: u64 = 8;
+
 /// How long a validator's call waits for its block to be applied.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -98,7 +106,8 @@ impl Node {
         let (inputs, input_queue) = crossbeam_channel::unbounded();
         let freshness = Freshness(network.root_interval.saturating_mul(settings.fresh_intervals));
         let shared = Arc::new(Shared::new(inputs, freshness, network.root_interval));
-        let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log));
+        let unread_bytes = settings.memory_bytes / UNREAD_SHARE;
+        let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log, unread_bytes));
         let config = larkspur_net::Config {
             advertise: settings.advertise,
             max_peers: settings.max_peers.into(),
@@ -107,6 +116,7 @@ impl Node {
             acquaintances: acquaintances::load(&datadir.peers()),
             download_rate: settings.download_rate,
             upload_rate: settings.serving_rate,
+            intake_bytes: (settings.memory_bytes / INTAKE_SHARE) as usize,
             hungry: !opened.as_ref().is_ok_and(|store| store.head().is_some()),
             eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
             ..larkspur_net::Config::new(key, network.id, settings.listen)

@@ -36,6 +36,8 @@ pub(super) struct Server {
     shared: Arc<Shared>,
     blocks: Blocks,
     log: Option<RequestLog>,
+    /// The memory for answers that have not been read. Each peer has an equal share.
+    unread_bytes: u64,
     queue: Mutex<Queue<Raw>>,
     wake: Condvar,
     nodes: Mutex<HashMap<PeerId, NodeId>>,
@@ -43,9 +45,14 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub(super) fn new(shared: Arc<Shared>, blocks: Blocks, log: Option<RequestLog>) -> Self {
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        blocks: Blocks,
+        log: Option<RequestLog>,
+        unread_bytes: u64,
+    ) -> Self {
         let (queue, wake, nodes, served_bytes) = Default::default();
-        Self { shared, blocks, log, queue, wake, nodes, served_bytes }
+        Self { shared, blocks, log, unread_bytes, queue, wake, nodes, served_bytes }
     }
 
     pub(super) fn welcome(&self, peer: PeerId, node: NodeId) {
@@ -81,7 +88,8 @@ impl Server {
         while let Some((peer, raw)) = self.next(net) {
             let mut charge = 0;
             match Request::decode(&raw) {
-                Ok((id, encoding, request)) => {
+                Ok((id, encoding, mut request)) => {
+                    request.limit(self.unread_bytes / self.nodes.lock().len().max(1) as u64);
                     let response = self.answer(&request, encoding);
                     charge = cost(&request, &response);
                     self.record(peer, &request, &response);
