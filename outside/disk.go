@@ -71,4 +71,10 @@ func (d *disk) fill() {
 	}
 }
 
-func (d *disk) makeRoom() { check(os.Remove(filepath.Join(d.path, "ballast"))) }
+// makeRoom syncs the folder, or the next power cut would bring the ballast back.
+func (d *disk) makeRoom() {
+	os.Remove(filepath.Join(d.path, "ballast"))
+	folder := must(os.Open(d.path))
+	defer folder.Close()
+	check(folder.Sync())
+}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -32,17 +33,20 @@ var claims = map[string]string{
 }
 
 type verdict struct {
-	chain  *chain
-	events []event // in the order of their ends
-	tested map[string]int
-	broken map[string][]string
+	chain   *chain
+	events  []event          // in the order of their ends
+	started map[string]int64 // when each node last started, as far as the record has been read
+	tested  map[string]int
+	broken  map[string][]string
 }
 
 func judge(c *chain, events []event) *verdict {
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Got, b.Got) })
-	v := &verdict{c, events, map[string]int{}, map[string][]string{}}
+	v := &verdict{c, events, map[string]int64{}, map[string]int{}, map[string][]string{}}
 	for i, e := range events {
 		switch e.Kind {
+		case "start":
+			v.started[e.Node] = e.Got
 		case "expect":
 			v.hold(e.Claim, e, e.Met)
 		case "status":
@@ -119,7 +123,7 @@ func (v *verdict) read(e event) {
 
 func (v *verdict) served(i int, e event) {
 	s, blocks := e.Served, v.chain.all()
-	started, before, after := v.around(i)
+	before, after := v.around(i)
 	if s.Block == invented || before != nil && *before >= uint64(s.Block+retained) {
 		v.hold("expired", e, s.refused())
 	}
@@ -128,30 +132,26 @@ func (v *verdict) served(i int, e event) {
 	}
 	v.hold("served", e, attempt(func() { s.checkAt(v.chain, blocks[s.Block].Root) }) == nil)
 	if after != nil && *after < uint64(len(blocks)) {
-		v.hold("restarted", e, started-int64(blocks[*after].TimeMs) <= freshMs)
+		v.hold("restarted", e, v.started[e.Node]-int64(blocks[*after].TimeMs) <= freshMs)
 	}
 }
 
-// around finds when the process that answered call i started, and the newest blocks that it said
-// it held just before the call and just after.
-func (v *verdict) around(i int) (started int64, before, after *uint64) {
+// around finds the newest blocks that the process which answered call i said it held, just before
+// the call and just after.
+func (v *verdict) around(i int) (before, after *uint64) {
 	call := v.events[i]
-	for _, e := range slices.Backward(v.events[:i]) {
-		if e.Node == call.Node && e.Kind == "start" {
-			started = e.Got
-			break
-		} else if e.Node == call.Node && e.Kind == "status" && before == nil && e.Got < call.Sent {
-			before = e.Status.Number
+	nearest := func(events iter.Seq2[int, event]) *uint64 {
+		for _, e := range events {
+			if e.Node == call.Node && e.Kind == "start" {
+				return nil
+			}
+			if e.Node == call.Node && e.Kind == "status" && (e.Got < call.Sent || e.Sent > call.Got) {
+				return e.Status.Number
+			}
 		}
+		return nil
 	}
-	for _, e := range v.events[i:] {
-		if e.Node == call.Node && e.Kind == "start" {
-			break
-		} else if e.Node == call.Node && e.Kind == "status" && e.Sent > call.Got {
-			return started, before, e.Status.Number
-		}
-	}
-	return started, before, nil
+	return nearest(slices.Backward(v.events[:i])), nearest(slices.All(v.events[i:]))
 }
 
 // forgeries each spoil one kind of true event, in a way that the named claim must notice.

@@ -43,10 +43,21 @@ type status struct {
 }
 
 var (
-	web    = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
-	subnet = fmt.Sprintf("127.%d", 100+rand.N(100)) // so that two checks can share a machine
-	hosts  atomic.Uint32
+	web     = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+	subnet  = freeSubnet()
+	hosts   atomic.Uint32
+	hasHung atomic.Bool
 )
+
+// freeSubnet takes a part of the loopback range for good, so that two checks can share a machine.
+func freeSubnet() string {
+	for n := 100; ; n++ {
+		if claim, err := net.Listen("tcp", fmt.Sprintf("127.%d.255.1:30310", n)); err == nil || n == 255 {
+			go must(claim, err).Accept()
+			return fmt.Sprintf("127.%d", n)
+		}
+	}
+}
 
 // newIP gives each party its own address, as it would have on a real network.
 func newIP() string {
@@ -212,14 +223,19 @@ func (n *node) status() (s status, ok bool) {
 	return s, true
 }
 
-// until waits for a status, and records a broken claim if none comes. The limit only tells a hang.
+// until waits for a status, and records a broken claim if none comes. The limit only tells a hang,
+// and is short once the run has failed anyway.
 func (n *node) until(claim, what string, holds func(status) bool) (last status) {
-	met := false
-	for end := now() + 90_000; !met && now() < end && n.process.Load() != nil; time.Sleep(20 * time.Millisecond) {
+	met, patienceMs := false, int64(90_000)
+	if hasHung.Load() {
+		patienceMs = 10_000
+	}
+	for end := now() + patienceMs; !met && now() < end && n.process.Load() != nil; time.Sleep(20 * time.Millisecond) {
 		if s, ok := n.status(); ok {
 			last, met = s, holds(s)
 		}
 	}
+	hasHung.CompareAndSwap(false, !met)
 	n.expect(claim, met, "%s (it says: %s)", what, last.Reason)
 	return last
 }

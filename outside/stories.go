@@ -140,7 +140,8 @@ func serveThroughCrashes(c *chain, n *node) {
 	n.kill()
 	n.fault("rollback")
 	check(os.RemoveAll(filepath.Join(n.folder(), "state")))
-	check(os.Rename(filepath.Join(copied, "state"), filepath.Join(n.folder(), "state")))
+	err := os.Rename(filepath.Join(copied, "state"), filepath.Join(n.folder(), "state"))
+	n.expect("folder", err == nil, "its backup has outlasted the power cuts: %v", err)
 	n.start()
 	n.losePowerWhenSynced(c, "a rollback")
 
