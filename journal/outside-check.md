@@ -1,0 +1,93 @@
+# The promises, checked from outside
+
+`make outside` runs [outside/](../outside). It was designed and written from the README and docs/ alone,
+before its author had read the node or the lab's checker, and shares no code with them.
+
+- **The truth is its own:** a state of 30,000 accounts and a giant on go-ethereum's trie, four validators,
+  a block a second, 12 roots kept. Its RLPx and lark/1 frames follow `docs/lark-1.md`, which was enough.
+- **The faults are the kernel's.** Each node has an ext4 file system on a loop device, which is shut down
+  without a flush, frozen, or filled. That takes root; without it those three are left out, and it says so.
+- **Joiners meet servers only through relays,** which lie, cut, and count each leaf that is delivered twice.
+- **Clients never stop.** All that they send and get goes to `record.jsonl`, which is judged afterwards.
+  A claim that nothing tested fails. A bound on time grows by as much as the machine itself was late to
+  wake the check or to sync a file just then, and by nothing else.
+
+## The claims, and the last run
+
+Eight nodes, 28 kills, 14 power cuts, on a machine with a load of 100 to 250. None was broken.
+
+| claim | made in | tested |
+|---|---|---|
+| A root in `/status` is the chain's at that number | promises 1, 2 | 14,644 times |
+| A read is exact, all from one root, or an error; never a zero in its place | promises 1, 2; rpc.md | 31,872 reads and proofs |
+| All of a claimed root is on the disk, if the power goes that moment | *stored* | 24 audits: `verify`, and the root of `export` rebuilt |
+| One honest peer is enough. It recovers from a kill, power cut, pause, cut, wipe, rollback, full or stalled disk, 11 kinds of damage, and a chain that stood still | promises 2, 3; threat model | 72 waits |
+| An outage costs at most `--checkpoint-bytes` | promise 3 | at most 634 KiB of 1 MiB, replies in flight included |
+| Verified data waits at most 2 s to be durable | *checkpoint interval* | the oldest lost was 1,024 ms old |
+| It downloads again within 3 s of a restart | a target | at most 356 ms |
+| `synced`, `/ready` and reads only at a fresh root, despite replays | promise 4; *fresh* | 49,570 |
+| It says `no_fresh_root`, `not_served`, `disk_full` or `disk_stalled` when that is so | operating.md | each brought about |
+| No header is trusted with too few, repeated or foreign signatures, or of another network | lark-1.md | 24 forgeries, by gossip and RPC |
+| A peer gets the named root's data or a refusal; expired and invented roots are refused | promise 5 | 10,076 and 16,286 answers |
+| After a restart it serves nobody until it holds a fresh root | promises.md | 10,067 |
+| A stalled disk does not freeze the network (100 ms; reported, not asserted) | a target | ping 1 ms, `/status` 2 ms, gossip 7 ms at most |
+| It keeps its identity; a second node on its folder is refused; a backup can be started on; SIGTERM takes under 5 s | operating.md | SIGTERM took 126 ms at most |
+| The errors and limits of RPC; `Host` and `Origin` | rpc.md | 25 bad calls, and every error of a read |
+| Nothing sent makes it panic, hang or grow without bound | threat model; `--memory` | bad handshakes, idle sockets, bad discovery, extreme numbers in every message, floods, nonsense that the validators did sign |
+
+**Not checked here:** speed and sizing; `--root-source` and all of interop.md; finding peers by discovery,
+and bad peers that recommend each other (these nodes are given their peers); `clock_off`; the leaves in
+lark/1's packed answers, other than through the joiners that use them; HTTP 408 and 429; the status page.
+
+## What it found
+
+The five promises held in every run. `--memory` did not: every queue was bounded for each peer, and
+nothing bounded their sum. With `--memory 256MiB`, from 60 to 100 addresses, the peak so far was:
+
+| attack, in order | before | after, 3 runs | the fix, and its test |
+|---|---|---|---|
+| ask for 2 MiB and read nothing | 493 MiB | 287 to 401 | Peers share an eighth of the memory for answers, and an answer is kept once, not twice. `unreadAnswers` in the check |
+| leave a 10 MiB request waiting behind that | 657 MiB | 287 to 401 | The queue's 2 MiB was checked before adding. `what_waits_for_one_peer_is_bounded_in_count_and_in_bytes` |
+| send all but the end of a 10 MiB frame | 1,250 MiB | 287 to 401 | Unfinished messages share a quarter of it. `messages_that_are_never_finished_make_room_for_newer_ones` |
+
+For the last, the oldest message is given up. Waiting for room, or giving up the largest, would let a
+few idle peers stop a join; neither was built.
+
+That is still over 256 MiB, so operating.md now says that the setting is no hard limit, and the check
+allows twice the setting. Much of the rest is the allocator's huge pages: with `MIMALLOC_ALLOW_THP=0` the
+peak was 267 MiB against 401, and 32 MiB against 77 before any flood. What they gain was not measured here.
+
+Seen, and left as they are:
+
+- For a quarter second after a start, `/status` can say `stored_bytes: 0` with a reason other than `starting`.
+  The first run took that for lost data; the check now waits for the figure.
+- When headers came late because the machine was overloaded, nodes said `clock_off`.
+- In this small state with a giant, `progress` went from 31% to 8% over one restart, and 27% to 83% over another.
+
+## The check can fail
+
+Each run also forges five true events, and fails if the judge passes one. And two bad nodes were tried:
+
+| planted | broken |
+|---|---|
+| `fsync` made to do nothing, by `LD_PRELOAD` | stored (20 of 49), bytes refetched (2.6 MB), the 2 s, the 3 s, identity, the backup |
+| `OUTSIDE='-plant "--fresh-intervals 10 --retained-roots 40 --checkpoint-interval 8s"'` | fresh (2,176), reads at a stale root (579), expired roots (21,062), the 2 s (3 of 6 crashes) |
+
+## Tests that were changed after they were written
+
+Reviewed by someone who wrote neither version.
+
+| commit | as strict? |
+|---|---|
+| Stage long heals behind a thin link… | **Not quite.** The old staging was wrong: its heal ends before the first sample. But the new one allowed 5,000 turns for 1,000, and is now held to 1,000. The test of skipped subtrees now also asserts that there was a second pass. |
+| Deliver the late range before its request times out | The late range: **stricter**, since it could have timed out unseen. **Looser** in two other tests: a join that never finished between crashes passed, and `assert_heals` went from 8 peers to 2. Both are restored. |
+| Ask for no blocks while roots come from a root source | **Looser.** A simulated run no longer had to end within 3 roots of the head, 3 times in a row. That is required again wherever the honest peer has blocks (10,000 seeds pass). Without blocks it is wrong: a node then waits 4 roots before each heal. |
+| Say from which block on no root is missing… | **Looser,** rightly, but the checker takes the node's word for `unbroken_from`. The outside check now demands a whole window of a node that had every block. |
+| Tell replies in flight by the sender's next request | **Both:** the allowance went from 1 s to between 0.5 and 4 s. The outside check makes no such allowance. |
+| Keep the conditions of each bug that a seed found as a test | Yes. Six seeds became conditions under 40 seeds each. The six are among those 10,000. |
+| Ask another peer soon for a block… | Yes. The short `one-honest` went from 10 to 2 Mbit/s, which makes it longer. It passes at 10 too. |
+| Test that damage is never served…; Check that a stale node still serves… | Stricter. |
+
+The new, deeper state of the first does *not* heal if each root is lost after ten round trips, as in
+the old one: no pass reaches the leaves, so none leaves anything behind. Healing from the top needs a root to
+outlast one descent. promises.md now says so.
