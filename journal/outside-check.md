@@ -54,8 +54,8 @@ For the last, the oldest message is given up. Waiting for room, or giving up the
 few idle peers stop a join; neither was built.
 
 That is still over 256 MiB, so operating.md now says that the setting is no hard limit, and the check
-allows twice the setting. Much of the rest is the allocator's huge pages: with `MIMALLOC_ALLOW_THP=0` the
-peak was 267 MiB against 401, and 32 MiB against 77 before any flood. What they gain was not measured here.
+allows twice the setting. Those figures are from when the allocator used huge pages. Without them, as
+now, one run passed with a peak of 342 MiB.
 
 Seen, and left as they are:
 
