@@ -175,6 +175,6 @@ func (r *run) measure(ctx context.Context, client client, dir string, on cpus, s
 	if err := joiner.reach(ctx, healRoots); err != nil {
 		return err
 	}
-	r.heal = meter.read().since(joined)
+	r.heal, r.load = meter.read().since(joined), loadAverage()
 	return joiner.finish()
 }

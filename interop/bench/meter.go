@@ -111,6 +111,13 @@ func procField(pid int, file, label string) (value int64) {
 	return value
 }
 
+// loadAverage tells a run on a quiet machine from one that shared its cores.
+func loadAverage() string {
+	text, _ := os.ReadFile("/proc/loadavg")
+	whole, _, _ := strings.Cut(string(text), ".")
+	return whole
+}
+
 // folderBytes is the length of a folder's files, without the room that databases reserve for their
 // logs. Files may come and go meanwhile.
 func folderBytes(dir string) (total int64) {

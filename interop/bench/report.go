@@ -11,17 +11,18 @@ type run struct {
 	joiner, servers string
 	join, heal      usage
 	diskBytes       int64
+	load            string // of the whole machine, over the minute to the run's end
 }
 
-const columns = `| joiner | servers | join, s | joiner CPU, s | server CPU, s | peak memory, MB | received, MB | written, MB | on disk, MB | heal, s | heal CPU, s | heal received, MB |
-|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|`
+const columns = `| joiner | servers | join, s | joiner CPU, s | server CPU, s | peak memory, MB | received, MB | written, MB | on disk, MB | heal, s | heal CPU, s | heal received, MB | load |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|`
 
 func (r run) row() string {
 	const mb = 1e6
-	return fmt.Sprintf("| %s | %s | %.1f | %.1f | %.1f | %d | %d | %d | %d | %.2f | %.1f | %d |",
+	return fmt.Sprintf("| %s | %s | %.1f | %.1f | %.1f | %d | %d | %d | %d | %.2f | %.1f | %d | %s |",
 		r.joiner, r.servers, r.join.seconds, r.join.joinerCPU, r.join.serverCPU, r.join.peakBytes/mb,
 		r.join.receivedBytes/mb, r.join.writtenBytes/mb, r.diskBytes/mb,
-		r.heal.seconds, r.heal.joinerCPU, r.heal.receivedBytes/mb)
+		r.heal.seconds, r.heal.joinerCPU, r.heal.receivedBytes/mb, r.load)
 }
 
 // report prints every run, and then how each client does among its own kind, as Markdown.
