@@ -23,6 +23,9 @@ const LOOKUP_COST: usize = 4096;
 /// What a node costs in lookups. Most are not stored, and are hashed again from a page's leaves.
 const NODE_LOOKUPS: usize = 3;
 
+/// The message itself and the two edges of a proof count as a lookup each.
+const MESSAGE_LOOKUPS: usize = 3;
+
 /// What one answer has used of what it may.
 #[derive(Debug)]
 pub(crate) struct Budget {
@@ -76,6 +79,5 @@ pub fn cost(request: &Request, response: &Response) -> u64 {
         (_, Response::Storage { counts, .. }) => counts.len(),
         _ => 0,
     };
-    // Three more stand for the message itself and the two edges of a proof.
-    (response.bytes() + (lookups + 3) * LOOKUP_COST) as u64
+    (response.bytes() + (lookups + MESSAGE_LOOKUPS) * LOOKUP_COST) as u64
 }

@@ -14,6 +14,7 @@ use crate::budget::Budget;
 /// cost under 1% more, and a larger one would be read this far in vain.
 const MAX_INLINE_SLOTS: usize = 256;
 
+/// The first accounts of `span`. In the packed encoding, small storage trees go with them.
 pub(crate) fn accounts(
     view: &View,
     span: Span,
@@ -26,11 +27,13 @@ pub(crate) fn accounts(
     let mut failure = None;
     cursor.scan(Tree::Accounts, &span.first, |key, slim| {
         let wanted = encoding == Encoding::Packed && *key <= span.last;
-        let count = if wanted && Account::links(slim).0 != EMPTY_ROOT {
-            small.take(key, &mut budget).map_err(|error| failure = Some(error)).unwrap_or(0)
-        } else {
-            0
-        };
+        let mut count = 0;
+        if wanted && Account::links(slim).0 != EMPTY_ROOT {
+            match small.take(key, &mut budget) {
+                Ok(slots) => count = slots,
+                Err(error) => failure = Some(error),
+            }
+        }
         if count > 0 {
             inline.push(Inline { account: accounts.len() as u32, slots: count as u32 });
             accounts.push(*key, &without_storage_root(slim));
@@ -76,6 +79,7 @@ fn without_storage_root(slim: &[u8]) -> Vec<u8> {
     Account { storage_root: EMPTY_ROOT, ..account }.slim()
 }
 
+/// The storage of the first of `accounts`. `span` bounds the first tree, and only the last has a proof.
 pub(crate) fn storage(
     view: &View,
     accounts: &[B256],

@@ -4,9 +4,13 @@
 //! and what is stored. The *full* encoding is what is hashed. Each account has exactly one of each.
 
 use alloy_primitives::{B256, U256, b256};
-use alloy_rlp::{Decodable, EMPTY_STRING_CODE, Encodable, Header};
+use alloy_rlp::{Decodable, Encodable, Header};
 
 use crate::Malformed;
+use crate::node::{LONG_LIST, STRING};
+
+/// The longest encoding of an account.
+const MAX_BYTES: usize = 110;
 
 /// The root of a tree without leaves.
 pub const EMPTY_ROOT: B256 =
@@ -64,7 +68,7 @@ impl Account {
     pub fn slim(&self) -> Vec<u8> {
         let root: &[u8] = if self.storage_root == EMPTY_ROOT { &[] } else { &self.storage_root.0 };
         let code: &[u8] = if self.code_hash == EMPTY_CODE { &[] } else { &self.code_hash.0 };
-        let mut out = Vec::with_capacity(110);
+        let mut out = Vec::with_capacity(MAX_BYTES);
         let fields: [&dyn Encodable; 4] = [&self.nonce, &self.balance, &root, &code];
         alloy_rlp::encode_list::<_, dyn Encodable>(&fields, &mut out);
         out
@@ -95,8 +99,8 @@ pub(crate) struct Fields<'a> {
 impl<'a> Fields<'a> {
     pub(crate) fn of(slim: &'a [u8]) -> Self {
         // No field is longer than 33 bytes, so its first byte gives its length.
-        let field_len = |first: u8| 1 + usize::from(first.saturating_sub(EMPTY_STRING_CODE));
-        let fields = &slim[if slim[0] < 0xf8 { 1 } else { 2 }..];
+        let field_len = |first: u8| 1 + usize::from(first.saturating_sub(STRING));
+        let fields = &slim[if slim[0] < LONG_LIST { 1 } else { 2 }..];
         let nonce_len = field_len(fields[0]);
         let (numbers, hashes) = fields.split_at(nonce_len + field_len(fields[nonce_len]));
         let (root, code) = hashes.split_at(field_len(hashes[0]));

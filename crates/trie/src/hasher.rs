@@ -10,6 +10,7 @@ use alloy_primitives::B256;
 
 use crate::account::Fields;
 use crate::keccak::keccak_each;
+use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
 use crate::path::{hex_prefix, nibble, precedes, shared_nibbles};
 use crate::{Branch, EMPTY_ROOT, Kind, Leaves, NodeRef, Path, SMALL_SUBTREE, Subtree};
 
@@ -110,24 +111,34 @@ struct Built {
     kept: Option<u32>,
 }
 
+/// A node that is waiting to be hashed.
+#[derive(Clone, Copy, Debug)]
+struct Unhashed {
+    node: Handle,
+    /// Where its hash goes in its parent. Zero is no hole: no node starts with a hash.
+    hole: u32,
+}
+
 /// The nodes of one height.
 #[derive(Debug, Default)]
 struct Round {
-    /// Each node, and the hole in its parent. Zero is no hole: no node starts with a hash.
-    nodes: Vec<(Handle, u32)>,
+    nodes: Vec<Unhashed>,
     hashes: Vec<B256>,
 }
 
 /// Hashes any number of trees together.
 #[derive(Debug, Default)]
 pub struct Hasher {
+    /// The encodings of all nodes.
     arena: Vec<u8>,
     rounds: Vec<Round>,
     /// Kept branches, both new and given.
     kept: Vec<(Path, Handle)>,
     /// The new ones, with the tree that each belongs to.
     branches: Vec<(usize, Path, [Built; 16])>,
+    /// The top node of each tree.
     tops: Vec<Built>,
+    /// Every node, if it is tracing.
     nodes: Option<Vec<(Path, Handle)>>,
 }
 
@@ -153,9 +164,9 @@ impl Hasher {
     pub fn finish(mut self) -> Hashed {
         for round in &mut self.rounds {
             round.hashes.resize(round.nodes.len(), B256::ZERO);
-            let nodes = round.nodes.iter().map(|(node, _)| node.bytes(&self.arena));
+            let nodes = round.nodes.iter().map(|unhashed| unhashed.node.bytes(&self.arena));
             keccak_each(nodes, &mut round.hashes);
-            for (&(_, hole), hash) in round.nodes.iter().zip(&round.hashes) {
+            for (&Unhashed { hole, .. }, hash) in round.nodes.iter().zip(&round.hashes) {
                 if hole != 0 {
                     self.arena[hole as usize..][..32].copy_from_slice(&hash.0);
                 }
@@ -173,6 +184,7 @@ impl Hasher {
         }
     }
 
+    /// Builds what is not a single leaf: a branch or a given subtree, and any extension to it.
     fn inner(&mut self, parts: Parts<'_>, depth: usize) -> Built {
         let Some(first) = parts.first_key() else { return Built::default() };
         let (below, inner) = match (parts.at.len(), parts.subtrees) {
@@ -206,21 +218,23 @@ impl Hasher {
         match kind {
             Kind::Account => {
                 let Fields { numbers, storage_root, code_hash } = Fields::of(value);
-                let len = numbers.len() as u8 + 66;
+                // The value is a long list of the numbers and two hashes, inside a long string.
+                let len = numbers.len() as u8 + 2 * 33;
                 self.start_pair(key, depth..64, usize::from(len) + 4);
-                self.arena.extend_from_slice(&[0xb8, len + 2, 0xf8, len]);
+                self.arena.extend_from_slice(&[LONG_STRING, len + 2, LONG_LIST, len]);
                 self.arena.extend_from_slice(numbers);
                 for hash in [storage_root, code_hash] {
-                    self.arena.push(0xa0);
+                    self.arena.push(HASH);
                     self.arena.extend_from_slice(hash);
                 }
             }
             Kind::Slot => {
-                let wrapped = !matches!(value, [..0x80]);
+                // The value is a string inside a string, unless it is one byte that stands for itself.
+                let wrapped = !matches!(value, [..STRING]);
                 self.start_pair(key, depth..64, value.len() + 2 * usize::from(wrapped));
                 if wrapped {
                     let len = value.len() as u8;
-                    self.arena.extend_from_slice(&[0x81 + len, 0x80 + len]);
+                    self.arena.extend_from_slice(&[STRING + len + 1, STRING + len]);
                 }
                 self.arena.extend_from_slice(value);
             }
@@ -240,6 +254,7 @@ impl Hasher {
     fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Built {
         let kept = parts.at.len() > SMALL_SUBTREE || !parts.subtrees.is_empty();
         let (mut children, mut present) = ([Built::default(); 16], 0u16);
+        // Each of the 16 slots, and the value that no branch here has, takes a byte while it is empty.
         let (mut len, mut height) = (17, 0);
         while let Some((nibble, parts)) = parts.next_child(depth) {
             let child = self.build(parts, depth + 1);
@@ -251,7 +266,7 @@ impl Hasher {
         self.start_list(len);
         // Most branches have two children, so all slots start out empty and only those are visited.
         let mut slot_zero = self.arena.len();
-        self.arena.resize(slot_zero + len, 0x80);
+        self.arena.resize(slot_zero + len, STRING);
         while present != 0 {
             let nibble = present.trailing_zeros() as usize;
             self.refer(children[nibble].node, slot_zero + nibble);
@@ -270,9 +285,9 @@ impl Hasher {
     #[inline]
     fn start_list(&mut self, len: usize) {
         match len {
-            ..56 => self.arena.push(0xc0 + len as u8),
-            56..256 => self.arena.extend_from_slice(&[0xf8, len as u8]),
-            _ => self.arena.extend_from_slice(&[0xf9, (len >> 8) as u8, len as u8]),
+            ..56 => self.arena.push(LIST + len as u8),
+            56..256 => self.arena.extend_from_slice(&[LONG_LIST, len as u8]),
+            _ => self.arena.extend_from_slice(&[LONG_LIST + 1, (len >> 8) as u8, len as u8]),
         }
     }
 
@@ -282,7 +297,7 @@ impl Hasher {
         let len = nibbles.len() / 2 + 1;
         self.start_list(usize::from(len > 1) + len + second_len);
         if len > 1 {
-            self.arena.push(0x80 + len as u8);
+            self.arena.push(STRING + len as u8);
         }
         hex_prefix(key, nibbles.start, nibbles.end, nibbles.end == 64, &mut self.arena);
     }
@@ -291,13 +306,13 @@ impl Hasher {
     #[inline(always)]
     fn refer(&mut self, child: Handle, mut at: usize) {
         if child.len >= 32 {
-            self.arena[at] = 0xa0;
+            self.arena[at] = HASH;
             at += 1;
         }
         let from = child.at as usize;
         match child.height.checked_sub(1) {
             Some(round) => {
-                self.rounds[usize::from(round)].nodes[child.index as usize].1 = at as u32
+                self.rounds[usize::from(round)].nodes[child.index as usize].hole = at as u32;
             }
             None => self.arena.copy_within(from..from + usize::from(child.len), at),
         }
@@ -315,7 +330,7 @@ impl Hasher {
             }
             let round = &mut self.rounds[usize::from(tallest)].nodes;
             (node.height, node.index) = (tallest + 1, round.len() as u32);
-            round.push((node, 0));
+            round.push(Unhashed { node, hole: 0 });
         }
         if let Some(nodes) = &mut self.nodes {
             nodes.push((Path::new(key, depth), node));

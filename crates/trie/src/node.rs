@@ -7,6 +7,20 @@ use alloy_rlp::{Header, PayloadView};
 
 use crate::{Account, Kind, Malformed, Path};
 
+/// The first byte of an RLP string or list of up to 55 bytes, less its length.
+pub(crate) const STRING: u8 = alloy_rlp::EMPTY_STRING_CODE;
+pub(crate) const LIST: u8 = alloy_rlp::EMPTY_LIST_CODE;
+
+/// The first byte of a longer one, whose length is in the next.
+pub(crate) const LONG_STRING: u8 = STRING + 56;
+pub(crate) const LONG_LIST: u8 = LIST + 56;
+
+/// The first byte of a hash.
+pub(crate) const HASH: u8 = STRING + 32;
+
+/// The first byte of a node of 31 bytes, the longest that its parent embeds.
+const LONGEST_EMBEDDED: u8 = LIST + 30;
+
 /// How a parent names a node: by its hash, or by its encoding if that is under 32 bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct NodeRef {
@@ -46,9 +60,9 @@ impl NodeRef {
 
     fn decode(item: &[u8]) -> Result<Option<Self>, Malformed> {
         match item {
-            [0x80] => Ok(None),
-            [0xa0, hash @ ..] => Ok(Some(Self::from_slice(hash))),
-            [0xc0..0xdf, ..] => Ok(Some(Self::from_slice(item))),
+            [STRING] => Ok(None),
+            [HASH, hash @ ..] => Ok(Some(Self::from_slice(hash))),
+            [LIST..=LONGEST_EMBEDDED, ..] => Ok(Some(Self::from_slice(item))),
             _ => Err(Malformed),
         }
     }
@@ -93,7 +107,7 @@ impl Node {
                     _ => Err(Malformed),
                 }
             }
-            [ref slots @ .., [0x80]] if slots.len() == 16 && path.depth() < 64 => {
+            [ref slots @ .., [STRING]] if slots.len() == 16 && path.depth() < 64 => {
                 let mut children = Vec::with_capacity(16);
                 for (nibble, slot) in (0..).zip(slots) {
                     children.extend(NodeRef::decode(slot)?.map(|node| (path.child(nibble), node)));

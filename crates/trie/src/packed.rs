@@ -7,6 +7,7 @@
 use alloy_primitives::B256;
 
 use crate::Kind;
+use crate::node::{LIST, LONG_LIST};
 
 /// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
 const MAX_SHARED: usize = 7;
@@ -81,8 +82,8 @@ impl Unpacker {
         key[8..].copy_from_slice(tail);
         let length = match (self.kind, tag & 0x1f, rest) {
             (Kind::Slot, length, _) => usize::from(length) + 1,
-            (Kind::Account, 0, [short @ 0xc0..0xf8, ..]) => usize::from(short - 0xc0) + 1,
-            (Kind::Account, 0, [0xf8, long, ..]) => usize::from(*long) + 2,
+            (Kind::Account, 0, [short @ LIST..LONG_LIST, ..]) => usize::from(short - LIST) + 1,
+            (Kind::Account, 0, [LONG_LIST, long, ..]) => usize::from(*long) + 2,
             _ => return Err(Malformed),
         };
         let (value, rest) = rest.split_at_checked(length).ok_or(Malformed)?;

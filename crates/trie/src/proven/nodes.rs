@@ -1,0 +1,115 @@
+//! Checking healed nodes, and the facts about leaves that follow from them.
+
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Map;
+
+use super::{Proven, ProvenRange};
+use crate::{EMPTY_ROOT, Forgery, Node, NodeRef, Path, Span, Tree, keccak_all};
+
+/// A node that has the hash which its parent, or a trusted root, gives for it.
+#[derive(Debug)]
+pub struct ProvenNode {
+    tree: Tree,
+    path: Path,
+    node: Node,
+}
+
+/// That a span holds one leaf, or none, as a [`ProvenNode`] shows.
+#[derive(Clone, Debug)]
+pub struct Fact {
+    tree: Tree,
+    span: Span,
+    leaf: Option<(B256, Vec<u8>)>,
+}
+
+impl ProvenNode {
+    /// Finds among `nodes` those that are `wanted`, by hash, since servers differ in how they leave
+    /// one out. An empty item stands for no node; any other that was not wanted is a forgery.
+    pub fn verify_all(
+        wanted: &[(Tree, Path, NodeRef)],
+        nodes: &[&[u8]],
+    ) -> Result<Vec<Self>, Forgery> {
+        let nodes: Vec<_> = nodes.iter().copied().filter(|node| !node.is_empty()).collect();
+        let mut by_hash: B256Map<_> =
+            keccak_all(&nodes).into_iter().zip(nodes.iter().map(|node| (*node, false))).collect();
+        let mut found = Vec::with_capacity(nodes.len());
+        for &(tree, path, node) in wanted {
+            if let Some((encoded, used)) = by_hash.get_mut(&node.hash()) {
+                *used = true;
+                found.push(Self { tree, path, node: Node::decode(tree.kind(), path, encoded)? });
+            }
+        }
+        if nodes.len() > wanted.len() {
+            return Err(Forgery::Surplus);
+        }
+        if by_hash.values().any(|(_, used)| !used) {
+            return Err(Forgery::Mismatch);
+        }
+        Ok(found)
+    }
+
+    /// The node's tree and path.
+    pub fn place(&self) -> (Tree, Path) {
+        (self.tree, self.path)
+    }
+
+    /// Its children. A leaf has none.
+    pub fn children(&self) -> &[(Path, NodeRef)] {
+        match &self.node {
+            Node::Inner(children) => children,
+            Node::Leaf(..) => &[],
+        }
+    }
+
+    /// What it says of the keys under its path that are under none of its children.
+    pub fn facts(&self) -> Vec<Fact> {
+        let mut spans = Vec::new();
+        let mut rest = Some(self.path.span());
+        for child in self.children().iter().map(|(path, _)| path.span()) {
+            spans.extend(rest.and_then(|rest| rest.before(&child.first)));
+            rest = rest.and_then(|rest| rest.after(&child.last));
+        }
+        let leaf = match &self.node {
+            Node::Leaf(key, value) => Some((*key, value.clone())),
+            Node::Inner(_) => None,
+        };
+        let fact = |span| Fact { tree: self.tree, span, leaf: leaf.clone() };
+        spans.into_iter().chain(rest).map(fact).collect()
+    }
+}
+
+impl Fact {
+    /// That a tree with this root has no leaves, if that is so.
+    pub fn empty_tree(tree: Tree, root: B256) -> Option<Self> {
+        (root == EMPTY_ROOT).then_some(Self { tree, span: Span::ALL, leaf: None })
+    }
+
+    /// The tree and keys that it speaks for.
+    pub fn place(&self) -> (Tree, Span) {
+        (self.tree, self.span)
+    }
+
+    /// The leaf there.
+    pub fn leaf(&self) -> Option<(&B256, &[u8])> {
+        self.leaf.as_ref().map(|(key, value)| (key, &value[..]))
+    }
+}
+
+impl Proven {
+    /// What healed nodes have shown. Of facts that overlap, one is kept.
+    pub fn from_facts(mut facts: Vec<Fact>) -> Self {
+        facts.sort_by_key(|fact| (fact.tree, fact.span));
+        facts.dedup_by(|next, kept| next.tree == kept.tree && next.span.overlaps(&kept.span));
+        let mut proven = Self::default();
+        for Fact { tree, span, leaf } in facts {
+            let leaves = proven.leaves_mut(tree);
+            let start = leaves.len();
+            if let Some((key, value)) = leaf {
+                leaves.push(key, &value);
+            }
+            let at = start..leaves.len();
+            proven.ranges.push(ProvenRange::new(tree, span, at));
+        }
+        proven
+    }
+}

@@ -1,0 +1,178 @@
+//! Checking ranges: of accounts, of storage, and of accounts that come with their storage.
+
+use std::ops::Range;
+
+use alloy_primitives::{B256, Bytes};
+
+use super::{Proven, ProvenRange};
+use crate::proof::Proof;
+use crate::{Account, EMPTY_ROOT, Forgery, Hashed, Hasher, Kind, Leaves, Parts, Span, Tree};
+
+/// Checks that `leaves` are the first leaves of `span` under `root`, with none left out.
+///
+/// Leaves past the span's end count toward the proof and are then ignored. Without a proof, the
+/// leaves must be the whole tree.
+pub fn verify_range(
+    tree: Tree,
+    root: B256,
+    span: Span,
+    leaves: Leaves,
+    proof: &[Bytes],
+) -> Result<Proven, Forgery> {
+    let range = check_range(tree, root, span, &leaves, 0..leaves.len(), proof)?;
+    let mut proven = Proven { ranges: vec![range], ..Proven::default() };
+    *proven.leaves_mut(tree) = leaves;
+    Ok(proven)
+}
+
+/// Checks a range of accounts, some of which come with their whole storage in place of its root.
+///
+/// `inline` gives the index of each such account and how many of `slots` are its own.
+pub fn verify_accounts(
+    root: B256,
+    span: Span,
+    accounts: &Leaves,
+    inline: &[(u32, u32)],
+    slots: Leaves,
+    proof: &[Bytes],
+) -> Result<Proven, Forgery> {
+    let trees = cut(&slots, inline.iter().map(|(_, count)| *count))?;
+    let hashed = hash_whole(&slots, &trees)?;
+    let mut pending = inline.iter().map(|(owner, _)| *owner).zip(trees).enumerate().peekable();
+    let mut whole = Leaves::with_capacity(accounts.bytes() + inline.len() * 64);
+    let mut storage = Vec::with_capacity(inline.len());
+    for (index, (key, slim)) in (0..).zip(accounts.iter()) {
+        let Some((tree, (_, at))) = pending.next_if(|(_, (owner, _))| *owner == index) else {
+            whole.push(*key, slim);
+            continue;
+        };
+        let account = Account::from_slim(slim)?;
+        if account.storage_root != EMPTY_ROOT || at.is_empty() {
+            return Err(Forgery::Malformed);
+        }
+        whole.push(*key, &Account { storage_root: hashed.root(tree), ..account }.slim());
+        if span.contains(key) {
+            let range = ProvenRange::new(Tree::Storage(*key), Span::ALL, at);
+            storage.push(range.hashed(slots.keys(), &hashed, tree));
+        }
+    }
+    if pending.next().is_some() {
+        return Err(Forgery::Surplus);
+    }
+    let mut proven = verify_range(Tree::Accounts, root, span, whole, proof)?;
+    proven.ranges.extend(storage);
+    Ok(Proven { slots, ..proven })
+}
+
+/// Checks the storage of the first of `trees`, each an account's key and storage root, ascending.
+///
+/// `span` bounds the first tree and `proof` belongs to the last one sent. Returns the trees that
+/// hold, and the accounts of those that do not: whether that is a lie depends on whether the
+/// storage root is known to be the account's at the root that the peer was asked for.
+pub fn verify_storage(
+    trees: &[(B256, B256)],
+    span: Span,
+    slots: Leaves,
+    counts: &[u32],
+    proof: &[Bytes],
+) -> Result<(Proven, Vec<B256>), Forgery> {
+    // A proof alone speaks for the first tree: it has no slots in the span.
+    let counts = if counts.is_empty() && !proof.is_empty() { &[0] } else { counts };
+    if counts.len() > trees.len() || !trees.is_sorted_by(|a, b| a.0 < b.0) {
+        return Err(Forgery::Surplus);
+    }
+    let mut whole = cut(&slots, counts.iter().copied())?;
+    let partial = whole.pop_if(|_| !proof.is_empty() || counts.len() == 1);
+    let hashed = hash_whole(&slots, &whole)?;
+    let (mut ranges, mut failed) = (Vec::with_capacity(counts.len()), Vec::new());
+    for (index, (at, &(account, root))) in whole.into_iter().zip(trees).enumerate() {
+        let tree = Tree::Storage(account);
+        if hashed.root(index) != root {
+            failed.push(account);
+        } else if index == 0 && span != Span::ALL {
+            ranges.push(check_range(tree, root, span, &slots, at, &[])?);
+        } else {
+            let range = ProvenRange::new(tree, Span::ALL, at);
+            ranges.push(range.hashed(slots.keys(), &hashed, index));
+        }
+    }
+    if let Some(at) = partial {
+        let (account, root) = trees[counts.len() - 1];
+        let span = if counts.len() == 1 { span } else { Span::ALL };
+        match check_range(Tree::Storage(account), root, span, &slots, at, proof) {
+            Ok(range) => ranges.push(range),
+            Err(Forgery::Mismatch | Forgery::Incomplete) => failed.push(account),
+            Err(forgery) => return Err(forgery),
+        }
+    }
+    Ok((Proven { slots, ranges, ..Proven::default() }, failed))
+}
+
+/// The indexes of each tree in a list of several.
+fn cut(
+    slots: &Leaves,
+    counts: impl ExactSizeIterator<Item = u32>,
+) -> Result<Vec<Range<usize>>, Forgery> {
+    let mut end = 0;
+    let mut trees = Vec::with_capacity(counts.len());
+    for count in counts {
+        let start = end;
+        end += count as usize;
+        trees.push(start..end);
+    }
+    if end == slots.len() { Ok(trees) } else { Err(Forgery::Surplus) }
+}
+
+/// Hashes together trees that were sent whole.
+fn hash_whole(slots: &Leaves, trees: &[Range<usize>]) -> Result<Hashed, Forgery> {
+    let mut hasher = Hasher::with_capacity(trees.last().map_or(0, |at| at.end));
+    for at in trees {
+        let parts = Parts { at: at.clone(), ..Parts::of(Kind::Slot, slots) };
+        check_form(&parts)?;
+        hasher.add(parts, 0);
+    }
+    Ok(hasher.finish())
+}
+
+/// Checks what the hasher relies on: that keys ascend, and that values are well formed.
+fn check_form(Parts { kind, leaves, at, .. }: &Parts<'_>) -> Result<(), Forgery> {
+    if !leaves.keys()[at.clone()].is_sorted_by(crate::path::precedes) {
+        return Err(Forgery::Disorder);
+    }
+    let admitted = at.clone().all(|index| kind.admits(leaves.value(index)));
+    if admitted { Ok(()) } else { Err(Forgery::Malformed) }
+}
+
+/// Builds a tree from the leaves `at` and what `proof` shows beside them. It must have `root`.
+fn check_range(
+    tree: Tree,
+    root: B256,
+    asked: Span,
+    leaves: &Leaves,
+    at: Range<usize>,
+    proof: &[Bytes],
+) -> Result<ProvenRange, Forgery> {
+    let parts = Parts { at: at.clone(), ..Parts::of(tree.kind(), leaves) };
+    check_form(&parts)?;
+    let keys = &leaves.keys()[at.clone()];
+    if asked.first > asked.last || keys.first().is_some_and(|first| *first < asked.first) {
+        return Err(Forgery::Disorder);
+    }
+    let claimed = Span { first: asked.first, last: *keys.last().unwrap_or(&asked.last) };
+    let outside = Proof::new(tree.kind(), proof).outside(root, &claimed)?;
+    // A leaf outside the span can sit on a path that leads into it, and then nothing else can.
+    let mut ends = [keys.first(), keys.last()].into_iter().flatten();
+    if ends.any(|key| outside.subtrees.iter().any(|tree| tree.path.covers(key))) {
+        return Err(Forgery::Mismatch);
+    }
+    let mut hasher = Hasher::with_capacity(keys.len());
+    hasher.add(Parts { subtrees: &outside.subtrees, ..parts }, 0);
+    let hashed = hasher.finish();
+    if hashed.root(0) != root {
+        return Err(Forgery::Mismatch);
+    }
+    let last = if outside.more { claimed.last.min(asked.last) } else { asked.last };
+    let span = Span { last, ..asked };
+    let at = at.start..at.start + keys.partition_point(|key| *key <= span.last);
+    Ok(ProvenRange::new(tree, span, at).hashed(leaves.keys(), &hashed, 0))
+}
