@@ -38,10 +38,16 @@ impl Store {
     /// Checks everything under the head's root. `progress` is told the share done, from 0 to 1.
     pub fn audit(&self, progress: impl Fn(f64) + Sync) -> Result<Audit> {
         let header = self.head().ok_or(Error::NotWhole(self.root()))?;
-        let (accounts, slots, done, codes) = Default::default();
-        let (view, reader) = (&self.view, &self.reader);
-        let auditor = Auditor { view, reader, progress: &progress, accounts, slots, done, codes };
-        auditor.trees(&mut view.cursor(), &[(Tree::Accounts, header.root)])?;
+        let auditor = Auditor {
+            view: &self.view,
+            reader: &self.reader,
+            progress: &progress,
+            accounts: AtomicU64::new(0),
+            slots: AtomicU64::new(0),
+            done: Mutex::new(0.0),
+            codes: Mutex::default(),
+        };
+        auditor.trees(&mut self.view.cursor(), &[(Tree::Accounts, header.root)])?;
         progress(1.0);
         Ok(Audit {
             header,
@@ -74,6 +80,7 @@ impl Auditor<'_> {
         self.small(cursor, &small)
     }
 
+    /// Checks that a kept branch is `node`, that no leaf lies between its children, and then those.
     fn branch(
         &self,
         cursor: &mut Cursor<'_>,
@@ -134,6 +141,7 @@ impl Auditor<'_> {
         Ok(())
     }
 
+    /// Checks the storage and code that `accounts` name.
     fn named_by(&self, accounts: &Leaves) -> Result<()> {
         let (mut cursor, mut trees) = (self.view.cursor(), Vec::new());
         for (key, slim) in accounts.iter() {

@@ -10,8 +10,8 @@ use larkspur_chain::{AccountState, Block, TrustedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Tree};
 
 use crate::changes::Changes;
-use crate::ingest::Touched;
 use crate::keys::Position;
+use crate::plan::Touched;
 use crate::rehash::{Patch, in_chunks, rehash};
 use crate::{Batch, Error, Result, Store};
 
@@ -53,13 +53,14 @@ impl Store {
             let new_root = roots.get(&Tree::Storage(key)).copied();
             let local_root = new_root.or(old_root.filter(|_| !wiped)).unwrap_or(EMPTY_ROOT);
             let mut touched = Touched::gone(local_root);
-            let slim = state.map_or(Vec::new(), |AccountState { nonce, balance, code_hash }| {
+            let mut slim = Vec::new();
+            if let Some(AccountState { nonce, balance, code_hash }) = state {
                 // The root of storage that is only partly here cannot be computed.
                 let owed = debt.filter(|debt| debt.owes_storage() && !wiped);
                 let storage_root = owed.map_or(local_root, |debt| debt.storage_root);
                 (touched.storage_root, touched.code_hash) = (storage_root, code_hash);
-                Account { nonce, balance, storage_root, code_hash }.slim()
-            });
+                slim = Account { nonce, balance, storage_root, code_hash }.slim();
+            }
             patch.set(key, &slim);
             changes.leaves.insert(Position { tree: Tree::Accounts, key }, slim);
             if debt.is_some() || touched.code_hash != EMPTY_CODE {

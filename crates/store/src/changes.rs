@@ -33,18 +33,20 @@ pub(crate) struct BranchChange {
 const TREE: u8 = 0xfe;
 const WIPE: u8 = 0xff;
 
+/// Room for a leaf in a record: its key, its value, and often its tree.
+const LEAF_RECORD_BYTES: usize = 100;
+
 impl Changes {
     /// Drops an account's storage, changes to it so far included.
     pub(crate) fn wipe(&mut self, account: B256) {
         let (first, last) = Position::ends(Tree::Storage(account), Span::ALL);
-        let gone: Vec<_> = self.leaves.range(first..=last).map(|(at, _)| *at).collect();
-        gone.iter().for_each(|at| drop(self.leaves.remove(at)));
+        self.leaves.extract_if(first..=last, |_, _| true).for_each(drop);
         self.wipes.insert(account);
     }
 
     /// Its record in the log. Branches are left out: they follow from the leaves.
     pub(crate) fn to_record(&self) -> Vec<u8> {
-        let mut record = Vec::with_capacity(self.leaves.len() * 100);
+        let mut record = Vec::with_capacity(self.leaves.len() * LEAF_RECORD_BYTES);
         for account in &self.wipes {
             record.push(WIPE);
             record.extend_from_slice(&account.0);

@@ -110,6 +110,7 @@ impl Cursor<'_> {
             self.pages.seek(start)?;
             self.deltas.seek(start)?;
         }
+        // Each turn shows the pages' leaves up to the next changed one, and then that leaf's newest value.
         loop {
             let inside = |at: &&Position| at.tree == tree && !precedes(&end.key, &at.key);
             let delta = self.deltas.position().filter(|_| on_disk).filter(inside).copied();
@@ -143,7 +144,10 @@ impl Cursor<'_> {
     /// The value of a leaf.
     pub fn get(&mut self, tree: Tree, key: &B256) -> Result<Option<Vec<u8>>> {
         let mut found = None;
-        self.scan_span(tree, Span::only(*key), |_, value| found.replace(value.to_vec()).is_some())?;
+        self.scan_span(tree, Span::only(*key), |_, value| {
+            found = Some(value.to_vec());
+            false
+        })?;
         Ok(found)
     }
 
@@ -154,13 +158,14 @@ impl Cursor<'_> {
 
     /// Appends the leaves in `span` to `leaves`.
     pub(crate) fn read(&mut self, tree: Tree, span: Span, leaves: &mut Leaves) -> Result<()> {
-        let keep = |key: &B256, value: &[u8]| {
+        self.scan_span(tree, span, |key, value| {
             leaves.push(*key, value);
             true
-        };
-        self.scan_span(tree, span, keep).map(drop)
+        })?;
+        Ok(())
     }
 
+    /// Moves to the first recent leaf at or after `to`, which is none past the very last position.
     fn seek_recent(&mut self, to: Option<Position>) {
         let at_hand = self.recent_floor.is_some_and(|floor| Some(floor) <= to)
             && self.recent.as_ref().is_none_or(|leaf| to <= Some(leaf.at));

@@ -79,8 +79,11 @@ impl Debts {
         if let Some(code) = self.open.remove(&account).and_then(|old| old.code) {
             self.waiting.remove(&(code, account));
         }
-        self.waiting.extend(debt.as_ref().and_then(|debt| debt.code).map(|code| (code, account)));
-        self.open.extend(debt.map(|debt| (account, debt)));
+        let Some(debt) = debt else { return };
+        if let Some(code) = debt.code {
+            self.waiting.insert((code, account));
+        }
+        self.open.insert(account, debt);
     }
 
     /// The accounts whose debts name `code`.

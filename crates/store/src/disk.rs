@@ -1,4 +1,4 @@
-//! What the store needs of a key-value engine: order, checksums, snapshots and atomic batches.
+//! What the store needs of a key-value database: order, checksums, snapshots and atomic batches.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -47,7 +47,7 @@ pub enum Op {
 /// Steps that take effect in order, and all or none.
 pub type Batch = Vec<Op>;
 
-/// A key-value engine. Every read is checksummed.
+/// A key-value database. Every read is checksummed.
 ///
 /// After a crash it has all batches up to some point no earlier than the last [`Disk::checkpoint`],
 /// and after those every batch given to [`Disk::write_durably`].
@@ -93,7 +93,7 @@ pub trait Iter {
 }
 
 /// Up to this many keys are removed one by one. Removing a range is one step however much it
-/// covers, but slows every read until the engine has compacted it away.
+/// covers, but slows every read until the database has compacted it away.
 pub(crate) const POINT_DELETES: usize = 64;
 
 impl dyn Snapshot + '_ {

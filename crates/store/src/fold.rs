@@ -38,12 +38,14 @@ impl Store {
 
     /// Durably gives up every held root, so that changes can go straight to the disk.
     pub(crate) fn let_go(&mut self) -> Result<()> {
+        // The views are freed after the lock is, so that readers do not wait for that.
         let held = std::mem::take(&mut self.reader.published.write().held);
         drop(held);
         self.meta.head = None;
         self.fold()
     }
 
+    /// Moves all logged changes to the disk, and empties the log.
     fn fold(&mut self) -> Result<()> {
         let (view, mut batch) = (self.view.clone(), Batch::new());
         let wipes: Vec<B256> = view.recent.wipes.read().keys().copied().collect();
@@ -61,7 +63,9 @@ impl Store {
             let wiped = view.recent.wiped(at.tree, view.version);
             if let Some((_, value)) = history.between(wiped, view.version).next() {
                 batch.push(Op::Put(Column::Deltas, at.to_bytes(), value.to_vec()));
-                samples.extend((index % SAMPLE == 0).then_some(*at));
+                if index % SAMPLE == 0 {
+                    samples.push(*at);
+                }
             }
         }
         fold_branches(&view, &mut batch)?;
@@ -79,17 +83,18 @@ impl Store {
 fn fold_branches(view: &View, batch: &mut Batch) -> Result<()> {
     let branches = view.recent.branches.read();
     let mut branches: Vec<_> = branches.iter().collect();
-    // The engine takes keys fastest in order.
+    // The database takes keys fastest in order.
     branches.sort_unstable_by_key(|(key, _)| *key);
     for (key, history) in branches {
         let wiped = view.recent.wiped(take_tree(&mut &key[..])?, view.version);
         let patches: Vec<_> = history.between(wiped, view.version).collect();
         let patch = Branch::overlay(patches.iter().rev().map(|(_, patch)| *patch))?;
-        batch.push(match Branch::count(&patch)? {
-            (0, _) => continue,
-            (..=PATCH_CHILDREN, _) => Op::Patch(key.to_vec(), patch),
-            (16, 0) => Op::Delete(Column::Branches, key.to_vec()),
-            (16, _) => Op::Put(Column::Branches, key.to_vec(), patch),
+        let (changed, present) = Branch::count(&patch)?;
+        batch.push(match changed {
+            0 => continue,
+            1..=PATCH_CHILDREN => Op::Patch(key.to_vec(), patch),
+            16 if present == 0 => Op::Delete(Column::Branches, key.to_vec()),
+            16 => Op::Put(Column::Branches, key.to_vec(), patch),
             _ => {
                 let old = view.snapshot.get(Column::Branches, key)?;
                 let whole = Branch::overlay(old.iter().chain([&patch]).map(Vec::as_slice))?;
@@ -142,10 +147,10 @@ fn rewrite_crowded(
         if bytes < page_bytes / 2 {
             continue;
         }
-        for (page, at) in
-            page.iter().flat_map(|(page, ..)| (0..page.len()).map(move |at| (page, at)))
-        {
-            leaves.entry(page.position(at)).or_insert_with(|| page.value(at).to_vec());
+        if let Some((page, ..)) = page {
+            for at in 0..page.len() {
+                leaves.entry(page.position(at)).or_insert_with(|| page.value(at).to_vec());
+            }
         }
         rewriter.clear((first, last))?;
         for (at, value) in leaves.iter().filter(|(_, value)| !value.is_empty()) {

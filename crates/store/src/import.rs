@@ -6,12 +6,16 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_trie::{Account, EMPTY_ROOT, Kind, Leaves, Span, Tree};
 
 use crate::changes::BranchChange;
+use crate::keys::Position;
 use crate::pages::PageBuilder;
 use crate::rehash::{Patch, rehash};
 use crate::{Batch, Debt, Error, Gaps, Result, Store};
 
 /// How much is gathered before it is hashed and written.
 const BATCH_BYTES: usize = 4 << 20;
+
+/// About what an account takes in a page.
+const ACCOUNT_BYTES: usize = 56;
 
 /// A bulk load into an empty store. Accounts come in ascending order, each after its slots.
 #[derive(Debug)]
@@ -23,8 +27,9 @@ pub struct Import<'a> {
     accounts: Vec<(B256, Account, bool)>,
     /// The tree that the last batch ended in, and its root so far.
     unfinished: Option<(Tree, B256)>,
-    /// The last account, and the last slot of the one after it.
-    last: (Option<B256>, Option<(B256, B256)>),
+    last_account: Option<B256>,
+    /// The last slot of the account after that one.
+    last_slot: Option<Position>,
     codes: Batch,
     bytes: usize,
 }
@@ -32,22 +37,31 @@ pub struct Import<'a> {
 impl Store {
     /// Starts a bulk load. The store must be empty.
     pub fn import(&mut self) -> Import<'_> {
-        let (storage, accounts, last, codes) = Default::default();
-        Import { store: self, storage, accounts, unfinished: None, last, codes, bytes: 0 }
+        Import {
+            store: self,
+            storage: Vec::new(),
+            accounts: Vec::new(),
+            unfinished: None,
+            last_account: None,
+            last_slot: None,
+            codes: Batch::new(),
+            bytes: 0,
+        }
     }
 }
 
 impl Import<'_> {
     /// Adds a slot of the next account. Its value has no leading zeros, and so is not zero.
     pub fn slot(&mut self, account: B256, key: B256, value: &[u8]) -> Result<()> {
-        let ascends = self
-            .last
-            .1
-            .map_or(self.last.0 < Some(account), |(of, last)| of == account && last < key);
+        let tree = Tree::Storage(account);
+        let ascends = match self.last_slot {
+            Some(last) => last.tree == tree && last.key < key,
+            None => self.last_account < Some(account),
+        };
         require(ascends && Kind::Slot.admits(value))?;
-        self.last.1 = Some((account, key));
-        Patch::of(Tree::Storage(account), &mut self.storage).leaves.push(key, value);
-        self.added(32 + value.len())
+        self.last_slot = Some(Position { tree, key });
+        Patch::of(tree, &mut self.storage).leaves.push(key, value);
+        self.added(key.len() + value.len())
     }
 
     /// Adds an account, whose storage is the slots added since the account before it.
@@ -68,7 +82,7 @@ impl Import<'_> {
 
     /// Makes it all durable, and returns the root.
     pub fn finish(mut self) -> Result<B256> {
-        require(self.last.1.is_none())?;
+        require(self.last_slot.is_none())?;
         self.store.meta.gaps = Gaps::default();
         self.write()?;
         self.store.reader.checkpoint()?;
@@ -77,13 +91,14 @@ impl Import<'_> {
 
     /// Adds an account. If it `keeps_root`, slots that do not give its storage root are a debt.
     pub(crate) fn push(&mut self, key: B256, account: Account, keeps_root: bool) -> Result<()> {
-        require(self.last.0 < Some(key) && self.last.1.is_none_or(|(of, _)| of == key))?;
-        if self.last.0.is_none() && self.store.root() != EMPTY_ROOT {
+        let owns_slots = self.last_slot.is_none_or(|last| last.tree == Tree::Storage(key));
+        require(self.last_account < Some(key) && owns_slots)?;
+        if self.last_account.is_none() && self.store.root() != EMPTY_ROOT {
             return Err(Error::Io("only an empty store can be loaded".into()));
         }
-        self.last = (Some(key), None);
+        (self.last_account, self.last_slot) = (Some(key), None);
         self.accounts.push((key, account, keeps_root));
-        self.added(56)
+        self.added(ACCOUNT_BYTES)
     }
 
     /// How many of the accounts written so far are debts.

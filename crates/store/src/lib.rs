@@ -29,6 +29,7 @@ mod keys;
 mod meta;
 mod nodes;
 mod pages;
+mod plan;
 mod reader;
 mod recent;
 mod rehash;

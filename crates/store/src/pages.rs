@@ -1,7 +1,7 @@
 //! Pages: runs of packed leaves, a few kilobytes each, stored under the position of their last.
 //!
 //! Pages never overlap. They are cut by size and not by subtree, so one page holds a slice of a
-//! giant tree or dozens of tiny ones, and every record is worth what the engine charges for it.
+//! giant tree or dozens of tiny ones, and every record is worth what the database charges for it.
 //! A page is a list of runs: a tree, a count of two bytes, and that many packed leaves.
 
 use alloy_primitives::B256;
@@ -10,6 +10,9 @@ use larkspur_trie::{Malformed, Packer, Tree, Unpacker, precedes};
 use crate::keys::{Position, put_tree, take_tree};
 use crate::{Batch, Column, Iter, Op, Result, Snapshot};
 
+/// Room for the leaf that ends a page, and for the start of its run.
+const OVERRUN_BYTES: usize = 256;
+
 /// A decoded page, or no page if it is empty.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Page {
@@ -17,6 +20,7 @@ pub(crate) struct Page {
     /// Each tree, and the index after its last leaf.
     runs: Vec<(Tree, usize)>,
     keys: Vec<B256>,
+    /// Where each value starts and ends in `bytes`.
     values: Vec<(u32, u32)>,
 }
 
@@ -129,7 +133,9 @@ impl<'a> PageCursor<'a> {
             let run = self.page.runs.partition_point(|(_, end)| *end <= self.at);
             let Some(&(of, end)) = self.page.runs.get(run) else {
                 self.floor = None;
-                self.iter.as_mut().map_or(Ok(()), |iter| iter.next())?;
+                if let Some(iter) = &mut self.iter {
+                    iter.next()?;
+                }
                 self.load(last.next())?;
                 continue;
             };
@@ -166,6 +172,7 @@ pub(crate) struct PageBuilder {
     run: Option<Run>,
 }
 
+/// The leaves of one tree in the unfinished page.
 #[derive(Debug)]
 struct Run {
     last: Position,
@@ -189,7 +196,8 @@ impl PageBuilder {
         let run = match &mut self.run {
             Some(run) if run.last.tree == *tree => run,
             run => {
-                self.bytes.reserve((self.page_bytes + 256).saturating_sub(self.bytes.len()));
+                self.bytes
+                    .reserve((self.page_bytes + OVERRUN_BYTES).saturating_sub(self.bytes.len()));
                 put_tree(*tree, &mut self.bytes);
                 let count_at = self.bytes.len();
                 self.bytes.extend([0, 0]);

@@ -19,6 +19,9 @@ pub(crate) type Version = u32;
 /// About what an entry of a map costs beside its history.
 const ENTRY_BYTES: usize = 110;
 
+/// What follows each value in a history: its length and its version.
+const TRAILER_BYTES: usize = size_of::<u16>() + size_of::<Version>();
+
 /// Every change since the disk was last brought up to date.
 #[derive(Debug, Default)]
 pub(crate) struct Recent {
@@ -48,9 +51,10 @@ impl Recent {
 
     /// The version that last wiped `tree`, as of `version`. Zero if the disk's part still counts.
     pub(crate) fn wiped(&self, tree: Tree, version: Version) -> Version {
-        let (Tree::Storage(account), 1..) = (tree, version) else { return 0 };
+        let Some(account) = tree.account().filter(|_| version > 0) else { return 0 };
         let wipes = self.wipes.read();
-        wipes.get(&account).and_then(|wipes| wipes.between(0, version).next()).map_or(0, |v| v.0)
+        let last = wipes.get(&account).and_then(|wipes| wipes.between(0, version).next());
+        last.map_or(0, |(wiped, _)| wiped)
     }
 
     /// The first leaf at or after `from` that any version changes, and its last change as of
@@ -99,12 +103,12 @@ impl History {
     fn push(&mut self, version: Version, value: &[u8]) -> usize {
         let entry = if self.0.is_empty() { ENTRY_BYTES } else { 0 };
         let mut bytes = std::mem::take(&mut self.0).into_vec();
-        bytes.reserve_exact(value.len() + 6);
+        bytes.reserve_exact(value.len() + TRAILER_BYTES);
         bytes.extend_from_slice(value);
         bytes.extend((value.len() as u16).to_le_bytes());
         bytes.extend(version.to_le_bytes());
         self.0 = bytes.into_boxed_slice();
-        entry + value.len() + 6
+        entry + value.len() + TRAILER_BYTES
     }
 
     /// The values of versions `since..=until`, newest first.

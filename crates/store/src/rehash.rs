@@ -26,6 +26,9 @@ const CHUNK: usize = 128;
 /// then stays near a megabyte, within the processor's cache, however large the change.
 const DIVIDE_SPANS: usize = 256;
 
+/// Room for a typical small subtree's leaves.
+const SMALL_SUBTREE_BYTES: usize = 2048;
+
 /// A change to one tree: all old leaves in `spans` go, and `leaves` and `subtrees` come.
 /// Every list ascends, and what comes lies inside the spans.
 #[derive(Debug)]
@@ -42,8 +45,14 @@ pub(crate) struct Patch {
 
 impl Patch {
     pub(crate) fn new(tree: Tree) -> Self {
-        let (spans, leaves, subtrees, branches) = Default::default();
-        Self { tree, from_nothing: false, spans, leaves, subtrees, branches }
+        Self {
+            tree,
+            from_nothing: false,
+            spans: Vec::new(),
+            leaves: Leaves::default(),
+            subtrees: Vec::new(),
+            branches: Vec::new(),
+        }
     }
 
     /// The last of `patches` if it is for `tree`, or else a new one.
@@ -113,9 +122,10 @@ pub(crate) fn in_chunks<T: Sync, R: Send>(
     parallel: bool,
     work: impl Fn(&[T]) -> Result<R> + Sync + Send,
 ) -> Result<Vec<R>> {
-    match parallel {
-        true => items.par_chunks(CHUNK).map(work).collect(),
-        false => items.chunks(CHUNK).map(work).collect(),
+    if parallel {
+        items.par_chunks(CHUNK).map(work).collect()
+    } else {
+        items.chunks(CHUNK).map(work).collect()
     }
 }
 
@@ -126,6 +136,7 @@ struct Rehashed {
     changes: Vec<BranchChange>,
 }
 
+/// Rehashes several trees with one hasher, so that small ones fill its lanes.
 fn rehash_together(view: &View, patches: &[Patch], parallel: bool) -> Result<Vec<Rehashed>> {
     let (mut cursor, mut hasher) = (view.cursor(), Hasher::default());
     let mut added = Vec::with_capacity(patches.len());
@@ -149,11 +160,14 @@ struct Added {
 }
 
 impl Added {
+    /// All changes to kept branches, now that the `new` ones are known.
     fn finish(mut self, tree: Tree, new: impl Iterator<Item = Branch>) -> Vec<BranchChange> {
         for branch in new {
             let old = self.replaced.remove(&branch.path);
             let mask = old.map_or(Branch::ALL, |old| old.differences(&branch));
-            self.changes.extend((mask != 0).then(|| BranchChange::new(tree, &branch, mask)));
+            if mask != 0 {
+                self.changes.push(BranchChange::new(tree, &branch, mask));
+            }
         }
         let gone = |path| BranchChange::new(tree, &Branch::empty(path), Branch::ALL);
         self.changes.extend(self.replaced.into_keys().map(gone));
@@ -185,7 +199,8 @@ fn add(
             }
             None => old.gather(cursor.view, patch.tree, top, &patch.spans)?,
         },
-        None => old.small.extend((!patch.from_nothing).then_some(Path::ROOT)),
+        None if patch.from_nothing => {}
+        None => old.small.push(Path::ROOT),
     }
     let leaves = merge(cursor, patch, &old.small, leaves)?;
     old.subtrees.extend(&patch.subtrees);
@@ -213,9 +228,10 @@ fn divide(view: &View, patch: &Patch, top: &Branch, parallel: bool) -> Result<Op
         let child = hashed.subtree(0, child.path).filter(|child| child.kept);
         Ok(child.map(|child| (child, added.finish(patch.tree, hashed.branches(0)))))
     };
-    match parallel {
-        true => children.par_iter().map(rehash_child).collect(),
-        false => children.iter().map(rehash_child).collect(),
+    if parallel {
+        children.par_iter().map(rehash_child).collect()
+    } else {
+        children.iter().map(rehash_child).collect()
     }
 }
 
@@ -237,6 +253,7 @@ struct Old {
 }
 
 impl Old {
+    /// Sorts what is under `branch` by whether `spans` touch it.
     fn gather(&mut self, view: &View, tree: Tree, branch: Branch, spans: &[Span]) -> Result<()> {
         let (subtrees_before, small_before) = (self.subtrees.len(), self.small.len());
         for child in branch.subtrees() {
@@ -265,7 +282,7 @@ impl Old {
 
 /// The leaves under `paths` that the patch does not drop, with `new` among them.
 fn merge(cursor: &mut Cursor<'_>, patch: &Patch, paths: &[Path], new: &Leaves) -> Result<Leaves> {
-    let mut merged = Leaves::with_capacity(new.bytes() + paths.len() * 2048);
+    let mut merged = Leaves::with_capacity(new.bytes() + paths.len() * SMALL_SUBTREE_BYTES);
     let mut new = new.iter().peekable();
     for keys in paths.iter().map(Path::span) {
         let mut spans = overlapping(&patch.spans, keys).iter().peekable();

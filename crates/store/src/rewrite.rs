@@ -103,7 +103,10 @@ impl<'a> Rewriter<'a> {
         for at in *next..page.len() {
             let position = page.position(at);
             match cleared {
-                Some((_, last)) if position > last => return *next = at,
+                Some((_, last)) if position > last => {
+                    *next = at;
+                    return;
+                }
                 Some((first, _)) if position >= first => {}
                 _ => self.out.push(&position.tree, &position.key, page.value(at), self.batch),
             }

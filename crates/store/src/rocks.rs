@@ -1,4 +1,4 @@
-//! The [`Disk`] on RocksDB. Nothing else knows that engine.
+//! The [`Disk`] on RocksDB. Nothing else knows that database.
 //!
 //! Bulk writes skip its log and become durable by an atomic flush of all columns, and pages and
 //! code live in blob files, which compaction leaves alone. So downloaded data is written once.
@@ -44,6 +44,12 @@ const SCATTERED_SETTINGS: &str = "compaction_style=kCompactionStyleUniversal; \
 /// live pages too, so it must not run during a download, or for a few replaced pages.
 const GARBAGE_SHARE: f64 = 0.3;
 
+/// Room for what RocksDB adds to each step of a batch: a tag, a column and two lengths.
+const STEP_BYTES: usize = 12;
+
+/// With this many bits a key, a filter spares 99% of the reads for keys that are not there.
+const FILTER_BITS: f64 = 10.0;
+
 /// A RocksDB database.
 #[derive(Debug)]
 pub struct Rocks(Arc<DB>);
@@ -62,8 +68,10 @@ impl Rocks {
 
     fn apply(&self, batch: Batch, durably: bool) -> Result<()> {
         let size = |op: &Op| match op {
-            Op::Put(_, a, b) | Op::Patch(a, b) | Op::DeleteRange(_, a, b) => a.len() + b.len() + 12,
-            Op::Delete(_, key) => key.len() + 12,
+            Op::Put(_, a, b) | Op::Patch(a, b) | Op::DeleteRange(_, a, b) => {
+                a.len() + b.len() + STEP_BYTES
+            }
+            Op::Delete(_, key) => key.len() + STEP_BYTES,
         };
         let mut steps = WriteBatch::with_capacity_bytes(batch.iter().map(size).sum());
         let handles = Column::ALL.map(|column| handle(&self.0, column));
@@ -89,6 +97,7 @@ impl Rocks {
         self.0.property_int_value_cf(handle(&self.0, column), name).ok().flatten().unwrap_or(0)
     }
 
+    /// Turns the collection of dead pages on or off, as [`GARBAGE_SHARE`] says.
     fn steer_garbage_collection(&self) -> Result<()> {
         let all = self.property(Column::Pages, "rocksdb.live-blob-file-size");
         let dead = self.property(Column::Pages, "rocksdb.live-blob-file-garbage-size");
@@ -103,7 +112,16 @@ impl Rocks {
 }
 
 fn name(column: Column) -> &'static str {
-    ["default", "pages", "deltas", "branches", "code", "debts", "log"][column as usize]
+    match column {
+        // RocksDB always has a column of this name.
+        Column::Meta => "default",
+        Column::Pages => "pages",
+        Column::Deltas => "deltas",
+        Column::Branches => "branches",
+        Column::Code => "code",
+        Column::Debts => "debts",
+        Column::Log => "log",
+    }
 }
 
 fn handle(db: &DB, column: Column) -> &ColumnFamily {
@@ -129,7 +147,7 @@ fn column_options(column: Column, cache: &Cache) -> Result<Options> {
     let mut tables = BlockBasedOptions::default();
     tables.set_block_cache(cache);
     if matches!(column, Column::Branches | Column::Code) {
-        tables.set_bloom_filter(10.0, false);
+        tables.set_bloom_filter(FILTER_BITS, false);
     }
     options.set_block_based_table_factory(&tables);
     Ok(options)

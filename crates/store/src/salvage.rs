@@ -15,6 +15,12 @@ use crate::{Column, Cursor, Disk, Error, Result, Store, View};
 /// download can have open.
 const MOST_DEBTS: usize = 200_000;
 
+/// The first step over damage, as a share of all keys: about one page of ten billion leaves.
+const FIRST_STEP: f64 = 1e-8;
+
+/// Each step that lands in damage again is this many times longer, so 15 cross the whole tree.
+const STEP_GROWTH: f64 = 4.0;
+
 impl Store {
     /// Fills this empty store with all that can be read from a damaged one.
     /// Gives up, and returns false, as soon as `go_on` does.
@@ -71,8 +77,6 @@ fn copy(
 /// Has `read` go through all keys. Where it meets damage, it is started again after the key that it
 /// reached, by steps that grow until one clears the damage.
 fn around_damage(mut read: impl FnMut(Span, &mut Option<B256>) -> Result<()>) -> Result<()> {
-    /// About one page of a tree of ten billion leaves.
-    const FIRST_STEP: f64 = 1e-8;
     let (mut rest, mut step) = (Some(Span::ALL), FIRST_STEP);
     while let Some(span) = rest {
         let mut reached = None;
@@ -80,7 +84,7 @@ fn around_damage(mut read: impl FnMut(Span, &mut Option<B256>) -> Result<()>) ->
             Err(Error::Damaged(_)) => {}
             done => return done,
         }
-        step = if reached.is_some() { FIRST_STEP } else { step * 4.0 };
+        step = if reached.is_some() { FIRST_STEP } else { step * STEP_GROWTH };
         rest = reached.map_or(Some(span), |key| span.after(&key));
         rest = rest.and_then(|rest| rest.after(&rest.cut(step).last));
     }

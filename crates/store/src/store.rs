@@ -36,7 +36,7 @@ pub struct Options {
     /// The memory that logged changes may take before they are folded, however few they are.
     /// A heal that needs more gives up the held roots.
     pub fold_bytes: usize,
-    /// The size of the engine's cache.
+    /// The size of the database's cache.
     pub cache_bytes: usize,
 }
 
@@ -45,7 +45,7 @@ impl Default for Options {
         Self {
             network: 0,
             retained_roots: 128,
-            // A record costs the engine about 180 bytes: 2% of this, which reads in 3 microseconds.
+            // A record costs the database about 180 bytes: 2% of this, which reads in 3 microseconds.
             page_bytes: 8 << 10,
             fold_after: 64,
             fold_bytes: 96 << 20,
