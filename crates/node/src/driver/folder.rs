@@ -115,6 +115,8 @@ impl Folder {
 }
 
 fn remove(dir: &Path) -> io::Result<()> {
-    fs::remove_dir_all(dir)
-        .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
 }

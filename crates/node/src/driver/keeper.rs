@@ -13,12 +13,13 @@ use tracing::{info, warn};
 
 use super::folder::Folder;
 use super::pump::{Input, Lines};
-use super::shared::{DiskState, Shared};
+use super::shared::{DiskState, Job, Shared};
 use super::vital::Vital;
 
 /// How often a disk that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(500);
 
+/// Keeps the store, starting from its first opening, until the node stops.
 pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
     let (mut damaged, mut last_failure) = (false, None);
     loop {
@@ -80,17 +81,19 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
             scope.spawn(|| check_files(shared, &reader));
         }
         scope.spawn(|| {
-            work_off(shared, 0, checkpoint_queue, |()| {
+            work_off(shared, Job::Checkpoint, checkpoint_queue, |()| {
                 reader.checkpoint().map(|()| Event::Checkpointed)
             })
         });
-        work_off(shared, 1, write_queue, |write| write.run(&mut store).map(Event::Stored));
+        work_off(shared, Job::Write, write_queue, |write| write.run(&mut store).map(Event::Stored));
     });
     shared.tell(Event::Closed);
 
     let DiskState { failure, checked, .. } = std::mem::take(&mut *shared.disk.write());
-    shared.disk.write().failure.clone_from(&failure);
-    failure.map_or(Ok(()), Err)?;
+    if let Some(failure) = failure {
+        shared.disk.write().failure = Some(failure.clone());
+        return Err(failure);
+    }
     reader.checkpoint()?;
     drop((store, reader));
     if checked { folder.mark_stopped() } else { Ok(()) }
@@ -100,10 +103,10 @@ fn goes_on(shared: &Shared) -> bool {
     !shared.is_stopping() && shared.disk.read().reader.is_some()
 }
 
-/// Runs each job in `queue` and tells the engine. `slot` is where it says since when it is busy.
+/// Runs each job in `queue`, all of one `kind`, and tells the engine.
 fn work_off<T>(
     shared: &Shared,
-    slot: usize,
+    kind: Job,
     queue: Receiver<T>,
     mut run: impl FnMut(T) -> Result<Event>,
 ) {
@@ -114,12 +117,12 @@ fn work_off<T>(
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => return,
         };
-        shared.disk.write().busy_since[slot] = Some(Instant::now());
+        *shared.disk.write().busy_since(kind) = Some(Instant::now());
         match run(job) {
             Ok(event) => shared.tell(event),
             Err(error) => shared.fail(error),
         }
-        shared.disk.write().busy_since[slot] = None;
+        *shared.disk.write().busy_since(kind) = None;
     }
 }
 

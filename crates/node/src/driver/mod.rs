@@ -9,6 +9,7 @@
 //! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor `/status`.
 
 mod acquaintances;
+mod calls;
 mod folder;
 mod keeper;
 mod liars;
@@ -22,12 +23,10 @@ mod why;
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
 
-use alloy_primitives::{Bytes, keccak256};
-use larkspur_chain::{Block, Network, SignedHeader, TrustedHeader};
+use larkspur_chain::{Network, TrustedHeader};
 use larkspur_serve::RequestLog;
-use larkspur_store::{Options, Reader, View};
+use larkspur_store::Options;
 use larkspur_sync::{Config, Engine, Event, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
@@ -38,10 +37,10 @@ use self::pump::Input;
 use self::server::Server;
 use self::shared::Shared;
 use self::vital::Vital;
-use crate::{Backend, DataDir, DataDirError, Peer, Reason, Settings, Status};
+use crate::{DataDir, DataDirError, Settings};
 
 /// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
-/// three times over: as a reply, as leaves, and in the engine's memtable.
+/// three times over: as a reply, as leaves, and in RocksDB's memtable.
 const BACKLOG_SHARE: u64 = 6;
 
 /// The share of it that is the store's cache.
@@ -54,9 +53,6 @@ const INTAKE_SHARE: u64 = 4;
 /// The share of it for answers that peers have not read yet. By default that shortens no answer
 /// until there are 64 peers.
 const UNREAD_SHARE: u64 = 8;
-
-/// How long a validator's call waits for its block to be applied.
-const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a node did not start. Nothing on disk has been harmed.
 #[derive(Debug, thiserror::Error)]
@@ -173,82 +169,6 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.stop();
-    }
-}
-
-impl Backend for Node {
-    fn status(&self) -> Status {
-        let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
-        let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
-        let liars = self.shared.liars.lock().to_vec();
-        let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
-            let seen = report.peers.iter().find(|peer| peer.id == id)?;
-            Some(Peer {
-                id: info.node,
-                addr: info.addr,
-                client: info.client,
-                standing: seen.standing,
-                bytes: self.net.received(id),
-                rate: seen.rate.unwrap_or(0.0),
-                round_trip_ms: seen.round_trip.map(|time| time.as_secs_f64() * 1e3),
-                lies: liars.iter().find(|liar| liar.id == info.node).map_or(0, |liar| liar.lies),
-            })
-        });
-        Status {
-            reason: match reason {
-                None if held.is_empty() => Reason::CatchingUp,
-                reason => reason.unwrap_or(Reason::Following),
-            },
-            number: held.last().map(|header| header.number),
-            root: held.last().map(|header| header.root),
-            oldest: held.first().map(|header| header.number),
-            unbroken_from: self.reader().and_then(|reader| Some(*reader.held_numbers()?.start())),
-            head: report.head.as_ref().map(|header| header.number),
-            enode: self.net.enode(),
-            enr: self.net.enr(),
-            peers: peers.collect(),
-            liars,
-            undurable_bytes: report.undurable_bytes,
-            checkpoints: report.checkpoints,
-            disk_wait_seconds: report.held_back.as_secs_f64(),
-            served_bytes: self.server.served_bytes(),
-            lies: report.lies,
-            progress: report.progress,
-        }
-    }
-
-    fn reader(&self) -> Option<Reader> {
-        self.shared.reader()
-    }
-
-    fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        let latest = self.shared.serving().and_then(|reader| reader.latest());
-        latest
-            .filter(|(header, _)| self.shared.is_fresh(header))
-            .ok_or_else(|| why::not_synced(&self.shared))
-    }
-
-    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
-        let header = self.network.trust(header).map_err(|untrusted| untrusted.to_string())?;
-        if keccak256(&block) != header.block_hash || Block::decode(&block).is_err() {
-            return Err("the block is malformed, or is not the one that the header names".into());
-        }
-        self.shared.tell(Event::Header(header.clone(), Some(block)));
-        // A node that is one short of it answers when the block is durable. Any other passes it on.
-        let deadline = Instant::now() + SUBMIT_TIMEOUT;
-        let is_next =
-            |(held, _): (TrustedHeader, View)| header.number.checked_sub(1) == Some(held.number);
-        while self.reader().and_then(|reader| reader.latest()).is_some_and(is_next) {
-            if Instant::now() > deadline {
-                return Err("the block was passed on, but this node has not applied it".into());
-            }
-            thread::sleep(Duration::from_millis(2));
-        }
-        Ok(())
-    }
-
-    fn read_failed(&self, error: &larkspur_store::Error) {
-        self.shared.read_failed(error);
     }
 }
 

@@ -1,5 +1,6 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
@@ -27,87 +28,126 @@ pub(super) struct Lines {
     pub checkpoints: Sender<()>,
 }
 
-pub(super) fn run(
-    shared: &Arc<Shared>,
-    net: &Network,
-    mut engine: Engine,
-    inputs: &Receiver<Input>,
-) {
+/// Runs the engine until the node stops.
+pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine, inputs: &Receiver<Input>) {
     let started = Instant::now();
-    let (mut lines, mut catch_up, mut serving) = (None, CatchUp::default(), false);
-    let (mut reported, mut first_head) = (started, None);
+    let mut pump = Pump {
+        shared,
+        net,
+        engine,
+        started,
+        lines: None,
+        catch_up: CatchUp::default(),
+        serving: false,
+        reported: started,
+        first_head: None,
+    };
     while !shared.is_stopping() {
         let first = inputs.recv_timeout(TICK / 2);
         for input in first.into_iter().chain(inputs.try_iter().take(MOST_INPUTS)) {
-            let event = match input {
-                Input::Event(Event::Closed) => {
-                    lines = None;
-                    Event::Closed
-                }
-                Input::Event(event) => event,
-                Input::Message(peer, raw, _permit) => Event::Message(peer, raw),
-                Input::Opened(resume, new) => {
-                    (lines, catch_up) = (Some(new), CatchUp::default());
-                    Event::Opened(resume)
-                }
-            };
-            engine.handle(started.elapsed(), event);
+            pump.take(input);
         }
-        if lines.is_some() {
-            note_catching_up(shared, &engine, &mut catch_up);
+        pump.note_catching_up();
+        pump.note_serving();
+        for action in pump.engine.poll(started.elapsed()) {
+            pump.act(action);
         }
-        if serving != shared.serving().is_some() {
-            serving = !serving;
-            engine.handle(started.elapsed(), Event::Serving(serving));
+        if pump.reported.elapsed() >= TICK {
+            pump.report();
         }
-        for action in engine.poll(started.elapsed()) {
-            act(action, shared, net, lines.as_ref());
-        }
-        if reported.elapsed() >= TICK {
-            reported = Instant::now();
-            *shared.report.lock() = engine.report();
-            if let Some(head) = engine.head() {
-                let (number, at) = *first_head.get_or_insert((head.number, reported));
-                shared
-                    .chain_moves
-                    .store(head.number > number && at.elapsed() > shared.root_interval, Relaxed);
+    }
+}
+
+struct Pump<'a> {
+    shared: &'a Arc<Shared>,
+    net: &'a Network,
+    engine: Engine,
+    /// The engine's times count from here.
+    started: Instant,
+    /// Present while the store is open.
+    lines: Option<Lines>,
+    catch_up: CatchUp,
+    /// What the engine was last told of serving.
+    serving: bool,
+    reported: Instant,
+    /// The number of the first head reported, and when that was.
+    first_head: Option<(u64, Instant)>,
+}
+
+impl Pump<'_> {
+    fn take(&mut self, input: Input) {
+        let event = match input {
+            Input::Event(Event::Closed) => {
+                self.lines = None;
+                Event::Closed
             }
+            Input::Event(event) => event,
+            Input::Message(peer, raw, _permit) => Event::Message(peer, raw),
+            Input::Opened(resume, lines) => {
+                (self.lines, self.catch_up) = (Some(lines), CatchUp::default());
+                Event::Opened(resume)
+            }
+        };
+        self.engine.handle(self.started.elapsed(), event);
+    }
+
+    fn note_catching_up(&mut self) {
+        let shared = self.shared;
+        if self.lines.is_none() || shared.disk.read().caught_up {
+            return;
+        }
+        let held = shared.reader().and_then(|reader| reader.latest()).map(|(header, _)| header);
+        let held = held.as_deref().filter(|header| shared.is_fresh(header));
+        let heard = self.engine.head().map(Deref::deref).filter(|header| shared.is_fresh(header));
+        if self.catch_up.update(heard, held) && held.is_some() {
+            // The first report that says synced must have the final figures.
+            *shared.report.lock() = self.engine.report();
+            shared.disk.write().caught_up = true;
         }
     }
-}
 
-fn note_catching_up(shared: &Shared, engine: &Engine, catch_up: &mut CatchUp) {
-    if shared.disk.read().caught_up {
-        return;
+    fn note_serving(&mut self) {
+        let serving = self.shared.serving().is_some();
+        if serving != self.serving {
+            self.serving = serving;
+            self.engine.handle(self.started.elapsed(), Event::Serving(serving));
+        }
     }
-    let held = shared.reader().and_then(|reader| reader.latest()).map(|(header, _)| *header);
-    let [heard, held] = [engine.head().map(|head| **head), held]
-        .map(|header| header.filter(|header| shared.is_fresh(header)));
-    if catch_up.update(heard.as_ref(), held.as_ref()) && held.is_some() {
-        // The first report that says synced must have the final figures.
-        *shared.report.lock() = engine.report();
-        shared.disk.write().caught_up = true;
-    }
-}
 
-fn act(action: Action, shared: &Arc<Shared>, net: &Network, lines: Option<&Lines>) {
-    match action {
-        Action::Send(peer, raw) => net.send(peer, raw),
-        Action::Check(check) => spawn_check(check, shared.clone()),
-        Action::Write(write) => drop(lines.map(|lines| lines.writes.send(write).ok())),
-        Action::Checkpoint => drop(lines.map(|lines| lines.checkpoints.send(()))),
-        Action::Hungry(hungry) => net.set_hungry(hungry),
-        Action::Judge(peer, standing) => judge(peer, standing, shared, net),
+    fn report(&mut self) {
+        self.reported = Instant::now();
+        *self.shared.report.lock() = self.engine.report();
+        if let Some(head) = self.engine.head() {
+            let (number, at) = *self.first_head.get_or_insert((head.number, self.reported));
+            let moves = head.number > number && at.elapsed() > self.shared.root_interval;
+            self.shared.chain_moves.store(moves, Relaxed);
+        }
     }
-}
 
-fn judge(peer: PeerId, standing: Standing, shared: &Shared, net: &Network) {
-    if standing == Standing::Liar
-        && let Some((_, info)) = net.peers().iter().find(|(id, _)| *id == peer)
-    {
-        shared.liars.lock().caught(info);
+    fn act(&self, action: Action) {
+        match (action, &self.lines) {
+            (Action::Send(peer, raw), _) => self.net.send(peer, raw),
+            (Action::Check(check), _) => spawn_check(check, self.shared.clone()),
+            (Action::Hungry(hungry), _) => self.net.set_hungry(hungry),
+            (Action::Judge(peer, standing), _) => self.judge(peer, standing),
+            (Action::Write(write), Some(lines)) => {
+                lines.writes.send(write).ok();
+            }
+            (Action::Checkpoint, Some(lines)) => {
+                lines.checkpoints.send(()).ok();
+            }
+            (Action::Write(_) | Action::Checkpoint, None) => {}
+        }
     }
-    net.judge(peer, standing);
+
+    fn judge(&self, peer: PeerId, standing: Standing) {
+        if standing == Standing::Liar
+            && let Some((_, info)) = self.net.peers().iter().find(|(id, _)| *id == peer)
+        {
+            self.shared.liars.lock().caught(info);
+        }
+        self.net.judge(peer, standing);
+    }
 }
 
 fn spawn_check(check: Check, shared: Arc<Shared>) {

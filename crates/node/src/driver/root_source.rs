@@ -65,7 +65,8 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
             thread::sleep(interval);
         }
     };
-    thread::Builder::new().name("root-source".into()).spawn(watch).map(drop)
+    thread::Builder::new().name("root-source".into()).spawn(watch)?;
+    Ok(())
 }
 
 /// The Status that the eth handshake sends. A node has no Ethereum block to give, so unless it is

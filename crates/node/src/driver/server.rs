@@ -107,7 +107,9 @@ impl Server {
             match queue.pop(|peer| net.backlog(peer) < UNSENT_BYTES) {
                 Some(next) => return Some(next),
                 None if queue.is_empty() => self.wake.wait(&mut queue),
-                None => drop(self.wake.wait_for(&mut queue, RECHECK)),
+                None => {
+                    self.wake.wait_for(&mut queue, RECHECK);
+                }
             }
         }
         None

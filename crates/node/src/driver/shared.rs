@@ -22,6 +22,7 @@ pub(super) struct Shared {
     /// Whether new headers have been seen to keep coming.
     pub chain_moves: AtomicBool,
     pub liars: Mutex<Liars>,
+    /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
     stopping: AtomicBool,
 }
@@ -35,9 +36,27 @@ pub(super) struct DiskState {
     pub failure: Option<Error>,
     /// Whether its files are known to be sound.
     pub checked: bool,
+    /// Whether it has reached the first fresh root that was heard of since it was opened.
     pub caught_up: bool,
-    /// When the write and the checkpoint that are under way began.
-    pub busy_since: [Option<Instant>; 2],
+    pub writing_since: Option<Instant>,
+    pub checkpointing_since: Option<Instant>,
+}
+
+/// The two kinds of work that the store does side by side.
+#[derive(Clone, Copy)]
+pub(super) enum Job {
+    Write,
+    Checkpoint,
+}
+
+impl DiskState {
+    /// When the `job` that is under way began.
+    pub(super) fn busy_since(&mut self, job: Job) -> &mut Option<Instant> {
+        match job {
+            Job::Write => &mut self.writing_since,
+            Job::Checkpoint => &mut self.checkpointing_since,
+        }
+    }
 }
 
 impl Shared {
@@ -46,17 +65,16 @@ impl Shared {
         freshness: Freshness,
         root_interval: Duration,
     ) -> Self {
-        let (disk, report, chain_moves, liars, source_trouble, stopping) = Default::default();
         Self {
             inputs,
             freshness,
             root_interval,
-            disk,
-            report,
-            chain_moves,
-            liars,
-            source_trouble,
-            stopping,
+            disk: RwLock::default(),
+            report: Mutex::default(),
+            chain_moves: AtomicBool::new(false),
+            liars: Mutex::default(),
+            source_trouble: Mutex::default(),
+            stopping: AtomicBool::new(false),
         }
     }
 
@@ -88,6 +106,7 @@ impl Shared {
         let mut disk = self.disk.write();
         if let Some(reader) = disk.reader.take() {
             disk.failure = Some(error);
+            // Closing the last handle can wait for the disk, so the lock goes first.
             drop(disk);
             drop(reader);
         }

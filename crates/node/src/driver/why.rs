@@ -19,29 +19,34 @@ const STALLED_WRITE: Duration = Duration::from_secs(30);
 const UNSERVED: Duration = Duration::from_secs(5);
 
 pub(super) fn not_synced(shared: &Shared) -> Reason {
-    let checked = match disk_trouble(shared) {
-        Ok(checked) => checked,
-        Err(reason) => return reason,
+    let checked = {
+        let disk = shared.disk.read();
+        if let Some(reason) = disk_trouble(&disk) {
+            return reason;
+        }
+        disk.checked
     };
     if let Some(why) = shared.source_trouble.lock().clone() {
         return Reason::RootSource(why);
     }
     let report = shared.report.lock();
-    let phase = report.progress.phase;
-    let Some(head) = &report.head else {
-        return if report.peers.is_empty() {
-            Reason::NoPeers
+    if report.peers.is_empty() {
+        return Reason::NoPeers;
+    }
+    let Some(head) = &report.head else { return Reason::NoFreshRoot { age: None } };
+    if !shared.is_fresh(head) {
+        let by = Duration::from_millis(now_ms().abs_diff(head.timestamp_ms));
+        let ahead = now_ms() > head.timestamp_ms;
+        let arriving =
+            shared.chain_moves.load(Relaxed) && report.heard_ago < shared.root_interval * 2;
+        // A header from the future, or new ones that are all old, show that it is our clock.
+        return if arriving || !ahead {
+            Reason::ClockOff { by, ahead }
         } else {
-            Reason::NoFreshRoot { age: None }
+            Reason::NoFreshRoot { age: Some(by) }
         };
-    };
-    let by = Duration::from_millis(now_ms().abs_diff(head.timestamp_ms));
-    let ahead = now_ms() > head.timestamp_ms;
-    let arriving = shared.chain_moves.load(Relaxed) && report.heard_ago < shared.root_interval * 2;
-    match phase {
-        _ if report.peers.is_empty() => Reason::NoPeers,
-        _ if !shared.is_fresh(head) && (arriving || !ahead) => Reason::ClockOff { by, ahead },
-        _ if !shared.is_fresh(head) => Reason::NoFreshRoot { age: Some(by) },
+    }
+    match report.progress.phase {
         Phase::Follow if !checked => Reason::CheckingFiles,
         _ if report.served_ago > UNSERVED && report.undurable_bytes == 0 => Reason::NotServed,
         Phase::Download => Reason::Downloading,
@@ -50,22 +55,20 @@ pub(super) fn not_synced(shared: &Shared) -> Reason {
     }
 }
 
-/// What is wrong with the disk, or else whether its files have been checked.
-fn disk_trouble(shared: &Shared) -> Result<bool, Reason> {
-    let disk = shared.disk.read();
+fn disk_trouble(disk: &DiskState) -> Option<Reason> {
     match &disk.failure {
-        Some(Error::Full) => Err(Reason::DiskFull),
-        Some(Error::Damaged(_)) => Err(Reason::Repairing),
-        Some(error) => Err(Reason::DiskFailed(error.to_string())),
-        None if disk.reader.is_none() => Err(Reason::Starting),
-        None if is_stalled(&disk) => Err(Reason::DiskStalled),
-        None => Ok(disk.checked),
+        Some(Error::Full) => Some(Reason::DiskFull),
+        Some(Error::Damaged(_)) => Some(Reason::Repairing),
+        Some(error) => Some(Reason::DiskFailed(error.to_string())),
+        None if disk.reader.is_none() => Some(Reason::Starting),
+        None if is_stalled(disk) => Some(Reason::DiskStalled),
+        None => None,
     }
 }
 
 fn is_stalled(disk: &DiskState) -> bool {
-    let [checkpoint, write] = disk.busy_since.map(|since| since.map(|since| since.elapsed()));
     // Once caught up, a write is of one block.
     let patience = if disk.caught_up { STALLED_CHECKPOINT } else { STALLED_WRITE };
-    checkpoint > Some(STALLED_CHECKPOINT) || write > Some(patience)
+    disk.checkpointing_since.is_some_and(|since| since.elapsed() > STALLED_CHECKPOINT)
+        || disk.writing_since.is_some_and(|since| since.elapsed() > patience)
 }
