@@ -13,7 +13,7 @@ mod validators;
 use larkspur_chain::Network;
 
 pub use log::{Entry, Log};
-pub use process::{Args, Error, main};
+pub use process::{Args, main};
 pub use validators::{NETWORK_ID, Validators};
 
 use crate::scenario::Scenario;

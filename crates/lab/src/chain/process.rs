@@ -2,45 +2,32 @@
 //!
 //! One thread makes blocks and another talks to peers, so a slow disk delays no answer.
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use larkspur::DataDir;
-use larkspur_net::{Config, Contact, Network};
+use larkspur_net::Network;
 
 use super::audience::Role;
 use super::herald::{Herald, News};
 use super::producer::Producer;
-use crate::scenario::{self, Scenario};
+use crate::actor::{Actor, Error, contact, lines};
+use crate::scenario::Scenario;
 use crate::state;
 
 /// Makes, signs and announces a scenario's blocks.
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// The scenario, already scaled.
-    #[arg(long)]
-    scenario: PathBuf,
-    /// The network file.
-    #[arg(long)]
-    network: PathBuf,
-    /// Its key, and its own clone of the base.
-    #[arg(long)]
-    datadir: PathBuf,
+    #[command(flatten)]
+    actor: Actor,
     /// The base, which is cloned again if that clone is lost or damaged.
     #[arg(long)]
     base: Option<PathBuf>,
     /// The log of roots, outside the data folder.
     #[arg(long)]
     log: PathBuf,
-    /// The address to dial from.
-    #[arg(long)]
-    listen: SocketAddr,
-    /// Where others reach it.
-    #[arg(long)]
-    advertise: Option<SocketAddr>,
+
     /// A file with the enode URL of each honest peer, one a line.
     #[arg(long)]
     honest: Option<PathBuf>,
@@ -52,50 +39,21 @@ pub struct Args {
     joiners: Option<PathBuf>,
 }
 
-/// Why the chain cannot go on.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The scenario is bad.
-    #[error(transparent)]
-    Scenario(#[from] scenario::Error),
-    /// The network file is bad.
-    #[error(transparent)]
-    NetworkFile(#[from] larkspur_chain::NetworkError),
-    /// Its key cannot be read.
-    #[error(transparent)]
-    Key(#[from] larkspur::DataDirError),
-    /// It cannot listen, or a peer's URL is malformed.
-    #[error(transparent)]
-    Network(#[from] larkspur_net::Error),
-    /// Its store failed.
-    #[error(transparent)]
-    Store(#[from] larkspur_store::Error),
-    /// Another of its files cannot be used.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    /// Its store holds no root.
-    #[error("the chain's store is empty")]
-    NoState,
-    /// Its store is at a root that its log lacks.
-    #[error("the chain's store and log are of different runs")]
-    OtherChain,
-}
-
 /// Runs the chain until it is killed.
 pub fn main(args: Args) -> Result<(), Error> {
-    let scenario = Scenario::load(&args.scenario, 1.0)?;
-    let datadir = DataDir::from(&args.datadir);
+    let (scenario, datadir) = (args.actor.scenario()?, args.actor.datadir());
     let lists =
         [(Role::Honest, &args.honest), (Role::Bad, &args.bad), (Role::Joiner, &args.joiners)];
     let mut guests = Vec::new();
     for (role, list) in lists {
-        guests.extend(contacts(list.as_deref())?.into_iter().map(|contact| (role, contact)));
+        let Some(list) = list else { continue };
+        for url in lines(list)? {
+            guests.push((role, contact(&url)?));
+        }
     }
 
     // It talks only to those whom it dials, and takes no part in discovery.
-    let id = larkspur_chain::Network::parse(&fs::read_to_string(&args.network)?)?.id;
-    let mut config = Config::new(datadir.key()?, id, args.listen);
-    (config.advertise, config.max_peers, config.hungry) = (args.advertise, 0, false);
+    let config = args.actor.config(&args.actor.network()?, 0)?;
     let (news, heard) = channel();
     let events = news.clone();
     let network = Network::start(config, move |event| drop(events.send(News::Net(event))))?;
@@ -123,12 +81,6 @@ pub fn main(args: Args) -> Result<(), Error> {
 fn renew(dir: &Path, base: &Path) -> io::Result<()> {
     fs::remove_dir_all(dir)?;
     state::clone_store(base, dir)
-}
-
-fn contacts(list: Option<&Path>) -> Result<Vec<Contact>, Error> {
-    let text = list.map(fs::read_to_string).transpose()?.unwrap_or_default();
-    let parse = |url: &str| url.parse().map_err(|_| larkspur_net::Error::Enode(url.into()).into());
-    text.split_whitespace().map(parse).collect()
 }
 
 /// Makes blocks until the store fails.

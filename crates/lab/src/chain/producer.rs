@@ -9,7 +9,8 @@ use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::{Options, Store};
 
-use super::{Error, Log, NETWORK_ID, Validators};
+use super::{Log, NETWORK_ID, Validators};
+use crate::actor::Error;
 use crate::scenario::Scenario;
 use crate::state::Model;
 

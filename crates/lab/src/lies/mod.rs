@@ -21,8 +21,8 @@ use alloy_primitives::B256;
 use larkspur_wire::{Encoding, Gossip, Raw, Request, Response};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
 
+use crate::Dice;
 use crate::scenario::Behaviour;
 pub use leech::Arsenal;
 pub use replica::Replica;
@@ -50,9 +50,6 @@ const SLY_GUISES: [Behaviour; 11] = [
     Behaviour::Forger,
     Behaviour::Garbage,
 ];
-
-/// The generator behind every choice. Its output is the same on every machine and version.
-type Dice = ChaCha8Rng;
 
 /// The name of one kind of misdeed, under which it is counted.
 pub type Deed = &'static str;

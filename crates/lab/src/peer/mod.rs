@@ -11,22 +11,21 @@ mod acts;
 mod records;
 mod rogue;
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, thread};
 
-use larkspur::DataDir;
-use larkspur_net::{Config, Contact, Enr, Network, NodeId, node_id};
+use larkspur_net::{Enr, Network, NodeId, node_id};
 use larkspur_serve::RequestLog;
 use larkspur_store::{Options, Store};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
-use rand_chacha::ChaCha8Rng;
 
+use crate::Dice;
+use crate::actor::{Actor, Error, contact, lines};
 use crate::lies::Replica;
-use crate::scenario::{self, Behaviour, Scenario};
+use crate::scenario::Behaviour;
 use crate::state::{Model, clone_store};
 use records::Records;
 use rogue::{Character, Rogue};
@@ -46,24 +45,12 @@ pub struct Args {
     /// How many milliseconds after the first block it stops being honest.
     #[arg(long, default_value_t = 0)]
     turns_after_ms: u64,
-    /// The scenario, for its seed and its blocks.
-    #[arg(long)]
-    scenario: PathBuf,
-    /// The network file.
-    #[arg(long)]
-    network: PathBuf,
-    /// Its key, and its own clone of the base.
-    #[arg(long)]
-    datadir: PathBuf,
+    #[command(flatten)]
+    actor: Actor,
     /// The base, which is cloned again if that clone is lost or damaged.
     #[arg(long)]
     base: PathBuf,
-    /// Where it listens.
-    #[arg(long)]
-    listen: SocketAddr,
-    /// Where others reach it.
-    #[arg(long)]
-    advertise: Option<SocketAddr>,
+
     /// How many roots and blocks it keeps.
     #[arg(long)]
     retained_roots: u32,
@@ -87,29 +74,6 @@ pub struct Args {
     request_log: Option<PathBuf>,
 }
 
-/// Why a bad peer cannot start.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The scenario is bad.
-    #[error(transparent)]
-    Scenario(#[from] scenario::Error),
-    /// The network file is bad.
-    #[error(transparent)]
-    NetworkFile(#[from] larkspur_chain::NetworkError),
-    /// Its key cannot be read.
-    #[error(transparent)]
-    Key(#[from] larkspur::DataDirError),
-    /// It cannot listen, or a peer's address is malformed.
-    #[error(transparent)]
-    Network(#[from] larkspur_net::Error),
-    /// Its store failed.
-    #[error(transparent)]
-    Store(#[from] larkspur_store::Error),
-    /// Another of its files cannot be used.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
 /// Runs the peer until it is killed.
 pub fn main(args: &Args) -> Result<(), Error> {
     loop {
@@ -123,11 +87,10 @@ pub fn main(args: &Args) -> Result<(), Error> {
 
 /// Runs it until its store fails, which a disk fault can cause.
 fn run(args: &Args) -> Result<(), Error> {
-    let chain = larkspur_chain::Network::parse(&fs::read_to_string(&args.network)?)?;
-    let datadir = DataDir::from(&args.datadir);
-    let key = datadir.key()?;
-    let own = u64::from_be_bytes(*node_id(&key.public_key()).first_chunk().unwrap_or(&[0; 8]));
-    let scenario = Scenario::load(&args.scenario, 1.0)?;
+    let (chain, scenario) = (args.actor.network()?, args.actor.scenario()?);
+    let mut config = args.actor.config(&chain, args.max_peers)?;
+    let own =
+        u64::from_be_bytes(*node_id(&config.key.public_key()).first_chunk().unwrap_or(&[0; 8]));
     let seed = scenario.seed ^ own;
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
     let character = Character {
@@ -135,21 +98,20 @@ fn run(args: &Args) -> Result<(), Error> {
         turns_after: Duration::from_millis(args.turns_after_ms),
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
-        honest: honest.iter().map(|url| id_at(url)).collect::<Result<_, _>>()?,
+        honest: honest.iter().map(|url| Ok(contact(url)?.id())).collect::<Result<_, Error>>()?,
     };
 
-    let mut config = Config::new(key, chain.id, args.listen);
-    (config.advertise, config.max_peers, config.hungry) = (args.advertise, args.max_peers, false);
     config.bootnodes.clone_from(&chain.bootnodes);
     config.recommend_only = Some(allies);
     let sources = if args.behaviour == Behaviour::Leech { honest.len() } else { SOURCES };
-    let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+    let dice = &mut Dice::seed_from_u64(seed);
     config.static_peers = honest.choose_multiple(dice, sources).cloned().collect();
     // Only plain snap/1 is compressed, so only there can a message be a compression bomb.
     let plain = args.behaviour == Behaviour::Garbage && args.turns_after_ms == 0;
     config.lark = !(plain && seed.is_multiple_of(3));
 
-    let replica = Replica::new(open(&datadir.state(), chain.id, args)?, args.retained_roots);
+    let store = open(&args.actor.datadir().state(), chain.id, args)?;
+    let replica = Replica::new(store, args.retained_roots);
     let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;
     let records = Records::open(args.tally.clone(), args.progress.clone(), log);
     let (events, heard) = channel();
@@ -173,14 +135,6 @@ fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
     let cloned = fs::remove_dir_all(dir).and_then(|()| clone_store(&args.base, dir));
     cloned.map_err(larkspur_store::Error::from)?;
     Ok(Store::open(dir, options)?)
-}
-
-fn lines(file: &Path) -> io::Result<Vec<String>> {
-    Ok(fs::read_to_string(file)?.split_whitespace().map(String::from).collect())
-}
-
-fn id_at(url: &str) -> Result<NodeId, larkspur_net::Error> {
-    Ok(url.parse::<Contact>().map_err(|_| larkspur_net::Error::Enode(url.into()))?.id())
 }
 
 fn id_of(record: &str) -> Result<NodeId, larkspur_net::Error> {

@@ -11,9 +11,9 @@ use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Class, Gossip, MAX_ITEMS, Raw, Request};
 
-use super::Error;
 use super::acts::perform;
 use super::records::Records;
+use crate::actor::Error;
 use crate::lies::{Arsenal, Asked, Deed, Liar, Plan, Replica, Victim};
 use crate::scenario::Behaviour;
 use crate::state::Model;

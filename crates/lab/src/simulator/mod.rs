@@ -34,8 +34,7 @@ use joiner::Joiner;
 use setup::Setup;
 use world::World;
 
-/// The generator behind every choice. Its output is the same on every machine and version.
-type Dice = rand_chacha::ChaCha8Rng;
+use crate::Dice;
 
 /// Runs the sync engine against random states, peers and faults, in virtual time.
 #[derive(Debug, clap::Args)]
@@ -133,11 +132,17 @@ fn sweep(
                     summary.slowest = summary.slowest.max((settling, number));
                     tally.0.into_iter().for_each(|(what, count)| summary.tally.add(what, count));
                 }
-                Err(why) => drop(summary.failures.insert(number, why)),
+                Err(why) => {
+                    summary.failures.insert(number, why);
+                }
             }
         }
     };
-    thread::scope(|scope| (0..jobs.max(1)).for_each(|_| drop(scope.spawn(work))));
+    thread::scope(|scope| {
+        for _ in 0..jobs.max(1) {
+            scope.spawn(work);
+        }
+    });
     summary.into_inner()
 }
 
