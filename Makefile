@@ -37,6 +37,11 @@ outside: build setup-go
 	@scripts/need e2fsprogs mount
 	cd outside && ! gofmt -l . | grep . && go vet . && go run . $(OUTSIDE)
 
+## bench: the joins of docs/speed.md, three times each; cases and flags go in BENCH
+bench: build
+	@scripts/need python3
+	scripts/bench $(BENCH)
+
 ## bench-geth: joins and heals by go-ethereum and by Larkspur, side by side; flags go in BENCH
 bench-geth: build setup-go
 	cd interop && go run ./bench $(BENCH)
