@@ -11,7 +11,8 @@ use alloy_rlp::{RlpDecodable, RlpDecodableWrapper, RlpEncodable, RlpEncodableWra
 
 use crate::{Header, Network, SignedHeader};
 
-/// A header that the validators signed, or that the operator's own root source gave. Cheap to clone.
+/// A header that the validators signed, or that the operator's own root source gave. Cheap to
+/// clone.
 ///
 /// Its RLP is for our own disk: decoding checks nothing. Peers are sent [`Self::signed`].
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodableWrapper, RlpDecodableWrapper)]

@@ -33,7 +33,8 @@ pub struct Config {
     /// A cap on the bytes that we write a second, to all peers together.
     pub upload_rate: Option<u64>,
     /// The most that unfinished messages may hold, from all peers together. Beyond it, the
-    /// connection with the oldest is closed. It must exceed all the replies that are awaited at once.
+    /// connection with the oldest is closed. It must exceed all the replies that are awaited at
+    /// once.
     pub intake_bytes: usize,
     /// Whether we start hungry: see [`Network::set_hungry`](crate::Network::set_hungry).
     pub hungry: bool,

@@ -71,7 +71,9 @@ impl Hub {
                         tokio::spawn(connection::dial(self.clone(), contact));
                     }
                     Action::Drop(peer, goodbye) => {
-                        self.link(peer).inspect(|link| link.outbox.close(goodbye));
+                        if let Some(link) = self.link(peer) {
+                            link.outbox.close(goodbye);
+                        }
                     }
                 }
             }

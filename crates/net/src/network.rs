@@ -66,7 +66,7 @@ impl Network {
     /// Queues a message. Responses leave in order, and all other messages overtake them.
     ///
     /// A message of a protocol that the peer does not speak is dropped. A peer that lets its
-    /// [`backlog`](Self::backlog) pass 16 MiB is disconnected.
+    /// [`unsent`](Self::unsent) bytes pass 16 MiB is disconnected.
     pub fn send(&self, peer: PeerId, raw: Raw) {
         if let Some(link) = self.hub.link(peer) {
             link.send(raw);
@@ -74,8 +74,8 @@ impl Network {
     }
 
     /// The bytes queued for `peer` that its socket has not taken yet.
-    pub fn backlog(&self, peer: PeerId) -> u64 {
-        self.hub.link(peer).map_or(0, |link| link.outbox.backlog() as u64)
+    pub fn unsent(&self, peer: PeerId) -> u64 {
+        self.hub.link(peer).map_or(0, |link| link.outbox.unsent() as u64)
     }
 
     /// The bytes read from `peer` so far, with those of a message that is still arriving.

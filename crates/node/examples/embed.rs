@@ -1,7 +1,7 @@
 //! Larkspur's sync engine, verifier and store inside another program: `docs/library.md` explains.
 //!
-//! The engine has no sockets, threads or clock, so a whole join fits in one loop. Here the only peer
-//! is a second store; a real client would put its own network where `answer` is called.
+//! The engine has no sockets, threads or clock, so a whole join fits in one loop. Here the only
+//! peer is a second store; a real client would put its own network where `answer` is called.
 
 use std::collections::VecDeque;
 use std::path::Path;

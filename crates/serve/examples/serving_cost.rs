@@ -1,7 +1,8 @@
 //! Measures what serving costs: `cargo run --release --example serving_cost -- STORE`.
 //!
-//! It asks a closed store for its whole state as a joiner would, in each encoding, and then makes the
-//! costliest requests that there are. The time is that of answering and encoding, on one thread.
+//! It asks a closed store for its whole state as a joiner would, in each encoding, and then makes
+//! the costliest requests that there are. The time is that of answering and encoding, on one
+//! thread.
 
 use std::error::Error;
 use std::time::{Duration, Instant};

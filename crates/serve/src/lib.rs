@@ -1,7 +1,7 @@
 //! Answers to other nodes' requests.
 //!
-//! A request waits its turn in the [`Queue`] and gets its [`answer`], whose [`cost`] decides when the
-//! same peer's next turn comes. The [`RequestLog`] can record what each peer was given.
+//! A request waits its turn in the [`Queue`] and gets its [`answer`], whose [`cost`] decides when
+//! the same peer's next turn comes. The [`RequestLog`] can record what each peer was given.
 
 mod answer;
 mod budget;

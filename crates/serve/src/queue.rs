@@ -39,7 +39,8 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    /// Adds a request that takes `bytes` of memory, or gives it back if its peer has too much waiting.
+    /// Adds a request that takes `bytes` of memory, or gives it back if its peer has too much
+    /// waiting.
     pub fn push(&mut self, peer: u64, bytes: usize, request: T) -> Result<(), T> {
         let lane = self.lanes.entry(peer).or_insert(Lane {
             waiting: VecDeque::new(),

@@ -10,8 +10,8 @@ use larkspur_wire::{Encoding, Inline, Response};
 
 use crate::budget::Budget;
 
-/// The largest storage tree that travels with its account. At about 12 KB, asking for it apart would
-/// cost under 1% more, and a larger one would be read this far in vain.
+/// The largest storage tree that travels with its account. At about 12 KB, asking for it apart
+/// would cost under 1% more, and a larger one would be read this far in vain.
 const MAX_INLINE_SLOTS: usize = 256;
 
 /// The first accounts of `span`. In the packed encoding, small storage trees go with them.
@@ -79,7 +79,8 @@ fn without_storage_root(slim: &[u8]) -> Vec<u8> {
     Account { storage_root: EMPTY_ROOT, ..account }.slim()
 }
 
-/// The storage of the first of `accounts`. `span` bounds the first tree, and only the last has a proof.
+/// The storage of the first of `accounts`. `span` bounds the first tree, and only the last has a
+/// proof.
 pub(crate) fn storage(
     view: &View,
     accounts: &[B256],

@@ -1,7 +1,7 @@
 //! Checking a whole state against its root, from the disk alone.
 //!
-//! Every leaf is read and rehashed, every kept hash is compared with what its leaves give, and every
-//! account's storage and code are checked in turn. Memory does not grow with the state.
+//! Every leaf is read and rehashed, every kept hash is compared with what its leaves give, and
+//! every account's storage and code are checked in turn. Memory does not grow with the state.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

@@ -110,7 +110,8 @@ impl Cursor<'_> {
             self.pages.seek(start)?;
             self.deltas.seek(start)?;
         }
-        // Each turn shows the pages' leaves up to the next changed one, and then that leaf's newest value.
+        // Each turn shows the pages' leaves up to the next changed one, and then that leaf's newest
+        // value.
         loop {
             let inside = |at: &&Position| at.tree == tree && !precedes(&end.key, &at.key);
             let delta = self.deltas.position().filter(|_| on_disk).filter(inside).copied();

@@ -68,8 +68,8 @@ impl Store {
 
     /// Applies blocks to whatever parts of the state are here, so that they need not be healed.
     ///
-    /// Nothing is checked against a root, and nothing needs to be: every hash is still computed from
-    /// the stored leaves, so whatever this leaves wrong, healing finds.
+    /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
+    /// from the stored leaves, so whatever this leaves wrong, healing finds.
     pub fn roll_forward(&mut self, blocks: &[Block]) -> Result<Written> {
         if self.is_logging() && self.log.memory_bytes > self.options.fold_bytes {
             self.let_go()?;

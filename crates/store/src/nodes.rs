@@ -98,9 +98,9 @@ impl Cursor<'_> {
         Ok(proof.into_iter().map(|(_, node)| node).collect())
     }
 
-    /// Adds to `hasher` a tree for each of `children`, which lie below `parent`. Its top is the node
-    /// that the leaves under that child would make if one started there, and so is the same in two
-    /// trees exactly when those leaves are.
+    /// Adds to `hasher` a tree for each of `children`, which lie below `parent`. Its top is the
+    /// node that the leaves under that child would make if one started there, and so is the same in
+    /// two trees exactly when those leaves are.
     pub fn hash_children<'p>(
         &mut self,
         (tree, parent): (Tree, Path),

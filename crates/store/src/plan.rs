@@ -63,7 +63,7 @@ impl Store {
         for range in proven.ranges() {
             let (leaves, ahead) = (proven.leaves(range.tree), read_ahead.next().flatten());
             let old = |cursor: &mut _| match ahead {
-                None => old_leaves(cursor, range, self.most_by_leaf()),
+                None => old_leaves(cursor, range, self.max_by_leaf()),
                 some => Ok(some),
             };
             let Tree::Storage(account) = range.tree else {
@@ -105,7 +105,7 @@ impl Store {
     }
 
     /// The most bytes of a range that are written leaf by leaf.
-    fn most_by_leaf(&self) -> usize {
+    fn max_by_leaf(&self) -> usize {
         if self.is_logging() {
             self.options.fold_bytes / BY_LEAF_SHARE
         } else {
@@ -113,8 +113,8 @@ impl Store {
         }
     }
 
-    /// [`old_leaves`] for each range of a large heal, and nothing for any other write. Healed leaves
-    /// lie a page apart, so these reads are most of a plan, and worth all the cores.
+    /// [`old_leaves`] for each range of a large heal, and nothing for any other write. Healed
+    /// leaves lie a page apart, so these reads are most of a plan, and worth all the cores.
     fn read_ahead(&self, ranges: &[ProvenRange]) -> Result<Vec<Option<Leaves>>> {
         if ranges.len() < PARALLEL_SPANS || ranges.iter().any(|range| range.root.is_some()) {
             return Ok(Vec::new());
@@ -183,7 +183,7 @@ impl Store {
         plan: &mut Plan<'a>,
     ) -> Result<()> {
         let (all_old, old) = (old.is_some(), old.unwrap_or_default());
-        let (new_bytes, most) = (leaves.bytes_at(range.at.clone()), self.most_by_leaf());
+        let (new_bytes, most) = (leaves.bytes_at(range.at.clone()), self.max_by_leaf());
         if all_old && old.iter().eq(leaves.slice(range.at.clone())) {
             return Ok(());
         }

@@ -2,7 +2,8 @@
 //!
 //! Going down the kept branches toward the changes, we *gather* what the new tree is made of:
 //! untouched subtrees by their hashes, touched small ones by their leaves. Hashing those parts
-//! gives the root and the branches to keep, each computed once however many leaves changed under it.
+//! gives the root and the branches to keep, each computed once however many leaves changed under
+//! it.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,8 @@
 //! Replacing intervals of leaves in the pages.
 //!
 //! Pages inside an interval are deleted, with its deltas. A page that straddles an end is rewritten
-//! with the leaves that it keeps. Where the store has nothing yet, as in a download, nothing is read.
+//! with the leaves that it keeps. Where the store has nothing yet, as in a download, nothing is
+//! read.
 
 use alloy_primitives::B256;
 use larkspur_trie::Tree;

@@ -13,7 +13,7 @@ use crate::{Column, Cursor, Disk, Error, Result, Store, View};
 
 /// Debts are kept in memory, so the accounts after this many are left behind. It is twice what a
 /// download can have open.
-const MOST_DEBTS: usize = 200_000;
+const MAX_DEBTS: usize = 200_000;
 
 /// The first step over damage, as a share of all keys: about one page of ten billion leaves.
 const FIRST_STEP: f64 = 1e-8;
@@ -38,7 +38,7 @@ impl Store {
             }
             Ok(())
         })?;
-        let has_room = || go_on() && debts.get() < MOST_DEBTS;
+        let has_room = || go_on() && debts.get() < MAX_DEBTS;
         copy(&mut accounts, Tree::Accounts, &has_room, |key, slim| {
             let account = Account::from_slim(slim)?;
             if account.storage_root != EMPTY_ROOT {

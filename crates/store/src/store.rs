@@ -45,7 +45,8 @@ impl Default for Options {
         Self {
             network: 0,
             retained_roots: 128,
-            // A record costs the database about 180 bytes: 2% of this, which reads in 3 microseconds.
+            // A record costs the database about 180 bytes: 2% of this, which reads in 3
+            // microseconds.
             page_bytes: 8 << 10,
             fold_after: 64,
             fold_bytes: 96 << 20,

@@ -106,8 +106,8 @@ impl Backlog {
         (self.writes_done, pivot)
     }
 
-    /// Begins a checkpoint if one is due. Half the interval is left for queues and the flush itself.
-    /// It is `pressed` when replies are waiting for the room that a checkpoint makes.
+    /// Begins a checkpoint if one is due. Half the interval is left for queues and the flush
+    /// itself. It is `pressed` when replies are waiting for the room that a checkpoint makes.
     pub(crate) fn begin_checkpoint(&mut self, now: Duration, pressed: bool) -> bool {
         let Some(Unflushed { bytes, since }) = self.unflushed else { return false };
         let due = bytes >= self.limit_bytes / CHECKPOINT_SHARE

@@ -10,7 +10,7 @@ use larkspur_wire::Response;
 use parking_lot::RwLock;
 
 /// The most memory that blocks take: a window of 128 with 10,000 changes each nearly fits.
-const MOST_BYTES: usize = 96 << 20;
+const MAX_BYTES: usize = 96 << 20;
 
 /// The most that one answer holds, besides the block that crosses the line.
 const ANSWER_BYTES: u64 = 2 << 20;
@@ -72,11 +72,11 @@ impl Blocks {
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
         while let Some(first) = blocks.first_entry()
             && *first.key() < needed
-            && (*first.key() < oldest || bytes > MOST_BYTES)
+            && (*first.key() < oldest || bytes > MAX_BYTES)
         {
             let (_, block) = first.remove();
             bytes -= block.len();
         }
-        bytes <= MOST_BYTES
+        bytes <= MAX_BYTES
     }
 }

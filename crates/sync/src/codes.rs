@@ -9,7 +9,7 @@ use crate::ratio::Ratio;
 use crate::task::{Assignment, Pivot, Task};
 
 /// go-ethereum answers at most this many codes at once.
-const MOST_CODES: usize = 1024;
+const MAX_CODES: usize = 1024;
 
 /// A guess for the first request, from Ethereum's main network.
 const CODE_BYTES: f64 = 6000.0;
@@ -58,7 +58,7 @@ impl Codes {
         if self.free.is_empty() || peer.lacks_code() {
             return None;
         }
-        let (count, each) = self.code_bytes.fit(size, CODE_BYTES, MOST_CODES);
+        let (count, each) = self.code_bytes.fit(size, CODE_BYTES, MAX_CODES);
         let codes: Vec<_> = std::iter::from_fn(|| self.free.pop_first()).take(count).collect();
         let expected = codes.len() * each;
         Some(Assignment::new(Task::Codes(codes), Pivot::default(), expected, size))

@@ -53,8 +53,8 @@ impl Pending {
 
 impl Engine {
     /// The cap that the settings put on every request.
-    pub(crate) fn most_request_bytes(&self) -> usize {
-        self.config.most_request_bytes.min(self.config.checkpoint_bytes / REQUESTS_IN_LIMIT).max(1)
+    pub(crate) fn max_request_bytes(&self) -> usize {
+        self.config.max_request_bytes.min(self.config.checkpoint_bytes / REQUESTS_IN_LIMIT).max(1)
     }
 
     /// The rate of the peers that are delivering, in bytes a second.

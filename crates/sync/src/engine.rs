@@ -34,7 +34,7 @@ pub struct Config {
     /// The longest that it waits, on a healthy disk.
     pub checkpoint_interval: Duration,
     /// A cap on the size of requests, below what peers' rates call for.
-    pub most_request_bytes: usize,
+    pub max_request_bytes: usize,
     /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
     pub packed: bool,
     /// When blocks are applied to a download that is not whole yet.
@@ -48,7 +48,7 @@ impl Config {
             network: Arc::new(network),
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(2),
-            most_request_bytes: usize::MAX,
+            max_request_bytes: usize::MAX,
             packed: true,
             roll_forward: RollForward::default(),
         }
@@ -141,7 +141,7 @@ impl Engine {
             Event::Closed => self.close(),
             Event::Serving(serving) => self.serving = serving,
             Event::Connected { peer, lark } => {
-                self.peers.insert(peer, Peer::new(lark, self.most_request_bytes(), self.now));
+                self.peers.insert(peer, Peer::new(lark, self.max_request_bytes(), self.now));
                 self.assume_windows();
                 self.pivot_in_doubt = true;
             }

@@ -28,8 +28,8 @@ pub(crate) const MERGED_BYTES: usize = 8 << 20;
 /// A guess for the first request: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
 
-/// Half a window, so that even small blocks are caught up on from more than one peer.
-const MOST_BLOCKS: usize = 64;
+/// The most blocks in one request, however small they are: half a window.
+const MAX_BLOCKS: usize = 64;
 
 /// Healing and fetching the blocks after the pivot start this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
@@ -71,7 +71,7 @@ impl Follow {
             offered.contains(number) && !self.asked.contains(number) && !blocks.contains(*number)
         };
         let first = self.wanted.clone().find(free)?;
-        let (most, each) = self.block_bytes.fit(size, BLOCK_BYTES, MOST_BLOCKS);
+        let (most, each) = self.block_bytes.fit(size, BLOCK_BYTES, MAX_BLOCKS);
         let count = (first..self.wanted.end).take(most).take_while(free).count();
         let numbers = first..first + count as u64;
         self.asked.extend(numbers.clone());

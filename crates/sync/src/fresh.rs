@@ -9,8 +9,8 @@ use larkspur_chain::Header;
 pub struct Freshness(pub Duration);
 
 impl Freshness {
-    /// Whether `header` is fresh at `now_ms`, in milliseconds since 1970. One from far in the future
-    /// is not: our clock is then wrong, and would call stale roots fresh too.
+    /// Whether `header` is fresh at `now_ms`, in milliseconds since 1970. One from far in the
+    /// future is not: our clock is then wrong, and would call stale roots fresh too.
     pub fn admits(self, header: &Header, now_ms: u64) -> bool {
         Duration::from_millis(now_ms.abs_diff(header.timestamp_ms)) <= self.0
     }

@@ -1,7 +1,7 @@
 //! Hearing and telling which headers exist, and who holds which roots and blocks.
 //!
-//! Headers are small and are pushed to every peer not known to have them. Blocks are only announced,
-//! and fetched from one peer, so a node downloads each about once.
+//! Headers are small and are pushed to every peer not known to have them. Blocks are only
+//! announced, and fetched from one peer, so a node downloads each about once.
 
 use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_wire::{Gossip, MAX_HEADERS, Raw};

@@ -42,8 +42,8 @@ impl Headers {
             && self.by_number.get(&header.number).is_none_or(|known| **known != *header)
     }
 
-    /// Signed headers are final, so the first for a number stays. A root source's latest word is the
-    /// head, whatever it said before.
+    /// Signed headers are final, so the first for a number stays. A root source's latest word is
+    /// the head, whatever it said before.
     pub(crate) fn insert(&mut self, header: TrustedHeader) {
         if !header.is_signed() {
             self.by_number.split_off(&header.number);

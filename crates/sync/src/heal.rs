@@ -13,11 +13,11 @@ use crate::ratio::Ratio;
 use crate::task::{Assignment, Pivot, Task, Wanted};
 
 /// go-ethereum looks up at most this many nodes for one request.
-const MOST_NODES: usize = 1024;
+const MAX_NODES: usize = 1024;
 
 /// The most nodes asked for at once. Each can add 16 to the frontier, so this bounds its memory;
 /// at 300 bytes a node it fills 1 Gbit/s at 80 ms.
-const MOST_ASKED: usize = 32_768;
+const MAX_ASKED: usize = 32_768;
 
 /// A guess for the first request: most healed nodes are branches.
 const NODE_BYTES: f64 = 400.0;
@@ -61,8 +61,8 @@ impl Heal {
 
     /// Takes the first free nodes: depth first, and storage before accounts, which open more debts.
     pub(crate) fn take(&mut self, size: usize) -> Option<Assignment> {
-        let pivot = self.pivot.filter(|_| self.open.len() - self.free.len() < MOST_ASKED)?;
-        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MOST_NODES);
+        let pivot = self.pivot.filter(|_| self.open.len() - self.free.len() < MAX_ASKED)?;
+        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
         let storage = (Tree::Storage(B256::ZERO), Path::ROOT);
         let places = self.free.range(storage..).chain(self.free.range(..storage)).take(count);
         let nodes: Vec<_> =

@@ -19,7 +19,7 @@ use crate::ratio::Ratio;
 use crate::task::{Assignment, Pivot, Task};
 
 /// More trees would make a request of more than 100 KB.
-const MOST_TREES: usize = 3072;
+const MAX_TREES: usize = 3072;
 
 /// A guess for the first request, from Ethereum's main network.
 const TREE_BYTES: f64 = 1000.0;
@@ -187,7 +187,7 @@ impl Owed {
         let usable =
             |account: &B256| self.accounts[account].proven.filter(|at| peer.holds(at.number));
         let proven = usable(self.whole.first()?);
-        let (count, each) = self.tree_bytes.fit(size, TREE_BYTES, MOST_TREES);
+        let (count, each) = self.tree_bytes.fit(size, TREE_BYTES, MAX_TREES);
         let batch = self.whole.iter().take(count).take_while(|account| usable(account) == proven);
         let trees: Vec<_> = batch.map(|key| (*key, self.accounts[key].storage_root)).collect();
         for (account, _) in &trees {

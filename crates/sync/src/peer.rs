@@ -1,7 +1,8 @@
 //! What we know of one peer, and the share of the work that follows from it.
 //!
-//! A peer is sized and paced by what it has been seen to deliver, never by what it claims. Nobody is
-//! benched for good: each failure doubles a rest, up to a few seconds, and one good answer ends it.
+//! A peer is sized and paced by what it has been seen to deliver, never by what it claims. Nobody
+//! is benched for good: each failure doubles a rest, up to a few seconds, and one good answer ends
+//! it.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -14,13 +15,13 @@ const FIRST_RATE: f64 = 32_000.0;
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// Rates are divided by, so none is taken to be less than this.
-const LEAST_RATE: f64 = 1000.0;
+const MIN_RATE: f64 = 1000.0;
 
 /// A first rate is taken only from a request of more than this share of the full size.
 const FIRST_SAMPLE_SHARE: f64 = 0.25;
 
 /// Replies that arrive together are taken to be this far apart, so that their rate is finite.
-const LEAST_REPLY_SECONDS: f64 = 1e-4;
+const MIN_REPLY_SECONDS: f64 = 1e-4;
 
 /// A reply carries about 5 KB of proof, which is 1% of this. A request grows toward this size
 /// while it takes no longer than [`LONG_REQUEST`], and beyond it to take [`SHORT_REQUEST`].
@@ -29,14 +30,14 @@ const LONG_REQUEST: f64 = 2.0;
 const SHORT_REQUEST: f64 = 0.25;
 
 /// The least that is worth a request, and a little under the most that go-ethereum answers.
-const LEAST_BYTES: f64 = 16_000.0;
-const MOST_BYTES: f64 = 1_300_000.0;
+const MIN_BYTES: f64 = 16_000.0;
+const MAX_BYTES: f64 = 1_300_000.0;
 
 /// The next request goes out this long, plus two round trips, before the last is due.
 const PIPELINE_SLACK: Duration = Duration::from_millis(100);
 
 /// Small requests count too, so that a peer's queue of them stays short.
-const MOST_REQUESTS: usize = 12;
+const MAX_REQUESTS: usize = 12;
 
 /// The rest after a first failure, and the longest.
 const FIRST_REST: Duration = Duration::from_millis(100);
@@ -55,7 +56,7 @@ const LIE_FAILURES: u32 = 4;
 const WEIGHT_AFTER_FAILURE: f64 = 0.25;
 
 /// Further failures change neither its say nor its rest, which is then the longest.
-const MOST_FAILURES_COUNTED: u32 = 8;
+const MAX_FAILURES_COUNTED: u32 = 8;
 
 /// One connected peer.
 #[derive(Debug, Default)]
@@ -83,7 +84,7 @@ pub(crate) struct Peer {
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
     pub abandoned: usize,
     /// The cap that the settings put on a request.
-    most_bytes: usize,
+    max_bytes: usize,
     rate: Ratio,
     round_trip: Option<Duration>,
     last_reply: Duration,
@@ -95,8 +96,8 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(lark: bool, most_bytes: usize, now: Duration) -> Self {
-        Self { lark, most_bytes, connected_at: now, ..Self::default() }
+    pub(crate) fn new(lark: bool, max_bytes: usize, now: Duration) -> Self {
+        Self { lark, max_bytes, connected_at: now, ..Self::default() }
     }
 
     pub(crate) fn holds(&self, number: u64) -> bool {
@@ -158,7 +159,7 @@ impl Peer {
 
     /// The useful bytes that it delivers in a second.
     pub(crate) fn rate(&self) -> f64 {
-        self.rate.get().unwrap_or(FIRST_RATE).max(LEAST_RATE)
+        self.rate.get().unwrap_or(FIRST_RATE).max(MIN_RATE)
     }
 
     /// The least time that it has taken to answer.
@@ -173,7 +174,7 @@ impl Peer {
 
     /// How much its holding a root speaks for that root as the pivot.
     pub(crate) fn weight(&self) -> f64 {
-        self.rate() * WEIGHT_AFTER_FAILURE.powi(self.failures.min(MOST_FAILURES_COUNTED) as i32)
+        self.rate() * WEIGHT_AFTER_FAILURE.powi(self.failures.min(MAX_FAILURES_COUNTED) as i32)
     }
 
     /// How many bytes to ask of it at once, with `seconds_left` of the download to go. Requests
@@ -181,7 +182,7 @@ impl Peer {
     pub(crate) fn request_size(&self, seconds_left: f64) -> usize {
         let seconds = (EFFICIENT_BYTES / self.rate()).clamp(SHORT_REQUEST, LONG_REQUEST);
         let seconds = seconds.min(seconds_left.max(SHORT_REQUEST));
-        ((self.rate() * seconds).clamp(LEAST_BYTES, MOST_BYTES) as usize).min(self.most_bytes)
+        ((self.rate() * seconds).clamp(MIN_BYTES, MAX_BYTES) as usize).min(self.max_bytes)
     }
 
     /// A size for requests that others wait on, such as one level of a heal.
@@ -203,11 +204,11 @@ impl Peer {
             return self.requests == 0 && now >= self.rest_until;
         };
         let ahead = round_trip * 2 + PIPELINE_SLACK;
-        let most_bytes = self.request_size(f64::MAX) as f64 + rate * ahead.as_secs_f64();
+        let max_bytes = self.request_size(f64::MAX) as f64 + rate * ahead.as_secs_f64();
         self.late_since.is_none()
-            && self.requests < MOST_REQUESTS
+            && self.requests < MAX_REQUESTS
             && self.busy_until < now + ahead
-            && (self.expected_bytes as f64) < most_bytes
+            && (self.expected_bytes as f64) < max_bytes
     }
 
     /// Notes a request, and returns when its answer is due.
@@ -239,7 +240,7 @@ impl Peer {
         let weight =
             (expected_bytes.max(bytes) as f64 / self.request_size(f64::MAX) as f64).min(1.0);
         if self.rate.get().is_some() || weight > FIRST_SAMPLE_SHARE {
-            let seconds = took.as_secs_f64().max(LEAST_REPLY_SECONDS);
+            let seconds = took.as_secs_f64().max(MIN_REPLY_SECONDS);
             self.rate.add_weighted(bytes as f64, seconds, weight * weight);
         }
     }
@@ -258,7 +259,7 @@ impl Peer {
 
     fn rest(&mut self, now: Duration) {
         self.failed_at = now;
-        let rest = FIRST_REST * (1 << self.failures.min(MOST_FAILURES_COUNTED));
+        let rest = FIRST_REST * (1 << self.failures.min(MAX_FAILURES_COUNTED));
         self.rest_until = now + rest.min(LONGEST_REST);
         self.failures = self.failures.saturating_add(1);
     }

@@ -1,8 +1,8 @@
 //! Choosing the root that new requests name.
 //!
-//! Every move of the pivot leaves something to heal, so it stays for as long as most of the capacity
-//! that could serve us still holds it, and then jumps as far ahead as it can. A download that fits
-//! in the window needs no healing at all.
+//! Every move of the pivot leaves something to heal, so it stays for as long as most of the
+//! capacity that could serve us still holds it, and then jumps as far ahead as it can. A download
+//! that fits in the window needs no healing at all.
 
 use larkspur_chain::TrustedHeader;
 
@@ -21,7 +21,7 @@ const MARGIN_ROOTS: u64 = 2;
 const PERSISTENCE: f64 = 0.25;
 
 /// After this many lost passes any support at all is enough.
-const MOST_PASSES_COUNTED: u32 = 8;
+const MAX_PASSES_COUNTED: u32 = 8;
 
 /// Peers that have yet to reach the pivot are mostly just a moment behind, so an older root's
 /// support counts only this much against it.
@@ -29,7 +29,7 @@ const BACKWARD: f64 = 0.5;
 
 /// The first move costs a heal, and gains only on what is left. So until then the pivot stays on
 /// less support the further the download is, down to this share of [`ENOUGH`].
-const LEAST_UNMIXED: f64 = 0.3;
+const MIN_UNMIXED: f64 = 0.3;
 
 /// The pivot that we have, and what speaks for keeping it.
 #[derive(Clone, Copy, Debug)]
@@ -86,8 +86,8 @@ impl Current {
         let against = candidates.iter().map(|other| {
             if other.pivot.number < pivot.number { other.support * BACKWARD } else { other.support }
         });
-        let persistence = PERSISTENCE.powi(self.passes_lost.min(MOST_PASSES_COUNTED) as i32);
-        let unmixed = self.unmixed_left.map_or(1.0, |left| left.sqrt().max(LEAST_UNMIXED));
+        let persistence = PERSISTENCE.powi(self.passes_lost.min(MAX_PASSES_COUNTED) as i32);
+        let unmixed = self.unmixed_left.map_or(1.0, |left| left.sqrt().max(MIN_UNMIXED));
         against.fold(0.0, f64::max) * ENOUGH * persistence * unmixed
     }
 }

@@ -71,8 +71,8 @@ impl Ranges {
         }
     }
 
-    /// Closes a span that was proven to hold `bytes`. False if none of it was open, or if it is of an
-    /// `old` pivot and would be written over newer leaves.
+    /// Closes a span that was proven to hold `bytes`. False if none of it was open, or if it is of
+    /// an `old` pivot and would be written over newer leaves.
     pub(crate) fn accept(&mut self, span: Span, bytes: usize, old: bool) -> bool {
         let takes = |gap: &Span| if old { gap.encloses(&span) } else { gap.overlaps(&span) };
         let wanted = self.open.spans().iter().any(takes);

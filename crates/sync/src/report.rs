@@ -14,7 +14,7 @@ use crate::{Cell, Engine, Giant, PeerId, Phase, Progress, Standing};
 const GIANT_BYTES: f64 = 4e6;
 
 /// The most giants that are reported.
-const MOST_GIANTS: usize = 8;
+const MAX_GIANTS: usize = 8;
 
 /// The map has a cell for each first byte of a key.
 const CELLS: usize = 256;
@@ -26,7 +26,8 @@ const RECENT_PIVOTS: usize = 16;
 const OUTLIER_SHARE: f64 = 0.03;
 
 /// A giant cannot be seen until its account arrives. Until then, outliers and code are taken to add
-/// this share to the rest: about as wrong for a state without giants as for one that is a third giant.
+/// this share to the rest: about as wrong for a state without giants as for one that is a third
+/// giant.
 const OUTLIERS_EXPECTED: f64 = 0.3;
 
 /// The engine at one moment.
@@ -189,6 +190,6 @@ fn giants(work: &Work) -> Vec<Giant> {
     });
     let mut giants: Vec<_> = giants.collect();
     giants.sort_by_key(|giant| std::cmp::Reverse(giant.bytes));
-    giants.truncate(MOST_GIANTS);
+    giants.truncate(MAX_GIANTS);
     giants
 }

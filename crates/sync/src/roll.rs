@@ -1,9 +1,9 @@
 //! Rolling a partial download forward with blocks, when healing alone is outrun.
 //!
 //! A heal has to fetch about ten times the bytes of the blocks that it makes up for, within one
-//! window. If it cannot, each pass ends with more changed than it mended. Applying the blocks between
-//! two pivots to what is already here stops that loss, and leaves healing a remainder that only
-//! shrinks. It is a help and never a need: without the blocks, healing goes on as before.
+//! window. If it cannot, each pass ends with more changed than it mended. Applying the blocks
+//! between two pivots to what is already here stops that loss, and leaves healing a remainder that
+//! only shrinks. It is a help and never a need: without the blocks, healing goes on as before.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,8 @@
 //! Everything that stands between the store and a pivot: ranges, debts and a heal pass.
 //!
-//! Each piece of work is *open* until a reply for it is accepted, and *free* while nobody is counted
-//! on to answer it. Asking a second peer is just freeing it again; the first reply closes it, and
-//! the other finds nothing open and is dropped.
+//! Each piece of work is *open* until a reply for it is accepted, and *free* while nobody is
+//! counted on to answer it. Asking a second peer is just freeing it again; the first reply closes
+//! it, and the other finds nothing open and is dropped.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -23,7 +23,7 @@ use crate::write::Change;
 use crate::{Action, Config, Resume, Write};
 
 /// Accounts stop running ahead at this many debts, which take about 60 MB in all.
-const MOST_DEBTS: usize = 100_000;
+const MAX_DEBTS: usize = 100_000;
 
 /// What a healed leaf is counted as in the backlog.
 const FACT_BYTES: usize = 100;
@@ -101,7 +101,7 @@ impl Work {
         if let Some(assignment) = self.owed.take(peer, pivot, size) {
             return Some(assignment);
         }
-        if self.owed.payable() < MOST_DEBTS
+        if self.owed.payable() < MAX_DEBTS
             && let Some((span, expected)) = self.accounts.take(size)
         {
             return Some(Assignment::new(Task::Accounts(span), pivot, expected, size));

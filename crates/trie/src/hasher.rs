@@ -229,7 +229,8 @@ impl Hasher {
                 }
             }
             Kind::Slot => {
-                // The value is a string inside a string, unless it is one byte that stands for itself.
+                // The value is a string inside a string, unless it is one byte that stands for
+                // itself.
                 let wrapped = !matches!(value, [..STRING]);
                 self.start_pair(key, depth..64, value.len() + 2 * usize::from(wrapped));
                 if wrapped {
@@ -254,7 +255,8 @@ impl Hasher {
     fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Built {
         let kept = parts.at.len() > SMALL_SUBTREE || !parts.subtrees.is_empty();
         let (mut children, mut present) = ([Built::default(); 16], 0u16);
-        // Each of the 16 slots, and the value that no branch here has, takes a byte while it is empty.
+        // Each of the 16 slots, and the value that no branch here has, takes a byte while it is
+        // empty.
         let (mut len, mut height) = (17, 0);
         while let Some((nibble, parts)) = parts.next_child(depth) {
             let child = self.build(parts, depth + 1);

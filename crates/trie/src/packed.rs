@@ -36,7 +36,8 @@ impl Packer {
         Self { kind, previous: 0 }
     }
 
-    /// Appends a leaf to `out`. A slot must have 1 to 32 bytes, and an account must be one RLP list.
+    /// Appends a leaf to `out`. A slot must have 1 to 32 bytes, and an account must be one RLP
+    /// list.
     #[inline]
     pub fn pack(&mut self, key: &B256, value: &[u8], out: &mut Vec<u8>) {
         let head = u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"));

@@ -67,7 +67,7 @@ pub struct Inline {
 impl Response {
     /// The answer that says "I do not have this".
     pub fn refusal(request: &Request) -> Self {
-        let (slots, proof) = Default::default();
+        let (slots, proof) = (Leaves::default(), Vec::new());
         match request {
             Request::Accounts { .. } => {
                 Self::Accounts { accounts: Leaves::default(), inline: Vec::new(), slots, proof }

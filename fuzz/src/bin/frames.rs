@@ -1,7 +1,7 @@
 //! RLPx frames, in each framing, and the messages of the base protocol and of eth inside them.
 //!
-//! Anyone can complete a handshake, so the data in an authentic frame is anything at all. Someone on
-//! the path can edit the frames too, and then only a prefix of what was sent may arrive.
+//! Anyone can complete a handshake, so the data in an authentic frame is anything at all. Someone
+//! on the path can edit the frames too, and then only a prefix of what was sent may arrive.
 
 #![no_main]
 

@@ -1,6 +1,7 @@
-//! Range proofs. It builds a tree with `alloy-trie`, and tampers with the leaves and proof nodes of an
-//! honest reply. The honest reply must be accepted, and whatever is accepted must be exactly the true
-//! range: as a range alone, as the last of a batch, and as storage that travels with its account.
+//! Range proofs. It builds a tree with `alloy-trie`, and tampers with the leaves and proof nodes of
+//! an honest reply. The honest reply must be accepted, and whatever is accepted must be exactly the
+//! true range: as a range alone, as the last of a batch, and as storage that travels with its
+//! account.
 
 #![no_main]
 
@@ -19,7 +20,8 @@ use oracle::{Leaf, Oracle, Reply};
 #[derive(Arbitrary, Debug)]
 struct Input {
     of_accounts: bool,
-    /// Its top values add hashed keys. Only large trees have branches worth keeping, but they are slow.
+    /// Its top values add hashed keys. Only large trees have branches worth keeping, but they are
+    /// slow.
     filler: u8,
     span: [Key; 2],
     most: u16,

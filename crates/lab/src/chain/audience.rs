@@ -1,9 +1,9 @@
 //! Whom the chain talks to. No I/O and no clock.
 //!
 //! Only a few nodes hear of a block from the chain, so that gossip has to spread it. A node keeps
-//! its seat by being seen to follow; when it is killed, paused or cut off, the next is invited. When
-//! no honest peer follows, nobody can be relied on to spread anything, and the chain tells the bad
-//! peers and the joiners itself.
+//! its seat by being seen to follow; when it is killed, paused or cut off, the next is invited.
+//! When no honest peer follows, nobody can be relied on to spread anything, and the chain tells the
+//! bad peers and the joiners itself.
 
 use std::time::{Duration, Instant};
 

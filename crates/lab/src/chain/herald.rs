@@ -137,7 +137,7 @@ impl Herald {
             return Some(*blocks?.end());
         }
         let (id, encoding, request) = Request::decode(raw).ok()?;
-        if self.network.backlog(peer) > MAX_ANSWER_BYTES {
+        if self.network.unsent(peer) > MAX_ANSWER_BYTES {
             return None;
         }
         let Request::Blocks { first, count, bytes } = request else {
@@ -187,9 +187,13 @@ mod tests {
             news.send(News::Made((head.clone(), vec![byte].into()))).unwrap();
         }
         let (events, inbox) = channel();
-        let follower = start(move |event| drop(events.send(event)));
+        let follower = start(move |event| {
+            events.send(event).ok();
+        });
         let guests = vec![(Role::Honest, follower.enode().parse().unwrap())];
-        let network = start(move |event| drop(news.send(News::Net(event))));
+        let network = start(move |event| {
+            news.send(News::Net(event)).ok();
+        });
         let herald = Herald::new(network.clone(), guests, &chain);
         std::thread::spawn(move || herald.run(&heard));
 

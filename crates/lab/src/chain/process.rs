@@ -56,7 +56,9 @@ pub fn main(args: Args) -> Result<(), Error> {
     let config = args.actor.config(&args.actor.network()?, 0)?;
     let (news, heard) = channel();
     let events = news.clone();
-    let network = Network::start(config, move |event| drop(events.send(News::Net(event))))?;
+    let network = Network::start(config, move |event| {
+        events.send(News::Net(event)).ok();
+    })?;
     let herald = Herald::new(network, guests, &scenario.chain);
     thread::spawn(move || herald.run(&heard));
 
@@ -90,7 +92,9 @@ fn produce(
     log: &Path,
     news: &Sender<News>,
 ) -> Result<std::convert::Infallible, Error> {
-    let announce = |made| drop(news.send(News::Made(made)));
+    let announce = |made| {
+        news.send(News::Made(made)).ok();
+    };
     let mut producer = Producer::open(scenario, dir, log)?;
     producer.recent(scenario.chain.retained_roots).for_each(announce);
 

@@ -33,7 +33,8 @@ impl Window {
     }
 }
 
-/// The reads of one visit. The first is a balance at `latest`. `named` is a held block and its hash.
+/// The reads of one visit. The first is a balance at `latest`. `named` is a held block and its
+/// hash.
 pub(super) fn reads(
     model: &Model,
     window: Window,

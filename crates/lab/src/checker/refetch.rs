@@ -24,15 +24,15 @@ use crate::state::Model;
 /// The checkpoint interval that the promise names, unless the scenario sets another.
 const CHECKPOINT_BYTES: u64 = 128 << 20;
 
-/// A log says when an answer left, not when it arrived. But a joiner asks a peer again only when what
-/// that peer owes it is nearly there: two round trips and a little more, which is under this.
+/// A log says when an answer left, not when it arrived. But a joiner asks a peer again only when
+/// what that peer owes it is nearly there: two round trips and a little more, which is under this.
 const PIPELINE_MS: u64 = 500;
 
 /// An answer that no request follows has arrived after this long. Requests are sized to take half.
 const MAX_FLIGHT_MS: u64 = 4_000;
 
-/// Healing fetches a changed leaf with its neighbours, a few pages at most. In a larger piece nearly
-/// all leaves are unchanged whatever else it holds.
+/// Healing fetches a changed leaf with its neighbours, a few pages at most. In a larger piece
+/// nearly all leaves are unchanged whatever else it holds.
 const HEALED_PIECE_BYTES: u64 = 16 << 10;
 
 /// A joiner, and the faults that it met with.

@@ -28,7 +28,7 @@ const JOINER_PACE: Duration = Duration::from_millis(50);
 const SERVER_PACE: Duration = Duration::from_millis(150);
 
 /// No node is seen more often than this, so that what it is measured to cost is its own work.
-const LEAST_PERIOD: Duration = Duration::from_millis(300);
+const MIN_PERIOD: Duration = Duration::from_millis(300);
 
 /// A node that restarts can answer too soon for only a moment. So it is seen this often, this many
 /// times, unless it is synced sooner.
@@ -90,7 +90,7 @@ impl Checker {
         let spawn = |(node, target): (usize, &Target)| {
             let pace = if target.joiner { JOINER_PACE } else { SERVER_PACE };
             let alike = targets.iter().filter(|other| other.joiner == target.joiner).count();
-            let period = (pace * alike as u32).max(LEAST_PERIOD);
+            let period = (pace * alike as u32).max(MIN_PERIOD);
             let (shared, (restart, restarts)) = (shared.clone(), channel());
             (restart, std::thread::spawn(move || shared.watch(node, period, &restarts)))
         };
@@ -198,7 +198,8 @@ impl Shared {
         }
         visit.last = client.number();
 
-        // A node that holds no root yet has nothing to mix up, and needs every slot for its sources.
+        // A node that holds no root yet has nothing to mix up, and needs every slot for its
+        // sources.
         if as_peer && status.root.is_some() {
             visit.probes = self.probe(contact, &status, window, dice);
         }

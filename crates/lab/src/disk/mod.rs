@@ -105,7 +105,8 @@ impl Disk {
         self.set(Word::Full, full.into())
     }
 
-    /// Undoes every write, creation, renaming and removal that was not synced. The node must be dead.
+    /// Undoes every write, creation, renaming and removal that was not synced. The node must be
+    /// dead.
     pub fn lose_power(&self) -> io::Result<Loss> {
         let ledger = self.ledger.as_ref();
         let ledger = ledger.ok_or_else(|| io::Error::other("this disk has kept no ledger"))?;

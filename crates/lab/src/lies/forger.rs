@@ -75,7 +75,8 @@ fn lead(tip: &SignedHeader, dice: &mut Dice) -> Vec<(SignedHeader, Bytes)> {
     (0..LEAD).map(next).collect()
 }
 
-/// Signs as well as can be done without the validators. `real` has their signatures of another header.
+/// Signs as well as can be done without the validators. `real` has their signatures of another
+/// header.
 fn resign(header: Header, real: &SignedHeader, dice: &mut Dice) -> SignedHeader {
     let quorum = real.signatures.len();
     let signatures = match dice.random_range(0..5) {

@@ -32,7 +32,8 @@ impl PlainCopy {
 }
 
 impl Links {
-    /// Plays `node` as the source of copies: it sends to whoever connects, for at most `length` each.
+    /// Plays `node` as the source of copies: it sends to whoever connects, for at most `length`
+    /// each.
     pub fn offer_copies(&self, node: usize, length: Duration) -> io::Result<()> {
         let listener =
             self.runtime.block_on(TcpListener::bind(self.routes.addresses.listen(node)))?;

@@ -19,14 +19,16 @@ use super::route::{Envelope, Next, Routes};
 const MAX_DATAGRAM_BYTES: usize = 1500;
 /// A link that is this far behind drops datagrams, as a router with a full queue does.
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
-/// How long an outsider's stand-in is kept while no node writes to it. Home routers keep theirs as long.
+/// How long an outsider's stand-in is kept while no node writes to it. Home routers keep theirs as
+/// long.
 const STAND_IN_IDLE: Duration = Duration::from_secs(120);
 
 struct Relay {
     routes: Arc<Routes>,
     doors: Vec<UdpSocket>,
     tunnel: Option<UdpSocket>,
-    /// A program that the lab did not start has no door. It gets a socket that stands in for it, as behind NAT.
+    /// A program that the lab did not start has no door. It gets a socket that stands in for it, as
+    /// behind NAT.
     stand_ins: Mutex<HashMap<SocketAddr, Arc<UdpSocket>>>,
 }
 

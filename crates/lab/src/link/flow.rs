@@ -28,7 +28,8 @@ const LAST_WORDS: Duration = Duration::from_secs(10);
 /// Bytes under way and when they arrive. An empty parcel is the end of the stream.
 type Parcel = (Instant, Vec<u8>);
 
-/// Relays both directions until the connection ends. Connections take turns of `turn_bytes` on a link.
+/// Relays both directions until the connection ends. Connections take turns of `turn_bytes` on a
+/// link.
 pub(super) async fn carry(mut near: TcpStream, mut far: TcpStream, leg: Leg, turn_bytes: usize) {
     let back = leg.reversed();
     let (near_read, near_write) = near.split();
@@ -93,7 +94,8 @@ async fn take(
     }
 }
 
-/// The next bytes, or none at the end. A reset counts as the end, so that it too travels behind the data.
+/// The next bytes, or none at the end. A reset counts as the end, so that it too travels behind the
+/// data.
 async fn read(from: &ReadHalf<'_>, leg: &Leg, turn_bytes: usize) -> Vec<u8> {
     // The buffer is made only once there is something to read: thousands of connections are idle.
     while from.readable().await.is_ok() {

@@ -52,7 +52,8 @@ pub struct Machines {
     pub here: usize,
 }
 
-/// The links of all nodes, which are known by their place in the list of shapes. Dropping this closes them.
+/// The links of all nodes, which are known by their place in the list of shapes. Dropping this
+/// closes them.
 pub struct Links {
     routes: Arc<Routes>,
     runtime: tokio::runtime::Runtime,
@@ -62,7 +63,8 @@ pub struct Links {
 const MAX_THREADS: usize = 6;
 
 impl Links {
-    /// Opens every door. Fails with [`io::ErrorKind::AddrInUse`] if another lab has these addresses.
+    /// Opens every door. Fails with [`io::ErrorKind::AddrInUse`] if another lab has these
+    /// addresses.
     pub fn start(addresses: Addresses, shapes: &[Shape], machines: Machines) -> io::Result<Self> {
         // A connection takes two descriptors, and the usual soft limit is 1,024.
         let files = getrlimit(Resource::Nofile);

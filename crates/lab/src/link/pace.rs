@@ -88,8 +88,9 @@ impl Leg {
         self.timetables().map(|table| table.bytes_per_second).min()
     }
 
-    /// Books both links at once, and returns when the later one is done. Connections that each wait for
-    /// that take turns on whichever link is their bottleneck, which gives every one its max-min fair share.
+    /// Books both links at once, and returns when the later one is done. Connections that each wait
+    /// for that take turns on whichever link is their bottleneck, which gives every one its max-min
+    /// fair share.
     pub(super) fn book(&self, bytes: usize) -> Instant {
         let now = Instant::now();
         self.timetables().map(|table| table.book(bytes, now)).max().unwrap_or(now)

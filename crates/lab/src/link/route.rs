@@ -10,8 +10,8 @@ use std::time::Duration;
 use super::pace::{Leg, Link};
 use super::{Addresses, Machines, Shape};
 
-/// A turn is about a millisecond of the slowest link, which keeps queues short; but smaller turns than
-/// these cost too many system calls, and larger ones do not fit a socket's buffer.
+/// A turn is about a millisecond of the slowest link, which keeps queues short; but smaller turns
+/// than these cost too many system calls, and larger ones do not fit a socket's buffer.
 const TURN_BYTES: std::ops::RangeInclusive<u64> = (8 << 10)..=(64 << 10);
 
 /// Who is talking to whom. It goes ahead of whatever enters a tunnel.
@@ -49,7 +49,8 @@ impl Routes {
     pub(super) fn new(addresses: Addresses, shapes: &[Shape], machines: Machines) -> Self {
         let slowest =
             shapes.iter().flat_map(|shape| [shape.uplink, shape.downlink]).flatten().min();
-        // Each turn through a tunnel is a packet, which a virtual machine pays for whatever its size.
+        // Each turn through a tunnel is a packet, which a virtual machine pays for whatever its
+        // size.
         let turns = if machines.tunnels.is_empty() { 1000 } else { 100 };
         Self {
             addresses,

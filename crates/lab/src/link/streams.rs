@@ -52,7 +52,8 @@ fn near_socket(routes: &Routes) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-/// A socket that faces another machine. Its buffers grow with the real path, but hold little that is unsent.
+/// A socket that faces another machine. Its buffers grow with the real path, but hold little that
+/// is unsent.
 fn far_socket() -> io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.set_nodelay(true)?;

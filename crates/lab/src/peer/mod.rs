@@ -115,7 +115,9 @@ fn run(args: &Args) -> Result<(), Error> {
     let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;
     let records = Records::open(args.tally.clone(), args.progress.clone(), log);
     let (events, heard) = channel();
-    let network = Network::start(config, move |event| drop(events.send(event)))?;
+    let network = Network::start(config, move |event| {
+        events.send(event).ok();
+    })?;
     Rogue::new(character, chain, network, replica, Model::of(&scenario), records).run(&heard)
 }
 

@@ -25,7 +25,7 @@ const POLL: Duration = Duration::from_millis(5);
 const TICK: Duration = Duration::from_millis(200);
 
 /// A peer with this much unread is sent no more, as by an honest node.
-const MAX_BACKLOG_BYTES: u64 = 1 << 20;
+const MAX_UNSENT_BYTES: u64 = 1 << 20;
 
 /// The bulk of its garbage: nearly the most that a message may have.
 const BULK_BYTES: usize = 9 << 20;
@@ -233,7 +233,7 @@ impl Rogue {
             return;
         }
         for _ in 0..FLOOD.saturating_sub(peer.owes) + beyond {
-            let room = self.network.backlog(id) < MAX_BACKLOG_BYTES;
+            let room = self.network.unsent(id) < MAX_UNSENT_BYTES;
             let Some(raw) = room.then(|| self.liar.leech(arsenal, &self.replica)).flatten() else {
                 return;
             };
@@ -244,7 +244,7 @@ impl Rogue {
 
     /// Plans the answer to one request, and says whether there was one.
     fn serve_one(&mut self) -> bool {
-        let ready = |peer| self.network.backlog(peer) < MAX_BACKLOG_BYTES;
+        let ready = |peer| self.network.unsent(peer) < MAX_UNSENT_BYTES;
         let Some((id, asked)) = self.waiting.pop(ready) else { return false };
         self.waiting.charge(id, 1);
         let peer = &self.peers[&id];
@@ -263,7 +263,7 @@ impl Rogue {
     fn act_due(&mut self) -> io::Result<()> {
         let now = Instant::now();
         let is_due = |(at, pending): &mut (Instant, Pending)| {
-            *at <= now && self.network.backlog(pending.peer) < 4 * MAX_BACKLOG_BYTES
+            *at <= now && self.network.unsent(pending.peer) < 4 * MAX_UNSENT_BYTES
         };
         for (_, Pending { peer, plan, request }) in self.pending.extract_if(.., is_due) {
             for act in plan.acts {

@@ -298,7 +298,8 @@ impl<'a> Run<'a> {
         spent.sum()
     }
 
-    /// For each machine and block, how many newer blocks there were when a peer was last seen at it.
+    /// For each machine and block, how many newer blocks there were when a peer was last seen at
+    /// it.
     fn lags(&self) -> impl Iterator<Item = u64> {
         self.parts.iter().flat_map(|part| &part.last_seen_at).map(|(number, at_ms)| {
             let made = self.chain.partition_point(|entry| entry.timestamp_ms <= *at_ms) as u64;
@@ -306,7 +307,8 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// The share of those in which the slowest peer had the next block before the one after was made.
+    /// The share of those in which the slowest peer had the next block before the one after was
+    /// made.
     fn timely_share(&self) -> Option<f64> {
         let (all, timely) = (self.lags().count(), self.lags().filter(|lag| *lag <= 1).count());
         (all > 0 && !self.chain.is_empty()).then(|| timely as f64 / all as f64)

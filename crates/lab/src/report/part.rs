@@ -58,7 +58,8 @@ pub(crate) struct Part {
     pub(crate) strikes: Vec<Strike>,
     /// The honest peers' processor seconds so far, over time.
     pub(crate) serving_cpu: Vec<(u64, f64)>,
-    /// For each block, the last time that an honest peer which no fault had touched was still there.
+    /// For each block, the last time that an honest peer which no fault had touched was still
+    /// there.
     pub(crate) last_seen_at: BTreeMap<u64, u64>,
     /// The chain's log, on the machine that has the chain.
     pub(crate) chain: Vec<Entry>,

@@ -1,4 +1,5 @@
-//! The first state on disk: generated once, and shared by all nodes of a machine through hard links.
+//! The first state on disk: generated once, and shared by all nodes of a machine through hard
+//! links.
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;

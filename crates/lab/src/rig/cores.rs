@@ -1,4 +1,5 @@
-//! Gives each joiner the cores that its scenario allows, and keeps all else off them if there is room.
+//! Gives each joiner the cores that its scenario allows, and keeps all else off them if there is
+//! room.
 
 use std::collections::HashMap;
 use std::io;

@@ -59,8 +59,9 @@ pub(super) struct Folder {
 }
 
 impl Folder {
-    /// Takes the folder that `setting` names, or a new one. If the run is `resumable`, its files stay
-    /// until [`Self::finished`], so that it can go on after the lab or its machine has been down.
+    /// Takes the folder that `setting` names, or a new one. If the run is `resumable`, its files
+    /// stay until [`Self::finished`], so that it can go on after the lab or its machine has been
+    /// down.
     pub(super) fn take(setting: &Setting, resumable: bool) -> Result<Self> {
         // Beside the cache, hard links are sure to work.
         let root = setting.dir.clone().unwrap_or_else(|| {

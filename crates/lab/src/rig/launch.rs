@@ -18,7 +18,8 @@ use crate::scenario::{Peers, Scenario};
 /// The ending of a request log's name.
 pub(super) const REQUEST_LOG: &str = "requests";
 
-/// A few bootnodes will do, and one more for so many nodes, so that a large network can start at once.
+/// A few bootnodes will do, and one more for so many nodes, so that a large network can start at
+/// once.
 const BOOTNODES: usize = 4;
 const NODES_PER_BOOTNODE: usize = 200;
 /// The slots that a serving node has besides those for joiners: for other peers, the chain, the

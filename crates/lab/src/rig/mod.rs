@@ -1,9 +1,9 @@
 //! Runs a scenario: one process for each node, on real sockets and disks.
 //!
-//! A run has four steps. The *cast* says who the nodes are and which machine each is on. The *stage*
-//! is this machine's share of them, with their folders and links. The *play* starts the joiners and
-//! strikes the faults, and writes down what happens as this machine's `Part`. The parts of all
-//! machines, often just one, make the report.
+//! A run has four steps. The *cast* says who the nodes are and which machine each is on. The
+//! *stage* is this machine's share of them, with their folders and links. The *play* starts the
+//! joiners and strikes the faults, and writes down what happens as this machine's `Part`. The parts
+//! of all machines, often just one, make the report.
 //!
 //! However the lab ends, even by SIGKILL, its processes end with it and its files are removed.
 
@@ -142,7 +142,8 @@ pub fn prepare(options: &Prepare) -> Result<()> {
     base::Shelf::new(&options.cache, &options.source.load()?).fill()
 }
 
-/// Makes one report of the parts that the machines of a run wrote. Returns whether all went as expected.
+/// Makes one report of the parts that the machines of a run wrote. Returns whether all went as
+/// expected.
 pub fn merge(options: &Merge) -> Result<bool> {
     options.outputs.check().map_err(Error::Input)?;
     let mut parts = Vec::new();

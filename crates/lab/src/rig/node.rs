@@ -23,7 +23,8 @@ use crate::report::{Figures, Joined, Record, Sample};
 use crate::scenario::{Action, Rate};
 use crate::state::clone_store;
 
-/// A process that has not answered by now counts as up all the same, for a fault that waits its turn.
+/// A process that has not answered by now counts as up all the same, for a fault that waits its
+/// turn.
 const STARTUP_MS: u64 = 5_000;
 /// Enough of a log to show why its process ended.
 const LAST_LINES: usize = 4;

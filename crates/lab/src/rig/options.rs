@@ -130,7 +130,8 @@ pub struct Run {
     pub(super) setting: Setting,
     #[command(flatten)]
     pub(super) outputs: Outputs,
-    /// First copy for this long over the first joiner's link [default: 10s on many machines, else 0s]
+    /// First copy for this long over the first joiner's link [default: 10s on many machines, else
+    /// 0s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     plain_copy: Option<Duration>,
     #[command(flatten)]

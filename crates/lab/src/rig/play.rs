@@ -1,4 +1,5 @@
-//! The course of a run: the network comes up, the clock starts, the joiners join, and they are audited.
+//! The course of a run: the network comes up, the clock starts, the joiners join, and they are
+//! audited.
 
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use crate::scenario::Expect;
 
 /// How long the peers get to come up, and again to follow the chain. Hundreds may share two cores.
 const STARTUP_MS: u64 = 180_000;
-/// On many machines, the time from the chain's start to the clock's: the first root crosses the network.
+/// On many machines, the time from the chain's start to the clock's: the first root crosses the
+/// network.
 const LEAD_MS: u64 = 3_000;
 /// How often figures are taken, for the view and for faults and hoarders that go by progress.
 const MEASURE_MS: u64 = 250;
@@ -177,7 +179,8 @@ fn start_joiners(stage: &mut Stage) -> Result<()> {
     })
 }
 
-/// How far the first joiner would be at the speed of its link. A machine without joiners goes by this.
+/// How far the first joiner would be at the speed of its link. A machine without joiners goes by
+/// this.
 fn estimated_progress(stage: &Stage) -> f64 {
     let elapsed = now_ms().saturating_sub(stage.part.clock_ms) as f64 / 1e3;
     let bytes = stage.scenario().joiners.iter().filter_map(|group| {

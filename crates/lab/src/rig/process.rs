@@ -42,7 +42,8 @@ impl Process {
             }
             Ok(cores.map_or(Ok(()), |cores| sched_setaffinity(None, &cores))?)
         };
-        // SAFETY: between fork and exec, `tie` makes three system calls and neither allocates nor locks.
+        // SAFETY: between fork and exec, `tie` makes three system calls and neither allocates nor
+        // locks.
         unsafe { command.pre_exec(tie) };
         command.stdin(Stdio::null()).spawn().map(Self)
     }

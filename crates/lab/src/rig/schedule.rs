@@ -87,7 +87,8 @@ impl Course {
     }
 }
 
-/// The victims of one round of one fault. They depend on nothing else, so all machines draw the same.
+/// The victims of one round of one fault. They depend on nothing else, so all machines draw the
+/// same.
 fn draw(seed: u64, number: usize, round: u32, fault: &Fault, group: &[usize]) -> Vec<usize> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream((number as u64) << 32 | u64::from(round));

@@ -1,4 +1,5 @@
-//! Sets up this machine's share of a run: its folder, first state, links and nodes. None is started yet.
+//! Sets up this machine's share of a run: its folder, first state, links and nodes. None is started
+//! yet.
 
 use std::io::ErrorKind;
 use std::path::Path;
@@ -217,7 +218,8 @@ impl Drop for Stage {
     }
 }
 
-/// The cast's links, and then those of the plain copy: from the first machine to the first joiner's.
+/// The cast's links, and then those of the plain copy: from the first machine to the first
+/// joiner's.
 fn shapes(cast: &[Member]) -> Vec<Shape> {
     let sink = cast.iter().find(|member| member.is_joiner()).map(Member::shape);
     cast.iter().map(Member::shape).chain([Shape::default(), sink.unwrap_or_default()]).collect()
@@ -251,7 +253,8 @@ fn generate(
     shelf.base().ok_or_else(|| Error::NotUp("the state could not be generated".into()))
 }
 
-/// The machines of a run derive their addresses from what they have in common. One alone draws its own.
+/// The machines of a run derive their addresses from what they have in common. One alone draws its
+/// own.
 fn open_links(run: &Identity, shapes: &[Shape], machines: &Machines) -> Result<(Addresses, Links)> {
     let common = run.start_ms.map(|start| {
         let hash = keccak256(format!("{start} {} {}", run.machines, run.scenario.to_toml()));

@@ -65,7 +65,8 @@ pub(super) type FirstRead = Box<dyn Fn() -> Option<String> + Send>;
 pub(super) struct Watch(Arc<Mutex<Seen>>);
 
 impl Watch {
-    /// Watches one of `alike` joiners, or peers. With `first_read`, it looks out for an arrival too.
+    /// Watches one of `alike` joiners, or peers. With `first_read`, it looks out for an arrival
+    /// too.
     pub(super) fn start(http: SocketAddr, alike: usize, first_read: Option<FirstRead>) -> Self {
         let seen = Arc::default();
         let weak = Arc::downgrade(&seen);

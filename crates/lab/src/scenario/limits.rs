@@ -113,7 +113,8 @@ impl State {
         share(self.clustered, "state.clustered")
     }
 
-    /// This state with `accounts`, `contracts`, `slots`, `giants` and `codes` multiplied by `scale`.
+    /// This state with `accounts`, `contracts`, `slots`, `giants` and `codes` multiplied by
+    /// `scale`.
     ///
     /// Rounding never makes a possible state impossible: what there was some of stays, and the
     /// totals grow as far as they must to hold their parts.

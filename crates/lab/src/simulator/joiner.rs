@@ -75,7 +75,7 @@ impl Joiner {
         let config = Config {
             checkpoint_bytes: setup.checkpoint_bytes,
             checkpoint_interval: setup.checkpoint_interval,
-            most_request_bytes: setup.most_request_bytes,
+            max_request_bytes: setup.max_request_bytes,
             packed: setup.packed,
             roll_forward: setup.roll_forward(),
             ..Config::new(network)

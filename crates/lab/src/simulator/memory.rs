@@ -44,7 +44,9 @@ impl Image {
                 let new = old.as_deref().and_then(patched);
                 branches.insert_mut(key, new);
             }
-            Op::Delete(column, key) => drop(self.0[column as usize].remove_mut(&key)),
+            Op::Delete(column, key) => {
+                self.0[column as usize].remove_mut(&key);
+            }
             Op::DeleteRange(column, from, to) => {
                 for (key, _) in self.0[column as usize].clone().range(from..to) {
                     self.0[column as usize].remove_mut(key);

@@ -39,12 +39,13 @@ pub(crate) struct Setup {
     pub(crate) root_interval: Duration,
     /// Whether joiners get unsigned headers from a root source, and so must heal to every root.
     pub(crate) root_source: bool,
-    /// Whether that source renumbers its blocks. Peers then speak only snap/1, which has no numbers.
+    /// Whether that source renumbers its blocks. Peers then speak only snap/1, which has no
+    /// numbers.
     pub(crate) reorganises: bool,
     pub(crate) store: Options,
     pub(crate) checkpoint_bytes: usize,
     pub(crate) checkpoint_interval: Duration,
-    pub(crate) most_request_bytes: usize,
+    pub(crate) max_request_bytes: usize,
     pub(crate) packed: bool,
     /// The longest that a check, a write or a checkpoint takes.
     pub(crate) job_time: Duration,
@@ -121,7 +122,7 @@ impl Setup {
         let joiners: Vec<_> =
             (0..spread(1..3, dice)).map(|_| calm.mul_f64(dice.random::<f64>() / 2.0)).collect();
         let peers = 0..spread(1..12, dice);
-        let most_request_bytes = spread(400..40_000, dice) as usize;
+        let max_request_bytes = spread(400..40_000, dice) as usize;
         let mut setup = Self {
             seed,
             shape: Shape::draw(dice),
@@ -138,7 +139,7 @@ impl Setup {
             },
             checkpoint_bytes: spread(32_000..4_000_000, dice) as usize,
             checkpoint_interval: millis(500..4_000, dice),
-            most_request_bytes,
+            max_request_bytes,
             packed: dice.random_ratio(3, 4),
             job_time: millis(1..25, dice),
             peers: peers.map(|index| PeerSetup::draw(index == 0, retained_roots, dice)).collect(),
@@ -148,12 +149,13 @@ impl Setup {
         };
         setup.reorganises &= setup.root_source;
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
-        // One state in 32 is large enough for kept branches under kept branches in both kinds of tree.
+        // One state in 32 is large enough for kept branches under kept branches in both kinds of
+        // tree.
         if dice.random_ratio(1, 32) {
             setup.shape.accounts += 2_500;
             setup.shape.giant_slots += 2_500;
             // Or nearly all of the traffic would be proofs.
-            setup.most_request_bytes += 4_000;
+            setup.max_request_bytes += 4_000;
             setup.checkpoint_bytes += 100_000;
         }
         setup

@@ -136,10 +136,16 @@ impl Shape {
         let Some(holder) = state.0.get_mut(&key).map(Arc::make_mut) else { return };
         let slot = any_key(&holder.slots, dice);
         match (dice.random_range(0..10), slot) {
-            (0, _) if holder.slots.len() < 20 => drop(state.0.remove(&key)),
+            (0, _) if holder.slots.len() < 20 => {
+                state.0.remove(&key);
+            }
             (1, _) => holder.code = code(dice),
-            (2 | 3, Some(slot)) => drop(Arc::make_mut(&mut holder.slots).remove(&slot)),
-            (4..7, Some(slot)) => drop(Arc::make_mut(&mut holder.slots).insert(slot, value(dice))),
+            (2 | 3, Some(slot)) => {
+                Arc::make_mut(&mut holder.slots).remove(&slot);
+            }
+            (4..7, Some(slot)) => {
+                Arc::make_mut(&mut holder.slots).insert(slot, value(dice));
+            }
             (7 | 8, _) => {
                 let slot = self.key(&holder.slots, dice);
                 Arc::make_mut(&mut holder.slots).insert(slot, value(dice));
@@ -153,7 +159,9 @@ impl Shape {
         let depth = dice.random_range(0..3);
         let Some(holder) = state.0.get_mut(&key).map(Arc::make_mut) else { return };
         match dice.random_range(0..8) {
-            0 => drop(state.0.remove(&key)),
+            0 => {
+                state.0.remove(&key);
+            }
             1 => holder.slots = self.slots(dice.random_range(0..4), dice),
             2 => holder.slots = self.slots(self.giant_slots, dice),
             3 => {

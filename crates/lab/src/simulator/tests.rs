@@ -56,7 +56,7 @@ fn small_sync() -> Setup {
     (setup.root_source, setup.reorganises) = (false, false);
     (setup.store.retained_roots, setup.store.page_bytes) = (5, 600);
     (setup.store.fold_after, setup.store.fold_bytes) = (4, 1 << 20);
-    (setup.checkpoint_bytes, setup.most_request_bytes) = (32_000, 1_000);
+    (setup.checkpoint_bytes, setup.max_request_bytes) = (32_000, 1_000);
     setup.peers.truncate(1);
     let peer = &mut setup.peers[0];
     (peer.lark, peer.has_blocks, peer.window) = (true, true, 5);
@@ -134,7 +134,7 @@ fn a_fast_peer_that_keeps_one_root_cannot_restart_healing_for_ever() {
         let steady = PeerSetup { window: 16, round_trip, ..setup.peers[0].clone() };
         let fast = PeerSetup { window: 1, bytes_per_second: 1 << 20, ..steady.clone() };
         setup.peers = vec![steady, fast];
-        setup.most_request_bytes = 10_000;
+        setup.max_request_bytes = 10_000;
         setup.checkpoint_bytes = 1 << 20;
     });
 }

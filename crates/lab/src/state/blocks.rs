@@ -167,7 +167,8 @@ impl<'a> Draft<'a> {
         (0..inserts).for_each(|_| self.insert(kind));
     }
 
-    /// A leaf that this block has not changed, and its rank. None is left before the rank `hottest`.
+    /// A leaf that this block has not changed, and its rank. None is left before the rank
+    /// `hottest`.
     fn unchanged(&mut self, kind: Kind, hottest: &mut u32) -> Option<(Leaf, u32)> {
         for tries in 0.. {
             let (leaf, rank) = if tries < REDRAWS {

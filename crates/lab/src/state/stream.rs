@@ -1,9 +1,9 @@
 //! The first state in the order of its keys, in bounded memory.
 //!
 //! Keys are hashes, so putting leaves in order means sorting them. A large tree is sorted as eight
-//! bytes a leaf, the start of its key and its number, and its keys are then hashed again a batch at a
-//! time. Batches are made on all cores while the caller takes in the last ones. A small state is made
-//! on the caller's thread alone.
+//! bytes a leaf, the start of its key and its number, and its keys are then hashed again a batch at
+//! a time. Batches are made on all cores while the caller takes in the last ones. A small state is
+//! made on the caller's thread alone.
 
 use alloy_primitives::B256;
 use larkspur_chain::AccountState;

@@ -78,7 +78,9 @@ pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
 /// Greets a dialler, and returns once the connection has a task of its own or has failed.
 pub(crate) async fn answer(hub: Arc<Hub>, stream: TcpStream) {
     match greeting::answer(&hub, stream).await {
-        Ok(greeted) => drop(tokio::spawn(serve(hub, greeted))),
+        Ok(greeted) => {
+            tokio::spawn(serve(hub, greeted));
+        }
         Err(end) => debug!(%end, "a greeting failed"),
     }
 }

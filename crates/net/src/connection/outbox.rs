@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use crate::rlpx::{DISCONNECT, Frame, Goodbye, Sealer};
 
 /// Several of the largest replies. A peer that lets more pile up asks without reading.
-const MAX_BACKLOG_BYTES: usize = 16 << 20;
+const MAX_QUEUED_BYTES: usize = 16 << 20;
 
 /// Small messages share a write up to this size, which is all that an urgent one waits for.
 const BATCH_BYTES: usize = 16 << 10;
@@ -54,7 +54,7 @@ pub(crate) struct Outbox {
 struct State {
     lanes: [VecDeque<Frame>; 2],
     /// The footprint of the lanes and of the batch that is being written.
-    backlog: usize,
+    unsent: usize,
     closed: bool,
     last_words: Option<LastWords>,
 }
@@ -62,11 +62,11 @@ struct State {
 impl Outbox {
     pub(super) fn push(&self, lane: Lane, frame: Frame) {
         let mut state = self.state.lock();
-        if state.backlog > MAX_BACKLOG_BYTES {
+        if state.unsent > MAX_QUEUED_BYTES {
             drop(state);
             self.close(Goodbye::TIMEOUT);
         } else if !state.closed {
-            state.backlog += footprint(frame.payload.len());
+            state.unsent += footprint(frame.payload.len());
             state.lanes[lane as usize].push_back(frame);
             drop(state);
             self.filled.notify_one();
@@ -97,8 +97,8 @@ impl Outbox {
         }
     }
 
-    pub(crate) fn backlog(&self) -> usize {
-        self.state.lock().backlog
+    pub(crate) fn unsent(&self) -> usize {
+        self.state.lock().unsent
     }
 
     /// Returns once it has been closed.
@@ -116,10 +116,10 @@ impl Outbox {
         }
     }
 
-    /// Takes a batch's footprint off the backlog, once the socket has it.
+    /// Takes a batch's footprint off what is unsent, once the socket has it.
     pub(super) fn written(&self, bytes: usize) {
         let mut state = self.state.lock();
-        state.backlog = state.backlog.saturating_sub(bytes);
+        state.unsent = state.unsent.saturating_sub(bytes);
     }
 
     fn take(&self) -> Option<Next> {
@@ -161,14 +161,14 @@ mod tests {
         outbox.signal(PONG);
         assert_eq!(next_ids(&outbox), [PONG, 21]);
         assert_eq!(next_ids(&outbox), [22]);
-        assert_eq!(outbox.backlog(), 0);
+        assert_eq!(outbox.unsent(), 0);
     }
 
     #[test]
     fn a_peer_that_pings_and_never_reads_is_closed() {
         let outbox = Outbox::default();
-        (0..MAX_BACKLOG_BYTES / OVERHEAD_BYTES).for_each(|_| outbox.signal(PONG));
+        (0..MAX_QUEUED_BYTES / OVERHEAD_BYTES).for_each(|_| outbox.signal(PONG));
         assert!(matches!(outbox.take(), Some(Next::LastWords(_))));
-        assert_eq!(outbox.backlog(), 0);
+        assert_eq!(outbox.unsent(), 0);
     }
 }

@@ -1,8 +1,8 @@
 //! Tells a connection that was cut from one that is only slow.
 //!
 //! Any byte is a sign of life, even in the middle of a message. Time is counted in beats that we
-//! were awake for, so a pause of our own, however long, is two at most. Beats in which we had stopped
-//! reading are not counted at all.
+//! were awake for, so a pause of our own, however long, is two at most. Beats in which we had
+//! stopped reading are not counted at all.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

@@ -19,8 +19,9 @@ const SLOW_DIAL: Duration = Duration::from_secs(1);
 /// promises. Otherwise a stream of new strangers could keep a misjudged node out for ever.
 const FAIR_TURN: u64 = 4;
 
-/// Nodes that we hear of within one such stretch have waited equally long for their first dial. Every
-/// joiner hears first of the same few in the bootnodes' tables, so who came first must not decide.
+/// Nodes that we hear of within one such stretch have waited equally long for their first dial.
+/// Every joiner hears first of the same few in the bootnodes' tables, so who came first must not
+/// decide.
 const SAME_NEWS_SECONDS: u64 = 30;
 
 /// A hungry node with a quarter of its slots in good hands tries a node that is not known to hold

@@ -93,8 +93,9 @@ impl Roster {
         Ok(())
     }
 
-    /// Drops half of the dialled peers that a fed node has too many of, now and then. When the chain
-    /// stalls every node gets hungry and fills its slots, and joiners find no room until this is done.
+    /// Drops half of the dialled peers that a fed node has too many of, now and then. When the
+    /// chain stalls every node gets hungry and fills its slots, and joiners find no room until this
+    /// is done.
     pub(super) fn shed(&mut self, now: Duration) {
         let is_time = now >= self.appetite_since + DIGESTION || self.is_full();
         if self.hungry || !is_time || now < self.next_room {

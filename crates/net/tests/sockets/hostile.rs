@@ -61,7 +61,7 @@ fn a_peer_that_asks_without_reading_is_dropped() {
     let _client = Client::snap(&node);
     let ((peer, _), raw) = (node.connected(), reply(1, 1 << 20));
     (0..64).for_each(|_| node.network.send(peer, raw.clone()));
-    assert_eq!(node.network.backlog(peer), 0);
+    assert_eq!(node.network.unsent(peer), 0);
     assert_eq!(node.disconnected(), peer);
 }
 

@@ -29,7 +29,7 @@ fn messages_of_every_size_arrive_in_order_with_and_without_lark_and_eth() {
         for (from, peer, to) in [(&a, to_b, &b), (&b, to_a, &a)] {
             replies.iter().for_each(|raw| from.network.send(peer, raw.clone()));
             replies.iter().for_each(|raw| assert!(to.message().0 == *raw));
-            until("the backlog is empty", || from.network.backlog(peer) == 0);
+            until("all is sent", || from.network.unsent(peer) == 0);
         }
         assert!(a.network.received(to_b) > MAX_MESSAGE_BYTES as u64);
     }
@@ -84,7 +84,7 @@ fn a_pong_overtakes_the_replies_that_are_queued() {
     (0..200).for_each(|id| node.network.send(peer, reply(id, 64 << 10)));
     client.send(PING, &[0xc0]).unwrap();
     while client.frame().id != PONG {}
-    assert!(node.network.backlog(peer) > 0);
+    assert!(node.network.unsent(peer) > 0);
 }
 
 #[test]

@@ -14,7 +14,8 @@ use crate::DataDir;
 /// In the store's folder from before its first write until it has been closed cleanly.
 const RUNNING: &str = "RUNNING";
 
-/// Room for a whole checkpoint. With less, the same data would be downloaded and lost over and over.
+/// Room for a whole checkpoint. With less, the same data would be downloaded and lost over and
+/// over.
 const ROOM_BYTES: u64 = 128 << 20;
 
 pub(super) struct Folder {

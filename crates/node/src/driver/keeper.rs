@@ -1,7 +1,9 @@
-//! The store's thread: it opens the store, makes the engine's writes, and opens it again if it fails.
+//! The store's thread: it opens the store, makes the engine's writes, and opens it again if it
+//! fails.
 //!
-//! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the last
-//! checkpoint. A full disk is reopened when there is room, and a damaged one is salvaged first.
+//! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the
+//! last checkpoint. A full disk is reopened when there is room, and a damaged one is salvaged
+//! first.
 
 use std::thread;
 use std::time::{Duration, Instant};

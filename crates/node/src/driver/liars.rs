@@ -7,7 +7,7 @@ use larkspur_net::PeerInfo;
 use crate::Liar;
 
 /// Identities are free, so only the latest are kept: as many as a node has bad peers at once.
-const MOST_LIARS: usize = 64;
+const MAX_LIARS: usize = 64;
 
 /// The latest liars, newest first.
 #[derive(Default)]
@@ -18,7 +18,7 @@ impl Liars {
         let known = self.0.iter().position(|liar| liar.id == peer.node);
         let before = known.and_then(|at| self.0.remove(at)).map_or(0, |liar| liar.lies);
         self.0.push_front(Liar { id: peer.node, addr: peer.addr, lies: before + 1 });
-        self.0.truncate(MOST_LIARS);
+        self.0.truncate(MAX_LIARS);
     }
 
     pub(super) fn to_vec(&self) -> Vec<Liar> {

@@ -6,10 +6,12 @@
 //!    └───requests──▶ server (a fair queue, and readers of the store) ──▶ net
 //! ```
 //!
-//! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor `/status`.
+//! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor
+//! `/status`.
 
 mod acquaintances;
 mod calls;
+mod config;
 mod folder;
 mod keeper;
 mod liars;
@@ -24,13 +26,11 @@ use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use larkspur_chain::{Network, TrustedHeader};
+use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
-use larkspur_store::Options;
-use larkspur_sync::{Config, Engine, Event, Freshness};
+use larkspur_sync::{Engine, Event, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
-use secp256k1::PublicKey;
 
 use self::folder::Folder;
 use self::pump::Input;
@@ -38,21 +38,6 @@ use self::server::Server;
 use self::shared::Shared;
 use self::vital::Vital;
 use crate::{DataDir, DataDirError, Settings};
-
-/// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
-/// three times over: as a reply, as leaves, and in RocksDB's memtable.
-const BACKLOG_SHARE: u64 = 6;
-
-/// The share of it that is the store's cache.
-const CACHE_SHARE: u64 = 24;
-
-/// The share of it for messages that are still arriving. It is above the backlog's, which bounds
-/// the replies that we await.
-const INTAKE_SHARE: u64 = 4;
-
-/// The share of it for answers that peers have not read yet. By default that shortens no answer
-/// until there are 64 peers.
-const UNREAD_SHARE: u64 = 8;
 
 /// Why a node did not start. Nothing on disk has been harmed.
 #[derive(Debug, thiserror::Error)]
@@ -93,29 +78,21 @@ impl Node {
         let key = datadir.key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let lot = larkspur_net::node_id(&PublicKey::from_secret_key(&key))[0];
-        let folder = Folder::new(&datadir, store_options(&network, &settings, lot));
+        let folder = Folder::new(&datadir, config::store(&network, &settings, &key));
         let opened =
             folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
 
-        let engine = Engine::new(engine_config(&network, &settings));
+        let engine = Engine::new(config::engine(&network, &settings));
         let (inputs, input_queue) = crossbeam_channel::unbounded();
         let freshness = Freshness(network.root_interval.saturating_mul(settings.fresh_intervals));
         let shared = Arc::new(Shared::new(inputs, freshness, network.root_interval));
-        let unread_bytes = settings.memory_bytes / UNREAD_SHARE;
+        let unread_bytes = config::unread_bytes(&settings);
         let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log, unread_bytes));
+        let hungry = !opened.as_ref().is_ok_and(|store| store.head().is_some());
         let config = larkspur_net::Config {
-            advertise: settings.advertise,
-            max_peers: settings.max_peers.into(),
-            bootnodes: network.bootnodes.clone(),
-            static_peers: [&network.static_peers[..], &settings.peers].concat(),
+            hungry,
             acquaintances: acquaintances::load(&datadir.peers()),
-            download_rate: settings.download_rate,
-            upload_rate: settings.serving_rate,
-            intake_bytes: (settings.memory_bytes / INTAKE_SHARE) as usize,
-            hungry: !opened.as_ref().is_ok_and(|store| store.head().is_some()),
-            eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
-            ..larkspur_net::Config::new(key, network.id, settings.listen)
+            ..config::net(&network, &settings, key)
         };
         let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
 
@@ -149,11 +126,6 @@ impl Node {
         Ok(())
     }
 
-    /// Makes `header`, from the operator's own root source, the head.
-    pub fn vouch(&self, header: TrustedHeader) {
-        self.shared.tell(Event::Header(header, None));
-    }
-
     /// Disconnects, writes a last checkpoint, and returns when the store is closed.
     pub fn stop(&self) {
         self.shared.stop();
@@ -169,30 +141,6 @@ impl Node {
 impl Drop for Node {
     fn drop(&mut self) {
         self.stop();
-    }
-}
-
-/// `lot` differs from node to node, so that they do not all stop to fold at the same block.
-fn store_options(network: &Network, settings: &Settings, lot: u8) -> Options {
-    let defaults = Options::default();
-    Options {
-        network: network.id,
-        retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
-        cache_bytes: (settings.memory_bytes / CACHE_SHARE) as usize,
-        fold_after: defaults.fold_after - u64::from(lot) % (defaults.fold_after / 4),
-        fold_bytes: defaults.fold_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
-        ..defaults
-    }
-}
-
-fn engine_config(network: &Network, settings: &Settings) -> Config {
-    Config {
-        checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
-            as usize,
-        checkpoint_interval: settings.checkpoint_interval,
-        packed: !settings.plain_snap,
-        roll_forward: settings.roll_forward,
-        ..Config::new(network.clone())
     }
 }
 

@@ -13,7 +13,7 @@ use larkspur_wire::Raw;
 use super::shared::Shared;
 
 /// The most inputs taken before the engine is polled, so that a flood cannot put that off.
-const MOST_INPUTS: usize = 256;
+const MAX_INPUTS: usize = 256;
 
 /// What wakes the pump. The queue is bounded by what feeds it: peers' permits, and our own actions.
 pub(super) enum Input {
@@ -44,7 +44,7 @@ pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine, inputs: &
     };
     while !shared.is_stopping() {
         let first = inputs.recv_timeout(TICK / 2);
-        for input in first.into_iter().chain(inputs.try_iter().take(MOST_INPUTS)) {
+        for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS)) {
             pump.take(input);
         }
         pump.note_catching_up();

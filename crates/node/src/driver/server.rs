@@ -14,7 +14,7 @@ use parking_lot::{Condvar, Mutex};
 use super::shared::Shared;
 
 /// One thread fills gigabits from memory. The others are for when it waits for the disk.
-const MOST_THREADS: usize = 4;
+const MAX_THREADS: usize = 4;
 
 /// An answer stops looking for more after this long.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
@@ -29,7 +29,7 @@ const RECHECK: Duration = Duration::from_millis(10);
 const NICENESS: i32 = 5;
 
 pub(super) fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS)
+    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS)
 }
 
 pub(super) struct Server {
@@ -51,8 +51,16 @@ impl Server {
         log: Option<RequestLog>,
         unread_bytes: u64,
     ) -> Self {
-        let (queue, wake, nodes, served_bytes) = Default::default();
-        Self { shared, blocks, log, unread_bytes, queue, wake, nodes, served_bytes }
+        Self {
+            shared,
+            blocks,
+            log,
+            unread_bytes,
+            queue: Mutex::default(),
+            wake: Condvar::new(),
+            nodes: Mutex::default(),
+            served_bytes: AtomicU64::new(0),
+        }
     }
 
     pub(super) fn welcome(&self, peer: PeerId, node: NodeId) {
@@ -104,7 +112,7 @@ impl Server {
     fn next(&self, net: &Network) -> Option<(PeerId, Raw)> {
         let mut queue = self.queue.lock();
         while !self.shared.is_stopping() {
-            match queue.pop(|peer| net.backlog(peer) < UNSENT_BYTES) {
+            match queue.pop(|peer| net.unsent(peer) < UNSENT_BYTES) {
                 Some(next) => return Some(next),
                 None if queue.is_empty() => self.wake.wait(&mut queue),
                 None => {

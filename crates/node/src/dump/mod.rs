@@ -85,7 +85,9 @@ pub fn load(
     let draft = datadir.path().join("state.loading");
     fs::remove_dir_all(&draft).ok();
     let header = Header { network, timestamp_ms, ..Header::default() };
-    let header = build(input, &draft, header).inspect_err(|_| drop(fs::remove_dir_all(&draft)))?;
+    let header = build(input, &draft, header).inspect_err(|_| {
+        fs::remove_dir_all(&draft).ok();
+    })?;
     fs::rename(&draft, datadir.state())?;
     folder.sync_all()?;
     Ok(header)

@@ -105,7 +105,8 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
     fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
         let Self { file, name } = self;
         let (mut draft, mut root, mut has_list) = (Draft::default(), None, false);
-        // A dump lists an account whose address it does not know as `pre(key)`, and repeats the key.
+        // A dump lists an account whose address it does not know as `pre(key)`, and repeats the
+        // key.
         if let Some(name) = name.as_ref().filter(|name| !name.starts_with("pre(")) {
             let bad = |_| de::Error::custom(format!("`{name}` is not an address"));
             draft.address = Some(name.parse().map_err(bad)?);
@@ -130,7 +131,9 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
                     map.next_value_seed(Map(Slots { file, hashed }))?;
                     draft.has_slots = true;
                 }
-                _ => drop(map.next_value::<IgnoredAny>()?),
+                _ => {
+                    map.next_value::<IgnoredAny>()?;
+                }
             }
         }
         if draft.is_account() || name.is_some() {

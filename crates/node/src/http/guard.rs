@@ -1,7 +1,8 @@
 //! Keeps web pages away from a node that listens on the same machine as the browser.
 //!
 //! A page can reach loopback in two ways: by a name of its own that it points here, which shows
-//! in `Host`, or by a call across origins, which shows in `Origin`. Both are refused unless allowed.
+//! in `Host`, or by a call across origins, which shows in `Origin`. Both are refused unless
+//! allowed.
 
 use std::net::IpAddr;
 use std::sync::Arc;

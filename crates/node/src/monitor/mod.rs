@@ -137,7 +137,8 @@ fn repeat(
             thread::sleep(SAMPLE_INTERVAL);
         }
     };
-    thread::Builder::new().name(name.to_owned()).spawn(run).map(drop)
+    thread::Builder::new().name(name.to_owned()).spawn(run)?;
+    Ok(())
 }
 
 fn load_pace(path: &Path) -> Option<Pace> {

@@ -56,7 +56,8 @@ impl World {
         self.store.reader()
     }
 
-    /// Applies a block that gives every account its number as nonce, and a first slot of that value.
+    /// Applies a block that gives every account its number as nonce, and a first slot of that
+    /// value.
     pub(crate) fn advance(&mut self) {
         let parent = self.store.head().unwrap();
         let number = parent.number + 1;

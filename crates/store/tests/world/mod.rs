@@ -119,7 +119,8 @@ impl World {
         world
     }
 
-    /// A key that is often close to one that `tree` has, so that deep branches and extensions occur.
+    /// A key that is often close to one that `tree` has, so that deep branches and extensions
+    /// occur.
     fn key(&mut self, tree: Tree) -> B256 {
         let mut key = B256::from(self.rng.random::<[u8; 32]>());
         if let Some(near) = self.existing(tree).filter(|_| self.rng.random_ratio(2, 3)) {

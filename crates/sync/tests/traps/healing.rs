@@ -187,7 +187,7 @@ fn a_held_root_reads_the_same_all_through_a_heal_or_is_no_longer_held() {
     let large: fn(&mut State) = |state| drop(state.insert(SMALL, Contents::contract(8000)));
     for (edit, stays_held) in [(small, true), (large, false)] {
         let mut chain = Chain::new();
-        let mut joiner = Joiner::with(&chain, 2, |config| config.most_request_bytes = usize::MAX);
+        let mut joiner = Joiner::with(&chain, 2, |config| config.max_request_bytes = usize::MAX);
         joiner.finish(&chain);
         let (reader, old) = (joiner.store().reader(), chain.head().root);
         let kept = reader.at(&old).unwrap();

@@ -95,7 +95,7 @@ impl Joiner {
 
     pub(crate) fn with(chain: &Chain, peers: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config::new(chain.network.clone());
-        config.most_request_bytes = REQUEST_BYTES;
+        config.max_request_bytes = REQUEST_BYTES;
         configure(&mut config);
         let mut joiner = Self {
             engine: Engine::new(config.clone()),

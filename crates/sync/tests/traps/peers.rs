@@ -86,8 +86,8 @@ fn a_pivot_that_the_only_honest_peer_never_reaches_is_given_up() {
     joiner.finish(&chain);
 }
 
-/// Asserts that the first answer that `spoil` changes gets its peer called a liar, and that the join
-/// still ends.
+/// Asserts that the first answer that `spoil` changes gets its peer called a liar, and that the
+/// join still ends.
 fn assert_survives(spoil: impl Fn(&mut Exchange) -> bool) {
     let chain = Chain::new();
     let (mut joiner, mut liar) = (Joiner::new(&chain, Encoding::Snap), None);

@@ -115,7 +115,8 @@ fn load_padded(message: &[u8], offset: usize) -> __m512i {
         None => return _mm512_setzero_si512(),
     };
     let padding = _mm512_maskz_set1_epi8(end, 1);
-    // SAFETY: a masked load touches only the bytes in its mask, here the first 64 of `part` at most.
+    // SAFETY: a masked load touches only the bytes in its mask, here the first 64 of `part` at
+    // most.
     unsafe { _mm512_mask_loadu_epi8(padding, end.wrapping_sub(1), part.as_ptr().cast()) }
 }
 

@@ -14,7 +14,8 @@ use proptest::sample::Index;
 
 use crate::oracle::Oracle;
 
-/// Random keys, and clumps that leave one of three keys at a few depths, the last nibble among them.
+/// Random keys, and clumps that leave one of three keys at a few depths, the last nibble among
+/// them.
 fn keys() -> impl Strategy<Value = B256> {
     let stem = prop::sample::select(&[0x00, 0x5a, 0xff][..]);
     let depth = prop_oneof![Just(0), Just(5), Just(61), Just(62), 0..64usize];

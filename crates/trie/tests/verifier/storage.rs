@@ -101,7 +101,8 @@ fn accounts() -> Oracle {
     Oracle::new(Tree::Accounts, (0..).map(account_key).zip(roots.map(slim)))
 }
 
-/// Sends all accounts, those at `blanked` without their storage roots, and `trees` for those at `of`.
+/// Sends all accounts, those at `blanked` without their storage roots, and `trees` for those at
+/// `of`.
 fn inline(
     span: Span,
     blanked: &[usize],

@@ -77,7 +77,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let cli = config::parse().unwrap_or_else(|error| error.exit());
-    // A large store, its peers and a load's sorted runs want more than the usual soft limit of 1,024 files.
+    // A large store, its peers and a load's sorted runs want more than the usual soft limit of
+    // 1,024 files.
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).ok();
 

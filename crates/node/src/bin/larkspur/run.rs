@@ -28,7 +28,7 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Eight cores check several gigabits a second, more than the one writer takes. Each further thread
 /// would only keep a heap of its own.
-const MOST_CHECKERS: usize = 8;
+const MAX_CHECKERS: usize = 8;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -55,7 +55,7 @@ pub(crate) struct Args {
 
 pub(crate) fn main(args: Args) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let checkers = rayon::ThreadPoolBuilder::new().num_threads(cores.min(MOST_CHECKERS));
+    let checkers = rayon::ThreadPoolBuilder::new().num_threads(cores.min(MAX_CHECKERS));
     checkers.thread_name(|_| "checker".into()).build_global()?;
     // It only waits for signals: the node and its HTTP interface have threads of their own.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -1,0 +1,67 @@
+//! From the operator's settings to each part's own, and how they share the memory.
+
+use larkspur_chain::Network;
+use larkspur_store::Options;
+use larkspur_sync::Config;
+use secp256k1::SecretKey;
+
+use super::root_source;
+use crate::Settings;
+
+/// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
+/// three times over: as a reply, as leaves, and in RocksDB's memtable.
+const BACKLOG_SHARE: u64 = 6;
+
+/// The share of it that is the store's cache.
+const CACHE_SHARE: u64 = 24;
+
+/// The share of it for messages that are still arriving. It is above the backlog's, which bounds
+/// the replies that we await.
+const INTAKE_SHARE: u64 = 4;
+
+/// The share of it for answers that peers have not read yet. By default that shortens no answer
+/// until there are 64 peers.
+const UNREAD_SHARE: u64 = 8;
+
+pub(super) fn store(network: &Network, settings: &Settings, key: &SecretKey) -> Options {
+    // It differs from node to node, so that they do not all stop to fold at the same block.
+    let lot = larkspur_net::node_id(&key.public_key())[0];
+    let defaults = Options::default();
+    Options {
+        network: network.id,
+        retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
+        cache_bytes: (settings.memory_bytes / CACHE_SHARE) as usize,
+        fold_after: defaults.fold_after - u64::from(lot) % (defaults.fold_after / 4),
+        fold_bytes: defaults.fold_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
+        ..defaults
+    }
+}
+
+pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
+    Config {
+        checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
+            as usize,
+        checkpoint_interval: settings.checkpoint_interval,
+        packed: !settings.plain_snap,
+        roll_forward: settings.roll_forward,
+        ..Config::new(network.clone())
+    }
+}
+
+pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> larkspur_net::Config {
+    larkspur_net::Config {
+        advertise: settings.advertise,
+        max_peers: settings.max_peers.into(),
+        bootnodes: network.bootnodes.clone(),
+        static_peers: [&network.static_peers[..], &settings.peers].concat(),
+        download_rate: settings.download_rate,
+        upload_rate: settings.serving_rate,
+        intake_bytes: (settings.memory_bytes / INTAKE_SHARE) as usize,
+        eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
+        ..larkspur_net::Config::new(key, network.id, settings.listen)
+    }
+}
+
+pub(super) fn unread_bytes(settings: &Settings) -> u64 {
+    settings.memory_bytes / UNREAD_SHARE
+}
