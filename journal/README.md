@@ -1,0 +1,56 @@
+# Journal
+
+One file for each key decision: the problem, what was tried, the numbers, and what was guessed wrongly.
+Figures are of the code as it was then.
+
+## Syncing
+
+- [Scheduling: cut by density, pace by rate, and free rather than cancel](scheduling.md)
+- [Healing fetches single nodes, not small ranges](healing-by-nodes.md)
+- [Healing is the method, and blocks help only when it is outrun](healing-against-blocks.md)
+- [What a heal of 63 roots costs, and what is left](heal-cost.md)
+- [A block does not wait long for a peer that has never answered](first-block-wait.md)
+- [A root source gives heads, and nothing else](root-source.md)
+
+## Hashing and the store
+
+- [One hasher, many nodes at a time](hashing-in-batches.md)
+- [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md)
+- [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md)
+- [Held roots are versions in memory over a snapshot](held-roots.md)
+- [Following: writes and memory were brought within budget, and CPU was not](following-cost.md)
+- [Every disk failure has the remedy of a crash](one-remedy-for-disks.md)
+- [A state file is sorted on disk, and header 0 needs no signature](loading-a-state.md)
+
+## The network
+
+- [Ranges travel packed, with small storage trees inside them](packed-ranges.md)
+- [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
+- [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md)
+- [Who is connected is one ranking, and one rule for giving way](peers-roster.md)
+- [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md)
+
+## Running a node
+
+- [Each node is one process with a whole copy](one-process-one-copy.md)
+- [The time left, and what limits a join](time-left.md)
+
+## Testing
+
+- [The simulator: small, awkward states, and checks that were made to fail](simulator.md)
+- [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)
+- [Fuzzers that get past the first check](fuzzing.md)
+- [The promises, checked from outside](outside-check.md)
+
+## The lab
+
+- [The synthetic state is a function of leaf numbers](lab-state-by-number.md)
+- [The lab's links are a relay with timetables](lab-links.md)
+- [The checker judges visits, and leaves claims for the chain's log](lab-checker.md)
+- [Disk faults come from a preloaded library with a ledger](disk-faults-from-outside.md)
+- [On many machines, the nodes still live on loopback](lab-many-machines.md)
+- [The lab leaves nothing behind, even when it is killed](lab-leaves-nothing.md)
+
+## Measuring
+
+- [Measuring against go-ethereum](against-go-ethereum.md)
