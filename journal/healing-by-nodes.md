@@ -24,3 +24,8 @@ damage to the disk.
 **Not built.** A lark/1 request that sends our child hashes and gets back only those that differ. It would cut a
 heal's bytes to perhaps a third, which is 4% of `treadmill.toml`; [blocks](healing-against-blocks.md) gain as much
 with no new message.
+
+**Later: the one case that ranges win.** The simulator's seed 24739 never converged: clustered keys made a descent
+17 levels deep, a pivot lasted 15 round trips, and there were no blocks to help. So once a heal has lost three
+pivots *and* all that it can ask for is one short request, subtrees of up to 32 leaves are fetched as ranges. A first
+rule, "at most 64 nodes pending", also fired when the link was the limit, and made seed 94 diverge.

@@ -27,6 +27,11 @@ struct Unflushed {
     since: Duration,
 }
 
+/// The share of the limit that requests leave free, up to an amount that covers a late reply from
+/// each of dozens of peers.
+const SLACK_SHARE: usize = 3;
+const MAX_SLACK_BYTES: usize = 12 << 20;
+
 /// Bytes at each stage after their arrival.
 #[derive(Debug)]
 pub(crate) struct Backlog {
@@ -66,6 +71,12 @@ impl Backlog {
     /// Whether `more` bytes fit.
     pub(crate) fn has_room(&self, more: usize) -> bool {
         self.bytes() + more <= self.limit_bytes
+    }
+
+    /// Whether replies of `more` bytes may be asked for. Some room is left over for those that
+    /// come late or larger than expected: a crash loses them too.
+    pub(crate) fn may_ask_for(&self, more: usize) -> bool {
+        self.has_room(more + (self.limit_bytes / SLACK_SHARE).min(MAX_SLACK_BYTES))
     }
 
     /// Whether it has more than a checkpoint that is being written and one that is gathering.

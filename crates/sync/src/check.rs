@@ -63,10 +63,10 @@ impl Check {
                 Ok(Verdict::Proven { proven: Proven::default(), changed })
             }
             (_, Ok(reply)) if reply.is_refusal() => Ok(Verdict::Refusal),
-            (Task::Nodes { nodes: wanted, .. }, Ok(Response::Nodes(nodes))) => {
+            (Task::Nodes { nodes: wanted, hurried, .. }, Ok(Response::Nodes(nodes))) => {
                 let nodes: Vec<&[u8]> = nodes.iter().map(|node| &node[..]).collect();
                 match ProvenNode::verify_all(wanted, &nodes) {
-                    Ok(proven) => Ok(compare(&proven, self.reply.payload.len(), reader)?),
+                    Ok(proven) => Ok(compare(&proven, *hurried, self.reply.payload.len(), reader)?),
                     Err(forgery) => Err(forgery),
                 }
             }
@@ -140,11 +140,15 @@ fn verify_blocks(
     Ok(Verdict::Blocks(trusted))
 }
 
-fn compare(nodes: &[ProvenNode], bytes: usize, reader: &Reader) -> Result<Verdict> {
+fn compare(nodes: &[ProvenNode], hurried: bool, bytes: usize, reader: &Reader) -> Result<Verdict> {
     if nodes.is_empty() {
         return Ok(Verdict::Refusal);
     }
-    let nodes = compare::nodes(nodes, &mut reader.working().cursor())?;
+    let local = reader.working();
+    let mut nodes = compare::nodes(nodes, &mut local.cursor())?;
+    if hurried {
+        compare::take_shortcuts(&mut nodes, &mut local.cursor())?;
+    }
     Ok(Verdict::Compared { nodes, bytes })
 }
 

@@ -11,6 +11,9 @@ use crate::task::Wanted;
 /// A branch this full has dozens of leaves or more. If we have none of them, ranges are cheaper.
 const RANGE_CHILDREN: usize = 14;
 
+/// This many leaves are fewer bytes than the proof that comes with them.
+const SHORTCUT_LEAVES: usize = 32;
+
 /// The local subtrees under this many nodes are hashed at once: enough to fill the processor's
 /// lanes, and few enough to stay in its cache.
 const HASHED_TOGETHER: usize = 32;
@@ -47,6 +50,23 @@ pub(crate) fn nodes(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<
         }
     }
     Ok(compared)
+}
+
+/// Where we have only a few leaves under a node that differs, has it fetched as a range: ten times
+/// the bytes, but one round trip however deep those leaves lie.
+pub(crate) fn take_shortcuts(compared: &mut [Compared], local: &mut Cursor<'_>) -> Result<()> {
+    for compared in compared.iter_mut().filter(|compared| !compared.wanted.is_empty()) {
+        let ((tree, path), mut leaves) = (compared.place, 0);
+        let is_small = local.scan_span(tree, path.span(), |_, _| {
+            leaves += 1;
+            leaves <= SHORTCUT_LEAVES
+        })?;
+        if is_small {
+            (compared.wanted, compared.facts) = (Vec::new(), Vec::new());
+            compared.range = Some(path.span());
+        }
+    }
+    Ok(())
 }
 
 /// The node's facts, without those that a span is empty where ours is too.

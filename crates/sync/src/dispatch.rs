@@ -202,7 +202,7 @@ impl Engine {
         while let Some(Reverse((_, id))) = ready.pop() {
             let (peer, work) = (&self.peers[&id], self.work.as_mut()?);
             let size = peer.request_size(seconds_left);
-            if !work.backlog.has_room(coming + size) {
+            if !work.backlog.may_ask_for(coming + size) {
                 return None;
             }
             let blocks = self.follow.take(peer, &self.blocks, size);

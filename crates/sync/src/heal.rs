@@ -60,7 +60,9 @@ impl Heal {
     }
 
     /// Takes the first free nodes: depth first, and storage before accounts, which open more debts.
-    pub(crate) fn take(&mut self, size: usize) -> Option<Assignment> {
+    /// A heal that is `outrun` while all that it can ask for is one short request lacks round trips
+    /// and not bandwidth: its trees are too deep for the window.
+    pub(crate) fn take(&mut self, size: usize, outrun: bool) -> Option<Assignment> {
         let pivot = self.pivot.filter(|_| self.open.len() - self.free.len() < MAX_ASKED)?;
         let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
         let storage = (Tree::Storage(B256::ZERO), Path::ROOT);
@@ -71,7 +73,8 @@ impl Heal {
             self.free.remove(&(*tree, *path));
         }
         let expected = nodes.len() * each;
-        let task = Task::Nodes { pass: self.pass, nodes };
+        let hurried = outrun && self.open.len() == nodes.len() && nodes.len() < count;
+        let task = Task::Nodes { pass: self.pass, nodes, hurried };
         (expected > 0).then(|| Assignment::new(task, pivot, expected, size))
     }
 

@@ -40,8 +40,8 @@ pub(crate) enum Task {
     },
     /// Code, by its hashes.
     Codes(Vec<B256>),
-    /// Nodes of one heal pass.
-    Nodes { pass: u64, nodes: Vec<Wanted> },
+    /// Nodes of one heal pass, and whether round trips now matter more to it than bytes.
+    Nodes { pass: u64, nodes: Vec<Wanted>, hurried: bool },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
 }

@@ -25,6 +25,9 @@ use crate::{Action, Config, Resume, Write};
 /// Accounts stop running ahead at this many debts, which take about 60 MB in all.
 const MAX_DEBTS: usize = 100_000;
 
+/// Healing looks for shortcuts after losing this many pivots: one more than blocks get to help.
+const HURRY_PASSES: u32 = 3;
+
 /// What a healed leaf is counted as in the backlog.
 const FACT_BYTES: usize = 100;
 
@@ -106,7 +109,8 @@ impl Work {
         {
             return Some(Assignment::new(Task::Accounts(span), pivot, expected, size));
         }
-        self.heal.take(size.min(peer.brief_size()))
+        let outrun = self.passes_lost >= HURRY_PASSES && !self.is_downloading();
+        self.heal.take(size.min(peer.brief_size()), outrun)
     }
 
     /// Frees what is still open of a task.
@@ -118,7 +122,7 @@ impl Work {
                 trees.iter().for_each(|(account, _)| self.owed.release_storage(*account, *span));
             }
             Task::Codes(codes) => self.owed.codes.release(codes),
-            Task::Nodes { pass, nodes } => self.heal.release(*pass, nodes),
+            Task::Nodes { pass, nodes, .. } => self.heal.release(*pass, nodes),
             Task::Blocks(_) => {}
         }
     }
