@@ -12,6 +12,15 @@
 //! 3. `pages`: runs of packed leaves on disk, written once when they were downloaded.
 //!
 //! There is one writer, the [`Store`], and any number of [`Reader`]s, which never wait for it.
+//!
+//! | to change | see |
+//! |---|---|
+//! | how ranges and healed leaves are written | `plan`, `ingest`, `debts`, `gaps` |
+//! | how blocks are | `blocks`, `changes`, `fold` |
+//! | how hashes are kept right | `rehash` |
+//! | how leaves, nodes and proofs are read | `reader`, `cursor`, `nodes` |
+//! | what is on disk | `keys`, `pages`, `rewrite`, `meta`, `disk`, `rocks` |
+//! | a whole state at once | `import`, `audit`, `salvage` |
 
 mod audit;
 mod blocks;

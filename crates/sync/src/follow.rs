@@ -155,7 +155,7 @@ impl Engine {
 
     /// Declares the local root, if nothing is owed and it is a trusted header's.
     fn declare(&mut self, whole: Option<&TrustedHeader>) -> bool {
-        let paid = self.work.as_ref().filter(|work| work.is_settled() && work.owed.len() == 0);
+        let paid = self.work.as_ref().filter(|work| work.is_settled() && work.debts.len() == 0);
         let header = paid.and_then(|work| self.headers.with_root(work.root));
         let Some(header) = header.filter(|header| whole.is_none_or(|head| is_ahead(header, head)))
         else {

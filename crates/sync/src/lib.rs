@@ -11,6 +11,15 @@
 //! 3. What is proven and still open is accepted and written (`work`, `write`).
 //! 4. What is left of the task is released, as it is when the peer refuses, lies, leaves or lags.
 //!
+//! | to change | see |
+//! |---|---|
+//! | which root is aimed at, and whether by blocks or by healing | `follow`, `pivot`, `roll` |
+//! | what is still to be fetched | `work`, and its `ranges`, `debts`, `codes` and `heal` |
+//! | who is asked, for how much, and for how long | `dispatch`, `peer`, `backlog` |
+//! | what becomes of a reply | `replies`, `check`, `compare`, `write` |
+//! | what is known of the chain | `gossip`, `headers`, `blocks`, `fresh` |
+//! | what the engine says of itself | `report`, `progress` |
+//!
 //! Nothing here decides what is true. Mistakes in scheduling cost time; a root is declared only by
 //! the store, when its own hashes say so.
 
@@ -19,6 +28,7 @@ mod blocks;
 mod check;
 mod codes;
 mod compare;
+mod debts;
 mod dispatch;
 mod engine;
 mod event;
@@ -27,7 +37,6 @@ mod fresh;
 mod gossip;
 mod headers;
 mod heal;
-mod owed;
 mod peer;
 mod pivot;
 mod progress;

@@ -84,7 +84,7 @@ impl Engine {
         match (verdict, &assignment.task, &mut self.work) {
             (Verdict::Proven { proven, changed }, _, Some(work)) => {
                 if let Some(account) = changed {
-                    work.owed.reprove(account);
+                    work.debts.reprove(account);
                 }
                 self.accept(assignment, proven, arrived.bytes);
             }

@@ -145,14 +145,14 @@ impl Engine {
         let phase = match work.heal.pivot {
             Some(_) => Phase::Heal,
             None if self.is_whole() => Phase::Follow,
-            None if work.is_downloading() || !work.owed.needs_healing() => Phase::Download,
+            None if work.is_downloading() || !work.debts.needs_healing() => Phase::Download,
             None => Phase::Heal,
         };
         Progress {
             phase,
             stored_bytes: work.stored_bytes,
             remaining_bytes: self.remaining_bytes(work).map(|bytes| bytes as u64),
-            debts: work.owed.len() as u64,
+            debts: work.debts.len() as u64,
             heal_share: work.heal.pivot.map_or(0.0, |_| work.heal.share_done()),
             heal_pending: work.heal.pending() as u64,
             map: (0..=255).map(|byte| self.cell(work, byte)).collect(),
@@ -163,7 +163,7 @@ impl Engine {
 
     /// What is owed, and what the accounts still to come will bring.
     fn remaining_bytes(&self, work: &Work) -> Option<f64> {
-        let (open, owed) = (work.accounts.open().share(), work.owed.free_bytes());
+        let (open, owed) = (work.accounts.open().share(), work.debts.free_bytes());
         if open == 0.0 {
             return Some(owed);
         }
@@ -184,7 +184,7 @@ impl Engine {
 
 /// The largest trees that are being downloaded, largest first.
 fn giants(work: &Work) -> Vec<Giant> {
-    let giants = work.owed.large().filter_map(|(account, ranges)| {
+    let giants = work.debts.large().filter_map(|(account, ranges)| {
         let bytes = ranges.total_bytes().filter(|bytes| *bytes >= GIANT_BYTES)? as u64;
         Some(Giant { account: *account, done: 1.0 - ranges.open().share() as f32, bytes })
     });

@@ -14,8 +14,8 @@ use larkspur_trie::{Fact, Path, Proven, Tree};
 
 use crate::backlog::Backlog;
 use crate::compare::Compared;
+use crate::debts::Debts;
 use crate::heal::Heal;
-use crate::owed::Owed;
 use crate::peer::Peer;
 use crate::ranges::Ranges;
 use crate::task::{Assignment, Pivot, Task};
@@ -42,7 +42,7 @@ pub(crate) struct Work {
     pub whole: Option<TrustedHeader>,
     pub pivot: Option<Pivot>,
     pub accounts: Ranges,
-    pub owed: Owed,
+    pub debts: Debts,
     pub heal: Heal,
     /// The heal passes that moves of the pivot have cut short since the store was last whole.
     pub passes_lost: u32,
@@ -58,11 +58,11 @@ pub(crate) struct Work {
 
 impl Work {
     pub(crate) fn resume(resume: Resume, config: &Config) -> Self {
-        let Resume { root, head, held, gaps, debts, stored_bytes } = resume;
-        let (mut accounts, mut owed) = (Ranges::default(), Owed::default());
+        let Resume { root, head, held, gaps, debts: open, stored_bytes } = resume;
+        let (mut accounts, mut debts) = (Ranges::default(), Debts::default());
         gaps.spans().iter().for_each(|gap| accounts.add(*gap));
-        for (account, debt) in debts {
-            owed.update(DebtChange { account, debt: Some(debt), proven: false }, None, 0);
+        for (account, debt) in open {
+            debts.update(DebtChange { account, debt: Some(debt), proven: false }, None, 0);
         }
         Self {
             root,
@@ -71,7 +71,7 @@ impl Work {
             whole: head,
             pivot: None,
             accounts,
-            owed,
+            debts,
             heal: Heal::default(),
             passes_lost: 0,
             mixed: stored_bytes > 0,
@@ -84,7 +84,7 @@ impl Work {
 
     /// About how many bytes of ranges and code have yet to be asked for.
     pub(crate) fn free_bytes(&self) -> f64 {
-        self.accounts.free_bytes() + self.owed.free_bytes()
+        self.accounts.free_bytes() + self.debts.free_bytes()
     }
 
     /// The share of the download that is left, if it can still end without healing.
@@ -95,16 +95,16 @@ impl Work {
 
     /// Whether any range is open.
     pub(crate) fn is_downloading(&self) -> bool {
-        !self.accounts.open().is_empty() || self.owed.is_downloading()
+        !self.accounts.open().is_empty() || self.debts.is_downloading()
     }
 
     /// Work for `peer`. Debts come first, so that they stay few.
     pub(crate) fn take(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
         let pivot = self.pivot.filter(|pivot| peer.holds(pivot.number))?;
-        if let Some(assignment) = self.owed.take(peer, pivot, size) {
+        if let Some(assignment) = self.debts.take(peer, pivot, size) {
             return Some(assignment);
         }
-        if self.owed.payable() < MAX_DEBTS
+        if self.debts.payable() < MAX_DEBTS
             && let Some((span, expected)) = self.accounts.take(size)
         {
             return Some(Assignment::new(Task::Accounts(span), pivot, expected, size));
@@ -117,11 +117,11 @@ impl Work {
     pub(crate) fn release(&mut self, task: &Task) {
         match task {
             Task::Accounts(span) => self.accounts.release(*span),
-            Task::Reprove(account) => self.owed.release_reprove(*account),
+            Task::Reprove(account) => self.debts.release_reprove(*account),
             Task::Storage { trees, span, .. } => {
-                trees.iter().for_each(|(account, _)| self.owed.release_storage(*account, *span));
+                trees.iter().for_each(|(account, _)| self.debts.release_storage(*account, *span));
             }
-            Task::Codes(codes) => self.owed.codes.release(codes),
+            Task::Codes(codes) => self.debts.codes.release(codes),
             Task::Nodes { pass, nodes, .. } => self.heal.release(*pass, nodes),
             Task::Blocks(_) => {}
         }
@@ -130,7 +130,7 @@ impl Work {
     /// Closes what is open of `proven`, and returns the write of it, unless none was.
     pub(crate) fn accept(&mut self, assignment: &Assignment, mut proven: Proven) -> Option<Action> {
         let (write, bytes) = (self.backlog.next_write(), proven.bytes());
-        self.owed.measure(&assignment.task, proven.ranges().len() + proven.codes().len(), bytes);
+        self.debts.measure(&assignment.task, proven.ranges().len() + proven.codes().len(), bytes);
         // Only a heal has anything to lose to an older range.
         let old = self.heal.pivot.is_some_and(|pivot| pivot != assignment.pivot);
         let wanted = match &assignment.task {
@@ -143,16 +143,16 @@ impl Work {
             }
             // At an older pivot it could undo what the heal pass has done.
             Task::Reprove(account) => {
-                self.pivot == Some(assignment.pivot) && self.owed.accept_reprove(*account)
+                self.pivot == Some(assignment.pivot) && self.debts.accept_reprove(*account)
             }
             Task::Storage { .. } => {
                 proven.retain(|range, bytes| {
                     let account = range.tree.account().unwrap_or_default();
-                    self.owed.accept_storage(account, range.span, bytes, old, write)
+                    self.debts.accept_storage(account, range.span, bytes, old, write)
                 });
                 !proven.ranges().is_empty()
             }
-            Task::Codes(_) => self.owed.codes.accept(proven.codes().iter().map(|(hash, _)| hash)),
+            Task::Codes(_) => self.debts.codes.accept(proven.codes().iter().map(|(hash, _)| hash)),
             Task::Nodes { .. } | Task::Blocks(_) => false,
         };
         wanted.then(|| self.write(Change::Proven(proven), bytes, Some(assignment.pivot)))
@@ -170,7 +170,7 @@ impl Work {
             let ((tree, _), Some(span)) = (place, range) else { continue };
             match tree {
                 Tree::Accounts => self.accounts.add(span),
-                Tree::Storage(account) => self.owed.add_range(account, span),
+                Tree::Storage(account) => self.debts.add_range(account, span),
             }
         }
     }
@@ -209,7 +209,7 @@ impl Work {
     pub(crate) fn written(&mut self, written: Written, now: Duration) {
         let (write, pivot) = self.backlog.end_write(written.durable, now);
         (self.root, self.stored_bytes) = (written.root, written.stored_bytes);
-        written.debts.into_iter().for_each(|change| self.owed.update(change, pivot, write));
+        written.debts.into_iter().for_each(|change| self.debts.update(change, pivot, write));
     }
 
     /// Closes all work, which a whole store does not need, so that no late reply is written.
@@ -253,7 +253,7 @@ impl Work {
     fn end_pass(&mut self) -> Option<Action> {
         let write = (!self.facts.is_empty()).then(|| self.flush_facts());
         self.heal.stop();
-        self.owed.stop_healing();
+        self.debts.stop_healing();
         write
     }
 
@@ -277,15 +277,15 @@ impl Work {
             self.end_pass();
         }
         if self.heal.pivot.is_none() {
-            let differs = self.root != pivot.root || self.owed.needs_healing();
+            let differs = self.root != pivot.root || self.debts.needs_healing();
             let ready = accounts_written && self.backlog.is_written(self.last_facts_write);
-            if !(differs && ready && self.owed.free_bytes() <= lead_bytes) {
+            if !(differs && ready && self.debts.free_bytes() <= lead_bytes) {
                 return;
             }
             self.start_pass(pivot);
         }
         let all_proven = self.root == pivot.root && accounts_written;
-        for (account, root) in self.owed.start_healing(pivot, all_proven) {
+        for (account, root) in self.debts.start_healing(pivot, all_proven) {
             self.heal.want((Tree::Storage(account), Path::ROOT, root.into()));
         }
     }

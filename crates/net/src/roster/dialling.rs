@@ -52,20 +52,10 @@ impl Roster {
             self.nodes.values().filter_map(|node| node.dialling_since).collect();
         let mut lines = MAX_DIALS.saturating_sub(under_way.len());
         let expected = under_way.iter().filter(|&&since| now < since + SLOW_DIAL).count();
-
-        // The dials that are under way will take the free slots first, and then the worst places.
-        let taken = if self.hungry { self.seated.len() } else { self.count_seats(false) };
-        let vacant = self.wanted_dials().saturating_sub(taken);
-        let mut free = vacant.saturating_sub(expected);
-        let mut places = self.places(now);
+        let places = self.places(now);
         let good = places.iter().filter(|place| place.merit >= Merit::Holder).count();
         let choosy = self.hungry && good > self.max_peers / 4;
-        places.retain(|place| place.merit < Merit::Useful);
-        if !self.hungry {
-            places.retain(|place| !place.seat.inbound && place.merit == Merit::Useless);
-            places.drain(..taken.saturating_sub(self.wanted_dials()).min(places.len()));
-        }
-        places.drain(..expected.saturating_sub(vacant).min(places.len()));
+        let (mut free, mut places) = self.openings(places, expected);
 
         let starving = self.is_starving();
         let mut candidates = self.candidates(now, starving);
@@ -87,7 +77,9 @@ impl Roster {
             match swap {
                 _ if promise == Merit::Static => {}
                 _ if free > 0 => free -= 1,
-                Some(place) => _ = places.remove(place),
+                Some(place) => {
+                    places.remove(place);
+                }
                 None => continue,
             }
             if long_shot {
@@ -98,6 +90,20 @@ impl Roster {
             self.dials += 1;
             lines -= 1;
         }
+    }
+
+    /// How many slots new dials may fill, and which of `places` they may take. The `expected` dials
+    /// that are under way will take the free slots first, and then the worst places.
+    fn openings(&self, mut places: Vec<Place>, expected: usize) -> (usize, Vec<Place>) {
+        let taken = if self.hungry { self.seated.len() } else { self.count_seats(false) };
+        let vacant = self.wanted_dials().saturating_sub(taken);
+        places.retain(|place| place.merit < Merit::Useful);
+        if !self.hungry {
+            places.retain(|place| !place.seat.inbound && place.merit == Merit::Useless);
+            places.drain(..taken.saturating_sub(self.wanted_dials()).min(places.len()));
+        }
+        places.drain(..expected.saturating_sub(vacant).min(places.len()));
+        (vacant.saturating_sub(expected), places)
     }
 
     /// The nodes whose back-off has ended, the best last.

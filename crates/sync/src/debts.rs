@@ -26,7 +26,7 @@ const TREE_BYTES: f64 = 1000.0;
 
 /// All that is owed.
 #[derive(Debug, Default)]
-pub(crate) struct Owed {
+pub(crate) struct Debts {
     accounts: BTreeMap<B256, Entry>,
     /// Accounts none of whose storage has been asked for.
     whole: BTreeSet<B256>,
@@ -88,7 +88,7 @@ enum Reproving {
     Accepted,
 }
 
-impl Owed {
+impl Debts {
     pub(crate) fn len(&self) -> usize {
         self.accounts.len()
     }
