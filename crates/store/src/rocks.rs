@@ -3,6 +3,7 @@
 //! Bulk writes skip its log and become durable by an atomic flush of all columns, and pages and
 //! code live in blob files, which compaction leaves alone. So downloaded data is written once.
 
+use std::fs;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -57,6 +58,7 @@ pub struct Rocks(Arc<DB>);
 impl Rocks {
     /// Opens the database in `dir`, or makes one. It caches at most `cache_bytes` of its tables.
     pub fn open(dir: &Path, cache_bytes: usize) -> Result<Self> {
+        check_record_types(dir)?;
         let cache = Cache::new_lru_cache(cache_bytes);
         let columns = Column::ALL.into_iter().map(|column| {
             Ok(ColumnFamilyDescriptor::new(name(column), column_options(column, &cache)?))
@@ -109,6 +111,31 @@ impl Rocks {
         }
         Ok(())
     }
+}
+
+/// RocksDB 11.8 spins for ever on a record of its manifest or log whose type has been damaged into
+/// one of a recycled file, which we never write. All else that is wrong it finds by itself.
+fn check_record_types(dir: &Path) -> Result<()> {
+    const BLOCK_BYTES: usize = 32 << 10;
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if !(name.starts_with("MANIFEST-") || name.ends_with(".log")) {
+            continue;
+        }
+        for mut block in fs::read(entry.path()).unwrap_or_default().chunks(BLOCK_BYTES) {
+            // A record starts with its checksum, its length and its type. Type zero is a hole that a
+            // torn write left, after which the block holds no records.
+            while let Some((&[_, _, _, _, low, high, kind @ 1..=u8::MAX], rest)) =
+                block.split_first_chunk()
+            {
+                if matches!(kind, 5..=8 | 11 | 131) {
+                    return Err(Error::Damaged(format!("{name} has a record of a wrong type")));
+                }
+                block = rest.get(u16::from_le_bytes([low, high]).into()..).unwrap_or_default();
+            }
+        }
+    }
+    Ok(())
 }
 
 fn name(column: Column) -> &'static str {

@@ -2,7 +2,12 @@
 
 mod world;
 
-use larkspur_store::{Options, Store};
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
+use std::fs;
+use std::path::Path;
+
+use larkspur_store::{Error, Options, Rocks, Store};
 use larkspur_trie::{Span, Tree};
 use rand::Rng;
 use world::World;
@@ -112,4 +117,67 @@ fn a_heal_that_thins_out_a_giant_tree_is_not_kept_in_memory_leaf_by_leaf() {
     world::assert_consistent(&store);
     store.declare(world.header()).unwrap();
     world.state.assert_read_by(&store.reader().latest().unwrap().1);
+}
+
+type Files = BTreeMap<OsString, Vec<u8>>;
+
+/// What harm may leave of a file: nothing, its beginning, or all of it with a bit flipped.
+fn harms(name: &OsStr, bytes: &[u8]) -> Vec<Option<Vec<u8>>> {
+    const PLACES: usize = 12;
+    let place = |n| bytes.len().checked_sub(1 + bytes.len() * n / PLACES);
+    let mut places: Vec<_> = (0..PLACES).filter_map(place).collect();
+    let name = name.to_string_lossy();
+    if name.starts_with("MANIFEST") || name.ends_with(".log") {
+        // The type of its second record.
+        places.push(7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]])) + 6);
+    }
+    let harm = |at: usize| {
+        let mut flipped = bytes.to_vec();
+        flipped[at] ^= 4;
+        [Some(bytes[..at].to_vec()), Some(flipped)]
+    };
+    places.into_iter().flat_map(harm).chain([None]).collect()
+}
+
+/// The store in `dir` is sound, or says that it is damaged, and then what is salvaged is sound.
+fn assert_sound_or_damaged(dir: &Path) {
+    let opened = Store::open(dir, options());
+    match opened.and_then(|store| store.reader().scrub(|| true).map(|_| store)) {
+        Ok(store) if store.head().is_some() => return drop(store.audit(|_| {}).unwrap()),
+        Ok(store) => return world::assert_consistent(&store),
+        Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
+    }
+    match Rocks::open(dir, options().cache_bytes) {
+        Ok(damaged) => {
+            let mut store = Store::open(dir.join("salvaged"), options()).unwrap();
+            assert!(store.salvage(&damaged, || true).unwrap());
+            world::assert_consistent(&store);
+        }
+        Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
+    }
+}
+
+#[test]
+fn whichever_file_is_harmed_the_store_is_sound_or_says_that_it_is_damaged() {
+    let (mut world, dir) = (World::new(1), tempfile::tempdir().unwrap());
+    let mut store = world.import(dir.path(), Options { page_bytes: 2000, ..options() });
+    // Two folds, and two blocks that are only in the log.
+    for _ in 0..10 {
+        store.commit(store.prepare(&[world.block()]).unwrap(), world.header()).unwrap();
+    }
+    drop(store);
+    let entries = fs::read_dir(dir.path()).unwrap().map(Result::unwrap);
+    let files: Files =
+        entries.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect();
+
+    for (name, bytes) in &files {
+        for harmed in harms(name, bytes) {
+            let dir = tempfile::tempdir().unwrap();
+            let others = files.iter().filter(|(other, _)| *other != name);
+            for (name, bytes) in others.chain(harmed.as_ref().map(|bytes| (name, bytes))) {
+                fs::write(dir.path().join(name), bytes).unwrap();
+            }
+            assert_sound_or_damaged(dir.path());
+        }
+    }
 }
