@@ -121,6 +121,11 @@ impl Raw {
         })
     }
 
+    /// Whether it is a request for blocks.
+    pub fn asks_for_blocks(&self) -> bool {
+        matches!(self.open(), Ok((Code::Request(Subject::Blocks), _)))
+    }
+
     /// A message that is the list of what `fields` appends, in about `bytes`.
     pub(crate) fn build(code: Code, bytes: usize, fields: impl FnOnce(&mut Vec<u8>)) -> Self {
         let find = |protocol, table: &[Code]| {

@@ -3,7 +3,7 @@
 //! ```text
 //!   net ──replies, gossip──▶ pump (the engine) ──checks──▶ rayon ──▶ pump
 //!    │                          └──writes, checkpoints──▶ keeper (the store) ──▶ pump
-//!    └───requests──▶ server (a fair queue, and readers of the store) ──▶ net
+//!    └───requests──▶ server (fair queues, and readers of the store) ──▶ net
 //! ```
 //!
 //! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor
@@ -102,9 +102,9 @@ impl Node {
         node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine, &input_queue))?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| acquaintances::keep(&peers, &shared, &net))?;
-        for _ in 0..server::threads() {
+        for desk in server::threads() {
             let server = node.server.clone();
-            node.spawn("server", move |_, net| server.run(&net))?;
+            node.spawn("server", move |_, net| server.run(desk, &net))?;
         }
         if let Some(url) = settings.root_source {
             root_source::start(url, &node.network, node.shared.clone(), node.net.clone())?;

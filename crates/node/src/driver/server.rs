@@ -1,4 +1,7 @@
 //! The threads that answer other nodes, in the fair queue's order.
+//!
+//! Blocks have a queue and a thread of their own. A root crosses several nodes on its way, and each
+//! is asked for the block just when it is busiest, applying it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,11 +28,28 @@ const UNSENT_BYTES: u64 = 256 << 10;
 /// How often peers that had too much unsent are looked at again.
 const RECHECK: Duration = Duration::from_millis(10);
 
-/// Serving yields the processor to following and to reads, so that a flood delays neither.
-const NICENESS: i32 = 5;
+/// Serving state yields the processor to following and to reads, so that a flood delays neither.
+/// Beside one busy thread it still gets a tenth.
+const NICENESS: i32 = 10;
 
-pub(super) fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS)
+/// What a thread serves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Desk {
+    Blocks,
+    State,
+}
+
+/// The desk of each thread.
+pub(super) fn threads() -> impl Iterator<Item = Desk> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    std::iter::repeat_n(Desk::State, cores.min(MAX_THREADS)).chain([Desk::Blocks])
+}
+
+/// The requests that wait at one desk.
+#[derive(Default)]
+struct Line {
+    queue: Mutex<Queue<Raw>>,
+    wake: Condvar,
 }
 
 pub(super) struct Server {
@@ -38,8 +58,8 @@ pub(super) struct Server {
     log: Option<RequestLog>,
     /// The memory for answers that have not been read. Each peer has an equal share.
     unread_bytes: u64,
-    queue: Mutex<Queue<Raw>>,
-    wake: Condvar,
+    /// By [`Desk`].
+    lines: [Line; 2],
     nodes: Mutex<HashMap<PeerId, NodeId>>,
     served_bytes: AtomicU64,
 }
@@ -56,8 +76,7 @@ impl Server {
             blocks,
             log,
             unread_bytes,
-            queue: Mutex::default(),
-            wake: Condvar::new(),
+            lines: Default::default(),
             nodes: Mutex::default(),
             served_bytes: AtomicU64::new(0),
         }
@@ -69,14 +88,16 @@ impl Server {
 
     pub(super) fn forget(&self, peer: PeerId) {
         self.nodes.lock().remove(&peer);
-        self.queue.lock().remove(peer);
+        self.lines.iter().for_each(|line| line.queue.lock().remove(peer));
     }
 
     /// A request beyond the peer's share of the queue is dropped. A refusal would say that we lack
     /// the root.
     pub(super) fn enqueue(&self, peer: PeerId, request: Raw) {
-        if self.queue.lock().push(peer, request.payload.len(), request).is_ok() {
-            self.wake.notify_one();
+        let desk = if request.asks_for_blocks() { Desk::Blocks } else { Desk::State };
+        let line = &self.lines[desk as usize];
+        if line.queue.lock().push(peer, request.payload.len(), request).is_ok() {
+            line.wake.notify_one();
         }
     }
 
@@ -85,15 +106,20 @@ impl Server {
     }
 
     pub(super) fn wake_all(&self) {
-        let _nobody_is_about_to_wait = self.queue.lock();
-        self.wake.notify_all();
+        for line in &self.lines {
+            let _nobody_is_about_to_wait = line.queue.lock();
+            line.wake.notify_all();
+        }
     }
 
-    pub(super) fn run(&self, net: &Network) {
+    pub(super) fn run(&self, desk: Desk, net: &Network) {
         // On Linux this applies to the calling thread alone.
         #[cfg(target_os = "linux")]
-        rustix::process::nice(NICENESS).ok();
-        while let Some((peer, raw)) = self.next(net) {
+        if desk == Desk::State {
+            rustix::process::nice(NICENESS).ok();
+        }
+        let line = &self.lines[desk as usize];
+        while let Some((peer, raw)) = self.next(line, net) {
             let mut charge = 0;
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
@@ -105,18 +131,18 @@ impl Server {
                 }
                 Err(_) => net.judge(peer, Standing::Liar),
             }
-            self.queue.lock().charge(peer, charge);
+            line.queue.lock().charge(peer, charge);
         }
     }
 
-    fn next(&self, net: &Network) -> Option<(PeerId, Raw)> {
-        let mut queue = self.queue.lock();
+    fn next(&self, line: &Line, net: &Network) -> Option<(PeerId, Raw)> {
+        let mut queue = line.queue.lock();
         while !self.shared.is_stopping() {
             match queue.pop(|peer| net.unsent(peer) < UNSENT_BYTES) {
                 Some(next) => return Some(next),
-                None if queue.is_empty() => self.wake.wait(&mut queue),
+                None if queue.is_empty() => line.wake.wait(&mut queue),
                 None => {
-                    self.wake.wait_for(&mut queue, RECHECK);
+                    line.wake.wait_for(&mut queue, RECHECK);
                 }
             }
         }
