@@ -7,6 +7,7 @@ pub mod disk;
 pub mod lies;
 pub mod link;
 pub mod peer;
+pub mod projection;
 mod report;
 pub mod rig;
 pub mod scenario;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::{chain, link, peer, rig, scenario, simulator, state};
+use larkspur_lab::{chain, link, peer, projection, rig, scenario, simulator, state};
 
 /// The node's own, since the chain and the bad peers are nodes too.
 #[global_allocator]
@@ -26,6 +26,8 @@ enum Command {
     Merge(rig::Merge),
     /// Run the sync engine against random states, peers and faults, in virtual time
     Simulate(simulator::Args),
+    /// Work out, by a model, the joins of a network that is too large to run
+    Project(projection::Args),
     /// Write a scenario's state and blocks as a stream, for other clients to load
     Dump(state::dump::Args),
     /// Measure how exact and how costly the lab's links are on this machine
@@ -59,6 +61,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Simulate(args) => return Ok(simulator::main(&args)),
         Command::Up(setting) => rig::up(&setting)?,
         Command::Prepare(options) => rig::prepare(&options)?,
+        Command::Project(args) => projection::main(&args)?,
         Command::Dump(args) => state::dump::main(args)?,
         Command::Links => link::gauge()?,
         Command::Chain(args) => chain::main(args)?,

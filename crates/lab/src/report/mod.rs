@@ -57,14 +57,14 @@ pub(crate) struct Report {
 
 /// Percentiles by nearest rank, so that each is some joiner's own figure.
 #[derive(Debug, Default, PartialEq, Serialize)]
-struct Spread {
-    p50: Option<f64>,
-    p99: Option<f64>,
-    max: Option<f64>,
+pub(crate) struct Spread {
+    pub(crate) p50: Option<f64>,
+    pub(crate) p99: Option<f64>,
+    pub(crate) max: Option<f64>,
 }
 
 impl Spread {
-    fn of(values: impl Iterator<Item = f64>) -> Self {
+    pub(crate) fn of(values: impl Iterator<Item = f64>) -> Self {
         let mut values: Vec<_> = values.collect();
         values.sort_by(f64::total_cmp);
         let rank = |percent: usize| (values.len() * percent).div_ceil(100).checked_sub(1);
