@@ -56,3 +56,22 @@ geth's. The profile showed RocksDB stepping over deltas that the old root could 
 had folded once since it. The same fault had just been found on many machines, and its fix brought the
 figure back to 4. That run's joins took 6.1, 7.9 and 5.9 s against 90.5, 83.5 and 73.9, and its heals
 3.09, 3.47 and 3.63 s against 47.9, 44.2 and 38.9, at a load between 30 and 400.
+
+## On a quieter machine
+
+The run in the README, at commit `5a11977a`. The last column is the machine's load.
+
+| joiner | servers | join, s | joiner CPU, s | server CPU, s | peak memory, MB | received, MB | written, MB | on disk, MB | heal, s | heal CPU, s | heal received, MB | load |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| geth | geth | 82.6 | 306.0 | 35.7 | 4619 | 1186 | 16153 | 5125 | 39.60 | 71.6 | 76 | 201 |
+| larkspur | larkspur | 4.1 | 13.4 | 4.6 | 430 | 998 | 1164 | 1076 | 2.76 | 7.5 | 75 | 151 |
+| larkspur | geth | 6.3 | 21.4 | 25.0 | 722 | 1062 | 1388 | 1098 | 2.35 | 8.1 | 73 | 132 |
+| geth | geth | 72.3 | 262.6 | 36.0 | 4193 | 1175 | 18225 | 6044 | 28.18 | 61.0 | 76 | 25 |
+| larkspur | larkspur | 3.0 | 10.6 | 4.2 | 424 | 998 | 1181 | 1076 | 2.12 | 7.1 | 75 | 22 |
+| larkspur | geth | 5.2 | 18.5 | 22.0 | 668 | 1062 | 1387 | 1097 | 2.38 | 8.2 | 73 | 21 |
+| geth | geth | 66.0 | 245.6 | 32.6 | 4625 | 1140 | 16717 | 5469 | 28.41 | 57.1 | 75 | 7 |
+| larkspur | larkspur | 3.2 | 11.4 | 4.7 | 399 | 998 | 1176 | 1076 | 2.31 | 8.1 | 75 | 6 |
+| larkspur | geth | 6.3 | 22.1 | 25.3 | 662 | 1062 | 1380 | 1089 | 2.51 | 8.5 | 73 | 7 |
+
+By medians the join is 22 times faster and the heal 12 times. The heal keeps its four cores over 80% busy, so
+what is left there is CPU: see [the heal's cost](heal-cost.md).
