@@ -12,7 +12,7 @@ before its author had read the node or the lab's checker, and shares no code wit
   A claim that nothing tested fails. A bound on time grows by as much as the machine itself was late to
   wake the check or to sync a file just then, and by nothing else.
 
-## The claims, and the last run
+## The claims, and an earlier run
 
 Eight nodes, 28 kills, 14 power cuts, on a machine with a load of 100 to 250. None was broken.
 
@@ -91,3 +91,40 @@ Reviewed by someone who wrote neither version.
 The new, deeper state of the first does *not* heal if each root is lost after ten round trips, as in
 the old one: no pass reaches the leaves, so none leaves anything behind. Healing from the top needs a root to
 outlast one descent. promises.md now says so.
+
+## Repeated after the last fixes
+
+One run of `make outside` at `0370e301`, by someone who wrote neither the node nor the check: **all 17
+claims held.** It took 124 s, during which the machine was late for 857 ms; no bound needed that allowance.
+There were 28 kills (14 with a power cut), 3 pauses, 2 cuts, 2 full disks, a stalled one, a wipe, a
+rollback, 11 kinds of damage and 115 altered messages.
+
+| judged | none wrong of |
+|---|---|
+| reads and proofs that were answered | 37,891; another 32,826 got a documented error |
+| roots in `/status` | 15,747 |
+| answers to peers; requests for expired or invented roots | 11,377; 18,287 |
+| audits; recoveries | 24; 72 waits |
+| fetched again after an outage | 14: at most 188 KiB under a limit of 1 MiB, and 733 KiB under the default |
+| the oldest data lost; from a restart to a range | 6 crashes: at most 603 ms; 200 ms |
+| peak memory under attack, with `--memory 256MiB` | 352 MiB, where 512 is allowed |
+
+The record was also counted apart from the judge, and agrees. The faults show in it: nodes went through
+`repairing`, `disk_full`, `disk_stalled`, `not_served` and `healing`, and all three joiners caught lies.
+It shows one flaw that no claim judges: on waking from a pause of 14 s, all three nodes said `clock_off`
+for up to 150 ms, though their clocks were right.
+
+**Also not covered,** besides the list above:
+
+- Promise 3's bound in bytes is barely pressed: 2 s at these joiners' 300 KB/s is less than 1 MiB. Its 2 s
+  are timed only in the download, and inner nodes that are fetched again are not counted.
+- Of the last fixes, nothing here stages a repair without room or cut short, a damaged record type, the
+  bounds on salvage and on thinning a giant, a thread's panic, or the shortcut of a deep heal.
+  The slack under the checkpoint limit and the queue for blocks are in use, but came with no test of their own.
+
+**Tests changed since the review above: none is looser.** `116a4915` does restore what it says: 8 peers,
+1,000 turns (20 roots of 50), a join that must finish between crashes, and the simulator's three roots.
+That last rule is still waived where no blocks can be had, as said above. `fd413847` and `d2999dbf` only
+rename and reformat; `92d433ac` moves helpers and adds tests; `ae89a5b9`, `69a4e403` and `84795e66` only add.
+The run of 100,000 seeds was before the rule came back and before the last fixes. At `0370e301`, seeds 0 to
+2,999 pass, and so does 24739, which had failed in between.
