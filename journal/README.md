@@ -30,6 +30,12 @@ Figures are of the code as it was then.
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md)
 
+## On many machines
+
+- [Two costs of serving that only small machines showed](cold-disks-and-old-roots.md)
+- [Blocks do not wait behind ranges](blocks-before-ranges.md)
+- [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md)
+
 ## Running a node
 
 - [Each node is one process with a whole copy](one-process-one-copy.md)

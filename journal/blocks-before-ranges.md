@@ -21,3 +21,7 @@ time from a root's signing until the slowest honest node of a machine had applie
 | two queues | 0.96 s | 1.9 s | 99.1% | 7.15 GB |
 
 One run each, and the second build also had eight minutes of other changes, some to the cost of following.
+
+**The price.** On 100 machines the share of timely roots went from 88% to 99.3%, but the median join from
+423 to 442 s and the slowest from 483 to 531. Nothing separated this change from the others between those
+runs, or from the machines' noise. A server with no time to spare now makes its joiners wait, and not its own users.

@@ -43,4 +43,4 @@ second, half of it in the kernel, waking. Putting all timers in step brought tha
 
 **Left as it is.** All joiners hear first of the same few dozen nodes in the bootnodes' tables. With
 400 servers and 50 joiners, the median server had 2 joiners, nine in ten had at most 15, and a few
-had all 50. Only `max_peers` bounds that.
+had all 50. [Dialling the nearest first](spreading-a-crowd.md) later eased that.

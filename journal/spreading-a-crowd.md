@@ -1,0 +1,28 @@
+# A crowd is spread by dialling the nearest nodes first
+
+**Problem.** Every joiner hears first of the same few dozen nodes, those in the bootnodes' tables, and it
+dialled in the order in which it had heard. A useful peer is never given up, so the crowd stayed there.
+
+**Chosen.** Nodes heard of within the same 30 s count as equally old, and of those the nearest to our own id
+goes first. Ids are even, so the load is too, as far as there is a choice when a slot is free. The first
+try only backdated new nodes, and a test showed that a stream of them then kept a misjudged node out.
+
+**Measured** with `scenarios/fleet/spread.toml`, 60 joiners on 400 honest peers, one run each. The second
+had the backdating.
+
+| | peers that sent under 1 MB | the median peer sent | the busiest tenth's share | median join |
+|---|---|---|---|---|
+| first heard, first dialled | 33% | 3.6 MB | 34% | 53.6 s |
+| nearest first | 21% | 6.4 MB | 28% | 53.1 s |
+
+It helps less than was expected, because the first fifty slots are filled before any near node is known. With
+400 joiners on 1,733 honest peers, 14% of those were nearly full and 31% idle. No join was held up: the
+slowest took 1.13 times the median, since bad and full peers are replaced by near ones.
+
+**Not built.** Swapping the slowest useful peer now and then would even out the rest. It costs the replies in
+flight and weakens "a useful peer keeps its place", and no run needed it. A network without bad peers, in which
+nothing else forces a swap, might.
+
+**Also.** When no root comes, every node gets hungry and fills its slots. It then dropped one surplus peer
+every 2 s, so after an outage, just when the crowd comes, it would have been minutes before there was room. Now it
+drops half of the surplus each time. That was found by reading, and is covered by a test, not by a run.
