@@ -46,6 +46,7 @@ Figures are of the code as it was then.
 - [The simulator: small, awkward states, and checks that were made to fail](simulator.md)
 - [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)
 - [Fuzzers that get past the first check](fuzzing.md)
+- [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
 - [The promises, checked from outside](outside-check.md)
 
 ## The lab

@@ -1,0 +1,30 @@
+# The fault scenarios, on seeds chosen beforehand
+
+`scripts/faults OUT_DIR` runs four scenarios on seeds 101 to 105, each with the usual checkpoint limit of
+128 MiB and with 4 MiB. The machine was a shared 32-core Xeon, so the times are only a rough guide.
+
+**The first round failed.** 39 of 40 runs passed. In `gauntlet.toml`, seed 104, 4 MiB, a joiner fetched 4,408,671
+bytes again after a full disk: 5% over the limit, and three other runs came within 7% of it. The verified data that
+was not durable never passed the limit. But requests filled all the room that was left by their *expected* size, so
+replies that came late or large had none, and a reopened store lost those too. Requests now leave a third of the
+limit free, up to 12 MiB. With a 4 MiB limit that costs speed: `needle.toml` went from about 32 s to 38 s. With the
+usual limit it takes a tenth of the room.
+
+**The second round**, at commit `84795e66`, passed all 40 runs with no violation.
+
+| | limit | slowest joiner, over five seeds | reads checked | most fetched again after one fault |
+|---|---|---|---|---|
+| `gauntlet.toml` | 128 MiB | 156 to 187 s | 59,018 | 37.7 MB |
+| | 4 MiB | 152 to 180 s | 59,639 | 2.8 MB |
+| `one-honest.toml` | 128 MiB | 24 to 28 s | 4,176 | no fault on the joiner |
+| | 4 MiB | 36 to 41 s | 5,337 | |
+| `needle.toml` | 128 MiB | 22 to 25 s | 8,230 | |
+| | 4 MiB | 37 to 38 s | 9,959 | |
+| `no-fresh-root.toml` | both | never synced, and always said why | | |
+
+One figure is left out of the last column, since the bound does not apply to bit-rot: on seed 102 a flipped byte kept
+RocksDB from opening a table, the store was set aside, and that joiner fetched 149 MB again. Opening a damaged store
+without checking its tables first might save such a store. It has not been tried.
+
+At the same commit the simulator passed seeds 0 to 99,999 (508 s on 12 cores), and `make test` passed ten times out
+of ten, each run confined to two cores of its own, side by side, in under six minutes.
