@@ -48,6 +48,7 @@ Figures are of the code as it was then.
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
 - [The promises, checked from outside](outside-check.md)
+- [A review of the store, the engine and the driver](review-of-the-core.md)
 
 ## The lab
 
