@@ -69,7 +69,7 @@ pub struct Settings {
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
     pub serving_rate: Option<u64>,
 
-    /// The memory to stay within: caches and queues are sized from it
+    /// The memory that caches and queues are sized from; not a hard limit
     #[arg(long = "memory", value_name = "SIZE", default_value = "1GiB")]
     #[arg(value_parser = |text: &str| units::parse_size(text, MIN_MEMORY_BYTES))]
     pub memory_bytes: u64,
