@@ -61,4 +61,5 @@ Figures are of the code as it was then.
 
 ## Measuring
 
+- [The first version is the baseline](first-version.md)
 - [Measuring against go-ethereum](against-go-ethereum.md)
