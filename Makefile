@@ -17,7 +17,9 @@ demo: build
 
 ## test: every test
 test: build
-	cargo test $(ALL)
+	cargo test $(ALL) -- --skip link::tests
+	@# These watch how a link is shared in real time, which the simulator would disturb.
+	cargo test $(ALL) --lib link::tests
 	target/release/examples/embed
 
 ## test-ops: a join watched by Prometheus and Chromium

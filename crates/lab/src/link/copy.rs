@@ -15,6 +15,9 @@ use super::Links;
 /// Large enough that system calls cost the copy nothing.
 const BUFFER_BYTES: usize = 256 << 10;
 
+/// A copy is timed from its first byte, which a busy machine may be slow to send.
+const FIRST_BYTE_WAIT: Duration = Duration::from_secs(20);
+
 /// What a copy achieved.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PlainCopy {
@@ -61,13 +64,13 @@ impl Links {
     ) -> JoinHandle<io::Result<PlainCopy>> {
         let addresses = self.routes.addresses;
         self.runtime.spawn(async move {
-            let end = Instant::now() + length;
             let socket = TcpSocket::new_v4()?;
             socket.bind(SocketAddr::new(addresses.ip(node), 0))?;
             let mut stream = socket.connect(addresses.door(source)).await?;
             let mut buffer = vec![0; BUFFER_BYTES];
-            timeout_at(end, stream.read(&mut buffer)).await??;
+            timeout(FIRST_BYTE_WAIT, stream.read(&mut buffer)).await??;
             let (first, mut last, mut bytes) = (Instant::now(), Instant::now(), 0);
+            let end = first + length;
             while last < end
                 && let Ok(Ok(len @ 1..)) = timeout_at(end, stream.read(&mut buffer)).await
             {
