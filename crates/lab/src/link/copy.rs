@@ -64,13 +64,15 @@ impl Links {
     ) -> JoinHandle<io::Result<PlainCopy>> {
         let addresses = self.routes.addresses;
         self.runtime.spawn(async move {
+            let began = Instant::now();
             let socket = TcpSocket::new_v4()?;
             socket.bind(SocketAddr::new(addresses.ip(node), 0))?;
             let mut stream = socket.connect(addresses.door(source)).await?;
             let mut buffer = vec![0; BUFFER_BYTES];
             timeout(FIRST_BYTE_WAIT, stream.read(&mut buffer)).await??;
             let (first, mut last, mut bytes) = (Instant::now(), Instant::now(), 0);
-            let end = first + length;
+            // Copies that begin together end together, unless one would then be too short to time.
+            let end = (began + length).max(first + length / 4);
             while last < end
                 && let Ok(Ok(len @ 1..)) = timeout_at(end, stream.read(&mut buffer)).await
             {
