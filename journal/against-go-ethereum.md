@@ -73,5 +73,5 @@ The run in the README, at commit `5a11977a`. The last column is the machine's lo
 | larkspur | larkspur | 3.2 | 11.4 | 4.7 | 399 | 998 | 1176 | 1076 | 2.31 | 8.1 | 75 | 6 |
 | larkspur | geth | 6.3 | 22.1 | 25.3 | 662 | 1062 | 1380 | 1089 | 2.51 | 8.5 | 73 | 7 |
 
-By medians the join is 22 times faster and the heal 12 times. The heal keeps its four cores over 80% busy, so
+By medians the join is 22 times faster and the heal 12 times. In the two quieter runs the heal keeps its four cores over 80% busy, so
 what is left there is CPU: see [the heal's cost](heal-cost.md).
