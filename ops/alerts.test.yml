@@ -20,9 +20,9 @@ tests:
       - { series: 'larkspur_disk_free_bytes{instance="small"}', values: 700x60 }
       - { series: 'larkspur_disk_free_bytes{instance="well"}', values: 1000x60 }
       - { series: 'larkspur_disk_free_bytes{instance="filling"}', values: 1000-1x60 }
-      - { series: 'larkspur_peers{instance="well", standing="useful"}', values: 30x60 }
-      - { series: 'larkspur_peers{instance="lonely", standing="useful"}', values: 1x60 }
-      - { series: 'larkspur_peers{instance="lonely", standing="liar"}', values: 30x60 }
+      - { series: 'larkspur_peers{instance="well", reputation="useful"}', values: 30x60 }
+      - { series: 'larkspur_peers{instance="lonely", reputation="useful"}', values: 1x60 }
+      - { series: 'larkspur_peers{instance="lonely", reputation="liar"}', values: 30x60 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 50m

@@ -45,7 +45,7 @@ groups:
           summary: "The disk of {{ $labels.instance }} will be full within a day."
 
       - alert: LarkspurFewPeers
-        expr: sum without (standing) (larkspur_peers{standing=~"useful|unknown"}) < 3
+        expr: sum without (reputation) (larkspur_peers{reputation=~"useful|unknown"}) < 3
         for: 15m
         labels: { severity: warning }
         annotations:

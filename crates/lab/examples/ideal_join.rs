@@ -17,7 +17,7 @@ use larkspur_lab::lies::{Act, Asked, Liar, Replica, Victim};
 use larkspur_lab::scenario::{Behaviour, Rate, Scenario};
 use larkspur_lab::state::{self, Base, Model};
 use larkspur_store::{Options, Store};
-use larkspur_sync::{Action, Config, Engine, Event, PeerId, REPLY_TIMEOUT, Resume, Standing};
+use larkspur_sync::{Action, Config, Engine, Event, PeerId, REPLY_TIMEOUT, Reputation, Resume};
 use larkspur_wire::{Raw, Request};
 
 const STEP: Duration = Duration::from_millis(5);
@@ -296,7 +296,7 @@ impl World {
                 self.later(self.peers[index].one_way, Some(id), Due::Request(index, raw));
                 return Ok(());
             }
-            Action::Judge(id, Standing::Liar) => {
+            Action::Judge(id, Reputation::Liar) => {
                 self.index_of(id).into_iter().for_each(|index| self.hang_up(index));
                 return Ok(());
             }

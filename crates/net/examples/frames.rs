@@ -58,7 +58,7 @@ fn measure(lark: bool, reply_bytes: usize) -> Result<()> {
 
     let mut noise = vec![0; reply_bytes];
     rand::fill(&mut noise[..]);
-    let reply = Response::Codes(vec![noise.into()]).encode(1, Encoding::Snap);
+    let reply = Response::ByteCodes(vec![noise.into()]).encode(1, Encoding::Snap);
     let (replies, start) = (TOTAL_BYTES / reply_bytes, Instant::now());
     for turn in 0..replies + WINDOW {
         if turn >= WINDOW {

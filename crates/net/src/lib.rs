@@ -28,5 +28,5 @@ pub use discovery::record;
 pub use discv5::Enr;
 pub use event::{Event, PeerInfo, Permit};
 pub use identity::{Contact, NodeId, node_id, random_key};
-pub use larkspur_wire::{PeerId, Standing};
+pub use larkspur_wire::{PeerId, Reputation};
 pub use network::Network;

@@ -13,7 +13,7 @@ use crate::discovery::Discovery;
 use crate::hub::Hub;
 use crate::rlpx::{Goodbye, Layout, Sealer};
 use crate::roster::Roster;
-use crate::{Config, Contact, Error, Event, PeerId, PeerInfo, Standing, listener};
+use crate::{Config, Contact, Error, Event, PeerId, PeerInfo, Reputation, listener};
 
 /// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
 const MAX_THREADS: usize = 2;
@@ -84,7 +84,7 @@ impl Network {
     }
 
     /// Says what `peer` is worth, which decides whether it keeps its place.
-    pub fn judge(&self, peer: PeerId, standing: Standing) {
+    pub fn judge(&self, peer: PeerId, standing: Reputation) {
         // A verdict may be repeated with every reply, and then must not cost a round of decisions.
         if self.hub.inspect(|roster| roster.standing(peer)) != Some(standing) {
             self.hub.update(|roster, now| roster.judge(now, peer, standing));

@@ -13,7 +13,7 @@ pub mod units;
 
 pub use backend::Backend;
 pub use datadir::{DataDir, DataDirError};
-pub use larkspur_sync::{Cell, Giant, Phase, Progress, Standing};
+pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;
 pub use settings::Settings;

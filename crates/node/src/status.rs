@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Progress, Reason, Standing};
+use crate::{Progress, Reason, Reputation};
 
 /// A node at one moment. Counters start at zero with the process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub struct Peer {
     /// The name that it gives its software. Peers can put anything here.
     pub client: String,
     /// What we think of it.
-    pub standing: Standing,
+    pub reputation: Reputation,
     /// Bytes read from its socket.
     pub bytes: u64,
     /// Bytes a second that its answers have lately come at.

@@ -60,10 +60,13 @@ fn costliest(root: B256) -> [(&'static str, Request); 4] {
     let paths = hashes.iter().map(|key| Some((Tree::Accounts, Path::new(key, 20)))).collect();
     let (span, bytes) = (Span::ALL, u64::MAX);
     [
-        ("the largest range", Request::Accounts { root, span, bytes }),
-        ("scattered trees", Request::Storage { root, accounts: hashes.clone(), span, bytes }),
-        ("scattered nodes", Request::Nodes { root, paths, bytes }),
-        ("unknown code", Request::Codes { hashes, bytes }),
+        ("the largest range", Request::GetAccountRange { root, span, bytes }),
+        (
+            "scattered trees",
+            Request::GetStorageRanges { root, accounts: hashes.clone(), span, bytes },
+        ),
+        ("scattered nodes", Request::GetTrieNodes { root, paths, bytes }),
+        ("unknown code", Request::GetByteCodes { hashes, bytes }),
     ]
 }
 
@@ -79,8 +82,9 @@ impl Meter {
     fn download(&mut self) -> Result<()> {
         let mut rest = Some(Span::ALL);
         while let Some(span) = rest {
-            let response = self.ask(&Request::Accounts { root: self.root, span, bytes: BYTES })?;
-            let Response::Accounts { accounts, slots, .. } = response else { unreachable!() };
+            let response =
+                self.ask(&Request::GetAccountRange { root: self.root, span, bytes: BYTES })?;
+            let Response::AccountRange { accounts, slots, .. } = response else { unreachable!() };
             self.leaves += accounts.len() + slots.len();
             let owed = accounts.iter().filter(|(_, slim)| Account::links(slim).0 != EMPTY_ROOT);
             self.download_storage(&owed.map(|(key, _)| *key).collect::<Vec<_>>())?;
@@ -92,9 +96,13 @@ impl Meter {
     fn download_storage(&mut self, mut owed: &[B256]) -> Result<()> {
         let mut span = Span::ALL;
         while !owed.is_empty() {
-            let request =
-                Request::Storage { root: self.root, accounts: owed.to_vec(), span, bytes: BYTES };
-            let Response::Storage { slots, counts, proof } = self.ask(&request)? else {
+            let request = Request::GetStorageRanges {
+                root: self.root,
+                accounts: owed.to_vec(),
+                span,
+                bytes: BYTES,
+            };
+            let Response::StorageRanges { slots, counts, proof } = self.ask(&request)? else {
                 unreachable!()
             };
             self.leaves += slots.len();

@@ -38,14 +38,14 @@ fn answer_on(
     encoding: Encoding,
 ) -> Result<Response, Error> {
     match (request, request.root().and_then(|root| reader.at(&root))) {
-        (Request::Accounts { span, .. }, Some(view)) => {
+        (Request::GetAccountRange { span, .. }, Some(view)) => {
             ranges::accounts(&view, *span, encoding, budget)
         }
-        (Request::Storage { accounts, span, .. }, Some(view)) => {
+        (Request::GetStorageRanges { accounts, span, .. }, Some(view)) => {
             ranges::storage(&view, accounts, *span, budget)
         }
-        (Request::Nodes { paths, .. }, Some(view)) => nodes(&view, paths, budget),
-        (Request::Codes { hashes, .. }, _) => codes(reader, hashes, budget),
+        (Request::GetTrieNodes { paths, .. }, Some(view)) => nodes(&view, paths, budget),
+        (Request::GetByteCodes { hashes, .. }, _) => codes(reader, hashes, budget),
         _ => Ok(Response::refusal(request)),
     }
 }
@@ -63,7 +63,7 @@ fn codes(reader: &Reader, hashes: &[B256], mut budget: Budget) -> Result<Respons
             break;
         }
     }
-    Ok(Response::Codes(codes))
+    Ok(Response::ByteCodes(codes))
 }
 
 fn nodes(
@@ -93,5 +93,5 @@ fn nodes(
             break;
         }
     }
-    Ok(Response::Nodes(nodes))
+    Ok(Response::TrieNodes(nodes))
 }

@@ -74,9 +74,9 @@ impl Budget {
 /// What it cost to answer `request` with `response`, in bytes served or their like in work.
 pub fn cost(request: &Request, response: &Response) -> u64 {
     let lookups = match (request, response) {
-        (Request::Codes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
-        (_, Response::Nodes(nodes)) => nodes.len() * NODE_LOOKUPS,
-        (_, Response::Storage { counts, .. }) => counts.len(),
+        (Request::GetByteCodes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
+        (_, Response::TrieNodes(nodes)) => nodes.len() * NODE_LOOKUPS,
+        (_, Response::StorageRanges { counts, .. }) => counts.len(),
         _ => 0,
     };
     (response.bytes() + (lookups + MESSAGE_LOOKUPS) * LOOKUP_COST) as u64

@@ -121,20 +121,23 @@ impl Entry {
     /// Describes an honest answer to `request`, unless that is not a request for state.
     pub fn new(time_ms: u64, peer: String, request: &Request, response: &Response) -> Option<Self> {
         let (kind, pieces) = match (request, response) {
-            (Request::Accounts { span, .. }, Response::Accounts { accounts, slots, .. }) => {
+            (
+                Request::GetAccountRange { span, .. },
+                Response::AccountRange { accounts, slots, .. },
+            ) => {
                 let piece = range(None, *span, accounts, 0..accounts.len(), slots.bytes());
                 (Subject::Accounts, if response.is_refusal() { Vec::new() } else { vec![piece] })
             }
             (
-                Request::Storage { accounts, span, .. },
-                Response::Storage { slots, counts, proof },
+                Request::GetStorageRanges { accounts, span, .. },
+                Response::StorageRanges { slots, counts, proof },
             ) => (Subject::Storage, trees(accounts, *span, slots, counts, !proof.is_empty())),
-            (Request::Codes { .. }, Response::Codes(codes)) => {
+            (Request::GetByteCodes { .. }, Response::ByteCodes(codes)) => {
                 let piece =
                     |code: &Bytes| Piece::Code { hash: keccak256(code), bytes: code.len() as u64 };
                 (Subject::Codes, codes.iter().map(piece).collect())
             }
-            (Request::Nodes { paths, .. }, Response::Nodes(nodes)) => {
+            (Request::GetTrieNodes { paths, .. }, Response::TrieNodes(nodes)) => {
                 (Subject::Nodes, paths.iter().zip(nodes).filter_map(node).collect())
             }
             _ => return None,

@@ -48,7 +48,7 @@ pub(crate) fn accounts(
     }
     // A whole tree would need no proof, but go-ethereum takes no accounts without one.
     let proof = prove(&mut cursor, Tree::Accounts, span.first, accounts.keys())?;
-    Ok(Response::Accounts { accounts, inline, slots: small.slots, proof })
+    Ok(Response::AccountRange { accounts, inline, slots: small.slots, proof })
 }
 
 /// The storage that travels with a range of accounts.
@@ -114,7 +114,7 @@ pub(crate) fn storage(
         }
         span = Span::ALL;
     }
-    Ok(Response::Storage { slots, counts, proof })
+    Ok(Response::StorageRanges { slots, counts, proof })
 }
 
 fn prove(cursor: &mut Cursor, tree: Tree, first: B256, sent: &[B256]) -> Result<Vec<Bytes>, Error> {

@@ -63,7 +63,7 @@ impl Check {
                 Ok(Verdict::Proven { proven: Proven::default(), changed })
             }
             (_, Ok(reply)) if reply.is_refusal() => Ok(Verdict::Refusal),
-            (Task::Nodes { nodes: wanted, hurried, .. }, Ok(Response::Nodes(nodes))) => {
+            (Task::Nodes { nodes: wanted, hurried, .. }, Ok(Response::TrieNodes(nodes))) => {
                 let nodes: Vec<&[u8]> = nodes.iter().map(|node| &node[..]).collect();
                 match ProvenNode::verify_all(wanted, &nodes) {
                     Ok(proven) => Ok(compare(&proven, *hurried, self.reply.payload.len(), reader)?),
@@ -79,8 +79,8 @@ impl Check {
         match (&self.assignment.task, self.assignment.request(), reply) {
             (
                 _,
-                Request::Accounts { root, span, .. },
-                Response::Accounts { accounts, inline, slots, proof },
+                Request::GetAccountRange { root, span, .. },
+                Response::AccountRange { accounts, inline, slots, proof },
             ) => {
                 let inline: Vec<_> =
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
@@ -89,8 +89,8 @@ impl Check {
             }
             (
                 Task::Storage { trees, proven: sure, .. },
-                Request::Storage { span, .. },
-                Response::Storage { slots, counts, proof },
+                Request::GetStorageRanges { span, .. },
+                Response::StorageRanges { slots, counts, proof },
             ) => {
                 let (proven, failed) = verify_storage(trees, span, slots, &counts, &proof)?;
                 if *sure && !failed.is_empty() {
@@ -99,7 +99,7 @@ impl Check {
                 // Only the first is suspect: a server that leaves out a tree shifts the rest.
                 Ok(Verdict::Proven { proven, changed: failed.first().copied() })
             }
-            (Task::Codes(asked), _, Response::Codes(codes)) => verify_codes(asked, codes),
+            (Task::Codes(asked), _, Response::ByteCodes(codes)) => verify_codes(asked, codes),
             (Task::Blocks(asked), _, Response::Blocks(blocks)) => {
                 verify_blocks(asked.clone(), blocks, &self.network)
             }

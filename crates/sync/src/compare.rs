@@ -4,7 +4,7 @@
 //! node says (a leaf, or that a span is empty) is to be written.
 
 use larkspur_store::{Cursor, Result};
-use larkspur_trie::{Fact, Hasher, NodeRef, Path, ProvenNode, SMALL_SUBTREE, Span, Tree};
+use larkspur_trie::{Hasher, HealedSpan, NodeRef, Path, ProvenNode, SMALL_SUBTREE, Span, Tree};
 
 use crate::task::Wanted;
 
@@ -25,7 +25,7 @@ pub(crate) struct Compared {
     /// Children that differ.
     pub wanted: Vec<Wanted>,
     /// What has to be written.
-    pub facts: Vec<Fact>,
+    pub facts: Vec<HealedSpan>,
     /// The node's keys, if they are better fetched as a range.
     pub range: Option<Span>,
 }
@@ -70,9 +70,9 @@ pub(crate) fn take_shortcuts(compared: &mut [Compared], local: &mut Cursor<'_>) 
 }
 
 /// The node's facts, without those that a span is empty where ours is too.
-fn news(node: &ProvenNode, local: &mut Cursor<'_>) -> Result<Vec<Fact>> {
+fn news(node: &ProvenNode, local: &mut Cursor<'_>) -> Result<Vec<HealedSpan>> {
     let mut news = Vec::new();
-    for fact in node.facts() {
+    for fact in node.healed_spans() {
         let (tree, span) = fact.place();
         if fact.leaf().is_some() || !local.is_empty(tree, span)? {
             news.push(fact);

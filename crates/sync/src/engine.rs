@@ -15,7 +15,7 @@ use crate::replies::Arrived;
 use crate::report::Tally;
 use crate::work::Work;
 use crate::write::Outcome;
-use crate::{Action, Blocks, Event, PeerId, Progress, RollForward, Standing, Stored};
+use crate::{Action, Blocks, Event, PeerId, Progress, Reputation, RollForward, Stored};
 
 /// The engine should be polled at least this often. It counts no longer gap between calls as
 /// more than two ticks, so that our own pause makes no peer look slow.
@@ -255,10 +255,10 @@ impl Engine {
             let is_recent = |newest| oldest.is_some() && newest >= oldest;
             let has_something =
                 is_recent(peer.newest_root()) || (whole && is_recent(peer.newest_block()));
-            let standing = peer.review(has_something || !hungry, self.now);
-            if peer.standing != standing && peer.standing != Standing::Liar {
-                peer.standing = standing;
-                self.actions.push(Action::Judge(*id, standing));
+            let reputation = peer.review(has_something || !hungry, self.now);
+            if peer.reputation != reputation && peer.reputation != Reputation::Liar {
+                peer.reputation = reputation;
+                self.actions.push(Action::Judge(*id, reputation));
             }
         }
     }

@@ -7,7 +7,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, Gaps, Store};
 use larkspur_wire::Raw;
 
-use crate::{Check, Checked, PeerId, Standing, Stored, Write};
+use crate::{Check, Checked, PeerId, Reputation, Stored, Write};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -52,7 +52,7 @@ pub enum Action {
     /// Make the reported writes durable, and report [`Event::Checkpointed`].
     Checkpoint,
     /// Our opinion of a peer has changed. A liar should lose its place.
-    Judge(PeerId, Standing),
+    Judge(PeerId, Reputation),
     /// Whether more and better peers should be looked for.
     Hungry(bool),
 }

@@ -55,7 +55,7 @@ pub use dispatch::REPLY_TIMEOUT;
 pub use engine::{Config, Engine, TICK};
 pub use event::{Action, Event, Resume};
 pub use fresh::{CatchUp, Freshness};
-pub use larkspur_wire::{PeerId, Standing};
+pub use larkspur_wire::{PeerId, Reputation};
 pub use progress::{Cell, Giant, Phase, Progress};
 pub use report::{PeerReport, Report};
 pub use roll::RollForward;

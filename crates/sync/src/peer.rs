@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::Standing;
+use crate::Reputation;
 use crate::ratio::Ratio;
 
 /// What a peer is assumed to do until it has been measured. Its first request then has 64 KB.
@@ -72,7 +72,7 @@ pub(crate) struct Peer {
     pub knows: Option<u64>,
     /// Whether it has been told what we hold.
     pub greeted: bool,
-    pub standing: Standing,
+    pub reputation: Reputation,
     pub connected_at: Duration,
     /// Requests that it has not answered, and the bytes expected of them.
     pub requests: usize,
@@ -275,17 +275,17 @@ impl Peer {
         self.code_rest_until = Some(now + PATIENCE);
     }
 
-    /// Lets time pass, and returns the standing that it has earned.
-    pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Standing {
+    /// Lets time pass, and returns the reputation that it has earned.
+    pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Reputation {
         self.code_rest_until.take_if(|until| now >= *until);
         let useless = self.failures >= USELESS_FAILURES
             || self.late_since.is_some_and(|since| now > since + PATIENCE)
             || self.round_trip.is_some_and(|least| least > PATIENCE)
             || (!has_something && now > self.connected_at + PATIENCE);
         match self.round_trip {
-            _ if useless => Standing::Useless,
-            Some(_) if self.failures == 0 => Standing::Useful,
-            _ => Standing::Unknown,
+            _ if useless => Reputation::Useless,
+            Some(_) if self.failures == 0 => Reputation::Useful,
+            _ => Reputation::Unknown,
         }
     }
 }

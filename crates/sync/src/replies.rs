@@ -10,7 +10,7 @@ use larkspur_wire::Raw;
 use crate::check::Verdict;
 use crate::dispatch::Pending;
 use crate::task::{Assignment, Task};
-use crate::{Action, Check, Checked, Engine, PeerId, Standing};
+use crate::{Action, Check, Checked, Engine, PeerId, Reputation};
 
 /// What a reply may have beyond twice its budget: proofs, and one large item.
 const OVERSHOOT_BYTES: usize = 1 << 20;
@@ -149,8 +149,8 @@ impl Engine {
         self.lies += 1;
         if let Some(peer) = self.peers.get_mut(&id) {
             peer.lied(self.now);
-            peer.standing = Standing::Liar;
-            self.actions.push(Action::Judge(id, Standing::Liar));
+            peer.reputation = Reputation::Liar;
+            self.actions.push(Action::Judge(id, Reputation::Liar));
         }
     }
 }

@@ -8,7 +8,7 @@ use larkspur_trie::{Path, Span};
 
 use crate::task::{Assignment, Task};
 use crate::work::Work;
-use crate::{Cell, Engine, Giant, PeerId, Phase, Progress, Standing};
+use crate::{Cell, Engine, Giant, PeerId, Phase, Progress, Reputation};
 
 /// A tree is a giant from this size on.
 const GIANT_BYTES: f64 = 4e6;
@@ -59,7 +59,7 @@ pub struct PeerReport {
     /// Its connection.
     pub id: PeerId,
     /// What we think of it.
-    pub standing: Standing,
+    pub reputation: Reputation,
     /// The bytes a second that its answers have come at.
     pub rate: Option<f64>,
     /// The least time that it has taken to answer.
@@ -121,7 +121,7 @@ impl Engine {
     pub fn report(&self) -> Report {
         let peers = self.peers.iter().map(|(id, peer)| PeerReport {
             id: *id,
-            standing: peer.standing,
+            reputation: peer.reputation,
             rate: peer.measured_rate(),
             round_trip: peer.round_trip(),
         });

@@ -76,20 +76,22 @@ impl Assignment {
     pub(crate) fn request(&self) -> Request {
         let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
         match &self.task {
-            Task::Accounts(span) => Request::Accounts { root, span: *span, bytes },
-            Task::Reprove(account) => Request::Accounts { root, span: Span::only(*account), bytes },
+            Task::Accounts(span) => Request::GetAccountRange { root, span: *span, bytes },
+            Task::Reprove(account) => {
+                Request::GetAccountRange { root, span: Span::only(*account), bytes }
+            }
             Task::Storage { trees, span, .. } => {
                 let accounts = trees.iter().map(|(account, _)| *account).collect();
-                Request::Storage { root, accounts, span: storage_span(*span), bytes }
+                Request::GetStorageRanges { root, accounts, span: storage_span(*span), bytes }
             }
-            Task::Codes(hashes) => Request::Codes { hashes: hashes.clone(), bytes },
+            Task::Codes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
             Task::Nodes { nodes, .. } => {
                 let paths = nodes.iter().map(|(tree, path, _)| Some((*tree, *path))).collect();
-                Request::Nodes { root, paths, bytes }
+                Request::GetTrieNodes { root, paths, bytes }
             }
             Task::Blocks(numbers) => {
                 let count = (numbers.end - numbers.start) as u32;
-                Request::Blocks { first: numbers.start, count, bytes }
+                Request::GetBlocks { first: numbers.start, count, bytes }
             }
         }
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{DebtChange, Written};
-use larkspur_trie::{Fact, Path, Proven, Tree};
+use larkspur_trie::{HealedSpan, Path, Proven, Tree};
 
 use crate::backlog::Backlog;
 use crate::compare::Compared;
@@ -50,7 +50,7 @@ pub(crate) struct Work {
     mixed: bool,
     pub backlog: Backlog,
     /// Healed leaves that gather while the last ones are being written.
-    facts: Vec<Fact>,
+    facts: Vec<HealedSpan>,
     /// The numbers of the last writes of account ranges, and of healed leaves.
     last_accounts_write: u64,
     last_facts_write: u64,
@@ -175,7 +175,7 @@ impl Work {
         }
     }
 
-    fn add_facts(&mut self, facts: Vec<Fact>) {
+    fn add_facts(&mut self, facts: Vec<HealedSpan>) {
         self.backlog.checking_bytes += facts.len() * FACT_BYTES;
         self.facts.extend(facts);
     }
@@ -244,7 +244,7 @@ impl Work {
         if self.root == pivot.root {
             return;
         }
-        match Fact::empty_tree(Tree::Accounts, pivot.root) {
+        match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
             Some(empty) => self.add_facts(vec![empty]),
             None => self.heal.want((Tree::Accounts, Path::ROOT, pivot.root.into())),
         }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_store::{Error, Result, Store, Written};
-use larkspur_trie::{Fact, Proven};
+use larkspur_trie::{HealedSpan, Proven};
 
 /// A change that is waiting for the store.
 #[derive(Debug)]
@@ -14,7 +14,7 @@ pub struct Write(pub(crate) Change);
 #[derive(Debug)]
 pub(crate) enum Change {
     Proven(Proven),
-    Facts(Vec<Fact>),
+    Facts(Vec<HealedSpan>),
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
     Blocks(Vec<Bytes>, TrustedHeader),
@@ -43,7 +43,7 @@ impl Write {
     pub fn run(self, store: &mut Store) -> Result<Stored> {
         let outcome = match self.0 {
             Change::Proven(proven) => Outcome::Written(store.write(&proven)?),
-            Change::Facts(facts) => Outcome::Written(store.write(&Proven::from_facts(facts))?),
+            Change::Facts(facts) => Outcome::Written(store.write(&Proven::from_healed(facts))?),
             Change::Declare(header) => {
                 store.declare(header.clone())?;
                 Outcome::Whole(header)

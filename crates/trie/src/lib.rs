@@ -28,5 +28,5 @@ pub use packed::{Malformed, Packer, Unpacker};
 pub use path::{Path, Span, precedes};
 pub use proof::{Forgery, verify_key};
 pub use proven::{
-    Fact, Proven, ProvenNode, ProvenRange, verify_accounts, verify_range, verify_storage,
+    HealedSpan, Proven, ProvenNode, ProvenRange, verify_accounts, verify_range, verify_storage,
 };

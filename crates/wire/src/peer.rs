@@ -37,7 +37,7 @@ impl fmt::Display for Subnet {
 /// What we think of a peer. The engine decides it, and the network acts on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum Reputation {
     /// It has not been tried. Every connection starts so.
     #[default]
     Unknown,

@@ -19,7 +19,7 @@ pub const MAX_ITEMS: usize = 16_384;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// A range of accounts.
-    Accounts {
+    GetAccountRange {
         /// The state to read.
         root: B256,
         /// The answer starts here, and ends with the first leaf at or past the end.
@@ -28,7 +28,7 @@ pub enum Request {
         bytes: u64,
     },
     /// A range of one storage tree, or many whole ones.
-    Storage {
+    GetStorageRanges {
         /// The state to read.
         root: B256,
         /// The keys of the trees' accounts.
@@ -39,14 +39,14 @@ pub enum Request {
         bytes: u64,
     },
     /// Code.
-    Codes {
+    GetByteCodes {
         /// The hash of each.
         hashes: Vec<B256>,
         /// The soft limit.
         bytes: u64,
     },
     /// Trie nodes.
-    Nodes {
+    GetTrieNodes {
         /// The state to read.
         root: B256,
         /// The place of each. `None` is a path that no tree can have, which snap/1 answers like any
@@ -56,7 +56,7 @@ pub enum Request {
         bytes: u64,
     },
     /// Consecutive blocks with their headers.
-    Blocks {
+    GetBlocks {
         /// The number of the first.
         first: u64,
         /// How many at most.
@@ -70,58 +70,58 @@ impl Request {
     /// The state that it reads, if it names one.
     pub fn root(&self) -> Option<B256> {
         match self {
-            Self::Accounts { root, .. } | Self::Storage { root, .. } | Self::Nodes { root, .. } => {
-                Some(*root)
-            }
-            Self::Codes { .. } | Self::Blocks { .. } => None,
+            Self::GetAccountRange { root, .. }
+            | Self::GetStorageRanges { root, .. }
+            | Self::GetTrieNodes { root, .. } => Some(*root),
+            Self::GetByteCodes { .. } | Self::GetBlocks { .. } => None,
         }
     }
 
     /// The soft limit on its answer.
     pub fn bytes(&self) -> u64 {
-        let (Self::Accounts { bytes, .. }
-        | Self::Storage { bytes, .. }
-        | Self::Codes { bytes, .. }
-        | Self::Nodes { bytes, .. }
-        | Self::Blocks { bytes, .. }) = self;
+        let (Self::GetAccountRange { bytes, .. }
+        | Self::GetStorageRanges { bytes, .. }
+        | Self::GetByteCodes { bytes, .. }
+        | Self::GetTrieNodes { bytes, .. }
+        | Self::GetBlocks { bytes, .. }) = self;
         *bytes
     }
 
     /// Lowers the soft limit on the reply to `most`, if it is higher.
     pub fn limit(&mut self, most: u64) {
-        let (Self::Accounts { bytes, .. }
-        | Self::Storage { bytes, .. }
-        | Self::Codes { bytes, .. }
-        | Self::Nodes { bytes, .. }
-        | Self::Blocks { bytes, .. }) = self;
+        let (Self::GetAccountRange { bytes, .. }
+        | Self::GetStorageRanges { bytes, .. }
+        | Self::GetByteCodes { bytes, .. }
+        | Self::GetTrieNodes { bytes, .. }
+        | Self::GetBlocks { bytes, .. }) = self;
         *bytes = most.min(*bytes);
     }
 
     /// Encodes it under an `id` that the reply will repeat.
     pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
         let subject = match self {
-            Self::Accounts { .. } => Subject::Accounts(encoding),
-            Self::Storage { .. } => Subject::Storage(encoding),
-            Self::Codes { .. } => Subject::Codes,
-            Self::Nodes { .. } => Subject::Nodes,
-            Self::Blocks { .. } => Subject::Blocks,
+            Self::GetAccountRange { .. } => Subject::Accounts(encoding),
+            Self::GetStorageRanges { .. } => Subject::Storage(encoding),
+            Self::GetByteCodes { .. } => Subject::Codes,
+            Self::GetTrieNodes { .. } => Subject::Nodes,
+            Self::GetBlocks { .. } => Subject::Blocks,
         };
         Raw::build(Code::Request(subject), 0, |out| {
             id.encode(out);
             self.root().iter().for_each(|root| root.encode(out));
             match self {
-                Self::Accounts { span, .. } => {
+                Self::GetAccountRange { span, .. } => {
                     span.first.encode(out);
                     span.last.encode(out);
                 }
-                Self::Storage { accounts, span, .. } => {
+                Self::GetStorageRanges { accounts, span, .. } => {
                     accounts.encode(out);
                     put_bound(&span.first, &Span::ALL.first, out);
                     put_bound(&span.last, &Span::ALL.last, out);
                 }
-                Self::Codes { hashes, .. } => hashes.encode(out),
-                Self::Nodes { paths, .. } => put_list(out, |out| put_path_sets(paths, out)),
-                Self::Blocks { first, count, .. } => {
+                Self::GetByteCodes { hashes, .. } => hashes.encode(out),
+                Self::GetTrieNodes { paths, .. } => put_list(out, |out| put_path_sets(paths, out)),
+                Self::GetBlocks { first, count, .. } => {
                     first.encode(out);
                     count.encode(out);
                 }
@@ -136,12 +136,12 @@ impl Request {
         let (Code::Request(subject), mut fields) = raw.open()? else { return Err(Malformed) };
         let id = fields.item()?;
         let request = match subject {
-            Subject::Accounts(_) => Self::Accounts {
+            Subject::Accounts(_) => Self::GetAccountRange {
                 root: fields.item()?,
                 span: Span { first: fields.item()?, last: fields.item()? },
                 bytes: fields.item()?,
             },
-            Subject::Storage(_) => Self::Storage {
+            Subject::Storage(_) => Self::GetStorageRanges {
                 root: fields.item()?,
                 accounts: fields.list()?.take(MAX_ITEMS, Reader::item)?,
                 span: Span {
@@ -150,18 +150,20 @@ impl Request {
                 },
                 bytes: fields.item()?,
             },
-            Subject::Codes => Self::Codes {
+            Subject::Codes => Self::GetByteCodes {
                 hashes: fields.list()?.take(MAX_ITEMS, Reader::item)?,
                 bytes: fields.item()?,
             },
-            Subject::Nodes => Self::Nodes {
+            Subject::Nodes => Self::GetTrieNodes {
                 root: fields.item()?,
                 paths: path_sets(fields.list()?)?,
                 bytes: fields.item()?,
             },
-            Subject::Blocks => {
-                Self::Blocks { first: fields.item()?, count: fields.item()?, bytes: fields.item()? }
-            }
+            Subject::Blocks => Self::GetBlocks {
+                first: fields.item()?,
+                count: fields.item()?,
+                bytes: fields.item()?,
+            },
         };
         let encoding = match subject {
             Subject::Accounts(encoding) | Subject::Storage(encoding) => encoding,

@@ -27,7 +27,7 @@ const HEADER_ROOM: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
     /// A range of accounts.
-    Accounts {
+    AccountRange {
         /// The accounts.
         accounts: Leaves,
         /// Which of them bring their whole storage along. Only [`Encoding::Packed`] has these.
@@ -38,7 +38,7 @@ pub enum Response {
         proof: Vec<Bytes>,
     },
     /// Storage trees, of which only the last can be partial.
-    Storage {
+    StorageRanges {
         /// The slots, one tree after another.
         slots: Leaves,
         /// How many slots each tree has here.
@@ -47,9 +47,9 @@ pub enum Response {
         proof: Vec<Bytes>,
     },
     /// Code in the order asked for, without any that the sender lacks.
-    Codes(Vec<Bytes>),
+    ByteCodes(Vec<Bytes>),
     /// Trie nodes in the order asked for. An empty one says that its path leads to no node.
-    Nodes(Vec<Bytes>),
+    TrieNodes(Vec<Bytes>),
     /// Consecutive headers, each with its encoded block.
     Blocks(Vec<(SignedHeader, Bytes)>),
 }
@@ -69,22 +69,24 @@ impl Response {
     pub fn refusal(request: &Request) -> Self {
         let (slots, proof) = (Leaves::default(), Vec::new());
         match request {
-            Request::Accounts { .. } => {
-                Self::Accounts { accounts: Leaves::default(), inline: Vec::new(), slots, proof }
+            Request::GetAccountRange { .. } => {
+                Self::AccountRange { accounts: Leaves::default(), inline: Vec::new(), slots, proof }
             }
-            Request::Storage { .. } => Self::Storage { slots, counts: Vec::new(), proof },
-            Request::Codes { .. } => Self::Codes(Vec::new()),
-            Request::Nodes { .. } => Self::Nodes(Vec::new()),
-            Request::Blocks { .. } => Self::Blocks(Vec::new()),
+            Request::GetStorageRanges { .. } => {
+                Self::StorageRanges { slots, counts: Vec::new(), proof }
+            }
+            Request::GetByteCodes { .. } => Self::ByteCodes(Vec::new()),
+            Request::GetTrieNodes { .. } => Self::TrieNodes(Vec::new()),
+            Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
         }
     }
 
     /// Whether it has nothing in it.
     pub fn is_refusal(&self) -> bool {
         match self {
-            Self::Accounts { accounts, proof, .. } => accounts.is_empty() && proof.is_empty(),
-            Self::Storage { counts, proof, .. } => counts.is_empty() && proof.is_empty(),
-            Self::Codes(blobs) | Self::Nodes(blobs) => blobs.is_empty(),
+            Self::AccountRange { accounts, proof, .. } => accounts.is_empty() && proof.is_empty(),
+            Self::StorageRanges { counts, proof, .. } => counts.is_empty() && proof.is_empty(),
+            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) => blobs.is_empty(),
             Self::Blocks(blocks) => blocks.is_empty(),
         }
     }
@@ -93,11 +95,11 @@ impl Response {
     pub fn bytes(&self) -> usize {
         let sum = |blobs: &[Bytes]| blobs.iter().map(|blob| blob.len()).sum::<usize>();
         match self {
-            Self::Accounts { accounts, slots, proof, .. } => {
+            Self::AccountRange { accounts, slots, proof, .. } => {
                 accounts.bytes() + slots.bytes() + sum(proof)
             }
-            Self::Storage { slots, proof, .. } => slots.bytes() + sum(proof),
-            Self::Codes(blobs) | Self::Nodes(blobs) => sum(blobs),
+            Self::StorageRanges { slots, proof, .. } => slots.bytes() + sum(proof),
+            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) => sum(blobs),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
             }
@@ -107,29 +109,29 @@ impl Response {
     /// Encodes it as the answer to request `id`, which came in `encoding`.
     pub fn encode(&self, id: u64, encoding: Encoding) -> Raw {
         let (subject, leaves, items) = match self {
-            Self::Accounts { accounts, slots, proof, .. } => {
+            Self::AccountRange { accounts, slots, proof, .. } => {
                 (Subject::Accounts(encoding), accounts.len() + slots.len(), proof.len())
             }
-            Self::Storage { slots, counts, proof } => {
+            Self::StorageRanges { slots, counts, proof } => {
                 (Subject::Storage(encoding), slots.len() + counts.len(), proof.len())
             }
-            Self::Codes(codes) => (Subject::Codes, 0, codes.len()),
-            Self::Nodes(nodes) => (Subject::Nodes, 0, nodes.len()),
+            Self::ByteCodes(codes) => (Subject::Codes, 0, codes.len()),
+            Self::TrieNodes(nodes) => (Subject::Nodes, 0, nodes.len()),
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
         Raw::build(Code::Response(subject), room, |out| {
             id.encode(out);
             match self {
-                Self::Accounts { accounts, inline, slots, proof } => {
+                Self::AccountRange { accounts, inline, slots, proof } => {
                     put_accounts(encoding, accounts, inline, slots, out);
                     proof.encode(out);
                 }
-                Self::Storage { slots, counts, proof } => {
+                Self::StorageRanges { slots, counts, proof } => {
                     put_storage(encoding, slots, counts, out);
                     proof.encode(out);
                 }
-                Self::Codes(blobs) | Self::Nodes(blobs) => blobs.encode(out),
+                Self::ByteCodes(blobs) | Self::TrieNodes(blobs) => blobs.encode(out),
                 Self::Blocks(blocks) => put_blocks(blocks, out),
             }
         })
@@ -145,14 +147,18 @@ impl Response {
             Subject::Accounts(encoding) => {
                 let (accounts, inline, slots) = accounts(encoding, &mut fields)?;
                 let proof = fields.list()?.all(MAX_PROOF_NODES, blob)?;
-                Self::Accounts { accounts, inline, slots, proof }
+                Self::AccountRange { accounts, inline, slots, proof }
             }
             Subject::Storage(encoding) => {
                 let (slots, counts) = storage(encoding, &mut fields)?;
-                Self::Storage { slots, counts, proof: fields.list()?.all(MAX_PROOF_NODES, blob)? }
+                Self::StorageRanges {
+                    slots,
+                    counts,
+                    proof: fields.list()?.all(MAX_PROOF_NODES, blob)?,
+                }
             }
-            Subject::Codes => Self::Codes(fields.list()?.all(MAX_ITEMS, blob)?),
-            Subject::Nodes => Self::Nodes(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Codes => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Blocks => Self::Blocks(fields.list()?.all(MAX_ITEMS, |blocks| {
                 let mut pair = blocks.list()?;
                 let block = (pair.item()?, blob(&mut pair)?);

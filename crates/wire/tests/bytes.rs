@@ -29,7 +29,7 @@ fn message(protocol: Protocol, code: u8, fields: &[Vec<u8>]) -> Raw {
 
 fn get_nodes(sets: &[Vec<u8>]) -> Result<Vec<Option<(Tree, Path)>>, Malformed> {
     match Request::decode(&message(Snap, 6, &[string(KEY), list(sets), vec![1]]))? {
-        (_, _, Request::Nodes { paths, .. }) => Ok(paths),
+        (_, _, Request::GetTrieNodes { paths, .. }) => Ok(paths),
         other => panic!("{other:?}"),
     }
 }
@@ -38,13 +38,13 @@ fn get_nodes(sets: &[Vec<u8>]) -> Result<Vec<Option<(Tree, Path)>>, Malformed> {
 fn snap_carries_an_account_as_a_list_and_a_slot_as_a_string_of_its_rlp() {
     let slim = Account::default().slim();
     let (accounts, slots) = (Leaves::from_iter([(KEY, &slim)]), Leaves::default());
-    let response = Response::Accounts { accounts, inline: vec![], slots, proof: vec![] };
+    let response = Response::AccountRange { accounts, inline: vec![], slots, proof: vec![] };
     let pairs = list(&[list(&[string(KEY), slim])]);
     assert_eq!(response.encode(1, Encoding::Snap), message(Snap, 1, &[pairs, list(&[])]));
 
     for (value, body) in [([0x7f], &hex!("7f")[..]), ([0x80], &hex!("828180"))] {
         let slots = Leaves::from_iter([(KEY, value)]);
-        let response = Response::Storage { slots, counts: vec![1], proof: vec![] };
+        let response = Response::StorageRanges { slots, counts: vec![1], proof: vec![] };
         let trees = list(&[list(&[list(&[string(KEY), body.to_vec()])])]);
         assert_eq!(response.encode(1, Encoding::Snap), message(Snap, 3, &[trees, list(&[])]));
     }
@@ -54,7 +54,7 @@ fn snap_carries_an_account_as_a_list_and_a_slot_as_a_string_of_its_rlp() {
 fn the_example_in_the_specification_is_what_is_sent() {
     let key = |second| B256::right_padding_from(&[0xaa, second]);
     let slim = Account { nonce: 1, ..Account::default() }.slim();
-    let response = Response::Accounts {
+    let response = Response::AccountRange {
         accounts: Leaves::from_iter([(key(1), &slim), (key(2), &slim)]),
         inline: vec![Inline { account: 1, slots: 1 }],
         slots: Leaves::from_iter([(key(3), [0x12, 0x34])]),
@@ -70,7 +70,7 @@ fn the_bounds_of_a_storage_request_may_be_empty_or_short_but_not_long() {
     let span = |first: &[u8], last: &[u8]| {
         let fields = [string(KEY), list(&[]), string(first), string(last), vec![1]];
         Request::decode(&message(Snap, 2, &fields)).map(|(_, _, request)| match request {
-            Request::Storage { span, .. } => span,
+            Request::GetStorageRanges { span, .. } => span,
             other => panic!("{other:?}"),
         })
     };
@@ -108,7 +108,7 @@ fn a_reply_is_matched_to_its_request_before_it_is_decoded() {
 
 #[test]
 fn a_message_that_is_too_large_or_has_an_unknown_code_is_refused_unread() {
-    let large = Response::Codes(vec![vec![1; MAX_MESSAGE_BYTES].into()]);
+    let large = Response::ByteCodes(vec![vec![1; MAX_MESSAGE_BYTES].into()]);
     assert_eq!(large.encode(1, Encoding::Snap).class(), Err(Malformed));
     assert_eq!(message(Snap, Protocol::SNAP_MESSAGES, &[]).class(), Err(Malformed));
     assert_eq!(message(Lark, Protocol::LARK_MESSAGES, &[]).class(), Err(Malformed));
@@ -118,10 +118,10 @@ fn a_message_that_is_too_large_or_has_an_unknown_code_is_refused_unread() {
 fn lists_of_countless_empty_items_are_refused() {
     let many = MAX_ITEMS + 1;
     for response in [
-        Response::Codes(vec![Bytes::new(); many]),
-        Response::Nodes(vec![Bytes::new(); many]),
-        Response::Storage { slots: Leaves::default(), counts: vec![0; many], proof: vec![] },
-        Response::Storage {
+        Response::ByteCodes(vec![Bytes::new(); many]),
+        Response::TrieNodes(vec![Bytes::new(); many]),
+        Response::StorageRanges { slots: Leaves::default(), counts: vec![0; many], proof: vec![] },
+        Response::StorageRanges {
             slots: Leaves::default(),
             counts: vec![],
             proof: vec![Bytes::new(); 130],

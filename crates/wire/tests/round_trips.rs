@@ -52,11 +52,11 @@ fn requests() -> impl Strategy<Value = Request> {
     let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
     (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..5).prop_map(
         |(root, span, hashes, paths, bytes, kind)| match kind {
-            0 => Request::Accounts { root, span, bytes },
-            1 => Request::Storage { root, accounts: hashes, span, bytes },
-            2 => Request::Codes { hashes, bytes },
-            3 => Request::Nodes { root, paths, bytes },
-            _ => Request::Blocks { first: !bytes, count: bytes as u32, bytes },
+            0 => Request::GetAccountRange { root, span, bytes },
+            1 => Request::GetStorageRanges { root, accounts: hashes, span, bytes },
+            2 => Request::GetByteCodes { hashes, bytes },
+            3 => Request::GetTrieNodes { root, paths, bytes },
+            _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
         },
     )
 }
@@ -67,21 +67,23 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
         trees.retain(|_| encoding == Encoding::Packed);
         let inline = (0..).zip(&trees).filter(|(_, tree)| !tree.is_empty());
         let inline = inline.map(|(account, tree)| Inline { account, slots: tree.len() as u32 });
-        Response::Accounts {
+        Response::AccountRange {
             accounts: Leaves::from_iter(accounts),
             inline: inline.collect(),
             slots: trees.into_iter().flatten().collect(),
             proof,
         }
     });
-    let storage = (vec(slots(), 0..4), blobs()).prop_map(|(trees, proof)| Response::Storage {
-        counts: trees.iter().map(|tree| tree.len() as u32).collect(),
-        slots: trees.into_iter().flatten().collect(),
-        proof,
-    });
+    let storage =
+        (vec(slots(), 0..4), blobs()).prop_map(|(trees, proof)| Response::StorageRanges {
+            counts: trees.iter().map(|tree| tree.len() as u32).collect(),
+            slots: trees.into_iter().flatten().collect(),
+            proof,
+        });
     let blocks = (vec(headers(), 0..4), blobs())
         .prop_map(|(headers, blocks)| Response::Blocks(headers.into_iter().zip(blocks).collect()));
-    let (codes, nodes) = (blobs().prop_map(Response::Codes), blobs().prop_map(Response::Nodes));
+    let (codes, nodes) =
+        (blobs().prop_map(Response::ByteCodes), blobs().prop_map(Response::TrieNodes));
     prop_oneof![accounts, storage, codes, nodes, blocks]
 }
 

@@ -40,16 +40,16 @@ fn check(raw: &Raw) {
 fn assert_proves_nothing(response: Response) {
     const ROOT: B256 = B256::repeat_byte(1);
     match response {
-        Response::Accounts { accounts, inline, slots, proof } => {
+        Response::AccountRange { accounts, inline, slots, proof } => {
             let inline: Vec<_> = inline.iter().map(|tree| (tree.account, tree.slots)).collect();
             assert!(verify_accounts(ROOT, Span::ALL, &accounts, &inline, slots, &proof).is_err());
         }
-        Response::Storage { slots, counts, proof } => {
+        Response::StorageRanges { slots, counts, proof } => {
             let trees = [1, 2, 3].map(|account| (B256::repeat_byte(account), ROOT));
             if let Ok((proven, _)) = verify_storage(&trees, Span::ALL, slots, &counts, &proof) {
                 assert!(proven.ranges().is_empty());
             }
         }
-        Response::Codes(_) | Response::Nodes(_) | Response::Blocks(_) => {}
+        Response::ByteCodes(_) | Response::TrieNodes(_) | Response::Blocks(_) => {}
     }
 }

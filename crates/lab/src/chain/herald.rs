@@ -140,7 +140,7 @@ impl Herald {
         if self.network.unsent(peer) > MAX_ANSWER_BYTES {
             return None;
         }
-        let Request::Blocks { first, count, bytes } = request else {
+        let Request::GetBlocks { first, count, bytes } = request else {
             self.network.send(peer, Response::refusal(&request).encode(id, encoding));
             return None;
         };
@@ -209,14 +209,15 @@ mod tests {
             Response::decode(&messages.next().unwrap()).unwrap()
         };
         let newest = Response::Blocks(vec![(head.signed().clone(), Bytes::from_static(&[5]))]);
-        assert_eq!(ask(Request::Blocks { first: 5, count: 9, bytes: 999 }), newest);
+        assert_eq!(ask(Request::GetBlocks { first: 5, count: 9, bytes: 999 }), newest);
         assert_eq!(
-            ask(Request::Blocks { first: 3, count: 2, bytes: 999 }).bytes(),
+            ask(Request::GetBlocks { first: 3, count: 2, bytes: 999 }).bytes(),
             2 * newest.bytes()
         );
-        assert!(ask(Request::Blocks { first: 2, count: 9, bytes: 999 }).is_refusal());
+        assert!(ask(Request::GetBlocks { first: 2, count: 9, bytes: 999 }).is_refusal());
         assert!(
-            ask(Request::Accounts { root: head.root, span: Span::ALL, bytes: 999 }).is_refusal()
+            ask(Request::GetAccountRange { root: head.root, span: Span::ALL, bytes: 999 })
+                .is_refusal()
         );
         network.stop();
     }

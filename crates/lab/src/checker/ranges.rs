@@ -22,10 +22,18 @@ pub(super) fn requests(model: &Model, leaf: Leaf, root: B256, number: u64) -> Ve
     let from = |first| Span { first, ..Span::ALL };
     let paths = [Tree::Accounts, Tree::Storage(key)].map(|tree| Some((tree, Path::ROOT)));
     vec![
-        Request::Accounts { root, span: from(key), bytes: BYTES },
-        Request::Storage { root, accounts: vec![key], span: from(first_slot), bytes: BYTES },
-        Request::Nodes { root, paths: paths.into(), bytes: BYTES },
-        Request::Codes { hashes: vec![keccak256(model.code(account, number))], bytes: BYTES },
+        Request::GetAccountRange { root, span: from(key), bytes: BYTES },
+        Request::GetStorageRanges {
+            root,
+            accounts: vec![key],
+            span: from(first_slot),
+            bytes: BYTES,
+        },
+        Request::GetTrieNodes { root, paths: paths.into(), bytes: BYTES },
+        Request::GetByteCodes {
+            hashes: vec![keccak256(model.code(account, number))],
+            bytes: BYTES,
+        },
     ]
 }
 
@@ -39,7 +47,7 @@ impl Probe {
     /// Whether the request for accounts was refused. In a state without any, it has to look so.
     pub(super) fn refused(&self) -> bool {
         let refusal = |response: &Response| {
-            matches!(response, Response::Accounts { .. }) && response.is_refusal()
+            matches!(response, Response::AccountRange { .. }) && response.is_refusal()
         };
         self.root != EMPTY_ROOT && self.exchanges.iter().any(|(_, response)| refusal(response))
     }
@@ -59,8 +67,8 @@ impl Probe {
 fn fits(request: &Request, response: &Response, storage_root: &mut Option<B256>) -> bool {
     match (request, response.clone()) {
         (
-            Request::Accounts { root, span, .. },
-            Response::Accounts { accounts, inline, slots, proof },
+            Request::GetAccountRange { root, span, .. },
+            Response::AccountRange { accounts, inline, slots, proof },
         ) => {
             let inline: Vec<_> = inline.iter().map(|tree| (tree.account, tree.slots)).collect();
             verify_accounts(*root, *span, &accounts, &inline, slots, &proof).is_ok_and(|proven| {
@@ -70,21 +78,22 @@ fn fits(request: &Request, response: &Response, storage_root: &mut Option<B256>)
                 true
             })
         }
-        (Request::Storage { accounts, span, .. }, Response::Storage { slots, counts, proof }) => {
-            storage_root.is_none_or(|root| {
-                if root == EMPTY_ROOT {
-                    return slots.is_empty();
-                }
-                let checked = verify_storage(&[(accounts[0], root)], *span, slots, &counts, &proof);
-                checked.is_ok_and(|(_, mismatched)| mismatched.is_empty())
-            })
-        }
-        (Request::Nodes { root, .. }, Response::Nodes(nodes)) => {
+        (
+            Request::GetStorageRanges { accounts, span, .. },
+            Response::StorageRanges { slots, counts, proof },
+        ) => storage_root.is_none_or(|root| {
+            if root == EMPTY_ROOT {
+                return slots.is_empty();
+            }
+            let checked = verify_storage(&[(accounts[0], root)], *span, slots, &counts, &proof);
+            checked.is_ok_and(|(_, mismatched)| mismatched.is_empty())
+        }),
+        (Request::GetTrieNodes { root, .. }, Response::TrieNodes(nodes)) => {
             let hash = |node: &[u8]| if node.is_empty() { EMPTY_ROOT } else { keccak256(node) };
             let mut pairs = nodes.iter().zip([Some(*root), *storage_root]);
             nodes.len() <= 2 && pairs.all(|(node, root)| root.is_none_or(|root| hash(node) == root))
         }
-        (Request::Codes { hashes, .. }, Response::Codes(codes)) => {
+        (Request::GetByteCodes { hashes, .. }, Response::ByteCodes(codes)) => {
             codes.iter().map(keccak256).eq(hashes.iter().copied())
         }
         _ => false,

@@ -12,13 +12,13 @@ use super::{Deed, Dice};
 /// Alters a value, key, proof node, trie node, code or block, if the answer has any.
 pub(super) fn alter(mut response: Response, dice: &mut Dice) -> Option<(Deed, Response)> {
     let deed = match &mut response {
-        Response::Codes(codes) => flip_any(codes, dice).map(|()| "altered codes")?,
-        Response::Nodes(nodes) => flip_any(nodes, dice).map(|()| "altered trie nodes")?,
+        Response::ByteCodes(codes) => flip_any(codes, dice).map(|()| "altered codes")?,
+        Response::TrieNodes(nodes) => flip_any(nodes, dice).map(|()| "altered trie nodes")?,
         Response::Blocks(blocks) => {
             flip(&mut blocks.choose_mut(dice)?.1, dice);
             "altered blocks"
         }
-        Response::Accounts { .. } | Response::Storage { .. } => {
+        Response::AccountRange { .. } | Response::StorageRanges { .. } => {
             let mut draft = Draft::of(&response)?;
             let deed = alter_range(&mut draft, dice)?;
             return Some((deed, draft.finish()));

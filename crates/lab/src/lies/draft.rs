@@ -35,7 +35,7 @@ impl Draft {
     /// The draft of a reply, if that is a range.
     pub(super) fn of(response: &Response) -> Option<Self> {
         match response {
-            Response::Accounts { accounts, inline, slots, proof } => {
+            Response::AccountRange { accounts, inline, slots, proof } => {
                 let (mut accounts, mut slots) = (list(accounts).collect::<Vec<_>>(), list(slots));
                 for tree in inline {
                     let storage = slots.by_ref().take(tree.slots as usize);
@@ -43,12 +43,12 @@ impl Draft {
                 }
                 Some(Self { kind: Kind::Account, trees: vec![accounts], proof: proof.clone() })
             }
-            Response::Storage { slots, counts, proof } => {
+            Response::StorageRanges { slots, counts, proof } => {
                 let mut slots = list(slots);
                 let trees = counts.iter().map(|n| slots.by_ref().take(*n as usize).collect());
                 Some(Self { kind: Kind::Slot, trees: trees.collect(), proof: proof.clone() })
             }
-            Response::Codes(_) | Response::Nodes(_) | Response::Blocks(_) => None,
+            Response::ByteCodes(_) | Response::TrieNodes(_) | Response::Blocks(_) => None,
         }
     }
 
@@ -66,13 +66,13 @@ impl Draft {
         let leaves = || trees.iter().flatten();
         if kind == Kind::Slot {
             let counts = trees.iter().map(|tree| tree.len() as u32).collect();
-            return Response::Storage { slots: flatten(leaves()), counts, proof };
+            return Response::StorageRanges { slots: flatten(leaves()), counts, proof };
         }
         let inline = (0..)
             .zip(leaves())
             .filter(|(_, leaf)| !leaf.inline.is_empty())
             .map(|(account, leaf)| Inline { account, slots: leaf.inline.len() as u32 });
-        Response::Accounts {
+        Response::AccountRange {
             accounts: flatten(leaves()),
             inline: inline.collect(),
             slots: flatten(leaves().flat_map(|leaf| &leaf.inline)),

@@ -42,7 +42,7 @@ pub(super) fn answer(asked: &Asked, replica: &Replica, dice: &mut Dice) -> Respo
     let Asked { request, encoding, .. } = asked;
     let own = replica.answer(request, *encoding);
     match (request, own, replica.recent().last()) {
-        (Request::Blocks { first, count, .. }, Response::Blocks(mut blocks), Some((tip, _))) => {
+        (Request::GetBlocks { first, count, .. }, Response::Blocks(mut blocks), Some((tip, _))) => {
             for (signed, _) in &mut blocks {
                 *signed = resign(signed.header, signed, dice);
             }

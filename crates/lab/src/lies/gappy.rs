@@ -29,14 +29,14 @@ pub(super) fn rearrange(
 
 fn edit_items(mut response: Response, dice: &mut Dice) -> Option<(Deed, Response)> {
     let deed = match &mut response {
-        Response::Nodes(nodes) if !nodes.is_empty() && dice.random() => {
+        Response::TrieNodes(nodes) if !nodes.is_empty() && dice.random() => {
             let at = place(nodes.len(), dice);
             nodes[at] = Bytes::new();
             "nodes said not to exist"
         }
-        Response::Nodes(blobs) | Response::Codes(blobs) => shuffle(blobs, dice)?,
+        Response::TrieNodes(blobs) | Response::ByteCodes(blobs) => shuffle(blobs, dice)?,
         Response::Blocks(blocks) => shuffle(blocks, dice)?,
-        Response::Accounts { .. } | Response::Storage { .. } => return None,
+        Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,
     };
     Some((deed, response))
 }
@@ -77,7 +77,9 @@ fn edit_range(
         6 => {
             let skipped = draft.trees.first()?.first()?.key;
             let mut later = asked.request.clone();
-            if let Request::Accounts { span, .. } | Request::Storage { span, .. } = &mut later {
+            if let Request::GetAccountRange { span, .. } | Request::GetStorageRanges { span, .. } =
+                &mut later
+            {
                 span.first = Span::ALL.after(&skipped)?.first;
             }
             let mut origin = ask(&least(&asked.request))?.proof;

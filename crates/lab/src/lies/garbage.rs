@@ -122,10 +122,10 @@ fn any_encoding(dice: &mut Dice) -> Encoding {
 
 fn any_reply(id: u64, dice: &mut Dice) -> Raw {
     let mut response = Response::refusal(&any_request(dice));
-    if let Response::Codes(blobs)
-    | Response::Nodes(blobs)
-    | Response::Accounts { proof: blobs, .. }
-    | Response::Storage { proof: blobs, .. } = &mut response
+    if let Response::ByteCodes(blobs)
+    | Response::TrieNodes(blobs)
+    | Response::AccountRange { proof: blobs, .. }
+    | Response::StorageRanges { proof: blobs, .. } = &mut response
     {
         blobs.resize(dice.random_range(0..3), Bytes::from_static(&[EMPTY_LIST_CODE]));
     }
@@ -137,11 +137,11 @@ fn any_request(dice: &mut Dice) -> Request {
     let span = Span { first: Span::ALL.last, last: Span::ALL.first };
     let bytes = pick(&[0, u64::MAX], dice);
     match dice.random_range(0..5) {
-        0 => Request::Accounts { root, span, bytes },
-        1 => Request::Storage { root, accounts: Vec::new(), span, bytes },
-        2 => Request::Codes { hashes: vec![root; 3], bytes },
-        3 => Request::Nodes { root, paths: vec![None; 3], bytes },
-        _ => Request::Blocks { first: u64::MAX, count: u32::MAX, bytes },
+        0 => Request::GetAccountRange { root, span, bytes },
+        1 => Request::GetStorageRanges { root, accounts: Vec::new(), span, bytes },
+        2 => Request::GetByteCodes { hashes: vec![root; 3], bytes },
+        3 => Request::GetTrieNodes { root, paths: vec![None; 3], bytes },
+        _ => Request::GetBlocks { first: u64::MAX, count: u32::MAX, bytes },
     }
 }
 

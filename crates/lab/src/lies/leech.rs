@@ -36,8 +36,8 @@ impl Arsenal {
         let root = replica.roots().pop().unwrap_or_default();
         let sample = |_| {
             let request =
-                Request::Accounts { root, span: from_anywhere(dice), bytes: SAMPLE_BYTES };
-            let Response::Accounts { accounts, .. } = replica.answer(&request, Encoding::Snap)
+                Request::GetAccountRange { root, span: from_anywhere(dice), bytes: SAMPLE_BYTES };
+            let Response::AccountRange { accounts, .. } = replica.answer(&request, Encoding::Snap)
             else {
                 return None;
             };
@@ -58,33 +58,37 @@ impl Arsenal {
         let mut contracts = self.contracts.clone();
         contracts.shuffle(dice);
         let (deed, request) = match dice.random_range(0..6) {
-            0 => {
-                ("floods of accounts", Request::Accounts { root, span: from_anywhere(dice), bytes })
-            }
+            0 => (
+                "floods of accounts",
+                Request::GetAccountRange { root, span: from_anywhere(dice), bytes },
+            ),
             1 => {
                 let request =
-                    Request::Storage { root, accounts: contracts, span: Span::ALL, bytes };
+                    Request::GetStorageRanges { root, accounts: contracts, span: Span::ALL, bytes };
                 ("floods of scattered trees", request)
             }
             2 => {
                 let path = |_| Path::new(&any_key(dice), dice.random_range(NODE_DEPTHS));
                 let paths = contracts.iter().map(path).map(|path| Some((Tree::Accounts, path)));
-                ("floods of deep nodes", Request::Nodes { root, paths: paths.collect(), bytes })
+                (
+                    "floods of deep nodes",
+                    Request::GetTrieNodes { root, paths: paths.collect(), bytes },
+                )
             }
             3 => {
                 let nowhere = |key: &B256| Some((Tree::Storage(*key), Path::new(key, 63)));
                 let paths = contracts.iter().map(nowhere).collect();
-                ("floods of absent nodes", Request::Nodes { root, paths, bytes })
+                ("floods of absent nodes", Request::GetTrieNodes { root, paths, bytes })
             }
             4 => {
                 let known = dice.random();
                 let hashes = if known { self.codes.clone() } else { contracts };
-                ("floods of code", Request::Codes { hashes, bytes })
+                ("floods of code", Request::GetByteCodes { hashes, bytes })
             }
             _ => {
                 let first =
                     replica.blocks().map_or(1, |blocks| blocks.start().midpoint(*blocks.end()));
-                ("floods of blocks", Request::Blocks { first, count: u32::MAX, bytes })
+                ("floods of blocks", Request::GetBlocks { first, count: u32::MAX, bytes })
             }
         };
         Some((deed, request.encode(dice.random(), pick(&[Encoding::Snap, Encoding::Packed], dice))))

@@ -265,7 +265,7 @@ impl Liar {
                 ("messages broken off", vec![Act::BreakOff(raw)].into())
             }
             Behaviour::Stale if !once && !truth().is_refusal() => return None,
-            Behaviour::Refuser if matches!(request, Request::Blocks { .. }) => return None,
+            Behaviour::Refuser if matches!(request, Request::GetBlocks { .. }) => return None,
             Behaviour::Stale | Behaviour::Refuser | Behaviour::Leech => refusal(),
             Behaviour::Corrupt => at_once(corrupt::alter(truth(), dice)?),
             Behaviour::Gappy => at_once(gappy::rearrange(asked, replica, dice)?),
@@ -295,11 +295,11 @@ fn pick<T: Copy>(choices: &[T], dice: &mut Dice) -> T {
 /// The same request with the smallest budget, which still yields one leaf, node, code or block.
 fn least(request: &Request) -> Request {
     let mut least = request.clone();
-    let (Request::Accounts { bytes, .. }
-    | Request::Storage { bytes, .. }
-    | Request::Codes { bytes, .. }
-    | Request::Nodes { bytes, .. }
-    | Request::Blocks { bytes, .. }) = &mut least;
+    let (Request::GetAccountRange { bytes, .. }
+    | Request::GetStorageRanges { bytes, .. }
+    | Request::GetByteCodes { bytes, .. }
+    | Request::GetTrieNodes { bytes, .. }
+    | Request::GetBlocks { bytes, .. }) = &mut least;
     *bytes = 0;
     least
 }
@@ -307,9 +307,9 @@ fn least(request: &Request) -> Request {
 /// The same request of another state.
 fn at_root(request: &Request, other: B256) -> Request {
     let mut moved = request.clone();
-    if let Request::Accounts { root, .. }
-    | Request::Storage { root, .. }
-    | Request::Nodes { root, .. } = &mut moved
+    if let Request::GetAccountRange { root, .. }
+    | Request::GetStorageRanges { root, .. }
+    | Request::GetTrieNodes { root, .. } = &mut moved
     {
         *root = other;
     }
@@ -319,8 +319,8 @@ fn at_root(request: &Request, other: B256) -> Request {
 /// A true answer to the wrong question. Code is the same under every root.
 fn from_other_root(asked: &Asked, replica: &Replica, dice: &mut Dice) -> Option<(Deed, Response)> {
     let request = match asked.request {
-        Request::Blocks { first, count, bytes } => {
-            Request::Blocks { first: first.saturating_sub(1), count, bytes }
+        Request::GetBlocks { first, count, bytes } => {
+            Request::GetBlocks { first: first.saturating_sub(1), count, bytes }
         }
         ref request => {
             let wanted = request.root()?;

@@ -83,7 +83,7 @@ impl Replica {
 
     /// The honest answer. What it cannot read, it refuses.
     pub fn answer(&self, request: &Request, encoding: Encoding) -> Response {
-        let Request::Blocks { first, count, bytes } = *request else {
+        let Request::GetBlocks { first, count, bytes } = *request else {
             let answer = larkspur_serve::answer(&self.reader, request, encoding);
             return answer.unwrap_or_else(|_| Response::refusal(request));
         };

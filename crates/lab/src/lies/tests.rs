@@ -31,16 +31,19 @@ fn questions(chain: &Chain) -> Vec<Asked> {
     let paths = (0..16).map(|nibble| Some((Tree::Accounts, Path::ROOT.child(nibble))));
     let span = Span { first: B256::repeat_byte(0x20), ..Span::ALL };
     let requests = [
-        Request::Accounts { root, span, bytes },
-        Request::Storage {
+        Request::GetAccountRange { root, span, bytes },
+        Request::GetStorageRanges {
             root,
             accounts: contracts.map(|it| *it.0).collect(),
             span: Span::ALL,
             bytes,
         },
-        Request::Codes { hashes: codes.map(|holder| keccak256(&holder.code)).collect(), bytes },
-        Request::Nodes { root, paths: paths.collect(), bytes },
-        Request::Blocks { first: 2, count: 3, bytes: 1 << 20 },
+        Request::GetByteCodes {
+            hashes: codes.map(|holder| keccak256(&holder.code)).collect(),
+            bytes,
+        },
+        Request::GetTrieNodes { root, paths: paths.collect(), bytes },
+        Request::GetBlocks { first: 2, count: 3, bytes: 1 << 20 },
     ];
     let ask = |encoding| requests.clone().map(|request| Asked { id: 7, encoding, request });
     [ask(Encoding::Snap), ask(Encoding::Packed)].concat()
@@ -92,9 +95,9 @@ fn a_slow_peer_is_right_after_seconds_and_a_silent_one_says_nothing() {
 #[test]
 fn a_trickle_is_one_item_at_once() {
     let items = |response| match response {
-        Response::Accounts { accounts, slots, .. } => accounts.len() + slots.len(),
-        Response::Storage { slots, .. } => slots.len(),
-        Response::Codes(blobs) | Response::Nodes(blobs) => blobs.len(),
+        Response::AccountRange { accounts, slots, .. } => accounts.len() + slots.len(),
+        Response::StorageRanges { slots, .. } => slots.len(),
+        Response::ByteCodes(blobs) | Response::TrieNodes(blobs) => blobs.len(),
         Response::Blocks(blocks) => blocks.len(),
     };
     all(Behaviour::Trickle, |it| it.plan.after.is_zero() && items(it.response()) == 1);
@@ -150,7 +153,7 @@ fn a_forged_chain_is_sound_in_all_but_its_signatures() {
         let plan = liar.answer(&asked, FAR_FROM_DONE, chain.replica(Behaviour::Forger));
         Exchange { request: asked.request, honest: Act::HangUp, plan }.response()
     };
-    let Response::Blocks(blocks) = ask(Request::Blocks { first: 1, count: 9, bytes: 1 << 20 })
+    let Response::Blocks(blocks) = ask(Request::GetBlocks { first: 1, count: 9, bytes: 1 << 20 })
     else {
         panic!("not blocks")
     };
@@ -160,8 +163,8 @@ fn a_forged_chain_is_sound_in_all_but_its_signatures() {
         assert!(Block::decode(&block).is_ok() && keccak256(&block) == signed.header.block_hash);
         assert!(chain.headers.iter().all(|real| real.root != root));
         assert!(chain.network.trust(signed).is_err());
-        let Response::Accounts { accounts, proof, .. } =
-            ask(Request::Accounts { root, span: Span::ALL, bytes: 1000 })
+        let Response::AccountRange { accounts, proof, .. } =
+            ask(Request::GetAccountRange { root, span: Span::ALL, bytes: 1000 })
         else {
             panic!("not accounts")
         };

@@ -264,7 +264,7 @@ impl Process {
         encoding: Encoding,
     ) -> Result<Response, Violation> {
         Ok(match (request, self.store.as_ref().filter(|_| self.serving)) {
-            (&Request::Blocks { first, count, bytes }, _) => {
+            (&Request::GetBlocks { first, count, bytes }, _) => {
                 self.engine.blocks().answer(first, count, bytes)
             }
             (_, Some(store)) => larkspur_serve::answer(&store.reader(), request, encoding)?,

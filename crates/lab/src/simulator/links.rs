@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::time::Duration;
 
-use larkspur_sync::{Event, PeerId, Standing};
+use larkspur_sync::{Event, PeerId, Reputation};
 use larkspur_wire::{Class, Gossip, Protocol, Raw, Request};
 use rand::Rng;
 
@@ -132,7 +132,7 @@ impl World {
             }
             return Ok(());
         };
-        link.heals |= matches!(request, Request::Nodes { .. });
+        link.heals |= matches!(request, Request::GetTrieNodes { .. });
         let (heals, asked) = (link.heals, Asked { id: number, encoding, request });
         self.trace(format_args!("link {id} asks {at:?} for {number}: {:?}", asked.request));
         match at {
@@ -165,18 +165,18 @@ impl World {
     }
 
     /// A liar loses its place, as does a useless peer now and then.
-    pub(super) fn judge(&mut self, id: PeerId, joiner: usize, standing: Standing) -> Verdict {
+    pub(super) fn judge(&mut self, id: PeerId, joiner: usize, reputation: Reputation) -> Verdict {
         let Some(link) = self.links.get(&id) else { return Ok(()) };
-        self.trace(format_args!("link {id} is judged {standing:?}"));
+        self.trace(format_args!("link {id} is judged {reputation:?}"));
         let is_bad = matches!(link.other(End::Joiner(joiner)), End::Peer(peer) if !self.peers[peer].is_honest());
-        match standing {
-            Standing::Liar if !is_bad => return Err(Violation::Slander),
-            Standing::Liar => {
+        match reputation {
+            Reputation::Liar if !is_bad => return Err(Violation::Slander),
+            Reputation::Liar => {
                 self.tally.add("liars dropped", 1);
                 let delay = millis(1..50, &mut self.dice);
                 self.after(delay, Happening::Close(id));
             }
-            Standing::Useless if self.dice.random_ratio(1, 4) => self.close(id),
+            Reputation::Useless if self.dice.random_ratio(1, 4) => self.close(id),
             _ => {}
         }
         Ok(())

@@ -58,7 +58,9 @@ impl Peer {
 
     pub(super) fn answer(&mut self, asked: &Asked, nearly_done: bool, chain: &Chain) -> Plan {
         let has = match asked.request {
-            Request::Blocks { first, .. } => self.blocks().is_some_and(|all| all.contains(&first)),
+            Request::GetBlocks { first, .. } => {
+                self.blocks().is_some_and(|all| all.contains(&first))
+            }
             ref request => request.root().is_none_or(|root| {
                 self.window().any(|number| chain.headers[number as usize].root == root)
             }),

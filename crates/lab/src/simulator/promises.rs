@@ -149,9 +149,9 @@ pub(super) fn serves_truly(reader: &Reader, chain: &Chain, dice: &mut Dice) -> V
     let (from, bytes) =
         (|key: &B256| Span { first: *key, ..Span::ALL }, dice.random_range(0..2000));
     let requests = [
-        Request::Accounts { root, span: from(account), bytes },
-        Request::Storage { root, accounts: vec![*account], span: from(slot), bytes },
-        Request::Nodes { root, paths: paths.collect(), bytes },
+        Request::GetAccountRange { root, span: from(account), bytes },
+        Request::GetStorageRanges { root, accounts: vec![*account], span: from(slot), bytes },
+        Request::GetTrieNodes { root, paths: paths.collect(), bytes },
     ];
     let Some(request) = requests.choose(dice) else { return Ok(()) };
     let answer = larkspur_serve::answer(reader, request, Encoding::Snap)?;

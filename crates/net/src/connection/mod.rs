@@ -29,7 +29,7 @@ use self::socket::{Reader, Writer};
 pub(crate) use self::throttle::Throttle;
 use crate::hub::Hub;
 use crate::rlpx::{Breach, Goodbye, PING, PONG};
-use crate::{Contact, Event, PeerId, Standing};
+use crate::{Contact, Event, PeerId, Reputation};
 
 /// How long the other side gets to read our last words. RLPx suggests two seconds.
 const FAREWELL: Duration = Duration::from_secs(2);
@@ -101,7 +101,7 @@ async fn serve(hub: Arc<Hub>, greeted: Greeted) {
     debug!(peer, addr = %link.info.addr, %end, "disconnected");
     link.outbox.close(end.goodbye());
     if matches!(end, End::Breach(_)) {
-        hub.update(|roster, now| roster.judge(now, peer, Standing::Liar));
+        hub.update(|roster, now| roster.judge(now, peer, Reputation::Liar));
     }
     drop(admission);
     (hub.on_event)(Event::Disconnected { peer });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::node::Merit;
 use super::places::Place;
-use super::{Action, Roster, Standing};
+use super::{Action, Reputation, Roster};
 use crate::{Contact, NodeId};
 
 /// Enough for a joiner to call all its peers at once. It bounds the sockets that dials hold.
@@ -113,7 +113,7 @@ impl Roster {
             .filter_map(|(&id, node)| {
                 let (promise, due) = (node.promise(), node.due(starving));
                 let holds_state = node.holds_state || promise >= Merit::Useful;
-                let is_untried = node.failures == 0 && node.reputation == Standing::Unknown;
+                let is_untried = node.failures == 0 && node.reputation == Reputation::Unknown;
                 let stretch_end = (due.as_secs() + 1).next_multiple_of(SAME_NEWS_SECONDS);
                 let contact = node.contact.filter(|_| due <= now)?;
                 let due = if is_untried { Duration::from_secs(stretch_end) } else { due };

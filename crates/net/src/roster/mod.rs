@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use self::node::{Merit, Node, Seat};
 use crate::rlpx::Goodbye;
-use crate::{Contact, NodeId, PeerId, Standing};
+use crate::{Contact, NodeId, PeerId, Reputation};
 
 /// Many times the slots of any node, and few enough to look through at every decision.
 const MAX_KNOWN: usize = 1024;
@@ -125,8 +125,8 @@ impl Roster {
         }
         // It has restarted, moved or finished its own join, so what failed before may work now.
         node.failures = 0;
-        if holds_state && !node.holds_state && node.reputation == Standing::Useless {
-            node.reputation = Standing::Unknown;
+        if holds_state && !node.holds_state && node.reputation == Reputation::Useless {
+            node.reputation = Reputation::Unknown;
         }
         (node.contact, node.sequence, node.holds_state) = (Some(contact), sequence, holds_state);
         node.record = Some(record);
@@ -141,12 +141,12 @@ impl Roster {
         }
     }
 
-    pub(crate) fn judge(&mut self, now: Duration, peer: PeerId, standing: Standing) {
+    pub(crate) fn judge(&mut self, now: Duration, peer: PeerId, standing: Reputation) {
         let Some(node) = self.seated.get(&peer).and_then(|id| self.nodes.get_mut(id)) else {
             return;
         };
         node.judge(standing);
-        if standing == Standing::Liar {
+        if standing == Reputation::Liar {
             self.evict(now, peer, Goodbye::BREACH);
         }
     }
@@ -187,7 +187,7 @@ impl Roster {
         good.iter().filter_map(|node| node.record.clone()).take(MAX_ACQUAINTANCES).collect()
     }
 
-    pub(crate) fn standing(&self, peer: PeerId) -> Option<Standing> {
+    pub(crate) fn standing(&self, peer: PeerId) -> Option<Reputation> {
         Some(self.nodes.get(self.seated.get(&peer)?)?.seat?.standing)
     }
 
@@ -200,7 +200,7 @@ impl Roster {
     }
 
     fn is_starving(&self) -> bool {
-        self.hungry && self.seats().all(|(_, seat)| seat.standing != Standing::Useful)
+        self.hungry && self.seats().all(|(_, seat)| seat.standing != Reputation::Useful)
     }
 
     fn seats(&self) -> impl Iterator<Item = (&Node, Seat)> {

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use crate::{Contact, PeerId, Standing};
+use crate::{Contact, PeerId, Reputation};
 
 /// The order in which nodes get places, from last to first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,7 +58,7 @@ pub(super) struct Seat {
     pub(super) ip: IpAddr,
     pub(super) inbound: bool,
     pub(super) since: Duration,
-    pub(super) standing: Standing,
+    pub(super) standing: Reputation,
 }
 
 #[derive(Debug, Default)]
@@ -73,7 +73,7 @@ pub(super) struct Node {
     /// Static for one dial and the connection that comes of it.
     pub(super) is_invited: bool,
     /// The last verdict on any of its connections.
-    pub(super) reputation: Standing,
+    pub(super) reputation: Reputation,
     /// How many of its connections ended with a bad verdict. A good one halves it.
     pub(super) strikes: u32,
     /// How many dials in a row have failed.
@@ -88,32 +88,32 @@ impl Node {
     /// What a new connection to it promises.
     pub(super) fn promise(&self) -> Merit {
         match self.reputation {
-            Standing::Unknown if self.failures >= STRANGER_FAILURES => {
-                self.merit(Standing::Useless)
+            Reputation::Unknown if self.failures >= STRANGER_FAILURES => {
+                self.merit(Reputation::Useless)
             }
             reputation => self.merit(reputation),
         }
     }
 
-    pub(super) fn merit(&self, standing: Standing) -> Merit {
+    pub(super) fn merit(&self, standing: Reputation) -> Merit {
         match standing {
             _ if self.is_static || self.is_invited => Merit::Static,
-            Standing::Useful => Merit::Useful,
-            Standing::Unknown if self.holds_state => Merit::Holder,
-            Standing::Unknown => Merit::Stranger,
-            Standing::Useless => Merit::Useless,
-            Standing::Liar => Merit::Liar,
+            Reputation::Useful => Merit::Useful,
+            Reputation::Unknown if self.holds_state => Merit::Holder,
+            Reputation::Unknown => Merit::Stranger,
+            Reputation::Useless => Merit::Useless,
+            Reputation::Liar => Merit::Liar,
         }
     }
 
     /// When its back-off ends. There is always such a time.
     pub(super) fn due(&self, starving: bool) -> Duration {
         let wait = match self.reputation {
-            Standing::Liar => Backoff::BAD.after(self.strikes + self.failures),
+            Reputation::Liar => Backoff::BAD.after(self.strikes + self.failures),
             _ if self.is_static => Backoff::STATIC.after(self.failures),
-            Standing::Useless => Backoff::BAD.after(self.strikes + self.failures),
-            Standing::Useful => Backoff::USEFUL.after(self.failures),
-            Standing::Unknown => Backoff::UNKNOWN.after(self.failures),
+            Reputation::Useless => Backoff::BAD.after(self.strikes + self.failures),
+            Reputation::Useful => Backoff::USEFUL.after(self.failures),
+            Reputation::Unknown => Backoff::UNKNOWN.after(self.failures),
         };
         self.idle_since + if starving { wait.min(Backoff::STARVING) } else { wait }
     }
@@ -122,15 +122,15 @@ impl Node {
         self.seat.is_none() && self.dialling_since.is_none()
     }
 
-    pub(super) fn judge(&mut self, standing: Standing) {
+    pub(super) fn judge(&mut self, standing: Reputation) {
         let Some(seat) = self.seat.as_mut().filter(|seat| seat.standing != standing) else {
             return;
         };
         seat.standing = standing;
         match standing {
-            Standing::Unknown => return,
-            Standing::Useful => self.strikes /= 2,
-            Standing::Useless | Standing::Liar => {}
+            Reputation::Unknown => return,
+            Reputation::Useful => self.strikes /= 2,
+            Reputation::Useless | Reputation::Liar => {}
         }
         self.reputation = standing;
     }
@@ -138,8 +138,8 @@ impl Node {
     pub(super) fn fail(&mut self, now: Duration) {
         (self.idle_since, self.is_invited) = (now, false);
         self.failures += 1;
-        if self.reputation == Standing::Useful && self.failures >= USEFUL_FAILURES {
-            self.reputation = Standing::Unknown;
+        if self.reputation == Reputation::Useful && self.failures >= USEFUL_FAILURES {
+            self.reputation = Reputation::Unknown;
         }
     }
 
@@ -147,7 +147,7 @@ impl Node {
     pub(super) fn leave(&mut self, now: Duration) -> Option<Seat> {
         let seat = self.seat.take()?;
         (self.idle_since, self.is_invited) = (now, false);
-        if matches!(self.reputation, Standing::Useless | Standing::Liar) {
+        if matches!(self.reputation, Reputation::Useless | Reputation::Liar) {
             self.strikes += 1;
             self.failures = 0;
         } else if now < seat.since + SHORT_VISIT {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::node::{Merit, Node, Seat};
-use super::{Arrival, Roster, Standing};
+use super::{Arrival, Reputation, Roster};
 use crate::rlpx::Goodbye;
 
 /// Two connections to one node that begin within this time are taken for dials that crossed.
@@ -80,14 +80,14 @@ impl Roster {
             // The node is back before we noticed that it had gone.
             Some(old) => self.evict(now, old.peer, Goodbye::DUPLICATE),
             None if node.seat.is_some() => return Err(Goodbye::DUPLICATE),
-            None if inbound && reputation == Standing::Liar && now < due => {
+            None if inbound && reputation == Reputation::Liar && now < due => {
                 return Err(Goodbye::USELESS);
             }
             None if promise == Merit::Static => {}
             None if inbound => self.make_room_for_guest(now, promise, ip)?,
             None => self.make_room_for_dialled(now, promise, ip)?,
         }
-        let seat = Seat { peer, ip, inbound, since: now, standing: Standing::Unknown };
+        let seat = Seat { peer, ip, inbound, since: now, standing: Reputation::Unknown };
         self.know(now, id).seat = Some(seat);
         self.seated.insert(peer, id);
         Ok(())
@@ -117,11 +117,11 @@ impl Roster {
         let tenure = if self.is_starving() { STARVING_TENURE } else { TENURE };
         let place = |(node, seat): (&Node, Seat)| {
             let overdue = self.hungry
-                && seat.standing == Standing::Unknown
+                && seat.standing == Reputation::Unknown
                 && now >= seat.since.max(self.appetite_since) + PROBATION;
-            let merit = node.merit(if overdue { Standing::Useless } else { seat.standing });
+            let merit = node.merit(if overdue { Reputation::Useless } else { seat.standing });
             let crowded = hosts[&host(seat.ip)] > (self.max_peers / 2).max(1);
-            let unjudged = node.merit(Standing::Unknown);
+            let unjudged = node.merit(Reputation::Unknown);
             Place { seat, merit, unjudged, settled: now >= seat.since + tenure, crowded }
         };
         let mut places: Vec<_> = self.seats().map(place).collect();
@@ -179,7 +179,7 @@ impl Roster {
         let peer = place.seat.peer;
         if place.merit == Merit::Useless {
             // One whose probation ran out has had no verdict yet.
-            self.judge(now, peer, Standing::Useless);
+            self.judge(now, peer, Reputation::Useless);
         }
         self.evict(now, peer, Goodbye::FULL);
     }

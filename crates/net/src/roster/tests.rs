@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use proptest::prelude::*;
 use secp256k1::SecretKey;
 
-use super::Standing::{Liar, Unknown, Useful, Useless};
+use super::Reputation::{Liar, Unknown, Useful, Useless};
 use super::*;
 
 const STEP: Duration = Duration::from_millis(250);
@@ -61,7 +61,7 @@ impl World {
     }
 
     /// Lets time pass. `nature` gives the verdict on each node, or `None` if it is down.
-    fn run(&mut self, seconds: u32, nature: impl Fn(u32) -> Option<Standing>) {
+    fn run(&mut self, seconds: u32, nature: impl Fn(u32) -> Option<Reputation>) {
         for _ in 0..4 * seconds {
             for (peer, n) in self.peers.clone() {
                 match nature(n) {

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use larkspur_net::{Config, Enr, Standing, random_key, record};
+use larkspur_net::{Config, Enr, Reputation, random_key, record};
 
 use crate::support::{Node, config, until};
 
@@ -50,7 +50,7 @@ fn a_joiner_with_three_slots_swaps_useless_peers_until_it_has_seen_every_server(
     let mut seen = HashSet::new();
     until("it has seen them all", || {
         let peers = joiner.network.peers();
-        peers.iter().for_each(|(peer, _)| joiner.network.judge(*peer, Standing::Useless));
+        peers.iter().for_each(|(peer, _)| joiner.network.judge(*peer, Reputation::Useless));
         seen.extend(peers.iter().map(|(_, info)| info.node));
         seen.len() == servers.len()
     });

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use larkspur_net::rlpx::Goodbye;
-use larkspur_net::{Config, Event, Standing};
+use larkspur_net::{Config, Event, Reputation};
 use larkspur_wire::Gossip;
 
 use crate::support::{Client, Node, PATIENCE, config, pair, reply, until};
@@ -105,7 +105,7 @@ fn a_liar_is_dropped_and_let_back_in() {
     liar.static_peers.push(node.network.enode());
     let liar = Node::start(liar);
     let (peer, info) = node.connected();
-    node.network.judge(peer, Standing::Liar);
+    node.network.judge(peer, Reputation::Liar);
     assert_eq!(node.disconnected(), peer);
     assert_eq!(node.connected().1.node, info.node);
 

@@ -28,7 +28,7 @@ pub(crate) fn until(what: &str, mut holds: impl FnMut() -> bool) {
 pub(crate) fn reply(id: u64, bytes: usize) -> Raw {
     let mut code = vec![0; bytes];
     rand::fill(&mut code[..]);
-    Response::Codes(vec![code.into()]).encode(id, Encoding::Snap)
+    Response::ByteCodes(vec![code.into()]).encode(id, Encoding::Snap)
 }
 
 pub(crate) struct Node {

@@ -28,7 +28,7 @@ impl Backend for Node {
                 id: info.node,
                 addr: info.addr,
                 client: info.client,
-                standing: seen.standing,
+                reputation: seen.reputation,
                 bytes: self.net.received(id),
                 rate: seen.rate.unwrap_or(0.0),
                 round_trip_ms: seen.round_trip.map(|time| time.as_secs_f64() * 1e3),

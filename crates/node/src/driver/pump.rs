@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_net::{Network, PeerId, Permit};
-use larkspur_sync::{Action, CatchUp, Check, Engine, Event, Resume, Standing, TICK, Write};
+use larkspur_sync::{Action, CatchUp, Check, Engine, Event, Reputation, Resume, TICK, Write};
 use larkspur_wire::Raw;
 
 use super::shared::Shared;
@@ -129,7 +129,7 @@ impl Pump<'_> {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
             (Action::Check(check), _) => spawn_check(check, self.shared.clone()),
             (Action::Hungry(hungry), _) => self.net.set_hungry(hungry),
-            (Action::Judge(peer, standing), _) => self.judge(peer, standing),
+            (Action::Judge(peer, reputation), _) => self.judge(peer, reputation),
             (Action::Write(write), Some(lines)) => {
                 lines.writes.send(write).ok();
             }
@@ -140,13 +140,13 @@ impl Pump<'_> {
         }
     }
 
-    fn judge(&self, peer: PeerId, standing: Standing) {
-        if standing == Standing::Liar
+    fn judge(&self, peer: PeerId, reputation: Reputation) {
+        if reputation == Reputation::Liar
             && let Some((_, info)) = self.net.peers().iter().find(|(id, _)| *id == peer)
         {
             self.shared.liars.lock().caught(info);
         }
-        self.net.judge(peer, standing);
+        self.net.judge(peer, reputation);
     }
 }
 

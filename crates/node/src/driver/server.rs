@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use larkspur_net::{Network, NodeId, PeerId, Standing};
+use larkspur_net::{Network, NodeId, PeerId, Reputation};
 use larkspur_serve::{Queue, RequestLog, answer_within, cost};
 use larkspur_sync::Blocks;
 use larkspur_wire::{Encoding, Raw, Request, Response};
@@ -129,7 +129,7 @@ impl Server {
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
                 }
-                Err(_) => net.judge(peer, Standing::Liar),
+                Err(_) => net.judge(peer, Reputation::Liar),
             }
             line.queue.lock().charge(peer, charge);
         }
@@ -150,7 +150,7 @@ impl Server {
     }
 
     fn answer(&self, request: &Request, encoding: Encoding) -> Response {
-        if let Request::Blocks { first, count, bytes } = *request {
+        if let Request::GetBlocks { first, count, bytes } = *request {
             return self.blocks.answer(first, count, bytes);
         }
         let answer = self.shared.serving().and_then(|reader| {

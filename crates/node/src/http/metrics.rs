@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus::{Counter, Gauge, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
 
-use crate::{Report, Standing, State};
+use crate::{Report, Reputation, State};
 
 pub(super) fn respond(report: &Report) -> Response {
     match encode(report) {
@@ -69,14 +69,14 @@ fn labelled(report: &Report) -> Vec<(Opts, Option<f64>)> {
         let opts = named("limit", "1 for what holds the join back.");
         gauges.push((opts.const_label("limit", limit.to_string()), Some(1.0)));
     }
-    for (standing, label) in [
-        (Standing::Unknown, "unknown"),
-        (Standing::Useful, "useful"),
-        (Standing::Useless, "useless"),
-        (Standing::Liar, "liar"),
+    for (reputation, label) in [
+        (Reputation::Unknown, "unknown"),
+        (Reputation::Useful, "useful"),
+        (Reputation::Useless, "useless"),
+        (Reputation::Liar, "liar"),
     ] {
-        let peers = report.status.peers.iter().filter(|peer| peer.standing == standing).count();
-        let opts = named("peers", "Connected peers.").const_label("standing", label);
+        let peers = report.status.peers.iter().filter(|peer| peer.reputation == reputation).count();
+        let opts = named("peers", "Connected peers.").const_label("reputation", label);
         gauges.push((opts, Some(peers as f64)));
     }
     gauges

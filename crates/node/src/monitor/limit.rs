@@ -146,7 +146,7 @@ fn shown_in_sum(mut falls: HashMap<B256, f64>, now: &HashMap<B256, f64>) -> Opti
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Standing;
+    use crate::Reputation;
 
     /// The limit after 20 s in which peers have sent `bytes(second)`, and `adjust` has had its way.
     fn limit(cap: Option<u64>, bytes: fn(u64) -> [u64; 2], adjust: fn(&mut Sample)) -> Limit {
@@ -156,7 +156,7 @@ mod tests {
                 id: B256::repeat_byte(id),
                 addr: ([127, 0, 0, id], 1).into(),
                 client: String::new(),
-                standing: Standing::Useful,
+                reputation: Reputation::Useful,
                 bytes,
                 rate: 0.0,
                 round_trip_ms: None,

@@ -13,12 +13,13 @@ use crate::world::{CODES, ROOMY, World};
 fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
     let world = World::new(&[0; MAX_ITEMS]);
     let (root, span) = (world.root(), Span::ALL);
-    let empty = Request::Storage { root, accounts: world.keys.clone(), span, bytes: ROOMY };
+    let empty =
+        Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes: ROOMY };
     let response = world.ask(&empty, Encoding::Snap);
-    let Response::Storage { counts, .. } = &response else { panic!() };
+    let Response::StorageRanges { counts, .. } = &response else { panic!() };
     assert_eq!((counts.len(), response.bytes()), (4096, 0));
 
-    let full = Request::Accounts { root, span, bytes: ROOMY };
+    let full = Request::GetAccountRange { root, span, bytes: ROOMY };
     assert!(cost(&empty, &response) > cost(&full, &world.ask(&full, Encoding::Snap)));
 }
 
@@ -26,19 +27,20 @@ fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
 fn thousands_of_paths_or_hashes_that_lead_nowhere_are_cut_short() {
     let world = World::new(&[1]);
     let paths = vec![Some((Tree::Accounts, Path::ROOT.child(1))); MAX_ITEMS];
-    let nodes = world.nodes_or_codes(&Request::Nodes { root: world.root(), paths, bytes: ROOMY });
+    let nodes =
+        world.nodes_or_codes(&Request::GetTrieNodes { root: world.root(), paths, bytes: ROOMY });
     assert_eq!(nodes.len(), 1024);
 
     let hashes = [vec![B256::ZERO; 1023], CODES.map(keccak256).to_vec()].concat();
-    assert_eq!(world.nodes_or_codes(&Request::Codes { hashes, bytes: ROOMY }), [CODES[0]]);
+    assert_eq!(world.nodes_or_codes(&Request::GetByteCodes { hashes, bytes: ROOMY }), [CODES[0]]);
 }
 
 #[test]
 fn no_answer_is_much_over_two_mebibytes_whatever_is_asked() {
     let world = World::new(&[&[70_000], &[250; 300][..]].concat());
     let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
-    let storage = Request::Storage { root, accounts: world.keys.clone(), span, bytes };
-    for request in [storage, Request::Accounts { root, span, bytes }] {
+    let storage = Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes };
+    for request in [storage, Request::GetAccountRange { root, span, bytes }] {
         let size = world.ask(&request, Encoding::Packed).bytes();
         assert!((2 << 20..(2 << 20) * 12 / 10).contains(&size), "{size}");
     }
@@ -49,10 +51,10 @@ fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
     let world = World::new(&[5; 10]);
     let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
     for request in [
-        Request::Accounts { root, span, bytes },
-        Request::Storage { root, accounts: world.keys.clone(), span, bytes },
-        Request::Codes { hashes: CODES.map(keccak256).to_vec(), bytes },
-        Request::Nodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT)); 2], bytes },
+        Request::GetAccountRange { root, span, bytes },
+        Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes },
+        Request::GetByteCodes { hashes: CODES.map(keccak256).to_vec(), bytes },
+        Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT)); 2], bytes },
     ] {
         let within =
             |time| answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();

@@ -26,8 +26,13 @@ fn a_range_is_logged_as_far_as_it_was_served() {
     let entries = logged(
         &world,
         &[
-            Request::Accounts { root, span, bytes: ROOMY },
-            Request::Storage { root, accounts: keys.clone(), span: all, bytes: 100 * SLOT_BYTES },
+            Request::GetAccountRange { root, span, bytes: ROOMY },
+            Request::GetStorageRanges {
+                root,
+                accounts: keys.clone(),
+                span: all,
+                bytes: 100 * SLOT_BYTES,
+            },
         ],
     );
     let Span { first, last } = span;
@@ -48,10 +53,14 @@ fn what_was_not_served_is_not_logged_as_served() {
     let entries = logged(
         &world,
         &[
-            Request::Blocks { first: 0, count: 1, bytes },
-            Request::Accounts { root: hash, span: Span::ALL, bytes },
-            Request::Codes { hashes: vec![root, hash], bytes },
-            Request::Nodes { root, paths: vec![None, Some((Tree::Accounts, Path::ROOT))], bytes },
+            Request::GetBlocks { first: 0, count: 1, bytes },
+            Request::GetAccountRange { root: hash, span: Span::ALL, bytes },
+            Request::GetByteCodes { hashes: vec![root, hash], bytes },
+            Request::GetTrieNodes {
+                root,
+                paths: vec![None, Some((Tree::Accounts, Path::ROOT))],
+                bytes,
+            },
         ],
     );
     assert_eq!(entries[0].pieces, []);

@@ -7,7 +7,11 @@ use larkspur_wire::Request;
 use crate::world::{CODES, ROOMY, World};
 
 fn nodes(world: &World, paths: &[Option<(Tree, Path)>], bytes: u64) -> Vec<Vec<u8>> {
-    world.nodes_or_codes(&Request::Nodes { root: world.root(), paths: paths.to_vec(), bytes })
+    world.nodes_or_codes(&Request::GetTrieNodes {
+        root: world.root(),
+        paths: paths.to_vec(),
+        bytes,
+    })
 }
 
 #[test]
@@ -15,7 +19,8 @@ fn code_comes_in_order_with_repeats_and_the_empty_code_but_without_the_unknown()
     let world = World::new(&[1]);
     let [a, b] = CODES.map(keccak256);
     let hashes = vec![B256::ZERO, b, EMPTY_CODE, a, b];
-    let codes = |bytes| world.nodes_or_codes(&Request::Codes { hashes: hashes.clone(), bytes });
+    let codes =
+        |bytes| world.nodes_or_codes(&Request::GetByteCodes { hashes: hashes.clone(), bytes });
     assert_eq!(codes(ROOMY), [CODES[1], &[], CODES[0], CODES[1]]);
     assert_eq!(codes(200), [CODES[1], &[], CODES[0]]);
     assert_eq!(codes(0), [CODES[1]]);

@@ -11,8 +11,9 @@ fn next(key: B256) -> B256 {
 }
 
 fn account_keys(world: &World, span: Span, bytes: u64, encoding: Encoding) -> Vec<B256> {
-    let response = world.ask(&Request::Accounts { root: world.root(), span, bytes }, encoding);
-    let Response::Accounts { accounts, .. } = &response else { panic!("{response:?}") };
+    let response =
+        world.ask(&Request::GetAccountRange { root: world.root(), span, bytes }, encoding);
+    let Response::AccountRange { accounts, .. } = &response else { panic!("{response:?}") };
     verified(world.root(), Span { last: span.last.max(span.first), ..span }, response.clone());
     accounts.keys().to_vec()
 }
@@ -25,7 +26,7 @@ fn a_whole_state_arrives_exactly_in_answers_of_any_size() {
     for (encoding, bytes) in ENCODINGS.into_iter().flat_map(|e| [0, 3000, ROOMY].map(|b| (e, b))) {
         let (mut rest, mut keys, mut inlined) = (Some(Span::ALL), Vec::new(), 0);
         while let Some(span) = rest {
-            let request = Request::Accounts { root: world.root(), span, bytes };
+            let request = Request::GetAccountRange { root: world.root(), span, bytes };
             let proven = verified(world.root(), span, world.ask(&request, encoding));
             for range in proven.ranges() {
                 let leaves = proven.leaves(range.tree).slice(range.at.clone());
@@ -70,8 +71,9 @@ fn accounts_end_with_the_first_at_or_past_the_end_of_the_span() {
 fn the_account_past_the_span_does_not_bring_its_storage() {
     let world = World::new(&[2; 5]);
     let span = Span { last: next(world.keys[1]), ..Span::ALL };
-    let request = Request::Accounts { root: world.root(), span, bytes: ROOMY };
-    let Response::Accounts { accounts, inline, .. } = world.ask(&request, Encoding::Packed) else {
+    let request = Request::GetAccountRange { root: world.root(), span, bytes: ROOMY };
+    let Response::AccountRange { accounts, inline, .. } = world.ask(&request, Encoding::Packed)
+    else {
         panic!()
     };
     assert_eq!((accounts.len(), inline.len()), (3, 2));

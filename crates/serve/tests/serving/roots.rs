@@ -9,7 +9,7 @@ use larkspur_wire::{Encoding, Request, Response};
 use crate::world::{ENCODINGS, RETAINED_ROOTS, ROOMY, World, ask, verified};
 
 fn all_accounts(root: B256) -> Request {
-    Request::Accounts { root, span: Span::ALL, bytes: ROOMY }
+    Request::GetAccountRange { root, span: Span::ALL, bytes: ROOMY }
 }
 
 #[test]
@@ -21,8 +21,10 @@ fn a_root_that_has_expired_or_never_was_is_refused_and_every_held_one_is_served(
 
     for root in [expired, storage_root, EMPTY_ROOT, B256::ZERO] {
         let (accounts, span, bytes) = (world.keys.clone(), Span::ALL, ROOMY);
-        let nodes = Request::Nodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT))], bytes };
-        for request in [all_accounts(root), Request::Storage { root, accounts, span, bytes }, nodes]
+        let nodes =
+            Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT))], bytes };
+        for request in
+            [all_accounts(root), Request::GetStorageRanges { root, accounts, span, bytes }, nodes]
         {
             for encoding in ENCODINGS {
                 assert_eq!(world.ask(&request, encoding), Response::refusal(&request));

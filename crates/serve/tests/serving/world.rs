@@ -78,11 +78,15 @@ impl World {
     /// Asks for storage in both encodings, which must agree, and verifies the answer.
     /// Returns its counts, and whether it had a proof.
     pub(crate) fn storage(&self, accounts: &[B256], span: Span, bytes: u64) -> (Vec<u32>, bool) {
-        let request =
-            Request::Storage { root: self.root(), accounts: accounts.to_vec(), span, bytes };
+        let request = Request::GetStorageRanges {
+            root: self.root(),
+            accounts: accounts.to_vec(),
+            span,
+            bytes,
+        };
         let [snap, packed] = ENCODINGS.map(|encoding| self.ask(&request, encoding));
         assert_eq!(snap, packed);
-        let Response::Storage { slots, counts, proof } = snap else { panic!("{snap:?}") };
+        let Response::StorageRanges { slots, counts, proof } = snap else { panic!("{snap:?}") };
         let none = Leaves::default();
         let root = |key| larkspur_trie::root(Kind::Slot, self.storage.get(key).unwrap_or(&none));
         let trees: Vec<_> = accounts.iter().map(|key| (*key, root(key))).collect();
@@ -93,7 +97,7 @@ impl World {
 
     pub(crate) fn nodes_or_codes(&self, request: &Request) -> Vec<Vec<u8>> {
         match self.ask(request, Encoding::Snap) {
-            Response::Codes(blobs) | Response::Nodes(blobs) => {
+            Response::ByteCodes(blobs) | Response::TrieNodes(blobs) => {
                 blobs.into_iter().map(Vec::from).collect()
             }
             other => panic!("{other:?}"),
@@ -109,7 +113,7 @@ pub(crate) fn ask(reader: &Reader, request: &Request, encoding: Encoding) -> Res
 
 /// Verifies an answer with accounts.
 pub(crate) fn verified(root: B256, span: Span, response: Response) -> Proven {
-    let Response::Accounts { accounts, inline, slots, proof } = response else { panic!() };
+    let Response::AccountRange { accounts, inline, slots, proof } = response else { panic!() };
     assert!(!proof.is_empty());
     let inline: Vec<_> = inline.iter().map(|tree| (tree.account, tree.slots)).collect();
     verify_accounts(root, span, &accounts, &inline, slots, &proof).unwrap()

@@ -272,9 +272,9 @@ impl World {
             let node = cursor.node(tree, &path).unwrap().unwrap();
             let node = ProvenNode::verify_all(&[(tree, path, hash)], &[&node]).unwrap().remove(0);
             wanted.extend(node.children().iter().map(|&(path, child)| (tree, path, child)));
-            facts.extend(node.facts());
+            facts.extend(node.healed_spans());
         }
-        Proven::from_facts(facts)
+        Proven::from_healed(facts)
     }
 
     /// Brings `store` to the source's head with one range for each tree.

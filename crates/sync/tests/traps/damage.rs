@@ -34,8 +34,8 @@ fn check(dir: &Path, chain: &Chain) -> Result<Store> {
     let store = open(dir)?;
     let scrubbed = store.reader().scrub(|| true);
     let (root, span, bytes) = (chain.head().root, Span::ALL, u64::MAX);
-    let giant = Request::Storage { root, accounts: vec![GIANT], span, bytes };
-    for request in [Request::Accounts { root, span, bytes }, giant] {
+    let giant = Request::GetStorageRanges { root, accounts: vec![GIANT], span, bytes };
+    for request in [Request::GetAccountRange { root, span, bytes }, giant] {
         match larkspur_serve::answer(&store.reader(), &request, Encoding::Packed) {
             Ok(response) => assert_eq!(response, chain.answer(&request, Encoding::Packed)),
             Err(error) => {

@@ -33,7 +33,7 @@ fn clustered(number: u16) -> B256 {
 fn nodes_served(joiner: &Joiner) -> Vec<(Tree, Path)> {
     let served = joiner.answered.iter().filter(|exchange| !exchange.response.is_refusal());
     let paths = served.filter_map(|exchange| match &exchange.request {
-        Request::Nodes { paths, .. } => Some(paths.iter().flatten().copied()),
+        Request::GetTrieNodes { paths, .. } => Some(paths.iter().flatten().copied()),
         _ => None,
     });
     paths.flatten().collect()

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_store::{Options, Store};
-use larkspur_sync::{Action, Config, Engine, Event, PeerId, Resume, Standing};
+use larkspur_sync::{Action, Config, Engine, Event, PeerId, Reputation, Resume};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
 use tempfile::TempDir;
@@ -37,24 +37,24 @@ pub(crate) struct Exchange {
 
 impl Exchange {
     pub(crate) fn is_storage_of(&self, account: B256) -> bool {
-        matches!(&self.request, Request::Storage { accounts, .. } if accounts.contains(&account))
+        matches!(&self.request, Request::GetStorageRanges { accounts, .. } if accounts.contains(&account))
     }
 
     pub(crate) fn is_accounts_with(&self, key: B256) -> bool {
-        matches!(&self.request, Request::Accounts { span, .. } if span.contains(&key))
+        matches!(&self.request, Request::GetAccountRange { span, .. } if span.contains(&key))
     }
 
     /// Sends every answer, but has no code. The store is then never declared whole, and goes on
     /// taking what it is sent.
     pub(crate) fn without_code(&mut self) -> bool {
-        if let Response::Codes(codes) = &mut self.response {
+        if let Response::ByteCodes(codes) = &mut self.response {
             codes.clear();
         }
         true
     }
 
     pub(crate) fn is_nodes(&self) -> bool {
-        matches!(self.request, Request::Nodes { .. })
+        matches!(self.request, Request::GetTrieNodes { .. })
     }
 }
 
@@ -72,7 +72,7 @@ pub(crate) struct Joiner {
     /// Exchanges whose answers were sent, and those whose answers were kept back.
     pub answered: Vec<Exchange>,
     pub withheld: Vec<Exchange>,
-    pub judged: Vec<(PeerId, Standing)>,
+    pub judged: Vec<(PeerId, Reputation)>,
     /// Peers that claim other roots than the chain's window.
     pub claims: BTreeMap<PeerId, RangeInclusive<u64>>,
     pub disk_stalled: bool,
@@ -219,7 +219,7 @@ impl Joiner {
     /// Finishes with honest peers, none of whom may ever have been called a liar.
     pub(crate) fn finish(&mut self, chain: &Chain) {
         self.finish_with(chain, |_| true);
-        assert!(!self.has_judged(Standing::Liar), "{:?}", self.judged);
+        assert!(!self.has_judged(Reputation::Liar), "{:?}", self.judged);
     }
 
     /// Whether it has every leaf of the chain's head, if not all of its code.
@@ -228,8 +228,8 @@ impl Joiner {
             && self.store().debts().all(|(_, debt)| !debt.owes_storage())
     }
 
-    pub(crate) fn has_judged(&self, standing: Standing) -> bool {
-        self.judged.iter().any(|(_, judged)| *judged == standing)
+    pub(crate) fn has_judged(&self, reputation: Reputation) -> bool {
+        self.judged.iter().any(|(_, judged)| *judged == reputation)
     }
 
     /// How many leaves of `tree` are stored.
@@ -305,7 +305,7 @@ impl Joiner {
                 self.asked.push((peer, raw))
             }
             Action::Send(..) | Action::Hungry(_) => {}
-            Action::Judge(peer, standing) => self.judged.push((peer, standing)),
+            Action::Judge(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Check(check) => {
                 self.handle(Event::Checked(check.run(&self.store().reader()).unwrap()))
             }

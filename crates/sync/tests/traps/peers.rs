@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur_sync::Standing;
+use larkspur_sync::Reputation;
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Response};
 
@@ -24,9 +24,9 @@ fn a_peer_that_timed_out_comes_back_into_use() {
     let chain = Chain::new();
     let mut joiner = Joiner::with(&chain, 1, |_| {});
     joiner.run_for(&chain, LONG, |_| false);
-    assert!(joiner.has_judged(Standing::Useless) && !joiner.has_judged(Standing::Liar));
+    assert!(joiner.has_judged(Reputation::Useless) && !joiner.has_judged(Reputation::Liar));
     assert_recovers(&mut joiner, &chain);
-    assert_eq!(joiner.judged.last(), Some(&(0, Standing::Useful)));
+    assert_eq!(joiner.judged.last(), Some(&(0, Reputation::Useful)));
 }
 
 #[test]
@@ -43,15 +43,16 @@ fn the_request_of_a_peer_that_is_silent_or_has_gone_is_asked_of_another() {
 fn the_only_peer_is_not_punished_for_good_however_long_it_refused_or_lied() {
     let refuse: fn(&mut Exchange) =
         |exchange| exchange.response = Response::refusal(&exchange.request);
-    let lie: fn(&mut Exchange) = |exchange| exchange.response = Response::Nodes(vec![[1].into()]);
+    let lie: fn(&mut Exchange) =
+        |exchange| exchange.response = Response::TrieNodes(vec![[1].into()]);
     let chain = Chain::new();
-    for (misbehave, standing) in [(refuse, Standing::Useless), (lie, Standing::Liar)] {
+    for (misbehave, reputation) in [(refuse, Reputation::Useless), (lie, Reputation::Liar)] {
         let mut joiner = Joiner::with(&chain, 1, |_| {});
         joiner.run_for(&chain, LONG, |exchange| {
             misbehave(exchange);
             true
         });
-        assert!(joiner.has_judged(standing));
+        assert!(joiner.has_judged(reputation));
         assert_recovers(&mut joiner, &chain);
     }
 }
@@ -95,7 +96,7 @@ fn assert_survives(spoil: impl Fn(&mut Exchange) -> bool) {
         liar = liar.or_else(|| spoil(exchange).then_some(exchange.peer));
         true
     });
-    let accused = joiner.judged.iter().filter(|(_, standing)| *standing == Standing::Liar);
+    let accused = joiner.judged.iter().filter(|(_, reputation)| *reputation == Reputation::Liar);
     assert!(accused.map(|(peer, _)| *peer).eq([liar.unwrap()]));
 }
 
@@ -110,7 +111,8 @@ fn a_proof_that_cannot_be_decoded_does_not_strand_its_range() {
                     exchange.is_accounts_with(SMALL)
                 };
                 match &mut exchange.response {
-                    Response::Accounts { proof, .. } | Response::Storage { proof, .. }
+                    Response::AccountRange { proof, .. }
+                    | Response::StorageRanges { proof, .. }
                         if chosen && !proof.is_empty() =>
                     {
                         *proof = vec![[0xff; 40].into(); nodes];
@@ -126,12 +128,12 @@ fn a_proof_that_cannot_be_decoded_does_not_strand_its_range() {
 #[test]
 fn surplus_lists_and_codes_are_refused() {
     assert_survives(|exchange| {
-        let Response::Storage { counts, .. } = &mut exchange.response else { return false };
+        let Response::StorageRanges { counts, .. } = &mut exchange.response else { return false };
         counts.extend([0; 100]);
         true
     });
     assert_survives(|exchange| {
-        let Response::Codes(codes) = &mut exchange.response else { return false };
+        let Response::ByteCodes(codes) = &mut exchange.response else { return false };
         codes.push([0x60].into());
         true
     });
@@ -142,13 +144,13 @@ fn a_reply_under_the_id_of_another_peers_request_neither_answers_it_nor_blames_t
     let chain = Chain::new();
     let mut joiner = Joiner::new(&chain, Encoding::Packed);
     joiner.run(&chain, |exchange| exchange.peer == 1, |joiner| !joiner.withheld.is_empty());
-    let response = Response::Nodes(vec![[1].into()]);
+    let response = Response::TrieNodes(vec![[1].into()]);
     joiner.deliver(Exchange { peer: 1, response, ..joiner.withheld[0].clone() });
     joiner.deliver_withheld();
     joiner.finish_with(&chain, |_| true);
     assert!(
-        joiner.judged.contains(&(1, Standing::Liar))
-            && !joiner.judged.contains(&(0, Standing::Liar))
+        joiner.judged.contains(&(1, Reputation::Liar))
+            && !joiner.judged.contains(&(0, Reputation::Liar))
     );
 }
 
@@ -165,7 +167,7 @@ fn fast_peers_and_a_stalled_disk_grow_no_queue_and_make_no_peer_look_slow() {
     assert!(
         (1..=CHECKPOINT_BYTES as u64).contains(&joiner.engine.report().progress.verified_bytes)
     );
-    assert!(!joiner.has_judged(Standing::Useless));
+    assert!(!joiner.has_judged(Reputation::Useless));
     joiner.disk_stalled = false;
     joiner.finish(&chain);
 }
@@ -179,7 +181,7 @@ fn our_own_pause_is_held_against_no_peer() {
     joiner.turn(&chain, |_| false);
     joiner.deliver_withheld();
     joiner.finish(&chain);
-    assert!(!joiner.has_judged(Standing::Useless));
+    assert!(!joiner.has_judged(Reputation::Useless));
 }
 
 #[test]
@@ -193,5 +195,5 @@ fn a_peer_that_drops_our_root_under_a_full_pipeline_has_failed_once_and_not_once
 
     joiner.answered.clear();
     joiner.run_for(&chain, Duration::from_millis(500), |_| true);
-    assert!(joiner.received() > 0 && !joiner.has_judged(Standing::Useless));
+    assert!(joiner.received() > 0 && !joiner.has_judged(Reputation::Useless));
 }

@@ -19,7 +19,7 @@ fn download_giant(joiner: &mut Joiner, chain: &Chain, slots: usize) {
 #[test]
 fn the_nodes_on_the_edges_of_ranges_never_make_a_tree_with_a_gap_look_whole() {
     let last_slot = *Contents::contract(2000).slots.keys().last().unwrap();
-    let with_last_slot = |exchange: &Exchange| matches!(&exchange.response, Response::Storage { slots, .. } if slots.keys().contains(&last_slot));
+    let with_last_slot = |exchange: &Exchange| matches!(&exchange.response, Response::StorageRanges { slots, .. } if slots.keys().contains(&last_slot));
     let gaps: [&dyn Fn(&Exchange) -> bool; 2] =
         [&|exchange| exchange.is_accounts_with(hashed(7)), &with_last_slot];
     let chain = Chain::new();
@@ -118,7 +118,7 @@ fn code_that_no_peer_has_any_more_does_not_hold_up_the_join() {
     let mut chain = Chain::with(|state| state.get_mut(&SMALL).unwrap().code = Some(9));
     let mut joiner = Joiner::new(&chain, Encoding::Packed);
     let without_old_code = |exchange: &mut Exchange| {
-        if let Response::Codes(codes) = &mut exchange.response {
+        if let Response::ByteCodes(codes) = &mut exchange.response {
             codes.retain(|code| code[0] != 9);
         }
         true

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 
-pub use self::nodes::{Fact, ProvenNode};
+pub use self::nodes::{HealedSpan, ProvenNode};
 pub use self::ranges::{verify_accounts, verify_range, verify_storage};
 use crate::{Branch, Hashed, Leaves, Path, SMALL_SUBTREE, Span, Subtree, Tree, keccak_all};
 

@@ -1,4 +1,4 @@
-//! Checking healed nodes, and the facts about leaves that follow from them.
+//! Checking healed nodes, and what they show about the leaves under them.
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
@@ -16,7 +16,7 @@ pub struct ProvenNode {
 
 /// That a span holds one leaf, or none, as a [`ProvenNode`] shows.
 #[derive(Clone, Debug)]
-pub struct Fact {
+pub struct HealedSpan {
     tree: Tree,
     span: Span,
     leaf: Option<(B256, Vec<u8>)>,
@@ -62,7 +62,7 @@ impl ProvenNode {
     }
 
     /// What it says of the keys under its path that are under none of its children.
-    pub fn facts(&self) -> Vec<Fact> {
+    pub fn healed_spans(&self) -> Vec<HealedSpan> {
         let mut spans = Vec::new();
         let mut rest = Some(self.path.span());
         for child in self.children().iter().map(|(path, _)| path.span()) {
@@ -73,12 +73,12 @@ impl ProvenNode {
             Node::Leaf(key, value) => Some((*key, value.clone())),
             Node::Inner(_) => None,
         };
-        let fact = |span| Fact { tree: self.tree, span, leaf: leaf.clone() };
-        spans.into_iter().chain(rest).map(fact).collect()
+        let healed = |span| HealedSpan { tree: self.tree, span, leaf: leaf.clone() };
+        spans.into_iter().chain(rest).map(healed).collect()
     }
 }
 
-impl Fact {
+impl HealedSpan {
     /// That a tree with this root has no leaves, if that is so.
     pub fn empty_tree(tree: Tree, root: B256) -> Option<Self> {
         (root == EMPTY_ROOT).then_some(Self { tree, span: Span::ALL, leaf: None })
@@ -96,12 +96,12 @@ impl Fact {
 }
 
 impl Proven {
-    /// What healed nodes have shown. Of facts that overlap, one is kept.
-    pub fn from_facts(mut facts: Vec<Fact>) -> Self {
-        facts.sort_by_key(|fact| (fact.tree, fact.span));
-        facts.dedup_by(|next, kept| next.tree == kept.tree && next.span.overlaps(&kept.span));
+    /// What healed nodes have shown. Of spans that overlap, one is kept.
+    pub fn from_healed(mut spans: Vec<HealedSpan>) -> Self {
+        spans.sort_by_key(|healed| (healed.tree, healed.span));
+        spans.dedup_by(|next, kept| next.tree == kept.tree && next.span.overlaps(&kept.span));
         let mut proven = Self::default();
-        for Fact { tree, span, leaf } in facts {
+        for HealedSpan { tree, span, leaf } in spans {
             let leaves = proven.leaves_mut(tree);
             let start = leaves.len();
             if let Some((key, value)) = leaf {

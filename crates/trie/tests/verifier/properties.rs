@@ -139,10 +139,10 @@ proptest! {
             let place = [(tree.tree, path, reference)];
             let node = ProvenNode::verify_all(&place, &[&tree.nodes[&path]]).unwrap().remove(0);
             wanted.extend(node.children());
-            facts.extend(node.facts());
+            facts.extend(node.healed_spans());
         }
         let count = facts.len();
-        let proven = Proven::from_facts(facts);
+        let proven = Proven::from_healed(facts);
         prop_assert_eq!(proven.ranges().len(), count);
         let mut rest = Some(Span::ALL);
         for range in proven.ranges() {

@@ -366,7 +366,7 @@ fn any_one_answer_from_another_root_breaks_promise_5() {
     let node = Node::new();
     let [right, mut wrong] =
         [11, 12].map(|from| node.probe(Leaf::Slot(0, 9), 11, from, Encoding::Packed));
-    wrong.exchanges[3].1 = Response::Codes(vec![Bytes::from_static(b"other")]);
+    wrong.exchanges[3].1 = Response::ByteCodes(vec![Bytes::from_static(b"other")]);
     for (index, exchange) in wrong.exchanges.into_iter().enumerate() {
         let mut probe = right.clone();
         probe.exchanges[index] = exchange;

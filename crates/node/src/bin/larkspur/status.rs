@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkspur::{Report, Standing, State, units};
+use larkspur::{Report, Reputation, State, units};
 
 use crate::client::Http;
 
@@ -41,7 +41,7 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
         let [stored, remaining] = [progress.stored_bytes, remaining].map(units::size);
         rows.push(("stored", format!("{stored}, and about {remaining} to come")));
     }
-    let useful = status.peers.iter().filter(|peer| peer.standing == Standing::Useful).count();
+    let useful = status.peers.iter().filter(|peer| peer.reputation == Reputation::Useful).count();
     let [verified, healed, served] =
         [progress.verified_bytes, progress.heal_bytes, status.served_bytes].map(units::size);
     rows.extend([

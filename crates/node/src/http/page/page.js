@@ -136,10 +136,10 @@ function showPeers({ peers, liars }) {
     element("span", { class: "pill liar", title: liar.id }, `${liar.addr} × ${count(liar.lies)}`));
   show("liars", ...(worst.length ? [element("small", {}, "Caught lying"), ...worst] : []));
   show("peers", ...peers.toSorted((a, b) => b.bytes - a.bytes).map((peer) =>
-    element("tr", { class: peer.standing, title: peer.id },
+    element("tr", { class: peer.reputation, title: peer.id },
       cell("", peer.addr),
       cell("roomy soft", peer.client),
-      cell("roomy", element("span", { class: "pill" }, peer.standing)),
+      cell("roomy", element("span", { class: "pill" }, peer.reputation)),
       cell("number", `${size(peer.rate)}/s`),
       cell("share", element("div", {}, percent(peer.bytes / total, 1)), bar(peer.bytes / most)),
       cell("number roomy", peer.round_trip_ms === null ? "–" : `${Math.round(peer.round_trip_ms)} ms`),
