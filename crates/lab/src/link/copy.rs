@@ -62,11 +62,11 @@ impl Links {
         node: usize,
         length: Duration,
     ) -> JoinHandle<io::Result<PlainCopy>> {
-        let addresses = self.routes.addresses;
+        let addresses = self.routes.addresses.clone();
         self.runtime.spawn(async move {
             let began = Instant::now();
             let socket = TcpSocket::new_v4()?;
-            socket.bind(SocketAddr::new(addresses.ip(node), 0))?;
+            socket.bind(SocketAddr::new(addresses.private_ip(node), 0))?;
             let mut stream = socket.connect(addresses.door(source)).await?;
             let mut buffer = vec![0; BUFFER_BYTES];
             timeout(FIRST_BYTE_WAIT, stream.read(&mut buffer)).await??;

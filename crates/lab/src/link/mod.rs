@@ -1,6 +1,6 @@
 //! Network links, imposed from outside the nodes and without root.
 //!
-//! Every node has a loopback address of its own. It listens on one port and advertises another, its
+//! Every node listens on a loopback address of its own, and advertises another port, its
 //! *door*, where the lab listens. So all that nodes say to each other passes through the lab, which
 //! knows the sender by its address and applies the sender's uplink, the receiver's downlink and the
 //! round trip. Nodes on other machines have doors here too: their traffic goes on through a tunnel.
@@ -24,7 +24,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use addresses::Addresses;
+pub use addresses::{Addresses, Public};
 pub use copy::PlainCopy;
 pub use gauge::gauge;
 use route::Routes;

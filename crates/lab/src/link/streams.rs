@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +62,20 @@ fn far_socket() -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// Makes `socket` dial from `source`, and leaves the choice of its port to `connect`. A port that
+/// `bind` chose could not be used again for a minute, even toward another node, and an address that
+/// dials a thousand times a second would run out of them.
+#[allow(unsafe_code)]
+pub(crate) fn bind_source(socket: &TcpSocket, source: IpAddr) -> io::Result<()> {
+    let (on, option): (libc::c_int, _) = (1, libc::IP_BIND_ADDRESS_NO_PORT);
+    let (value, size) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: the descriptor is open, and `value` points to `size` bytes that outlive the call.
+    if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IP, option, value, size) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    socket.bind(SocketAddr::new(source, 0))
+}
+
 fn listen(socket: TcpSocket, address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -85,7 +100,8 @@ async fn accept(routes: Arc<Routes>, listener: TcpListener, door: Option<usize>)
                 // TCP's own handshake takes a round trip.
                 sleep(2 * leg.delay).await;
                 leg.whole().await;
-                let source = envelope.from.map_or(source.ip(), |node| routes.addresses.ip(node));
+                let source =
+                    envelope.from.map_or(source.ip(), |node| routes.addresses.public_ip(node));
                 Some((connect(&routes, source, envelope.to, next).await.ok()?, leg))
             });
             if let Ok(Some((far, leg))) = opened.await {
@@ -104,9 +120,9 @@ async fn read_envelope(routes: &Routes, stream: &mut TcpStream) -> Option<Envelo
 async fn connect(routes: &Routes, source: IpAddr, to: usize, next: Next) -> io::Result<TcpStream> {
     match next {
         Next::Node => {
-            // The node sees the dialler's own address, as it would without the lab between them.
+            // The node sees the dialler's public address, as it would without the lab between them.
             let socket = near_socket(routes)?;
-            socket.bind(SocketAddr::new(source, 0))?;
+            bind_source(&socket, source)?;
             socket.connect(routes.addresses.listen(to)).await
         }
         Next::Tunnel(address, envelope) => {

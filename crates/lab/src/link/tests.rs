@@ -13,12 +13,12 @@ const QUIET: Duration = Duration::from_millis(300);
 
 fn start(shapes: &[Shape]) -> (Links, Addresses) {
     let addresses = Addresses::new(rand::random());
-    (Links::start(addresses, shapes, Machines::default()).unwrap(), addresses)
+    (Links::start(addresses.clone(), shapes, Machines::default()).unwrap(), addresses)
 }
 
-fn dial(addresses: Addresses, from: usize, to: usize) -> TcpStream {
+fn dial(addresses: &Addresses, from: usize, to: usize) -> TcpStream {
     let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-    socket.bind(&SocketAddr::new(addresses.ip(from), 0).into()).unwrap();
+    socket.bind(&SocketAddr::new(addresses.private_ip(from), 0).into()).unwrap();
     socket.connect(&addresses.door(to).into()).unwrap();
     socket.into()
 }
@@ -68,9 +68,9 @@ fn an_answer_takes_the_round_trip_and_the_node_sees_who_dialled() {
     let rtt = Duration::from_millis(100);
     let (links, addresses) = start(&[Shape::default(), Shape { rtt, ..Shape::default() }]);
     let listener = TcpListener::bind(addresses.listen(1)).unwrap();
-    let mut near = dial(addresses, 0, 1);
+    let mut near = dial(&addresses, 0, 1);
     let (mut far, source) = listener.accept().unwrap();
-    assert_eq!(source.ip(), addresses.ip(0));
+    assert_eq!(source.ip(), addresses.public_ip(0));
 
     let began = Instant::now();
     near.write_all(b"ping").unwrap();
@@ -87,7 +87,7 @@ fn a_reader_that_stops_stops_the_sender() {
     let (_links, addresses) =
         start(&[Shape { uplink: Some(10_000_000), ..Shape::default() }, Shape::default()]);
     let _listener = TcpListener::bind(addresses.listen(1)).unwrap();
-    let mut sender = dial(addresses, 0, 1);
+    let mut sender = dial(&addresses, 0, 1);
     sender.set_write_timeout(Some(QUIET)).unwrap();
     let blocked = (0..1_000).any(|_| sender.write_all(&[0; 8 << 10]).is_err());
     assert!(blocked, "8 MB went into buffers");
@@ -98,13 +98,13 @@ fn a_cut_node_hears_nothing_not_even_a_close_until_it_is_restored() {
     let (links, addresses) = start(&[Shape::default(); 2]);
     let listener = TcpListener::bind(addresses.listen(1)).unwrap();
     let (near_udp, far_udp) = (udp(addresses.listen(0)), udp(addresses.listen(1)));
-    let mut near = dial(addresses, 0, 1);
+    let mut near = dial(&addresses, 0, 1);
     let (mut far, _) = listener.accept().unwrap();
 
     links.cut(1, true);
     near.write_all(b"late").unwrap();
     drop(near);
-    let _hanging = dial(addresses, 0, 1);
+    let _hanging = dial(&addresses, 0, 1);
     near_udp.send_to(b"lost", addresses.door(1)).unwrap();
     far.set_read_timeout(Some(QUIET)).unwrap();
     far_udp.set_read_timeout(Some(QUIET)).unwrap();
@@ -138,7 +138,8 @@ fn traffic_between_machines_passes_both_links() {
     let shapes =
         [Shape::default(), Shape { downlink: Some(1_000_000), machine: 1, ..Shape::default() }];
     let labs = [0, 1].map(|here| {
-        Links::start(addresses, &shapes, Machines { tunnels: tunnels.clone(), here }).unwrap()
+        Links::start(addresses.clone(), &shapes, Machines { tunnels: tunnels.clone(), here })
+            .unwrap()
     });
 
     let (near, far) = (udp(addresses.listen(0)), udp(addresses.listen(1)));
@@ -150,6 +151,30 @@ fn traffic_between_machines_passes_both_links() {
     let copy = labs[1].copy(0, 1, Duration::from_secs(1)).unwrap();
     assert!(copy.bytes as f64 <= 1_000_000.0 * began.elapsed().as_secs_f64());
     assert!(labs[1].bytes_in(1) >= copy.bytes);
+}
+
+#[test]
+fn nodes_that_share_an_address_are_seen_there_from_any_machine_and_keep_their_own_links() {
+    let addresses =
+        Addresses::new(rand::random()).with_public([0, 0, 0, 3].map(Public::Of).into_iter());
+    let tunnels = vec![addresses.door(10), addresses.door(11)];
+    let shapes = [0, 0, 1, 0].map(|machine| Shape { machine, ..Shape::default() });
+    let labs = [0, 1].map(|here| {
+        let machines = Machines { tunnels: tunnels.clone(), here };
+        Links::start(addresses.clone(), &shapes, machines).unwrap()
+    });
+    let listeners = [0, 1, 2, 3].map(|node| TcpListener::bind(addresses.listen(node)).unwrap());
+    let sockets = [0, 1, 2, 3].map(|node| udp(addresses.listen(node)));
+
+    for (from, to) in [(0, 3), (1, 3), (2, 3), (3, 1), (3, 2), (1, 2)] {
+        let public = addresses.private_ip(if from == 3 { 3 } else { 0 });
+        let _near = dial(&addresses, from, to);
+        assert_eq!(listeners[to].accept().unwrap().1.ip(), public);
+        sockets[from].send_to(b"ping", addresses.door(to)).unwrap();
+        let source = source_of_next(&sockets[to]);
+        assert_eq!((source, source.ip()), (addresses.door(from), public));
+    }
+    assert_eq!([0, 1].map(|node| labs[0].bytes_out(node)), [4, 8]);
 }
 
 #[test]

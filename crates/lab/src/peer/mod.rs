@@ -66,7 +66,7 @@ pub struct Args {
     /// Where it keeps the count of what it has done, as JSON.
     #[arg(long)]
     tally: PathBuf,
-    /// A JSON file that gives, by IP address, the share of the state that each joiner has received.
+    /// A JSON file that gives, by node id, the share of the state that each joiner has received.
     #[arg(long)]
     progress: Option<PathBuf>,
     /// Where it logs the requests that it answers truthfully.

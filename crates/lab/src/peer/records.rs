@@ -1,7 +1,6 @@
 //! The files through which a bad peer and the lab inform each other.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -17,7 +16,7 @@ pub(super) struct Records {
     /// What it did before it was last started.
     earlier: BTreeMap<String, u64>,
     progress_file: Option<PathBuf>,
-    progress: BTreeMap<IpAddr, f64>,
+    progress: BTreeMap<NodeId, f64>,
     log: Option<RequestLog>,
 }
 
@@ -40,9 +39,9 @@ impl Records {
         self.earlier.contains_key(deed)
     }
 
-    /// The share of the state that the joiner at `address` has received, if the lab says.
-    pub(super) fn progress(&self, address: IpAddr) -> Option<f64> {
-        self.progress.get(&address).copied()
+    /// The share of the state that the joiner `node` has received, if the lab says.
+    pub(super) fn progress(&self, node: NodeId) -> Option<f64> {
+        self.progress.get(&node).copied()
     }
 
     /// Reads the joiners' progress, and writes the tally of all its runs.

@@ -248,7 +248,7 @@ impl Rogue {
         let Some((id, asked)) = self.waiting.pop(ready) else { return false };
         self.waiting.charge(id, 1);
         let peer = &self.peers[&id];
-        let progress = self.records.progress(peer.info.addr.ip());
+        let progress = self.records.progress(peer.info.node);
         let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);
         let victim = Victim { nearly_done, patience: REPLY_TIMEOUT };
         let plan = self.liar.answer(&asked, victim, &self.replica);

@@ -5,8 +5,8 @@ use std::time::Duration;
 use alloy_primitives::keccak256;
 use larkspur_chain::SecretKey;
 
-use crate::link::Shape;
-use crate::scenario::{Behaviour, CHAIN, Joiners, Peers, Rate, Scenario};
+use crate::link::{Public, Shape};
+use crate::scenario::{Addressing, Behaviour, CHAIN, Joiners, Peers, Rate, Scenario};
 
 /// What a node is there for.
 #[derive(Clone, Debug)]
@@ -26,6 +26,7 @@ pub(crate) struct Member {
     pub(crate) role: Role,
     pub(crate) key: SecretKey,
     pub(crate) machine: usize,
+    pub(crate) public: Public,
 }
 
 impl Member {
@@ -57,6 +58,11 @@ impl Member {
 
     pub(crate) fn is_bad_peer(&self) -> bool {
         matches!(&self.role, Role::Peer(group) if group.behaviour != Behaviour::Honest)
+    }
+
+    /// Whether it begins with the first state on its disk.
+    pub(crate) fn has_first_state(&self) -> bool {
+        !matches!(&self.role, Role::Joiner(group, _) if !group.from_backup)
     }
 
     /// Whether its process is the real node.
@@ -106,8 +112,25 @@ pub(crate) fn cast(
         name,
         role,
         machine,
+        public: public_address(scenario, place),
     })
     .collect()
+}
+
+/// The public address of the node at `place`. A group's addresses are dealt to its nodes in turn.
+fn public_address(scenario: &Scenario, place: usize) -> Public {
+    let mut first = 0;
+    let owner = scenario.peers.iter().find_map(|group| {
+        let places = first..first + group.count as usize;
+        first = places.end;
+        let addresses = group.addresses.filter(|_| places.contains(&place))?;
+        Some(places.start + (place - places.start) % addresses as usize)
+    });
+    match scenario.addressing {
+        Addressing::Subnets => Public::Of(owner.unwrap_or(place)),
+        Addressing::OneSubnet => Public::InOneSubnet(owner.unwrap_or(place)),
+        Addressing::OneAddress => Public::Of(0),
+    }
 }
 
 fn key(seed: u64, name: &str) -> SecretKey {
@@ -150,6 +173,14 @@ mod tests {
         assert_eq!(machines(4, None), [1, 0, 1, 0, 1, 2, 3, 2, 0]);
         assert_eq!(machines(7, None), [1, 2, 3, 0, 1, 4, 5, 6, 0]);
         assert_eq!(machines(4, Some(3)), [0, 0, 0, 0, 0, 1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn a_group_shares_its_addresses_evenly_and_with_nobody_else() {
+        let nodes = "peers = [{ count = 2 }, { name = 'few', count = 5, addresses = 2 }]\n\
+                     joiners = [{ count = 1 }]";
+        let public: Vec<_> = cast(&scenario(nodes), 1, None).iter().map(|m| m.public).collect();
+        assert_eq!(public, [0, 1, 2, 3, 2, 3, 2, 7, 8].map(Public::Of));
     }
 
     #[test]

@@ -67,11 +67,11 @@ pub(super) struct Running {
 }
 
 impl Node {
-    /// A node with nothing but its key if it is a joiner, and else with the first state.
+    /// A node with its key, and with the first state if it begins with that.
     pub(super) fn new(member: &Member, crew: &Crew) -> Result<Self> {
         let datadir = DataDir::from(crew.launcher.datadir(member));
         lay_key(member, datadir.path()).at("make", datadir.path())?;
-        if !member.is_joiner() {
+        if member.has_first_state() {
             clone_store(&crew.launcher.base, &datadir.state())
                 .trying("link to the first state (are --cache and --dir on one file system?)")?;
         }

@@ -262,8 +262,8 @@ fn measure(stage: &mut Stage) -> Result<()> {
         node.measure(crew);
         node.sample(now_ms);
         if node.member.is_joiner() {
-            let ip = crew.launcher.addresses.ip(node.member.place).to_string();
-            progress.insert(ip, node.progress(crew, *flat_bytes).min(1.0).into());
+            let id = larkspur_net::node_id(&node.member.key.public_key()).to_string();
+            progress.insert(id, node.progress(crew, *flat_bytes).min(1.0).into());
             continue;
         }
         cpu_seconds += node.record.figures.cpu_seconds;

@@ -24,7 +24,7 @@ use super::view::View;
 use super::{Error, Fleet, Result, Setting, Trying, now_ms};
 use crate::chain;
 use crate::checker::{Checker, Target};
-use crate::link::{Addresses, Links, Machines, Shape};
+use crate::link::{Addresses, Links, Machines, Public, Shape};
 use crate::report::{Identity, Part};
 use crate::scenario::Scenario;
 use crate::state::{Base, Genesis};
@@ -90,9 +90,6 @@ impl Stage {
         let tunnels = fleet.map(Fleet::tunnels).transpose()?.unwrap_or_default();
         let machines = Machines { tunnels, here: fleet.map_or(0, |fleet| fleet.index) };
         let mut cast = cast(&scenario, run.machines, run.joiner_machines);
-        if cast.len() + 2 > Addresses::CAPACITY {
-            return Err(Error::Input("count: there are more nodes than addresses".into()));
-        }
         let lab = std::env::current_exe().trying("find the lab's own program")?;
         let larkspur = setting.larkspur(&lab)?;
         let signal = Interrupt::install()?;
@@ -107,19 +104,20 @@ impl Stage {
         }
         let mut part = saved.unwrap_or_else(|| Part::new(run, machines.here));
         let shapes = shapes(&cast);
+        let public: Vec<_> = cast.iter().map(|member| member.public).collect();
         cast.retain(|member| joiners == Joiners::Started || !member.is_joiner());
         let local: Vec<_> = cast.iter().filter(|member| member.machine == part.machine).collect();
 
         let cache = setting.cache.clone().unwrap_or_else(|| folder.own("base"));
         let shelf = Shelf::new(&std::path::absolute(&cache).at("find", &cache)?, &scenario);
-        if !local.iter().all(|member| member.is_joiner()) {
+        if local.iter().any(|member| member.has_first_state()) {
             part.base = Some(generate(&shelf, &cache, &lab, &folder, &signal)?);
         }
         let estimate = || Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
         let flat_bytes = part.base.as_ref().map_or_else(estimate, |base| base.flat_bytes);
 
         let cores = Cores::deal(&core_wants(&local)).trying("choose cores")?;
-        let (addresses, links) = open_links(&part.run, &shapes, &machines)?;
+        let (addresses, links) = open_links(&part.run, &shapes, &public, &machines)?;
         let aimed_at_joiners = |group: &str| scenario.joiners.iter().any(|j| j.name == group);
         let log_requests = setting.log_requests
             || joiners == Joiners::Started
@@ -255,7 +253,12 @@ fn generate(
 
 /// The machines of a run derive their addresses from what they have in common. One alone draws its
 /// own.
-fn open_links(run: &Identity, shapes: &[Shape], machines: &Machines) -> Result<(Addresses, Links)> {
+fn open_links(
+    run: &Identity,
+    shapes: &[Shape],
+    public: &[Public],
+    machines: &Machines,
+) -> Result<(Addresses, Links)> {
     let common = run.start_ms.map(|start| {
         let hash = keccak256(format!("{start} {} {}", run.machines, run.scenario.to_toml()));
         hash.iter().fold(0, |token, byte| token << 8 | u64::from(*byte))
@@ -263,7 +266,8 @@ fn open_links(run: &Identity, shapes: &[Shape], machines: &Machines) -> Result<(
     let mut tries = 1;
     loop {
         let addresses = Addresses::new(common.unwrap_or_else(rand::random));
-        match Links::start(addresses, shapes, machines.clone()) {
+        let addresses = addresses.with_public(public.iter().copied());
+        match Links::start(addresses.clone(), shapes, machines.clone()) {
             Err(error) if error.kind() == ErrorKind::AddrInUse && tries < ADDRESS_TRIES => {
                 tries += 1
             }

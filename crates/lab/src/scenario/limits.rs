@@ -6,7 +6,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use super::{CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
+use super::{Addressing, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
+use crate::link::Addresses;
 
 /// Leaves are numbered in 32 bits, and a quarter of the numbers is left for those that blocks add.
 const MAX_LEAVES: u32 = 3_000_000_000;
@@ -38,13 +39,34 @@ impl Scenario {
         for (index, group) in self.peers.iter().enumerate() {
             claim(&mut names, &group.name, &format!("peers[{index}].name"))?;
             not_zero(group.retained_roots, &format!("peers[{index}].retained_roots"))?;
+            let key = format!("peers[{index}].addresses");
+            not_zero(group.addresses, &key)?;
+            let sharers = group.addresses.map_or(1, |addresses| group.count.div_ceil(addresses));
+            let why = format!("{} nodes at most can share one", Addresses::PER_ADDRESS);
+            require(sharers as usize <= Addresses::PER_ADDRESS, &key, why)?;
         }
         for (index, group) in self.joiners.iter().enumerate() {
             claim(&mut names, &group.name, &format!("joiners[{index}].name"))?;
             not_zero(Some(group.max_peers), &format!("joiners[{index}].max_peers"))?;
             not_zero(group.cores, &format!("joiners[{index}].cores"))?;
         }
+        self.check_room()?;
         self.faults.iter().enumerate().try_for_each(|(index, fault)| fault.check(index, &names))
+    }
+
+    /// Refuses more nodes than there are addresses or ports for.
+    fn check_room(&self) -> Result<(), Error> {
+        let peers = self.peers.iter().map(|group| u64::from(group.count));
+        let joiners = self.joiners.iter().map(|group| u64::from(group.count));
+        let nodes = peers.chain(joiners).sum::<u64>() + 1;
+        let (key, room) = match self.addressing {
+            // The two ends of the plain copy need addresses too.
+            Addressing::Subnets => ("count", Addresses::CAPACITY - 2),
+            Addressing::OneSubnet => ("addressing", Addresses::PER_SUBNET),
+            Addressing::OneAddress => ("addressing", Addresses::PER_ADDRESS),
+        };
+        let why = format!("with the chain there are {nodes} nodes, and room for {room}");
+        require(nodes <= room as u64, key, why)
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Scenario {
     /// How long the run goes on after the last joiner is synced.
     #[serde(with = "units::duration")]
     pub linger: Duration,
+    /// How the nodes' addresses relate to each other.
+    pub addressing: Addressing,
     /// The first state.
     pub state: State,
     /// How the state changes.
@@ -61,7 +63,7 @@ pub struct Scenario {
     pub node: Node,
     /// The nodes that hold the state at the start.
     pub peers: Vec<Peers>,
-    /// The nodes that start with an empty disk.
+    /// The nodes that join while the network runs.
     pub joiners: Vec<Joiners>,
     /// What goes wrong.
     pub faults: Vec<Fault>,
@@ -74,6 +76,7 @@ impl Default for Scenario {
             timeout: Duration::from_secs(15 * 60),
             expect: Expect::Synced,
             linger: Duration::ZERO,
+            addressing: Addressing::Subnets,
             state: State::default(),
             chain: Chain::default(),
             node: Node::default(),
@@ -127,6 +130,18 @@ pub enum Expect {
     Synced,
     /// No joiner claims completion before the timeout.
     Syncing,
+}
+
+/// How the addresses of a run's nodes relate to each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Addressing {
+    /// No two addresses share a subnet.
+    Subnets,
+    /// All addresses are in one /24, as in a single rack.
+    OneSubnet,
+    /// All nodes have the same address, as on a laptop.
+    OneAddress,
 }
 
 /// The first state. Its leaves are its accounts and its slots.

@@ -46,6 +46,8 @@ pub struct Peers {
     pub rtt: Duration,
     /// How many roots each keeps, if not as many as the chain.
     pub retained_roots: Option<u32>,
+    /// How many IP addresses the group shares, if fewer than one each.
+    pub addresses: Option<u32>,
     /// More flags for `larkspur run`.
     pub args: Vec<String>,
 }
@@ -60,12 +62,13 @@ impl Default for Peers {
             uplink: None,
             rtt: Duration::ZERO,
             retained_roots: None,
+            addresses: None,
             args: Vec::new(),
         }
     }
 }
 
-/// A group of nodes that start with an empty disk.
+/// A group of nodes that join the network while it runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Joiners {
@@ -89,6 +92,8 @@ pub struct Joiners {
     pub cores: Option<u32>,
     /// How fast each can write.
     pub disk_rate: Option<Rate>,
+    /// Whether each starts with the first state on its disk, and not with an empty one.
+    pub from_backup: bool,
     /// How much verified data may wait to become durable, if not as `[node]` says.
     #[serde(deserialize_with = "units::some_size")]
     pub checkpoint_bytes: Option<u64>,
@@ -108,6 +113,7 @@ impl Default for Joiners {
             max_peers: 50,
             cores: None,
             disk_rate: None,
+            from_backup: false,
             checkpoint_bytes: None,
             args: Vec::new(),
         }

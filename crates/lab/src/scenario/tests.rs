@@ -97,6 +97,8 @@ fn an_unknown_key_or_an_impossible_value_is_an_error_that_names_the_key() {
         ("[[peers]]", "behaviour = 'nice'", "peers[0].behaviour"),
         ("[[peers]]", "uplink = '0Mbit'", "peers[0].uplink"),
         ("[[peers]]", "rtt = '-1ms'", "peers[0].rtt"),
+        ("[[peers]]", "addresses = 0", "peers[0].addresses"),
+        ("[[peers]]", "count = 70_000", "count"),
         ("[[peers]]", "name = 'chain'", "peers[0].name"),
         ("[[joiners]]", "name = 'good'", "joiners[0].name"),
         ("[[joiners]]", "cores = 0", "joiners[0].cores"),

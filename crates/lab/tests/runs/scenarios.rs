@@ -65,6 +65,24 @@ fn without_a_fresh_root_a_joiner_stays_syncing_and_says_why() {
 }
 
 #[test]
+fn a_node_that_returns_from_a_backup_after_the_window_fetches_only_what_changed() {
+    let report = pass("returning");
+    let joiner = &report["joiners"][0];
+    assert!(number(&joiner["heal_bytes"]) > 0.0, "{joiner}");
+    assert!(number(&joiner["bytes_in"]) < number(&report["flat_bytes"]) / 2.0, "{joiner}");
+}
+
+#[test]
+fn a_network_on_one_address_joins_and_every_peer_serves() {
+    let report = pass("one-address");
+    // A node that rationed its places by address would be served by a few of them only.
+    let share = number(&report["flat_bytes"]) / 12.0;
+    for peer in report["peers"].as_array().unwrap() {
+        assert!(number(&peer["bytes_out"]) > share / 4.0, "{peer}");
+    }
+}
+
+#[test]
 fn a_join_that_outlasts_the_timeout_fails_the_run() {
     let report = run("too-slow", "--scale 2", 1);
     assert_eq!((&report["ok"], &report["joiners"][0]["synced"]), (&false.into(), &false.into()));
