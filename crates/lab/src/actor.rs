@@ -75,7 +75,7 @@ impl Actor {
     /// How it joins `network`. It needs nothing from peers, and so never looks for better ones.
     pub(crate) fn config(&self, network: &Network, max_peers: usize) -> Result<Config, Error> {
         let defaults = Config::new(self.datadir().key()?, network.id, self.listen);
-        Ok(Config { advertise: self.advertise, max_peers, hungry: false, ..defaults })
+        Ok(Config { advertise: self.advertise, max_peers, needs_peers: false, ..defaults })
     }
 }
 

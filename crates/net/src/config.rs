@@ -23,9 +23,9 @@ pub struct Config {
     pub bootnodes: Vec<String>,
     /// The enode URLs of peers that we always want.
     pub static_peers: Vec<String>,
-    /// What [`Network::acquaintances`](crate::Network::acquaintances) gave in the last run. One
+    /// What [`Network::known_peers`](crate::Network::known_peers) gave in the last run. One
     /// that cannot be parsed is skipped.
-    pub acquaintances: Vec<String>,
+    pub known_peers: Vec<String>,
     /// If set, the ENRs of the only nodes that discovery tells others of.
     pub recommend_only: Option<Vec<String>>,
     /// A cap on the bytes that we read a second, from all peers together.
@@ -36,8 +36,8 @@ pub struct Config {
     /// connection with the oldest is closed. It must exceed all the replies that are awaited at
     /// once.
     pub intake_bytes: usize,
-    /// Whether we start hungry: see [`Network::set_hungry`](crate::Network::set_hungry).
-    pub hungry: bool,
+    /// Whether we start hungry: see [`Network::set_needs_peers`](crate::Network::set_needs_peers).
+    pub needs_peers: bool,
     /// Whether we offer lark/1 beside snap/1.
     pub lark: bool,
     /// If set, we offer eth too, with this Status.
@@ -55,12 +55,12 @@ impl Config {
             max_peers: 50,
             bootnodes: Vec::new(),
             static_peers: Vec::new(),
-            acquaintances: Vec::new(),
+            known_peers: Vec::new(),
             recommend_only: None,
             download_rate: None,
             upload_rate: None,
             intake_bytes: 256 << 20,
-            hungry: true,
+            needs_peers: true,
             lark: true,
             eth: None,
         }

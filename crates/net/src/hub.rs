@@ -1,6 +1,6 @@
-//! What all tasks share: the roster, the live connections, and the way to the network's owner.
+//! What all tasks share: the peer manager, the live connections, and the way to the network's owner.
 //!
-//! The roster and the table of links change together, under the roster's lock.
+//! The peer manager and the table of links change together, under the peer manager's lock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,11 +13,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::connection::{self, Intake, Link, Throttle};
-use crate::rlpx::Goodbye;
-use crate::roster::{Action, Arrival, Roster};
+use crate::peer_manager::{Action, Arrival, PeerManager};
+use crate::rlpx::DisconnectReason;
 use crate::{Config, Error, Event, PeerId, PeerInfo, node_id};
 
-/// How often the roster is asked although nothing has happened: its shortest back-off.
+/// How often the peer manager is asked although nothing has happened: its shortest back-off.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct Hub {
@@ -28,8 +28,8 @@ pub(crate) struct Hub {
     pub(crate) upload: Throttle,
     pub(crate) intake: Intake,
     pub(crate) on_event: Box<dyn Fn(Event) + Send + Sync>,
-    roster: Mutex<Roster>,
-    roster_changed: Notify,
+    manager: Mutex<PeerManager>,
+    manager_changed: Notify,
     links: RwLock<BTreeMap<PeerId, Arc<Link>>>,
     next_peer: AtomicU64,
     started: Instant,
@@ -41,9 +41,9 @@ impl Hub {
         on_event: Box<dyn Fn(Event) + Send + Sync>,
     ) -> Result<Self, Error> {
         let local = node_id(&config.key.public_key());
-        let mut roster = Roster::new(local, config.max_peers, config.hungry);
+        let mut manager = PeerManager::new(local, config.max_peers, config.needs_peers);
         for url in &config.static_peers {
-            roster.pin(url.parse()?);
+            manager.pin(url.parse()?);
         }
         Ok(Self {
             eth: Mutex::new(config.eth),
@@ -52,34 +52,34 @@ impl Hub {
             intake: Intake::new(config.intake_bytes),
             config,
             on_event,
-            roster: Mutex::new(roster),
-            roster_changed: Notify::new(),
+            manager: Mutex::new(manager),
+            manager_changed: Notify::new(),
             links: RwLock::default(),
             next_peer: AtomicU64::new(0),
             started: Instant::now(),
         })
     }
 
-    /// Does what the roster decides, for ever.
+    /// Does what the peer manager decides, for ever.
     pub(crate) async fn run(self: Arc<Self>) {
         let mut ticks = self.ticks(POLL_INTERVAL);
         loop {
-            let actions = self.roster.lock().poll(self.started.elapsed());
+            let actions = self.manager.lock().poll(self.started.elapsed());
             for action in actions {
                 match action {
                     Action::Dial(contact) => {
                         tokio::spawn(connection::dial(self.clone(), contact));
                     }
-                    Action::Drop(peer, goodbye) => {
+                    Action::Drop(peer, reason) => {
                         if let Some(link) = self.link(peer) {
-                            link.outbox.close(goodbye);
+                            link.outbox.close(reason);
                         }
                     }
                 }
             }
             tokio::select! {
                 _ = ticks.tick() => {}
-                () = self.roster_changed.notified() => {}
+                () = self.manager_changed.notified() => {}
             }
         }
     }
@@ -92,23 +92,23 @@ impl Hub {
         ticks
     }
 
-    /// Tells the roster something, with the time, and has its decisions carried out.
-    pub(crate) fn update<T>(&self, tell: impl FnOnce(&mut Roster, Duration) -> T) -> T {
-        let result = tell(&mut self.roster.lock(), self.started.elapsed());
-        self.roster_changed.notify_one();
+    /// Tells the peer manager something, with the time, and has its decisions carried out.
+    pub(crate) fn update<T>(&self, tell: impl FnOnce(&mut PeerManager, Duration) -> T) -> T {
+        let result = tell(&mut self.manager.lock(), self.started.elapsed());
+        self.manager_changed.notify_one();
         result
     }
 
-    pub(crate) fn inspect<T>(&self, ask: impl FnOnce(&Roster) -> T) -> T {
-        ask(&self.roster.lock())
+    pub(crate) fn inspect<T>(&self, ask: impl FnOnce(&PeerManager) -> T) -> T {
+        ask(&self.manager.lock())
     }
 
-    /// Asks the roster for a place for `link`.
-    pub(crate) fn admit(self: &Arc<Self>, link: &Arc<Link>) -> Result<Admission, Goodbye> {
+    /// Asks the peer manager for a place for `link`.
+    pub(crate) fn admit(self: &Arc<Self>, link: &Arc<Link>) -> Result<Admission, DisconnectReason> {
         let PeerInfo { node, addr, inbound, .. } = link.info;
         let peer = self.next_peer.fetch_add(1, Ordering::Relaxed);
-        self.update(|roster, now| {
-            roster.admit(now, Arrival { peer, node, ip: addr.ip(), inbound })?;
+        self.update(|manager, now| {
+            manager.admit(now, Arrival { peer, node, ip: addr.ip(), inbound })?;
             self.links.write().insert(peer, link.clone());
             Ok(Admission { hub: self.clone(), peer })
         })
@@ -131,8 +131,8 @@ pub(crate) struct Admission {
 
 impl Drop for Admission {
     fn drop(&mut self) {
-        self.hub.update(|roster, now| {
-            roster.closed(now, self.peer);
+        self.hub.update(|manager, now| {
+            manager.closed(now, self.peer);
             self.hub.links.write().remove(&self.peer);
         });
     }

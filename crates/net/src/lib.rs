@@ -5,7 +5,7 @@
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
 //! - `connection` drives that over one socket;
 //! - `discovery` hears of nodes by discv5;
-//! - `roster` decides whom to dial, admit and drop, without I/O or a clock;
+//! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
 //! - `hub` and `listener` carry its decisions out.
 //!
 //! The network has its own threads, which never touch the disk, so pings and handshakes are
@@ -20,8 +20,8 @@ mod hub;
 mod identity;
 mod listener;
 mod network;
+mod peer_manager;
 pub mod rlpx;
-mod roster;
 
 pub use config::{Config, Error};
 pub use discovery::record;

@@ -1,4 +1,4 @@
-//! Accepts connections, and bounds those that have not finished their greeting.
+//! Accepts connections, and bounds those that have not finished their handshake.
 //!
 //! When there are too many, the oldest from the busiest address gives way. Nobody can hold the door
 //! shut by leaving handshakes open, and many honest nodes may still share one address.
@@ -16,9 +16,9 @@ use tracing::warn;
 use crate::connection;
 use crate::hub::Hub;
 
-/// With greetings of two round trips this admits hundreds a second. With the peers it stays well
+/// With handshakes of two round trips this admits hundreds a second. With the peers it stays well
 /// under the usual limit of 1,024 descriptors.
-const MAX_GREETINGS: usize = 128;
+const MAX_HANDSHAKES: usize = 128;
 
 /// The kernel's queue has room for a thousand joiners that start at once.
 const ACCEPT_QUEUE: u32 = 1024;
@@ -51,16 +51,16 @@ pub(crate) fn socket_for(addr: SocketAddr) -> io::Result<TcpSocket> {
 
 /// Accepts for ever.
 pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
-    let mut greetings: Vec<(IpAddr, AbortHandle)> = Vec::new();
+    let mut handshakes: Vec<(IpAddr, AbortHandle)> = Vec::new();
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                greetings.retain(|(_, task)| !task.is_finished());
-                if greetings.len() >= MAX_GREETINGS {
-                    greetings.remove(oldest_of_the_busiest(&greetings)).1.abort();
+                handshakes.retain(|(_, task)| !task.is_finished());
+                if handshakes.len() >= MAX_HANDSHAKES {
+                    handshakes.remove(oldest_of_the_busiest(&handshakes)).1.abort();
                 }
                 let task = tokio::spawn(connection::answer(hub.clone(), stream));
-                greetings.push((from.ip(), task.abort_handle()));
+                handshakes.push((from.ip(), task.abort_handle()));
             }
             Err(error) => {
                 warn!(%error, "cannot accept a peer");
@@ -70,9 +70,9 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
     }
 }
 
-fn oldest_of_the_busiest(greetings: &[(IpAddr, AbortHandle)]) -> usize {
+fn oldest_of_the_busiest(handshakes: &[(IpAddr, AbortHandle)]) -> usize {
     let mut counts = HashMap::<IpAddr, usize>::new();
-    greetings.iter().for_each(|(ip, _)| *counts.entry(*ip).or_default() += 1);
+    handshakes.iter().for_each(|(ip, _)| *counts.entry(*ip).or_default() += 1);
     let most = counts.values().max();
-    greetings.iter().position(|(ip, _)| counts.get(ip) == most).unwrap_or(0)
+    handshakes.iter().position(|(ip, _)| counts.get(ip) == most).unwrap_or(0)
 }

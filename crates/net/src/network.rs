@@ -11,8 +11,8 @@ use tokio::runtime::{self, Runtime};
 
 use crate::discovery::Discovery;
 use crate::hub::Hub;
-use crate::rlpx::{Goodbye, Layout, Sealer};
-use crate::roster::Roster;
+use crate::peer_manager::PeerManager;
+use crate::rlpx::{DisconnectReason, Layout, Sealer};
 use crate::{Config, Contact, Error, Event, PeerId, PeerInfo, Reputation, listener};
 
 /// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
@@ -84,18 +84,18 @@ impl Network {
     }
 
     /// Says what `peer` is worth, which decides whether it keeps its place.
-    pub fn judge(&self, peer: PeerId, standing: Reputation) {
+    pub fn report_peer(&self, peer: PeerId, standing: Reputation) {
         // A verdict may be repeated with every reply, and then must not cost a round of decisions.
-        if self.hub.inspect(|roster| roster.standing(peer)) != Some(standing) {
-            self.hub.update(|roster, now| roster.judge(now, peer, standing));
+        if self.hub.inspect(|manager| manager.standing(peer)) != Some(standing) {
+            self.hub.update(|manager, now| manager.report_peer(now, peer, standing));
         }
     }
 
     /// A hungry node needs state: it fills all its slots, and swaps useless peers quickly. A fed
     /// one dials few, and leaves the other slots to joiners. Once a node has been fed, its record
     /// says that it holds state.
-    pub fn set_hungry(&self, hungry: bool) {
-        self.hub.update(|roster, now| roster.set_hungry(now, hungry));
+    pub fn set_needs_peers(&self, needs_peers: bool) {
+        self.hub.update(|manager, now| manager.set_needs_peers(now, needs_peers));
     }
 
     /// Offers eth with this Status on every later connection.
@@ -105,13 +105,13 @@ impl Network {
 
     /// Dials `contact` once. If it answers it is kept like a static peer, but not dialled again.
     pub fn dial(&self, contact: Contact) {
-        self.hub.update(|roster, now| roster.invite(now, contact));
+        self.hub.update(|manager, now| manager.invite(now, contact));
     }
 
     /// Closes a connection, and holds nothing against the peer.
     pub fn disconnect(&self, peer: PeerId) {
         if let Some(link) = self.hub.link(peer) {
-            link.outbox.close(Goodbye::REQUESTED);
+            link.outbox.close(DisconnectReason::REQUESTED);
         }
     }
 
@@ -134,8 +134,8 @@ impl Network {
     }
 
     /// The records of the best nodes that we know, to start the next run with.
-    pub fn acquaintances(&self) -> Vec<String> {
-        self.hub.inspect(Roster::acquaintances)
+    pub fn known_peers(&self) -> Vec<String> {
+        self.hub.inspect(PeerManager::known_peers)
     }
 
     /// The address that we listen on.

@@ -8,7 +8,7 @@
 use arbitrary::Arbitrary;
 use larkspur_chain::SecretKey;
 use larkspur_fuzz::{Edit, Item, edited};
-use larkspur_net::rlpx::{Frame, Framing, Goodbye, Hello, Initiator, Layout, accept};
+use larkspur_net::rlpx::{Frame, Framing, DisconnectReason, Hello, Initiator, Layout, accept};
 use larkspur_wire::{MAX_MESSAGE_BYTES, Protocol, eth};
 
 #[derive(Arbitrary, Debug)]
@@ -70,7 +70,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
 
 fn read(frame: Frame, ours: &Hello) {
     assert!(frame.payload.len() <= MAX_MESSAGE_BYTES);
-    Goodbye::decode(&frame.payload);
+    DisconnectReason::decode(&frame.payload);
     let theirs = Hello::decode(&frame.payload);
     if let Ok(theirs) = &theirs {
         assert_eq!(Hello::decode(&theirs.encode()).as_ref(), Ok(theirs));

@@ -53,7 +53,7 @@ impl Prober {
     /// It calls from the loopback address: a checker is on the machine of its nodes.
     pub(super) fn start() -> Result<Self, Error> {
         let mut config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
-        (config.max_peers, config.hungry) = (0, false);
+        (config.max_peers, config.needs_peers) = (0, false);
         let switchboard = Arc::new(Mutex::new(Switchboard::default()));
         let events = switchboard.clone();
         let network = Network::start(config, move |event| events.lock().route(event))?;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use larkspur_wire::{Class, Raw};
 use tokio::sync::Semaphore;
 
+use super::keepalive::Traffic;
 use super::outbox::{Lane, Outbox, footprint};
-use super::pulse::Traffic;
 use crate::rlpx::{Frame, Layout};
 use crate::{PeerInfo, Permit};
 

@@ -1,13 +1,13 @@
 //! One connection, from its first byte to its last.
 //!
-//! After the greeting, one task reads, writes and takes the pulse side by side, so that none of the
+//! After the handshake, one task reads, writes and takes the pulse side by side, so that none of the
 //! three waits for another.
 
-mod greeting;
+mod handshake;
 mod intake;
+mod keepalive;
 mod link;
 mod outbox;
-mod pulse;
 mod socket;
 mod throttle;
 
@@ -21,14 +21,14 @@ use larkspur_wire::{Protocol, eth};
 use tokio::net::TcpStream;
 use tracing::debug;
 
-use self::greeting::Greeted;
+use self::handshake::Established;
 pub(crate) use self::intake::Intake;
 pub(crate) use self::link::Link;
 use self::outbox::{Next, Outbox, batch_footprint};
 use self::socket::{Reader, Writer};
 pub(crate) use self::throttle::Throttle;
 use crate::hub::Hub;
-use crate::rlpx::{Breach, Goodbye, PING, PONG};
+use crate::rlpx::{Breach, DisconnectReason, PING, PONG};
 use crate::{Contact, Event, PeerId, Reputation};
 
 /// How long the other side gets to read our last words. RLPx suggests two seconds.
@@ -42,9 +42,9 @@ enum End {
     #[error("it sent {0}")]
     Breach(#[from] Breach),
     #[error("it left with reason {}", .0.0)]
-    Left(Goodbye),
+    Left(DisconnectReason),
     #[error("we turned it away with reason {}", .0.0)]
-    Refused(Goodbye),
+    Refused(DisconnectReason),
     #[error("it fell silent")]
     Silent,
     #[error("its message was the oldest of too many unfinished ones")]
@@ -54,39 +54,39 @@ enum End {
 }
 
 impl End {
-    fn goodbye(&self) -> Goodbye {
+    fn disconnect_reason(&self) -> DisconnectReason {
         match self {
-            Self::Breach(_) => Goodbye::BREACH,
-            Self::Refused(goodbye) => *goodbye,
-            Self::Silent => Goodbye::TIMEOUT,
-            Self::CrowdedOut => Goodbye::FULL,
-            Self::Socket(_) | Self::Left(_) | Self::Closed => Goodbye::REQUESTED,
+            Self::Breach(_) => DisconnectReason::PROTOCOL_BREACH,
+            Self::Refused(reason) => *reason,
+            Self::Silent => DisconnectReason::TIMEOUT,
+            Self::CrowdedOut => DisconnectReason::TOO_MANY_PEERS,
+            Self::Socket(_) | Self::Left(_) | Self::Closed => DisconnectReason::REQUESTED,
         }
     }
 }
 
 /// Dials `contact`, and serves the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
-    let greeted = greeting::dial(&hub, contact).await;
-    hub.update(|roster, now| roster.dial_ended(now, contact.id()));
-    match greeted {
-        Ok(greeted) => serve(hub, greeted).await,
+    let established = handshake::dial(&hub, contact).await;
+    hub.update(|manager, now| manager.dial_ended(now, contact.id()));
+    match established {
+        Ok(established) => serve(hub, established).await,
         Err(end) => debug!(addr = %contact.addr, %end, "a dial failed"),
     }
 }
 
 /// Greets a dialler, and returns once the connection has a task of its own or has failed.
 pub(crate) async fn answer(hub: Arc<Hub>, stream: TcpStream) {
-    match greeting::answer(&hub, stream).await {
-        Ok(greeted) => {
-            tokio::spawn(serve(hub, greeted));
+    match handshake::answer(&hub, stream).await {
+        Ok(established) => {
+            tokio::spawn(serve(hub, established));
         }
-        Err(end) => debug!(%end, "a greeting failed"),
+        Err(end) => debug!(%end, "a handshake failed"),
     }
 }
 
-async fn serve(hub: Arc<Hub>, greeted: Greeted) {
-    let Greeted { link, admission, mut reader, writer } = greeted;
+async fn serve(hub: Arc<Hub>, established: Established) {
+    let Established { link, admission, mut reader, writer } = established;
     let (peer, info) = (admission.peer, link.info.clone());
     debug!(peer, addr = %info.addr, inbound = info.inbound, client = info.client, "connected");
     (hub.on_event)(Event::Connected { peer, info });
@@ -94,14 +94,14 @@ async fn serve(hub: Arc<Hub>, greeted: Greeted) {
     let mut writing = pin!(write(writer, &link.outbox));
     let (end, may_write) = tokio::select! {
         Err(end) = read(&hub, peer, &link, &mut reader) => (end, true),
-        () = pulse::until_silent(&hub, &link) => (End::Silent, true),
+        () = keepalive::until_silent(&hub, &link) => (End::Silent, true),
         () = link.outbox.closed() => (End::Closed, true),
         written = &mut writing => (written.map_or_else(End::from, |()| End::Closed), false),
     };
     debug!(peer, addr = %link.info.addr, %end, "disconnected");
-    link.outbox.close(end.goodbye());
+    link.outbox.close(end.disconnect_reason());
     if matches!(end, End::Breach(_)) {
-        hub.update(|roster, now| roster.judge(now, peer, Reputation::Liar));
+        hub.update(|manager, now| manager.report_peer(now, peer, Reputation::Liar));
     }
     drop(admission);
     (hub.on_event)(Event::Disconnected { peer });

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::rlpx::{DISCONNECT, Frame, Goodbye, Sealer};
+use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer};
 
 /// Several of the largest replies. A peer that lets more pile up asks without reading.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -64,7 +64,7 @@ impl Outbox {
         let mut state = self.state.lock();
         if state.unsent > MAX_QUEUED_BYTES {
             drop(state);
-            self.close(Goodbye::TIMEOUT);
+            self.close(DisconnectReason::TIMEOUT);
         } else if !state.closed {
             state.unsent += footprint(frame.payload.len());
             state.lanes[lane as usize].push_back(frame);
@@ -79,10 +79,10 @@ impl Outbox {
     }
 
     /// Closes it with a Disconnect.
-    pub(crate) fn close(&self, goodbye: Goodbye) {
+    pub(crate) fn close(&self, reason: DisconnectReason) {
         self.close_with(Box::new(move |sealer| {
             let mut bytes = Vec::new();
-            sealer.seal(DISCONNECT, &goodbye.encode(), &mut bytes);
+            sealer.seal(DISCONNECT, &reason.encode(), &mut bytes);
             bytes
         }));
     }

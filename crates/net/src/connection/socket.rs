@@ -14,12 +14,14 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use super::End;
 use super::intake::LARGE_BYTES;
+use super::keepalive::Traffic;
 use super::outbox::LastWords;
-use super::pulse::Traffic;
 use crate::Contact;
 use crate::hub::Hub;
 use crate::listener::socket_for;
-use crate::rlpx::{self, DISCONNECT, Frame, Goodbye, Initiator, Opener, PREFIX_BYTES, Sealer};
+use crate::rlpx::{
+    self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
+};
 
 /// Small messages take one read through this buffer. Larger reads go past it.
 const READ_BUFFER_BYTES: usize = 4096;
@@ -78,7 +80,7 @@ impl Reader {
             let bytes = self.source.read(self.opener.wants()).await?;
             match self.opener.feed(bytes)? {
                 Some(Frame { id: DISCONNECT, payload }) => {
-                    return Err(End::Left(Goodbye::decode(&payload)));
+                    return Err(End::Left(DisconnectReason::decode(&payload)));
                 }
                 Some(frame) => return Ok(frame),
                 None => {}

@@ -13,7 +13,7 @@ use discv5::Enr;
 use enr::NodeId;
 use rand::seq::IteratorRandom;
 
-/// The nodes that we remember as starting points. The roster keeps its own list for dialling.
+/// The nodes that we remember as starting points. The peer manager keeps its own list for dialling.
 const MAX_NODES: usize = 256;
 
 /// A node is forgotten when it has not answered this many requests in a row.

@@ -1,4 +1,4 @@
-//! Hears of nodes by discv5, and tells the roster of each at once.
+//! Hears of nodes by discv5, and tells the peer manager of each at once.
 //!
 //! The `discv5` crate speaks the protocol and keeps the table from which we answer others. Whom we
 //! ask is up to `crawl`, and how often to `pace`.
@@ -25,7 +25,7 @@ use self::pace::Pace;
 pub use self::record::record;
 use crate::Error;
 use crate::hub::Hub;
-use crate::roster::Sighting;
+use crate::peer_manager::Discovered;
 
 /// Requests in flight. Their answers fit a socket's default receive buffer many times over.
 const MAX_QUESTIONS: usize = 64;
@@ -58,14 +58,16 @@ impl Discovery {
         // The time makes each run's record newer than the last one's, without a disk.
         let sequence = SystemTime::UNIX_EPOCH.elapsed().map_or(1, |time| time.as_millis() as u64);
         let addr = config.advertise.unwrap_or(config.listen);
-        let local = record::build(&config.key, addr, sequence, !config.hungry);
+        let local = record::build(&config.key, addr, sequence, !config.needs_peers);
         let settings = settings(socket, config.listen.is_ipv4(), addr.ip().is_unspecified());
         let discv5 = Discv5::new(local.clone(), record::signing_key(&config.key), settings)
             .expect("the record is signed with this key");
 
         for sighting in bootnodes.iter().filter_map(record::sighting) {
             // Its record in the network file is older than any hint.
-            hub.update(|roster, now| roster.hear(now, Sighting { holds_state: true, ..sighting }));
+            hub.update(|manager, now| {
+                manager.on_discovered(now, Discovered { holds_state: true, ..sighting })
+            });
         }
         let discovery = Arc::new(Self { record: Mutex::new(local.clone()) });
         let mut task = Task {
@@ -74,13 +76,13 @@ impl Discovery {
             discv5,
             crawl: Crawl::new(local.node_id(), bootnodes),
             recommended,
-            says_it_holds_state: !config.hungry,
+            says_it_holds_state: !config.needs_peers,
             pace: Pace::default(),
             started: Instant::now(),
             requests: JoinSet::new(),
             checked: HashSet::new(),
         };
-        for record in config.acquaintances.iter().filter_map(|text| text.parse().ok()) {
+        for record in config.known_peers.iter().filter_map(|text| text.parse().ok()) {
             task.learn(record);
         }
         tokio::spawn(task.run());
@@ -155,7 +157,8 @@ impl Task {
     }
 
     fn on_tick(&mut self) {
-        let (appetite, fed) = self.hub.inspect(|roster| (roster.appetite(), roster.has_been_fed()));
+        let (appetite, fed) =
+            self.hub.inspect(|manager| (manager.wanted_nodes(), manager.has_synced()));
         let now = self.started.elapsed();
         self.pace.set_appetite(appetite);
         if self.pace.take_neighbours(now) {
@@ -203,7 +206,7 @@ impl Task {
 
     fn learn(&mut self, record: Enr) {
         if let Some(sighting) = record::sighting(&record) {
-            self.hub.update(|roster, now| roster.hear(now, sighting));
+            self.hub.update(|manager, now| manager.on_discovered(now, sighting));
         }
         if self.crawl.learn(record) {
             self.pace.quicken();

@@ -1,4 +1,4 @@
-//! When discovery may visit a node: in a burst when the roster begins to want peers, then ever more
+//! When discovery may visit a node: in a burst when the peer manager begins to want peers, then ever more
 //! slowly while nothing new turns up, and once a minute when it wants none.
 
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 /// The shortest pause between visits once the burst is spent.
 pub(super) const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 
-/// The longest pause while the roster wants peers.
+/// The longest pause while the peer manager wants peers.
 const SEARCHING_PAUSE: Duration = Duration::from_secs(4);
 
 /// The pause while it wants none.
@@ -28,7 +28,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// Takes note of how many peers the roster wants.
+    /// Takes note of how many peers the peer manager wants.
     pub(super) fn set_appetite(&mut self, appetite: usize) {
         if appetite > self.appetite {
             self.burst = appetite;

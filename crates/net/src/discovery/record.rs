@@ -6,7 +6,7 @@ use discv5::Enr;
 use enr::{CombinedKey, EnrPublicKey};
 use secp256k1::{PublicKey, SecretKey};
 
-use crate::roster::Sighting;
+use crate::peer_manager::Discovered;
 use crate::{Contact, Error};
 
 /// The entry by which a node says that it holds state. It is a hint for whom to dial first.
@@ -42,14 +42,14 @@ pub(super) fn parse_all(texts: &[String]) -> Result<Vec<Enr>, Error> {
     texts.iter().map(|text| text.parse().map_err(|_| Error::Record(text.clone()))).collect()
 }
 
-/// What the roster wants to know of a node, if it can be dialled.
-pub(super) fn sighting(record: &Enr) -> Option<Sighting> {
+/// What the peer manager wants to know of a node, if it can be dialled.
+pub(super) fn sighting(record: &Enr) -> Option<Discovered> {
     let key = PublicKey::from_slice(&record.public_key().encode()).ok()?;
     let addr = record.tcp4_socket().map(SocketAddr::V4);
     let addr = addr.or_else(|| record.tcp6_socket().map(SocketAddr::V6))?;
     let holds_state = record.get_decodable(HOLDS_STATE) == Some(Ok(true));
     let (contact, sequence) = (Contact::new(key, addr), record.seq());
-    Some(Sighting { record: record.to_base64(), contact, sequence, holds_state })
+    Some(Discovered { record: record.to_base64(), contact, sequence, holds_state })
 }
 
 /// Whether a node at `teller` may send us to the node of `record`. A far node must not aim us at
@@ -96,7 +96,7 @@ mod tests {
         let (key, addr) = (random_key(), "127.0.0.9:7".parse().unwrap());
         let text = build(&key, addr, 5, true).to_base64();
         let record = parse_all(&[text]).unwrap().remove(0);
-        let Sighting { contact, sequence, holds_state, .. } = sighting(&record).unwrap();
+        let Discovered { contact, sequence, holds_state, .. } = sighting(&record).unwrap();
         assert_eq!(
             (contact, sequence, holds_state),
             (Contact::new(key.public_key(), addr), 5, true)

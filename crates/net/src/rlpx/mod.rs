@@ -16,7 +16,7 @@ mod snappy;
 
 pub use frame::{Frame, Framing, Opener, Sealer};
 pub use handshake::{Accepted, Initiator, PREFIX_BYTES, accept, packet, packet_bytes};
-pub use p2p::{Capability, DISCONNECT, Goodbye, HELLO, Hello, Layout, PING, PONG};
+pub use p2p::{Capability, DISCONNECT, DisconnectReason, HELLO, Hello, Layout, PING, PONG};
 
 /// How the other side broke the protocol. The connection cannot be used afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -10,7 +10,7 @@ use crate::identity::{key_from_bytes, key_to_bytes};
 
 /// The id of a [`Hello`].
 pub const HELLO: u8 = 0;
-/// The id of a [`Goodbye`].
+/// The id of a [`DisconnectReason`].
 pub const DISCONNECT: u8 = 1;
 /// The id of a message that asks for a [`PONG`].
 pub const PING: u8 = 2;
@@ -102,21 +102,21 @@ fn printable(bytes: &[u8]) -> String {
 
 /// Why a node closes a connection: the payload of a Disconnect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Goodbye(pub u8);
+pub struct DisconnectReason(pub u8);
 
-impl Goodbye {
+impl DisconnectReason {
     /// No reason is given.
     pub const REQUESTED: Self = Self(0x00);
     /// A [`Breach`], or a lie.
-    pub const BREACH: Self = Self(0x02);
+    pub const PROTOCOL_BREACH: Self = Self(0x02);
     /// The peer has nothing for us.
-    pub const USELESS: Self = Self(0x03);
+    pub const USELESS_PEER: Self = Self(0x03);
     /// We have no room.
-    pub const FULL: Self = Self(0x04);
+    pub const TOO_MANY_PEERS: Self = Self(0x04);
     /// We have another connection to the same node.
-    pub const DUPLICATE: Self = Self(0x05);
+    pub const ALREADY_CONNECTED: Self = Self(0x05);
     /// The peer is ourselves.
-    pub const OURSELVES: Self = Self(0x0a);
+    pub const SELF_CONNECTION: Self = Self(0x0a);
     /// The peer has stopped sending, or reading.
     pub const TIMEOUT: Self = Self(0x0b);
 

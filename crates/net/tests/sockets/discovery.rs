@@ -8,10 +8,10 @@ use crate::support::{Node, config, until};
 
 /// Servers that have found each other, the first being the bootnode.
 fn servers(count: usize) -> Vec<Node> {
-    let mut nodes = vec![Node::start(Config { hungry: false, ..config() })];
+    let mut nodes = vec![Node::start(Config { needs_peers: false, ..config() })];
     let bootnodes = vec![nodes[0].network.enr()];
     let server =
-        |_| Node::start(Config { hungry: false, bootnodes: bootnodes.clone(), ..config() });
+        |_| Node::start(Config { needs_peers: false, bootnodes: bootnodes.clone(), ..config() });
     nodes.extend((1..count).map(server));
     until("all have peers", || nodes.iter().all(|node| !node.network.peers().is_empty()));
     nodes
@@ -33,12 +33,12 @@ fn one_acquaintance_leads_back_to_the_network_when_the_bootnode_is_gone() {
     let mut servers = servers(8);
     let bootnodes = vec![servers[0].network.enr()];
     let first = Node::start(Config { bootnodes: bootnodes.clone(), ..config() });
-    until("it knows every server", || first.network.acquaintances().len() == servers.len());
-    let survivor = first.network.acquaintances().into_iter().find(|it| *it != bootnodes[0]);
+    until("it knows every server", || first.network.known_peers().len() == servers.len());
+    let survivor = first.network.known_peers().into_iter().find(|it| *it != bootnodes[0]);
     drop((first, servers.remove(0)));
 
-    let acquaintances = vec!["enr:damaged".to_owned(), survivor.unwrap()];
-    let second = Node::start(Config { bootnodes, acquaintances, ..config() });
+    let known_peers = vec!["enr:damaged".to_owned(), survivor.unwrap()];
+    let second = Node::start(Config { bootnodes, known_peers, ..config() });
     until("it has the others", || second.network.peers().len() == servers.len());
 }
 
@@ -50,7 +50,7 @@ fn a_joiner_with_three_slots_swaps_useless_peers_until_it_has_seen_every_server(
     let mut seen = HashSet::new();
     until("it has seen them all", || {
         let peers = joiner.network.peers();
-        peers.iter().for_each(|(peer, _)| joiner.network.judge(*peer, Reputation::Useless));
+        peers.iter().for_each(|(peer, _)| joiner.network.report_peer(*peer, Reputation::Useless));
         seen.extend(peers.iter().map(|(_, info)| info.node));
         seen.len() == servers.len()
     });
@@ -66,13 +66,13 @@ fn a_node_recommends_the_nodes_that_it_is_told_to() {
 }
 
 #[test]
-fn a_record_names_the_advertised_address_and_says_when_the_node_has_been_fed() {
+fn a_record_names_the_advertised_address_and_says_when_the_node_has_synced() {
     let (key, addr) = (random_key(), "127.1.2.3:4".parse().unwrap());
     let node = Node::start(Config { key, advertise: Some(addr), ..config() });
     let current = || node.network.enr().parse::<Enr>().unwrap();
     assert_eq!(node.contact().addr, addr);
     assert!(current().seq() > record(&key, addr).seq());
     assert!(current().get_raw_rlp("lark").is_none());
-    node.network.set_hungry(false);
+    node.network.set_needs_peers(false);
     until("it says so", || current().get_raw_rlp("lark").is_some());
 }

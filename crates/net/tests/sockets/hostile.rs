@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use larkspur_net::rlpx::Goodbye;
+use larkspur_net::rlpx::DisconnectReason;
 use larkspur_net::{Config, Event, Reputation};
 use larkspur_wire::Gossip;
 
@@ -19,7 +19,7 @@ fn a_bomb_an_unknown_id_or_a_forged_frame_ends_the_connection() {
         client.sealer.seal_frame(data, &mut bytes);
         bytes[0] ^= u8::from(data.is_empty());
         client.stream.write_all(&bytes).unwrap();
-        assert_eq!(client.goodbye(), Goodbye::BREACH);
+        assert_eq!(client.disconnect_reason(), DisconnectReason::PROTOCOL_BREACH);
         assert_eq!(node.disconnected(), peer);
     }
 }
@@ -45,7 +45,7 @@ fn a_silent_peer_is_dropped_while_an_idle_one_and_one_that_we_do_not_read_are_ke
     for _ in 0..2 {
         let mut silent = Client::snap(&node);
         let (peer, _) = node.connected();
-        assert_eq!(silent.goodbye(), Goodbye::TIMEOUT);
+        assert_eq!(silent.disconnect_reason(), DisconnectReason::TIMEOUT);
         assert_eq!(node.disconnected(), peer);
     }
     let waiting: Vec<_> = deaf.events.try_iter().collect();
@@ -87,7 +87,7 @@ fn messages_that_are_never_finished_make_room_for_newer_ones() {
     // What is finished no longer counts, and the first was not dropped for its silence.
     client.send_raw(&raw);
     node.message();
-    assert_eq!(clients[0].0.goodbye(), Goodbye::FULL);
+    assert_eq!(clients[0].0.disconnect_reason(), DisconnectReason::TOO_MANY_PEERS);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_liar_is_dropped_and_let_back_in() {
     liar.static_peers.push(node.network.enode());
     let liar = Node::start(liar);
     let (peer, info) = node.connected();
-    node.network.judge(peer, Reputation::Liar);
+    node.network.report_peer(peer, Reputation::Liar);
     assert_eq!(node.disconnected(), peer);
     assert_eq!(node.connected().1.node, info.node);
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use larkspur_net::rlpx::{Goodbye, PING, PONG};
+use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Error, Network, random_key};
 use larkspur_wire::{Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, eth};
 
@@ -71,7 +71,7 @@ fn a_peer_of_another_network_is_turned_away_unseen() {
         let mut client = Client::connect(&node, &random_key(), &[status.protocol, Protocol::Snap]);
         client.raw();
         client.send_raw(&status);
-        assert_eq!(client.goodbye(), Goodbye::USELESS);
+        assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
     }
     assert!(node.events.try_recv().is_err());
 }
@@ -121,7 +121,7 @@ fn the_connection_that_a_killed_node_left_behind_does_not_block_its_next() {
     let mut old = Client::connect(&node, &key, &[Protocol::Snap]);
     let (old_peer, _) = node.connected();
     let _new = Client::connect(&node, &key, &[Protocol::Snap]);
-    assert_eq!(old.goodbye(), Goodbye::DUPLICATE);
+    assert_eq!(old.disconnect_reason(), DisconnectReason::ALREADY_CONNECTED);
     until(
         "only the new one is left",
         || matches!(node.network.peers()[..], [(peer, _)] if peer != old_peer),

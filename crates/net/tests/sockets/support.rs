@@ -138,10 +138,10 @@ impl Client {
         self.layout.raw(frame).unwrap().unwrap()
     }
 
-    pub(crate) fn goodbye(&mut self) -> rlpx::Goodbye {
+    pub(crate) fn disconnect_reason(&mut self) -> rlpx::DisconnectReason {
         let frame = self.frame();
         assert_eq!(frame.id, rlpx::DISCONNECT);
-        rlpx::Goodbye::decode(&frame.payload)
+        rlpx::DisconnectReason::decode(&frame.payload)
     }
 }
 

@@ -9,11 +9,11 @@
 //! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor
 //! `/status`.
 
-mod acquaintances;
 mod calls;
 mod config;
 mod folder;
 mod keeper;
+mod known_peers;
 mod liars;
 mod pump;
 mod root_source;
@@ -88,10 +88,10 @@ impl Node {
         let shared = Arc::new(Shared::new(inputs, freshness, network.root_interval));
         let unread_bytes = config::unread_bytes(&settings);
         let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log, unread_bytes));
-        let hungry = !opened.as_ref().is_ok_and(|store| store.head().is_some());
+        let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());
         let config = larkspur_net::Config {
-            hungry,
-            acquaintances: acquaintances::load(&datadir.peers()),
+            needs_peers,
+            known_peers: known_peers::load(&datadir.peers()),
             ..config::net(&network, &settings, key)
         };
         let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
@@ -101,7 +101,7 @@ impl Node {
         node.spawn("keeper", move |shared, _| keeper::run(&shared, &folder, opened))?;
         node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine, &input_queue))?;
         let peers = datadir.peers();
-        node.spawn("peers", move |shared, net| acquaintances::keep(&peers, &shared, &net))?;
+        node.spawn("peers", move |shared, net| known_peers::keep(&peers, &shared, &net))?;
         for desk in server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(desk, &net))?;

@@ -128,7 +128,7 @@ impl Pump<'_> {
         match (action, &self.lines) {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
             (Action::Check(check), _) => spawn_check(check, self.shared.clone()),
-            (Action::Hungry(hungry), _) => self.net.set_hungry(hungry),
+            (Action::Hungry(hungry), _) => self.net.set_needs_peers(hungry),
             (Action::Judge(peer, reputation), _) => self.judge(peer, reputation),
             (Action::Write(write), Some(lines)) => {
                 lines.writes.send(write).ok();
@@ -146,7 +146,7 @@ impl Pump<'_> {
         {
             self.shared.liars.lock().caught(info);
         }
-        self.net.judge(peer, reputation);
+        self.net.report_peer(peer, reputation);
     }
 }
 

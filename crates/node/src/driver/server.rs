@@ -129,7 +129,7 @@ impl Server {
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
                 }
-                Err(_) => net.judge(peer, Reputation::Liar),
+                Err(_) => net.report_peer(peer, Reputation::Liar),
             }
             line.queue.lock().charge(peer, charge);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::node::Merit;
 use super::places::Place;
-use super::{Action, Reputation, Roster};
+use super::{Action, PeerManager, Reputation};
 use crate::{Contact, NodeId};
 
 /// Enough for a joiner to call all its peers at once. It bounds the sockets that dials hold.
@@ -46,7 +46,7 @@ impl Candidate {
     }
 }
 
-impl Roster {
+impl PeerManager {
     pub(super) fn dial(&mut self, now: Duration) {
         let under_way: Vec<_> =
             self.nodes.values().filter_map(|node| node.dialling_since).collect();
@@ -54,12 +54,12 @@ impl Roster {
         let expected = under_way.iter().filter(|&&since| now < since + SLOW_DIAL).count();
         let places = self.places(now);
         let good = places.iter().filter(|place| place.merit >= Merit::Holder).count();
-        let choosy = self.hungry && good > self.max_peers / 4;
+        let choosy = self.needs_peers && good > self.max_peers / 4;
         let (mut free, mut places) = self.openings(places, expected);
 
         let starving = self.is_starving();
         let mut candidates = self.candidates(now, starving);
-        if self.appetite() == 0 {
+        if self.wanted_nodes() == 0 {
             // The others are mostly joiners, whose own dial ours would only cross.
             candidates.retain(|candidate| candidate.promise >= Merit::Holder);
         }
@@ -95,10 +95,10 @@ impl Roster {
     /// How many slots new dials may fill, and which of `places` they may take. The `expected` dials
     /// that are under way will take the free slots first, and then the worst places.
     fn openings(&self, mut places: Vec<Place>, expected: usize) -> (usize, Vec<Place>) {
-        let taken = if self.hungry { self.seated.len() } else { self.count_seats(false) };
+        let taken = if self.needs_peers { self.seated.len() } else { self.count_seats(false) };
         let vacant = self.wanted_dials().saturating_sub(taken);
         places.retain(|place| place.merit < Merit::Useful);
-        if !self.hungry {
+        if !self.needs_peers {
             places.retain(|place| !place.seat.inbound && place.merit == Merit::Useless);
             places.drain(..taken.saturating_sub(self.wanted_dials()).min(places.len()));
         }
@@ -129,7 +129,7 @@ impl Roster {
     }
 
     fn pick(&self, candidates: &mut Vec<Candidate>) -> Option<Candidate> {
-        if self.hungry && self.dials % FAIR_TURN == FAIR_TURN - 1 {
+        if self.needs_peers && self.dials % FAIR_TURN == FAIR_TURN - 1 {
             let longest = (0..candidates.len()).rev().min_by_key(|&at| candidates[at].due)?;
             return Some(candidates.remove(longest));
         }

@@ -1,4 +1,4 @@
-//! The roster in a small world of its own, where time is a number and dials take one step.
+//! The peer manager in a small world of its own, where time is a number and dials take one step.
 
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -17,8 +17,8 @@ fn contact(n: u32) -> Contact {
     Contact::new(key.unwrap().public_key(), SocketAddr::new(Ipv4Addr::from(n).into(), 1))
 }
 
-fn sighting(n: u32) -> Sighting {
-    Sighting { record: n.to_string(), contact: contact(n), sequence: 1, holds_state: true }
+fn sighting(n: u32) -> Discovered {
+    Discovered { record: n.to_string(), contact: contact(n), sequence: 1, holds_state: true }
 }
 
 fn number(contact: &Contact) -> u32 {
@@ -27,7 +27,7 @@ fn number(contact: &Contact) -> u32 {
 }
 
 struct World {
-    roster: Roster,
+    manager: PeerManager,
     now: Duration,
     peers: BTreeMap<PeerId, u32>,
     next_peer: PeerId,
@@ -36,27 +36,28 @@ struct World {
 }
 
 impl World {
-    fn new(max_peers: usize, hungry: bool) -> Self {
-        let roster = Roster::new(contact(u32::MAX).id(), max_peers, hungry);
-        Self { roster, now: Duration::ZERO, peers: BTreeMap::new(), next_peer: 0, dials: vec![] }
+    fn new(max_peers: usize, needs_peers: bool) -> Self {
+        let manager = PeerManager::new(contact(u32::MAX).id(), max_peers, needs_peers);
+        Self { manager, now: Duration::ZERO, peers: BTreeMap::new(), next_peer: 0, dials: vec![] }
     }
 
     fn hear(&mut self, nodes: impl IntoIterator<Item = u32>, holds_state: bool) {
         for n in nodes {
             let sequence = 1 + u64::from(holds_state);
-            self.roster.hear(self.now, Sighting { sequence, holds_state, ..sighting(n) });
+            self.manager
+                .on_discovered(self.now, Discovered { sequence, holds_state, ..sighting(n) });
         }
     }
 
-    fn arrive(&mut self, n: u32, from: u32, inbound: bool) -> Result<PeerId, Goodbye> {
+    fn arrive(&mut self, n: u32, from: u32, inbound: bool) -> Result<PeerId, DisconnectReason> {
         self.next_peer += 1;
         let (peer, node, ip) = (self.next_peer, contact(n).id(), Ipv4Addr::from(from).into());
-        self.roster.admit(self.now, Arrival { peer, node, ip, inbound })?;
+        self.manager.admit(self.now, Arrival { peer, node, ip, inbound })?;
         self.peers.insert(peer, n);
         Ok(peer)
     }
 
-    fn guest(&mut self, n: u32) -> Result<PeerId, Goodbye> {
+    fn guest(&mut self, n: u32) -> Result<PeerId, DisconnectReason> {
         self.arrive(n, n, true)
     }
 
@@ -65,25 +66,25 @@ impl World {
         for _ in 0..4 * seconds {
             for (peer, n) in self.peers.clone() {
                 match nature(n) {
-                    Some(standing) => self.roster.judge(self.now, peer, standing),
-                    None => self.roster.closed(self.now, peer),
+                    Some(standing) => self.manager.report_peer(self.now, peer, standing),
+                    None => self.manager.closed(self.now, peer),
                 }
             }
-            for action in self.roster.poll(self.now) {
+            for action in self.manager.poll(self.now) {
                 if let Action::Dial(contact) = action {
                     let n = number(&contact);
                     self.dials.push(n);
                     let _ = nature(n).map(|_| self.arrive(n, n, false));
-                    self.roster.dial_ended(self.now, contact.id());
+                    self.manager.dial_ended(self.now, contact.id());
                 }
             }
-            self.peers.retain(|peer, _| self.roster.seated.contains_key(peer));
+            self.peers.retain(|peer, _| self.manager.seated.contains_key(peer));
             self.now += STEP;
         }
     }
 
     fn connected(&self) -> BTreeSet<u32> {
-        let seated = self.roster.seated.keys();
+        let seated = self.manager.seated.keys();
         seated.map(|peer| self.peers[peer]).collect()
     }
 
@@ -96,8 +97,8 @@ impl World {
 fn a_hungry_node_dials_for_every_slot_at_once() {
     let mut world = World::new(50, true);
     world.hear(0..80, true);
-    assert_eq!(world.roster.poll(world.now).len(), 50);
-    assert_eq!(world.roster.poll(world.now), []);
+    assert_eq!(world.manager.poll(world.now).len(), 50);
+    assert_eq!(world.manager.poll(world.now), []);
 }
 
 #[test]
@@ -108,7 +109,7 @@ fn the_nodes_nearest_to_us_are_dialled_and_not_those_that_we_heard_of_first() {
     world.hear(100..200, true);
     world.run(1, |_| Some(Useful));
     let mut all: Vec<u32> = (0..200).collect();
-    all.sort_by_cached_key(|n| contact(*n).id() ^ world.roster.local);
+    all.sort_by_cached_key(|n| contact(*n).id() ^ world.manager.local);
     assert_eq!(world.dials, all[..10]);
 }
 
@@ -117,7 +118,7 @@ fn a_node_that_filled_its_slots_while_the_chain_stalled_soon_has_room_again() {
     let mut world = World::new(100, true);
     world.hear(0..100, true);
     world.run(2, |_| Some(Useful));
-    world.roster.set_hungry(world.now, false);
+    world.manager.set_needs_peers(world.now, false);
     world.run(1, |_| Some(Useful));
     assert!((100..140).all(|n| world.guest(n).is_ok()));
 }
@@ -126,7 +127,7 @@ fn a_node_that_filled_its_slots_while_the_chain_stalled_soon_has_room_again() {
 fn dials_that_hang_do_not_keep_their_slots_and_are_bounded() {
     let mut world = World::new(10, true);
     world.hear(0..500, true);
-    let dials: Vec<_> = (0..9).map(|s| world.roster.poll(Duration::from_secs(s)).len()).collect();
+    let dials: Vec<_> = (0..9).map(|s| world.manager.poll(Duration::from_secs(s)).len()).collect();
     assert_eq!(dials, [10, 10, 10, 10, 10, 10, 4, 0, 0]);
 }
 
@@ -216,9 +217,12 @@ fn beside_a_useful_peer_a_liar_is_tried_ever_more_rarely_but_not_never() {
 fn a_liar_cannot_dial_its_way_around_its_back_off() {
     let mut world = World::new(10, false);
     let peer = world.guest(0).unwrap();
-    world.roster.judge(world.now, peer, Liar);
-    assert_eq!(world.roster.poll(world.now), [Action::Drop(peer, Goodbye::BREACH)]);
-    assert_eq!(world.guest(0), Err(Goodbye::USELESS));
+    world.manager.report_peer(world.now, peer, Liar);
+    assert_eq!(
+        world.manager.poll(world.now),
+        [Action::Drop(peer, DisconnectReason::PROTOCOL_BREACH)]
+    );
+    assert_eq!(world.guest(0), Err(DisconnectReason::USELESS_PEER));
     world.run(2, |_| None);
     assert!(world.guest(0).is_ok());
 }
@@ -265,15 +269,15 @@ fn a_full_node_makes_room_for_a_newcomer_now_and_then() {
 }
 
 #[test]
-fn a_node_that_has_been_fed_keeps_its_best_dozen_and_stops_looking() {
+fn a_node_that_has_synced_keeps_its_best_dozen_and_stops_looking() {
     let mut world = World::new(50, true);
     world.hear(0..50, true);
     let nature = |n| Some(if n < 12 { Useful } else { Unknown });
     world.run(1, nature);
-    world.roster.set_hungry(world.now, false);
+    world.manager.set_needs_peers(world.now, false);
     world.run(100, nature);
     assert_eq!(world.connected(), (0..12).collect());
-    assert_eq!((world.dials.len(), world.roster.appetite()), (50, 0));
+    assert_eq!((world.dials.len(), world.manager.wanted_nodes()), (50, 0));
 }
 
 #[test]
@@ -289,8 +293,8 @@ fn a_fed_node_with_peers_enough_dials_only_nodes_that_hold_state() {
 #[test]
 fn static_and_invited_peers_get_a_place_even_when_there_is_none() {
     let mut world = World::new(0, false);
-    world.roster.pin(contact(0));
-    world.roster.invite(world.now, contact(1));
+    world.manager.pin(contact(0));
+    world.manager.invite(world.now, contact(1));
     world.run(20, |_| Some(Useless));
     assert_eq!(world.connected(), [0, 1].into());
     world.run(1, |_| None);
@@ -303,13 +307,13 @@ fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
     for (first_at_0, first_at_1) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         // Each connection is named by the node that dialled it.
         let kept = |local: u32, first: u64| {
-            let mut roster = Roster::new(contact(local).id(), 10, true);
+            let mut manager = PeerManager::new(contact(local).id(), 10, true);
             let remote = contact(1 - local);
             for peer in [first, 1 - first] {
                 let (node, ip, inbound) = (remote.id(), remote.addr.ip(), peer != local.into());
-                let _ = roster.admit(Duration::ZERO, Arrival { peer, node, ip, inbound });
+                let _ = manager.admit(Duration::ZERO, Arrival { peer, node, ip, inbound });
             }
-            roster.seated.into_keys().collect::<Vec<_>>()
+            manager.seated.into_keys().collect::<Vec<_>>()
         };
         assert_eq!(kept(0, first_at_0).len(), 1);
         assert_eq!(kept(0, first_at_0), kept(1, first_at_1));
@@ -321,7 +325,7 @@ fn the_next_run_is_told_of_useful_nodes_first_and_of_no_bad_ones() {
     let mut world = World::new(10, true);
     world.hear(0..5, true);
     world.run(1, |n| [None, Some(Liar), Some(Useless), Some(Unknown), Some(Useful)][n as usize]);
-    assert_eq!(world.roster.acquaintances(), ["4", "3"]);
+    assert_eq!(world.manager.known_peers(), ["4", "3"]);
 }
 
 #[test]
@@ -329,8 +333,8 @@ fn an_old_record_does_not_move_a_node() {
     let mut world = World::new(10, true);
     world.hear([0], true);
     let elsewhere = Contact { addr: contact(9).addr, ..contact(0) };
-    world.roster.hear(world.now, Sighting { contact: elsewhere, ..sighting(0) });
-    assert_eq!(world.roster.poll(world.now), [Action::Dial(contact(0))]);
+    world.manager.on_discovered(world.now, Discovered { contact: elsewhere, ..sighting(0) });
+    assert_eq!(world.manager.poll(world.now), [Action::Dial(contact(0))]);
 }
 
 #[test]
@@ -340,8 +344,8 @@ fn a_flood_of_strangers_is_bounded_and_does_not_make_us_forget_a_useful_node() {
     world.run(2, |_| Some(Useful));
     world.run(1, |_| None);
     world.hear(1..2 * MAX_KNOWN as u32, true);
-    assert_eq!(world.roster.nodes.len(), MAX_KNOWN);
-    assert!(world.roster.nodes.contains_key(&contact(0).id()));
+    assert_eq!(world.manager.nodes.len(), MAX_KNOWN);
+    assert!(world.manager.nodes.contains_key(&contact(0).id()));
 }
 
 proptest! {
@@ -360,16 +364,16 @@ proptest! {
             match kind {
                 0 => world.hear([n], dice % 2 == 0),
                 1 if n >= 4 => _ = world.arrive(n, n % 2, true),
-                2 => world.roster.set_hungry(world.now, dice % 4 != 0),
+                2 => world.manager.set_needs_peers(world.now, dice % 4 != 0),
                 _ => world.run(n + 1, nature),
             }
             // A step that ends with a dial leaves that peer unjudged.
             for (peer, _) in world.peers.iter().filter(|(_, n)| **n < 4) {
-                world.roster.judge(world.now, *peer, Useful);
+                world.manager.report_peer(world.now, *peer, Useful);
             }
             prop_assert!(world.connected().len() <= max_peers);
-            prop_assert_eq!(world.connected().len(), world.roster.seats().count());
-            prop_assert!(!world.roster.hungry || useful.iter().all(|n| world.connected().contains(n)));
+            prop_assert_eq!(world.connected().len(), world.manager.seats().count());
+            prop_assert!(!world.manager.needs_peers || useful.iter().all(|n| world.connected().contains(n)));
         }
     }
 }

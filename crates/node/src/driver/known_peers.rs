@@ -32,7 +32,7 @@ pub(super) fn keep(path: &Path, shared: &Shared, net: &Network) {
             return;
         }
         pause = (2 * pause).min(LAST_PAUSE);
-        let records = net.acquaintances();
+        let records = net.known_peers();
         // A node that is cut off keeps the list that it had.
         if !records.is_empty() && records != saved && save(path, &records).is_ok() {
             saved = records;

@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use super::node::{Merit, Node, Seat};
-use super::{Arrival, Reputation, Roster};
-use crate::rlpx::Goodbye;
+use super::{Arrival, PeerManager, Reputation};
+use crate::rlpx::DisconnectReason;
 
 /// Two connections to one node that begin within this time are taken for dials that crossed.
 const CROSSING: Duration = Duration::from_secs(2);
@@ -66,22 +66,26 @@ fn host(ip: IpAddr) -> u128 {
     }
 }
 
-impl Roster {
+impl PeerManager {
     /// Gives a connection a place, if need be that of another, or says why not.
-    pub(crate) fn admit(&mut self, now: Duration, arrival: Arrival) -> Result<(), Goodbye> {
+    pub(crate) fn admit(
+        &mut self,
+        now: Duration,
+        arrival: Arrival,
+    ) -> Result<(), DisconnectReason> {
         let Arrival { peer, node: id, ip, inbound } = arrival;
         if id == self.local {
-            return Err(Goodbye::OURSELVES);
+            return Err(DisconnectReason::SELF_CONNECTION);
         }
         let (starving, local) = (self.is_starving(), self.local);
         let node = self.know(now, id);
         let (promise, reputation, due) = (node.promise(), node.reputation, node.due(starving));
         match node.seat.take_if(|old| !outlives(old, now, inbound, id < local)) {
             // The node is back before we noticed that it had gone.
-            Some(old) => self.evict(now, old.peer, Goodbye::DUPLICATE),
-            None if node.seat.is_some() => return Err(Goodbye::DUPLICATE),
+            Some(old) => self.evict(now, old.peer, DisconnectReason::ALREADY_CONNECTED),
+            None if node.seat.is_some() => return Err(DisconnectReason::ALREADY_CONNECTED),
             None if inbound && reputation == Reputation::Liar && now < due => {
-                return Err(Goodbye::USELESS);
+                return Err(DisconnectReason::USELESS_PEER);
             }
             None if promise == Merit::Static => {}
             None if inbound => self.make_room_for_guest(now, promise, ip)?,
@@ -98,7 +102,7 @@ impl Roster {
     /// is done.
     pub(super) fn shed(&mut self, now: Duration) {
         let is_time = now >= self.appetite_since + DIGESTION || self.is_full();
-        if self.hungry || !is_time || now < self.next_room {
+        if self.needs_peers || !is_time || now < self.next_room {
             return;
         }
         let mut dialled = self.places(now);
@@ -116,7 +120,7 @@ impl Roster {
         self.seats().for_each(|(_, seat)| *hosts.entry(host(seat.ip)).or_default() += 1);
         let tenure = if self.is_starving() { STARVING_TENURE } else { TENURE };
         let place = |(node, seat): (&Node, Seat)| {
-            let overdue = self.hungry
+            let overdue = self.needs_peers
                 && seat.standing == Reputation::Unknown
                 && now >= seat.since.max(self.appetite_since) + PROBATION;
             let merit = node.merit(if overdue { Reputation::Useless } else { seat.standing });
@@ -141,10 +145,10 @@ impl Roster {
         now: Duration,
         promise: Merit,
         ip: IpAddr,
-    ) -> Result<(), Goodbye> {
+    ) -> Result<(), DisconnectReason> {
         if self.is_full() {
             let place = self.places(now).into_iter().find(|place| place.yields_to(promise, ip));
-            self.displace(now, place.ok_or(Goodbye::FULL)?);
+            self.displace(now, place.ok_or(DisconnectReason::TOO_MANY_PEERS)?);
         }
         Ok(())
     }
@@ -154,14 +158,15 @@ impl Roster {
         now: Duration,
         promise: Merit,
         ip: IpAddr,
-    ) -> Result<(), Goodbye> {
-        let kept_for_dials = if self.hungry { self.max_peers / 2 } else { self.wanted_dials() };
+    ) -> Result<(), DisconnectReason> {
+        let kept_for_dials =
+            if self.needs_peers { self.max_peers / 2 } else { self.wanted_dials() };
         let too_many = self.count_seats(true) + kept_for_dials >= self.max_peers;
         if !too_many && !self.is_full() {
             return Ok(());
         }
         // A fed node needs none of its guests, and in time they have all been useful to it.
-        let safe = if self.hungry { Merit::Useful } else { Merit::Static };
+        let safe = if self.needs_peers { Merit::Useful } else { Merit::Static };
         let gives_way = |place: &Place| {
             let had_its_turn = place.seat.inbound && now >= place.seat.since + GUEST_TURN;
             let may_go = had_its_turn || place.yields_to(promise, ip);
@@ -169,7 +174,8 @@ impl Roster {
                 && (place.seat.inbound || !too_many)
                 && (place.crowds_out(ip) || (may_go && now >= self.next_room))
         };
-        let place = self.places(now).into_iter().find(gives_way).ok_or(Goodbye::FULL)?;
+        let place =
+            self.places(now).into_iter().find(gives_way).ok_or(DisconnectReason::TOO_MANY_PEERS)?;
         self.next_room = now + ROOM_INTERVAL;
         self.displace(now, place);
         Ok(())
@@ -179,9 +185,9 @@ impl Roster {
         let peer = place.seat.peer;
         if place.merit == Merit::Useless {
             // One whose probation ran out has had no verdict yet.
-            self.judge(now, peer, Reputation::Useless);
+            self.report_peer(now, peer, Reputation::Useless);
         }
-        self.evict(now, peer, Goodbye::FULL);
+        self.evict(now, peer, DisconnectReason::TOO_MANY_PEERS);
     }
 }
 

@@ -52,7 +52,7 @@ impl Traffic {
 
 /// Pings when needed, and returns when the peer is given up.
 pub(super) async fn until_silent(hub: &Hub, link: &Link) {
-    let (mut pulse, mut beats) = (Pulse::default(), hub.ticks(BEAT));
+    let (mut pulse, mut beats) = (Keepalive::default(), hub.ticks(BEAT));
     loop {
         beats.tick().await;
         match pulse.beat(&link.traffic) {
@@ -79,14 +79,14 @@ enum Verdict {
 }
 
 #[derive(Default)]
-struct Pulse {
+struct Keepalive {
     received: Quiet,
     sent: Quiet,
     /// The longest silence that this connection has come back from.
     survived_beats: u32,
 }
 
-impl Pulse {
+impl Keepalive {
     fn beat(&mut self, traffic: &Traffic) -> Verdict {
         let before = self.received.beats;
         if !traffic.held.load(Relaxed) && self.received.beat(traffic.received()) == 0 {
@@ -125,7 +125,7 @@ mod tests {
     /// Runs up to 100 beats, with a byte arriving before each for which `arrives` holds. Gives the
     /// beat of death, and the number of pings.
     fn run(traffic: &Traffic, arrives: impl Fn(u32) -> bool) -> (Option<u32>, u32) {
-        let (mut pulse, mut pings) = (Pulse::default(), 0);
+        let (mut pulse, mut pings) = (Keepalive::default(), 0);
         for beat in 1..=100 {
             traffic.count_received(arrives(beat).into());
             match pulse.beat(traffic) {

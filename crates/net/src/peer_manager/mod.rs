@@ -19,7 +19,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use self::node::{Merit, Node, Seat};
-use crate::rlpx::Goodbye;
+use crate::rlpx::DisconnectReason;
 use crate::{Contact, NodeId, PeerId, Reputation};
 
 /// Many times the slots of any node, and few enough to look through at every decision.
@@ -31,15 +31,15 @@ const FED_DIALS: usize = 12;
 
 /// How many nodes are handed on to the next run. After a long stop most are gone, and dialling
 /// them must leave lines free for others.
-const MAX_ACQUAINTANCES: usize = 32;
+const MAX_KNOWN_PEERS: usize = 32;
 
-/// What the roster wants done.
+/// What the peer manager wants done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
-    /// To be followed by [`Roster::dial_ended`].
+    /// To be followed by [`PeerManager::dial_ended`].
     Dial(Contact),
     /// The peer has lost its place already.
-    Drop(PeerId, Goodbye),
+    Drop(PeerId, DisconnectReason),
 }
 
 /// A connection that asks for a place.
@@ -53,7 +53,7 @@ pub(crate) struct Arrival {
 
 /// What a signed record says of a node.
 #[derive(Clone, Debug)]
-pub(crate) struct Sighting {
+pub(crate) struct Discovered {
     /// The record itself, as text.
     pub(crate) record: String,
     pub(crate) contact: Contact,
@@ -61,13 +61,13 @@ pub(crate) struct Sighting {
     pub(crate) holds_state: bool,
 }
 
-pub(crate) struct Roster {
+pub(crate) struct PeerManager {
     local: NodeId,
     max_peers: usize,
-    hungry: bool,
+    needs_peers: bool,
     /// When `hungry` last changed.
     appetite_since: Duration,
-    has_been_fed: bool,
+    has_synced: bool,
     nodes: BTreeMap<NodeId, Node>,
     /// The nodes that have a seat.
     seated: BTreeMap<PeerId, NodeId>,
@@ -79,14 +79,14 @@ pub(crate) struct Roster {
     actions: Vec<Action>,
 }
 
-impl Roster {
-    pub(crate) fn new(local: NodeId, max_peers: usize, hungry: bool) -> Self {
+impl PeerManager {
+    pub(crate) fn new(local: NodeId, max_peers: usize, needs_peers: bool) -> Self {
         Self {
             local,
             max_peers,
-            hungry,
+            needs_peers,
             appetite_since: Duration::ZERO,
-            has_been_fed: !hungry,
+            has_synced: !needs_peers,
             nodes: BTreeMap::new(),
             seated: BTreeMap::new(),
             next_room: Duration::ZERO,
@@ -114,8 +114,8 @@ impl Roster {
         }
     }
 
-    pub(crate) fn hear(&mut self, now: Duration, sighting: Sighting) {
-        let Sighting { record, contact, sequence, holds_state } = sighting;
+    pub(crate) fn on_discovered(&mut self, now: Duration, sighting: Discovered) {
+        let Discovered { record, contact, sequence, holds_state } = sighting;
         if contact.id() == self.local {
             return;
         }
@@ -141,13 +141,13 @@ impl Roster {
         }
     }
 
-    pub(crate) fn judge(&mut self, now: Duration, peer: PeerId, standing: Reputation) {
+    pub(crate) fn report_peer(&mut self, now: Duration, peer: PeerId, standing: Reputation) {
         let Some(node) = self.seated.get(&peer).and_then(|id| self.nodes.get_mut(id)) else {
             return;
         };
         node.judge(standing);
         if standing == Reputation::Liar {
-            self.evict(now, peer, Goodbye::BREACH);
+            self.evict(now, peer, DisconnectReason::PROTOCOL_BREACH);
         }
     }
 
@@ -157,9 +157,9 @@ impl Roster {
         }
     }
 
-    pub(crate) fn set_hungry(&mut self, now: Duration, hungry: bool) {
-        if hungry != self.hungry {
-            (self.hungry, self.appetite_since, self.has_been_fed) = (hungry, now, true);
+    pub(crate) fn set_needs_peers(&mut self, now: Duration, needs_peers: bool) {
+        if needs_peers != self.needs_peers {
+            (self.needs_peers, self.appetite_since, self.has_synced) = (needs_peers, now, true);
         }
     }
 
@@ -171,36 +171,36 @@ impl Roster {
     }
 
     /// How many nodes discovery should look for: none once we have the peers that we want.
-    pub(crate) fn appetite(&self) -> usize {
+    pub(crate) fn wanted_nodes(&self) -> usize {
         let wanted = self.wanted_dials();
-        if self.hungry || self.seated.len() < wanted { wanted } else { 0 }
+        if self.needs_peers || self.seated.len() < wanted { wanted } else { 0 }
     }
 
     /// The records of the nodes that have been useful, then of peers that hold state.
-    pub(crate) fn acquaintances(&self) -> Vec<String> {
+    pub(crate) fn known_peers(&self) -> Vec<String> {
         let is_good = |node: &&Node| match node.promise() {
             Merit::Useful => true,
             promise => promise == Merit::Holder && node.seat.is_some(),
         };
         let mut good: Vec<_> = self.nodes.values().filter(is_good).collect();
         good.sort_by_key(|node| (Reverse(node.promise()), node.seat.is_none()));
-        good.iter().filter_map(|node| node.record.clone()).take(MAX_ACQUAINTANCES).collect()
+        good.iter().filter_map(|node| node.record.clone()).take(MAX_KNOWN_PEERS).collect()
     }
 
     pub(crate) fn standing(&self, peer: PeerId) -> Option<Reputation> {
         Some(self.nodes.get(self.seated.get(&peer)?)?.seat?.standing)
     }
 
-    pub(crate) fn has_been_fed(&self) -> bool {
-        self.has_been_fed
+    pub(crate) fn has_synced(&self) -> bool {
+        self.has_synced
     }
 
     fn wanted_dials(&self) -> usize {
-        if self.hungry { self.max_peers } else { FED_DIALS.min(self.max_peers.div_ceil(3)) }
+        if self.needs_peers { self.max_peers } else { FED_DIALS.min(self.max_peers.div_ceil(3)) }
     }
 
     fn is_starving(&self) -> bool {
-        self.hungry && self.seats().all(|(_, seat)| seat.standing != Reputation::Useful)
+        self.needs_peers && self.seats().all(|(_, seat)| seat.standing != Reputation::Useful)
     }
 
     fn seats(&self) -> impl Iterator<Item = (&Node, Seat)> {
@@ -214,9 +214,9 @@ impl Roster {
         self.seats().filter(|(_, seat)| seat.inbound == inbound).count()
     }
 
-    fn evict(&mut self, now: Duration, peer: PeerId, goodbye: Goodbye) {
+    fn evict(&mut self, now: Duration, peer: PeerId, reason: DisconnectReason) {
         self.closed(now, peer);
-        self.actions.push(Action::Drop(peer, goodbye));
+        self.actions.push(Action::Drop(peer, reason));
     }
 
     /// Our memory of `id`. If that is new and there are too many, the least promising is forgotten.

@@ -11,9 +11,9 @@ use secp256k1::PublicKey;
 use tokio::net::TcpStream;
 
 use super::socket::{self, Reader, Writer};
-use super::{End, Link, pulse};
+use super::{End, Link, keepalive};
 use crate::hub::{Admission, Hub};
-use crate::rlpx::{Breach, DISCONNECT, Frame, Goodbye, HELLO, Hello, Layout};
+use crate::rlpx::{Breach, DISCONNECT, DisconnectReason, Frame, HELLO, Hello, Layout};
 use crate::{Contact, PeerInfo, node_id};
 
 /// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
@@ -21,42 +21,42 @@ use crate::{Contact, PeerInfo, node_id};
 const TIMEOUT_SECONDS: u32 = 10;
 
 /// A connection that is ready for messages.
-pub(super) struct Greeted {
+pub(super) struct Established {
     pub(super) link: Arc<Link>,
     pub(super) admission: Admission,
     pub(super) reader: Reader,
     pub(super) writer: Writer,
 }
 
-pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Greeted, End> {
+pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established, End> {
     in_time(hub, async {
         let (reader, writer) = socket::dial(hub, contact).await?;
-        let greeting = Greeting::new(hub, reader, writer, false);
-        greeting.finish(contact.key, contact.addr).await
+        let handshake = Handshake::new(hub, reader, writer, false);
+        handshake.finish(contact.key, contact.addr).await
     })
     .await
 }
 
-pub(super) async fn answer(hub: &Arc<Hub>, stream: TcpStream) -> Result<Greeted, End> {
+pub(super) async fn answer(hub: &Arc<Hub>, stream: TcpStream) -> Result<Established, End> {
     in_time(hub, async {
         let addr = stream.peer_addr()?;
         let (remote, reader, writer) = socket::answer(hub, stream).await?;
-        Greeting::new(hub, reader, writer, true).finish(remote, addr).await
+        Handshake::new(hub, reader, writer, true).finish(remote, addr).await
     })
     .await
 }
 
 async fn in_time(
     hub: &Hub,
-    greeting: impl Future<Output = Result<Greeted, End>>,
-) -> Result<Greeted, End> {
+    handshake: impl Future<Output = Result<Established, End>>,
+) -> Result<Established, End> {
     tokio::select! {
-        greeted = greeting => greeted,
-        () = pulse::awake_for(hub, TIMEOUT_SECONDS) => Err(End::Silent),
+        established = handshake => established,
+        () = keepalive::awake_for(hub, TIMEOUT_SECONDS) => Err(End::Silent),
     }
 }
 
-struct Greeting<'a> {
+struct Handshake<'a> {
     hub: &'a Arc<Hub>,
     eth: Option<eth::Status>,
     reader: Reader,
@@ -64,23 +64,24 @@ struct Greeting<'a> {
     inbound: bool,
 }
 
-impl<'a> Greeting<'a> {
+impl<'a> Handshake<'a> {
     fn new(hub: &'a Arc<Hub>, reader: Reader, writer: Writer, inbound: bool) -> Self {
         Self { hub, eth: *hub.eth.lock(), reader, writer, inbound }
     }
 
-    async fn finish(mut self, remote: PublicKey, addr: SocketAddr) -> Result<Greeted, End> {
+    async fn finish(mut self, remote: PublicKey, addr: SocketAddr) -> Result<Established, End> {
         let (client, layout) = self.exchange_hellos(remote).await?;
         let lark = layout.version(Protocol::Lark).is_some();
         let info = PeerInfo { node: node_id(&remote), addr, client, lark, inbound: self.inbound };
         let link = Arc::new(Link::new(info, layout, self.reader.traffic()));
         match self.take_place(&link).await {
             Ok(admission) => {
-                Ok(Greeted { link, admission, reader: self.reader, writer: self.writer })
+                Ok(Established { link, admission, reader: self.reader, writer: self.writer })
             }
             Err(end) => {
-                let goodbye = Frame { id: DISCONNECT, payload: end.goodbye().encode().into() };
-                let _ = self.writer.send(vec![goodbye]).await;
+                let reason =
+                    Frame { id: DISCONNECT, payload: end.disconnect_reason().encode().into() };
+                let _ = self.writer.send(vec![reason]).await;
                 Err(end)
             }
         }
@@ -106,7 +107,7 @@ impl<'a> Greeting<'a> {
 
     async fn take_place(&mut self, link: &Arc<Link>) -> Result<Admission, End> {
         if link.layout.version(Protocol::Snap).is_none() {
-            return Err(End::Refused(Goodbye::USELESS));
+            return Err(End::Refused(DisconnectReason::USELESS_PEER));
         }
         let hub = self.hub;
         let admit = || hub.admit(link).map_err(End::Refused);
@@ -132,7 +133,7 @@ impl<'a> Greeting<'a> {
             let Some(raw) = layout.raw(frame)? else { continue };
             awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
             if !self.is_our_network(&raw)? {
-                return Err(End::Refused(Goodbye::USELESS));
+                return Err(End::Refused(DisconnectReason::USELESS_PEER));
             }
         }
         Ok(())
