@@ -40,6 +40,7 @@ Figures are of the code as it was then.
 
 - [Each node is one process with a whole copy](one-process-one-copy.md)
 - [The time left, and what limits a join](time-left.md)
+- [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 
 ## Testing
 

@@ -3,8 +3,9 @@
 mod common;
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use common::{CONTRACT, USER};
@@ -14,11 +15,15 @@ use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, Store, View};
 use larkspur_trie::Account;
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, from_value, json};
+use socket2::{Domain, Socket, Type};
 
 struct Puppet {
     reader: Reader,
     reason: Mutex<Reason>,
+    /// Reads of the state wait while a test holds this, as they would for a stalled disk.
+    disk: Mutex<()>,
 }
 
 impl Backend for Puppet {
@@ -31,6 +36,7 @@ impl Backend for Puppet {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
+        drop(self.disk.lock());
         match self.reason.lock().clone() {
             Reason::Following => Ok(self.reader.latest().unwrap()),
             reason => Err(reason),
@@ -56,7 +62,11 @@ impl Served {
         let mut store = common::genesis(&dir.path().join("state"));
         common::advance(&mut store);
         common::advance(&mut store);
-        let node = Arc::new(Puppet { reader: store.reader(), reason: Reason::Following.into() });
+        let node = Arc::new(Puppet {
+            reader: store.reader(),
+            reason: Reason::Following.into(),
+            disk: Mutex::new(()),
+        });
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
         let site = Site { node: node.clone(), monitor, network: 7, datadir };
@@ -75,6 +85,22 @@ impl Served {
         let mut response = String::new();
         socket.read_to_string(&mut response).unwrap();
         (response[9..12].parse().unwrap(), response)
+    }
+
+    /// Opens `count` connections from another address of this machine, and sends `text` on each.
+    fn connect_many(&self, count: usize, from: &str, text: &str) -> Vec<TcpStream> {
+        let files = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
+        let connect = |_| {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&SocketAddr::new(from.parse().unwrap(), 0).into()).unwrap();
+            socket.connect(&self.server.addr().into()).unwrap();
+            socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            let mut stream = TcpStream::from(socket);
+            stream.write_all(text.replace('\n', "\r\n").as_bytes()).unwrap();
+            stream
+        };
+        (0..count).map(connect).collect()
     }
 
     fn get(&self, path: &str) -> (u16, String) {
@@ -238,6 +264,53 @@ fn requests_and_batches_are_bounded() {
     assert_eq!(node.post(&batch(1_000))[999]["result"], "0x66");
     assert_eq!(node.post(&batch(1_001))["error"]["code"], -32010);
     assert_eq!(node.send(&format!("{POST}\ncontent-length: 9000000"), "").0, 413);
+}
+
+/// Nothing at all, half a head, and half a body.
+fn unfinished_requests() -> [String; 3] {
+    [String::new(), POST.to_owned(), format!("{POST}\ncontent-length: 100\n\n{{")]
+}
+
+fn wait_until_closed(mut stream: &TcpStream) {
+    if let Err(error) = stream.read_to_end(&mut Vec::new()) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset, "it is still open");
+    }
+}
+
+#[test]
+fn an_unfinished_request_is_not_waited_for_without_end() {
+    let node = Served::new();
+    let stalled = unfinished_requests().map(|text| node.connect_many(1, "127.0.0.1", &text));
+    stalled.iter().flatten().for_each(wait_until_closed);
+}
+
+#[test]
+fn stalled_and_idle_connections_keep_nobody_out_not_even_at_their_own_address() {
+    let node = Served::new();
+    let ready = "GET /ready HTTP/1.1\nhost: localhost\n\n";
+    let mut neighbour = node.connect_many(1, "127.0.0.2", ready).remove(0);
+    for text in unfinished_requests().into_iter().chain([ready.to_owned()]) {
+        let flood = node.connect_many(600, "127.0.0.1", &text);
+        assert_eq!(node.result("eth_getBalance", json!([USER])), "0x66");
+        wait_until_closed(&flood[0]);
+    }
+    // The oldest connection of all is still open, because it is from another address.
+    neighbour.write_all(b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
+    assert_eq!(std::io::read_to_string(neighbour).unwrap().matches("200 OK").count(), 2);
+}
+
+#[test]
+fn one_address_whose_calls_wait_for_the_disk_leaves_turns_for_the_others() {
+    let node = Served::new();
+    let body = call("eth_getBalance", json!([USER])).to_string();
+    let stalled_disk = node.node.disk.lock();
+    let request = format!("{POST}\ncontent-length: {}\n\n{body}", body.len());
+    let waiting = node.connect_many(200, "127.0.0.2", &request);
+    assert_eq!(node.result("eth_chainId", json!([])), "0x7");
+    drop(stalled_disk);
+    for stream in waiting {
+        assert!(std::io::read_to_string(stream).unwrap().contains("0x66"));
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! disk, and they do so on a separate pool: everything else answers while the disk is stalled.
 
 mod guard;
+mod listener;
 mod metrics;
 mod page;
 mod rpc;
@@ -17,12 +18,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use tokio::runtime::{self, Runtime};
 use tower_http::timeout::TimeoutLayer;
 
 pub use self::guard::Access;
+use self::listener::Listener;
 use crate::{Backend, DataDir, Monitor};
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call.
@@ -31,7 +32,7 @@ const THREADS: usize = 2;
 /// Reads that may wait for the disk at once: enough to keep an SSD busy.
 const READ_THREADS: usize = 16;
 
-/// A call that takes longer is ended, so that a client that sends slowly cannot keep its place.
+/// A call that takes longer to answer is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The node that is served.
@@ -66,11 +67,9 @@ impl Server {
         let server = Self { addr, runtime: Some(runtime) };
 
         let _context = server.runtime.as_ref().map(Runtime::enter);
-        let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|socket| {
-            // Without it a call is only slower.
-            socket.set_nodelay(true).ok();
-        });
-        tokio::spawn(axum::serve(listener, access.guard(routes(Arc::new(site)))).into_future());
+        let listener = tokio::net::TcpListener::from_std(listener)?;
+        let router = access.guard(routes(Arc::new(site)));
+        tokio::spawn(Listener::new(router, rpc::MAX_REQUEST_BYTES).run(listener));
         Ok(server)
     }
 

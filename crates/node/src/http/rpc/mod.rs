@@ -24,16 +24,13 @@ use self::params::Params;
 use super::Site;
 
 /// Room for a block of 4 MiB in hex, which is twenty times a busy one.
-const MAX_REQUEST_BYTES: u32 = 8 << 20;
+pub(super) const MAX_REQUEST_BYTES: u32 = 8 << 20;
 
 /// Room for the largest `eth_getProof`: a thousand proofs, ten nodes deep, in hex.
 const MAX_RESPONSE_BYTES: u32 = 16 << 20;
 
 /// What go-ethereum allows, and so the most that clients send.
 const MAX_BATCH_CALLS: u32 = 1_000;
-
-/// Requests in progress at once. With the sizes above, this bounds their memory.
-const MAX_REQUESTS: u32 = 128;
 
 type Method = fn(&Site, &mut Params) -> Result<Value, Error>;
 
@@ -66,7 +63,8 @@ pub(super) fn route(site: Arc<Site>) -> MethodRouter<Arc<Site>> {
         .max_request_body_size(MAX_REQUEST_BYTES)
         .max_response_body_size(MAX_RESPONSE_BYTES)
         .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_CALLS))
-        .max_connections(MAX_REQUESTS)
+        // The listener bounds connections and requests, and shares them fairly.
+        .max_connections(u32::MAX)
         .build();
     // The service ends with the runtime that it runs on, so nothing signals it to stop.
     let (stop, _) = stop_channel();

@@ -1,0 +1,149 @@
+//! Accepts HTTP connections and hands their requests to the router, so that no client can keep
+//! another out.
+//!
+//! A request reaches the router only when all of it has arrived. Until then it holds nothing but
+//! its connection and its bytes, which `table` bounds. `turns` shares out the work of answering.
+
+mod socket;
+mod table;
+mod turns;
+
+use std::convert::Infallible;
+use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::{Body, HttpBody};
+use axum::http::{Method, Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use jsonrpsee::server::http::response::too_large;
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::sync::oneshot;
+use tower::ServiceExt;
+use tracing::warn;
+
+use self::socket::{Socket, Tracker};
+use self::table::{State, Table};
+use self::turns::Turns;
+
+/// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
+/// allow less.
+const MAX_HEAD_BYTES: usize = 32 << 10;
+
+/// How often deadlines are checked, and how long we wait when `accept` fails for lack of
+/// descriptors.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What all connections share.
+pub(super) struct Listener {
+    router: Router,
+    max_body_bytes: u32,
+    turns: Turns,
+}
+
+impl Listener {
+    pub(super) fn new(router: Router, max_body_bytes: u32) -> Self {
+        Self { router, max_body_bytes, turns: Turns::new() }
+    }
+
+    /// Serves the connections of `tcp` for ever.
+    pub(super) async fn run(self, tcp: TcpListener) {
+        let (this, table) = (Arc::new(self), Arc::new(Mutex::new(Table::new())));
+        let mut checks = tokio::time::interval(CHECK_INTERVAL);
+        loop {
+            tokio::select! {
+                _ = checks.tick() => table.lock().expire(Instant::now()),
+                accepted = tcp.accept() => match accepted {
+                    Ok((stream, from)) => {
+                        let client = client_of(from.ip());
+                        let (socket, closed) = Socket::open(table.clone(), client, stream);
+                        tokio::spawn(this.clone().serve(client, socket, closed));
+                    }
+                    Err(error) => {
+                        warn!(%error, "cannot accept an HTTP connection");
+                        tokio::time::sleep(CHECK_INTERVAL).await;
+                    }
+                },
+            }
+        }
+    }
+
+    async fn serve(self: Arc<Self>, client: IpAddr, socket: Socket, closed: oneshot::Receiver<()>) {
+        let tracker = socket.tracker();
+        let service = service_fn(|request| async {
+            let response = self.respond(client, &tracker, request).await;
+            match response.status() {
+                StatusCode::SWITCHING_PROTOCOLS => tracker.set(State::Upgraded, 0),
+                _ => tracker.set(State::Sending, response.body().size_hint().lower() as usize),
+            }
+            Ok::<_, Infallible>(response)
+        });
+        let mut http = http1::Builder::new();
+        let connection =
+            http.max_buf_size(MAX_HEAD_BYTES).serve_connection(TokioIo::new(socket), service);
+        tokio::select! {
+            // An error means that the client has gone or does not speak HTTP.
+            _ = connection.with_upgrades() => {}
+            // A request that waits for its turn does not notice that its socket is shut.
+            _ = closed => {}
+        }
+    }
+
+    async fn respond(
+        &self,
+        client: IpAddr,
+        tracker: &Tracker,
+        request: Request<Incoming>,
+    ) -> Response {
+        let (head, body) = request.into_parts();
+        let body = match self.read_body(tracker, body).await {
+            Ok(body) => body,
+            Err(refusal) => return refusal,
+        };
+        // Only JSON-RPC can wait for the disk. Health checks must not queue behind it.
+        tracker.set(State::Queued, body.len());
+        let turn = match head.method {
+            Method::POST => Some(self.turns.take(client).await),
+            _ => None,
+        };
+        tracker.set(State::Answering, body.len());
+        let answer = self.router.clone().oneshot(Request::from_parts(head, Body::from(body)));
+        // Work on the disk goes on when its client hangs up, so the turn must not end then.
+        let task = tokio::spawn(async move { (answer.await, turn).0 });
+        task.await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR).into_response()
+    }
+
+    async fn read_body(&self, tracker: &Tracker, mut body: Incoming) -> Result<Vec<u8>, Response> {
+        // The pieces are copied, because even a piece of one byte keeps a whole buffer alive.
+        let mut bytes = Vec::new();
+        loop {
+            let announced = body.size_hint().lower().saturating_add(bytes.len() as u64);
+            if announced > self.max_body_bytes.into() {
+                return Err(too_large(self.max_body_bytes).map(Body::new));
+            }
+            tracker.set(State::Receiving, bytes.len());
+            match body.frame().await {
+                Some(Ok(frame)) => bytes.extend_from_slice(&frame.into_data().unwrap_or_default()),
+                Some(Err(error)) => {
+                    return Err((StatusCode::BAD_REQUEST, error.to_string()).into_response());
+                }
+                None => return Ok(bytes),
+            }
+        }
+    }
+}
+
+/// What counts as one client: an IPv4 address, or the /64 that one IPv6 machine is given.
+fn client_of(ip: IpAddr) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}

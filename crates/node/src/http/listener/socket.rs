@@ -1,0 +1,148 @@
+//! A client's socket, tied to its entry in the table.
+//!
+//! The entry lives as long as the socket, also after a WebSocket has taken the socket over from
+//! the HTTP server. Removing the entry shuts the socket down, which ends whatever task uses it.
+
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, Shutdown};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+
+use super::table::{ConnectionId, State, Table};
+
+pub(super) type SharedTable = Arc<Mutex<Table<ShutdownOnDrop>>>;
+
+/// The table's hold on a socket.
+pub(super) struct ShutdownOnDrop {
+    stream: Arc<TcpStream>,
+    _closed: oneshot::Sender<()>,
+}
+
+impl Drop for ShutdownOnDrop {
+    fn drop(&mut self) {
+        // It fails only if the client has gone already.
+        SockRef::from(&*self.stream).shutdown(Shutdown::Both).ok();
+    }
+}
+
+/// Reports what one connection is doing to the table.
+#[derive(Clone)]
+pub(super) struct Tracker {
+    table: SharedTable,
+    id: ConnectionId,
+}
+
+impl Tracker {
+    pub(super) fn set(&self, state: State, buffered_bytes: usize) {
+        self.table.lock().set(Instant::now(), self.id, state, buffered_bytes);
+    }
+
+    /// Moves on to the state `to`, in which nothing is buffered, if the state is `from`.
+    fn advance(&self, from: State, to: State) {
+        let mut table = self.table.lock();
+        if table.state(self.id) == Some(from) {
+            table.set(Instant::now(), self.id, to, 0);
+        }
+    }
+
+    fn check_open(&self) -> io::Result<()> {
+        self.table.lock().state(self.id).map(drop).ok_or(io::ErrorKind::ConnectionAborted.into())
+    }
+}
+
+/// What the HTTP server reads and writes.
+pub(super) struct Socket {
+    stream: Arc<TcpStream>,
+    tracker: Tracker,
+}
+
+impl Socket {
+    /// Adds `stream` to the table. The receiver wakes when the table closes the connection.
+    pub(super) fn open(
+        table: SharedTable,
+        client: IpAddr,
+        stream: TcpStream,
+    ) -> (Self, oneshot::Receiver<()>) {
+        // Without it a call is only slower.
+        stream.set_nodelay(true).ok();
+        let stream = Arc::new(stream);
+        let (sender, closed) = oneshot::channel();
+        let hold = ShutdownOnDrop { stream: stream.clone(), _closed: sender };
+        let id = table.lock().open(Instant::now(), client, hold);
+        (Self { stream, tracker: Tracker { table, id } }, closed)
+    }
+
+    pub(super) fn tracker(&self) -> Tracker {
+        self.tracker.clone()
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        self.tracker.table.lock().close(self.tracker.id);
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        buf: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        loop {
+            ready!(self.stream.poll_read_ready(cx))?;
+            // The kernel still hands out what had arrived before the shutdown.
+            self.tracker.check_open()?;
+            match self.stream.try_read_buf(buf) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                read => {
+                    self.tracker.advance(State::Idle, State::Receiving);
+                    return Poll::Ready(read.map(drop));
+                }
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context,
+        bufs: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        loop {
+            ready!(self.stream.poll_write_ready(cx))?;
+            match self.stream.try_write_vectored(bufs) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => return Poll::Ready(written),
+            }
+        }
+    }
+
+    /// With this, hyper writes a response from its own memory and keeps no copy.
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// hyper flushes once it has written all that it holds, and our responses are never streamed.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        self.tracker.advance(State::Sending, State::Idle);
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(SockRef::from(&*self.stream).shutdown(Shutdown::Write))
+    }
+}

@@ -1,0 +1,212 @@
+//! The open HTTP connections, and which of them to close. It has no I/O and no clock.
+//!
+//! Connections and the bytes buffered for them are bounded. When either runs out, a new client is
+//! not turned away. Instead the client that holds the most loses the connection that has been
+//! waiting longest. So stalled connections cannot shut anyone out, even when they share an address
+//! with honest ones, as on loopback or behind a reverse proxy.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+use std::time::{Duration, Instant};
+
+/// Many times what a pool of RPC clients keeps open.
+const MAX_CONNECTIONS: usize = 512;
+
+/// Request and response bodies in memory, over all connections: several of the largest.
+const MAX_BUFFERED_BYTES: usize = 128 << 20;
+
+/// How long a client may take to send a small request, or to read a small response.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A larger body gets as much more time as it takes at 1 Mbit/s.
+const SLOWEST_BYTES_PER_SECOND: u64 = 125_000;
+
+/// How long a connection is kept between requests. This is go-ethereum's value. Clients give up
+/// idle connections sooner, so they never send a request on one that we are closing.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(super) type ConnectionId = u64;
+
+/// What a connection is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// The first byte of its next request.
+    Idle,
+    /// The rest of a request.
+    Receiving,
+    /// Its turn to be answered.
+    Queued,
+    /// Our answer.
+    Answering,
+    /// The client to read the response.
+    Sending,
+    /// Nothing: it has become a WebSocket, and may stay open for as long as there is room.
+    Upgraded,
+}
+
+struct Entry<S> {
+    _socket: S,
+    client: IpAddr,
+    state: State,
+    since: Instant,
+    buffered_bytes: usize,
+}
+
+impl<S> Entry<S> {
+    fn deadline(&self) -> Option<Instant> {
+        let allowance = Duration::from_secs(self.buffered_bytes as u64 / SLOWEST_BYTES_PER_SECOND);
+        match self.state {
+            State::Idle => Some(self.since + IDLE_TIMEOUT),
+            State::Receiving | State::Sending => Some(self.since + TRANSFER_TIMEOUT + allowance),
+            State::Queued | State::Answering | State::Upgraded => None,
+        }
+    }
+
+    /// A client's WebSockets are counted apart from its other connections, so that a flood of one
+    /// kind does not close those of the other.
+    fn group(&self) -> (IpAddr, bool) {
+        (self.client, self.state == State::Upgraded)
+    }
+}
+
+/// The open connections. Removing one drops its `S`, which is what closes it.
+pub(super) struct Table<S> {
+    entries: BTreeMap<ConnectionId, Entry<S>>,
+    next_id: ConnectionId,
+}
+
+impl<S> Table<S> {
+    pub(super) fn new() -> Self {
+        Self { entries: BTreeMap::new(), next_id: 0 }
+    }
+
+    /// Adds a connection, and closes another if there is no room for it.
+    pub(super) fn open(&mut self, now: Instant, client: IpAddr, socket: S) -> ConnectionId {
+        if self.entries.len() >= MAX_CONNECTIONS {
+            self.evict(|_| 1);
+        }
+        self.next_id += 1;
+        let entry = Entry {
+            _socket: socket,
+            client,
+            state: State::Receiving,
+            since: now,
+            buffered_bytes: 0,
+        };
+        self.entries.insert(self.next_id, entry);
+        self.next_id
+    }
+
+    pub(super) fn close(&mut self, id: ConnectionId) {
+        self.entries.remove(&id);
+    }
+
+    /// `None` if the connection has been closed.
+    pub(super) fn state(&self, id: ConnectionId) -> Option<State> {
+        self.entries.get(&id).map(|entry| entry.state)
+    }
+
+    /// Notes a connection's state and the size of the body that is in memory for it. Its deadline
+    /// starts again only if the state is a new one.
+    pub(super) fn set(&mut self, now: Instant, id: ConnectionId, state: State, bytes: usize) {
+        let Some(entry) = self.entries.get_mut(&id) else { return };
+        if entry.state != state {
+            (entry.state, entry.since) = (state, now);
+        }
+        let has_grown = bytes > entry.buffered_bytes;
+        entry.buffered_bytes = bytes;
+        while has_grown && self.buffered_bytes() > MAX_BUFFERED_BYTES {
+            self.evict(|entry| entry.buffered_bytes);
+        }
+    }
+
+    /// Closes the connections that have waited too long for their clients.
+    pub(super) fn expire(&mut self, now: Instant) {
+        self.entries.retain(|_, entry| entry.deadline().is_none_or(|deadline| now < deadline));
+    }
+
+    fn buffered_bytes(&self) -> usize {
+        self.entries.values().map(|entry| entry.buffered_bytes).sum()
+    }
+
+    /// Closes one connection of the group that has the greatest total `cost`.
+    fn evict(&mut self, cost: impl Fn(&Entry<S>) -> usize) {
+        let mut totals = HashMap::new();
+        for entry in self.entries.values() {
+            *totals.entry(entry.group()).or_insert(0) += cost(entry);
+        }
+        let costly = self.entries.iter().filter(|(_, entry)| cost(entry) > 0);
+        let victim = costly.min_by_key(|(_, entry)| {
+            (Reverse(totals[&entry.group()]), entry.state == State::Answering, entry.since)
+        });
+        if let Some((&id, _)) = victim {
+            self.close(id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HONEST: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+    const GREEDY: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
+
+    fn open(table: &mut Table<()>, client: IpAddr, state: State, bytes: usize) -> ConnectionId {
+        let id = table.open(Instant::now(), client, ());
+        table.set(Instant::now(), id, state, bytes);
+        id
+    }
+
+    #[test]
+    fn a_flood_of_connections_closes_only_its_own_kind_from_its_own_address() {
+        for (flood, other) in [(State::Idle, State::Upgraded), (State::Upgraded, State::Idle)] {
+            let table = &mut Table::new();
+            let kept = [(HONEST, flood), (GREEDY, other), (GREEDY, State::Answering)]
+                .map(|(client, state)| open(table, client, state, 0));
+            (0..2 * MAX_CONNECTIONS).for_each(|_| _ = open(table, GREEDY, flood, 0));
+            assert_eq!(table.entries.len(), MAX_CONNECTIONS);
+            assert!(kept.iter().all(|&id| table.state(id).is_some()));
+        }
+    }
+
+    #[test]
+    fn unfinished_bodies_and_unread_responses_share_one_budget() {
+        let table = &mut Table::new();
+        let kept =
+            [open(table, HONEST, State::Sending, 16 << 20), open(table, GREEDY, State::Idle, 0)];
+        for state in [State::Receiving, State::Sending].repeat(50) {
+            open(table, GREEDY, state, 8 << 20);
+            assert!(table.buffered_bytes() <= MAX_BUFFERED_BYTES);
+        }
+        assert!(kept.iter().all(|&id| table.state(id).is_some()));
+    }
+
+    #[test]
+    fn a_trickle_of_bytes_does_not_move_the_deadline_but_a_steady_upload_does() {
+        let (mut table, start) = (Table::new(), Instant::now());
+        let [trickle, steady] = [(); 2].map(|()| table.open(start, HONEST, ()));
+        for second in 1..=60 {
+            let now = start + Duration::from_secs(second as u64);
+            table.set(now, trickle, State::Receiving, second);
+            table.set(now, steady, State::Receiving, second * SLOWEST_BYTES_PER_SECOND as usize);
+            table.expire(now);
+            assert_eq!(table.state(trickle).is_some(), now < start + TRANSFER_TIMEOUT);
+            assert!(table.state(steady).is_some());
+        }
+    }
+
+    #[test]
+    fn idle_connections_and_unread_responses_expire_and_websockets_do_not() {
+        let table = &mut Table::new();
+        let ids =
+            [State::Sending, State::Idle, State::Upgraded].map(|it| open(table, HONEST, it, 0));
+        let mut open_after = |time| {
+            table.expire(Instant::now() + time);
+            ids.map(|id| table.state(id).is_some())
+        };
+        assert_eq!(open_after(TRANSFER_TIMEOUT), [false, true, true]);
+        assert_eq!(open_after(IDLE_TIMEOUT), [false, false, true]);
+    }
+}
