@@ -26,6 +26,15 @@ pub struct Prepared {
     pub(crate) accounts: BTreeMap<B256, Touched>,
 }
 
+/// What the stored slots of an account with a debt are taken for, when blocks are applied to them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum OwedStorage {
+    /// Part of a download. The account keeps the storage root that it names, and its debt.
+    Partial,
+    /// All its slots, out of date only where blocks change them. The account takes their root.
+    Outdated,
+}
+
 impl Prepared {
     /// The root that the state has after the blocks.
     pub fn root(&self) -> B256 {
@@ -37,7 +46,12 @@ impl Store {
     /// Works out consecutive blocks as one step, in which each touched node is hashed once.
     /// Changes to parts of the state that have not been downloaded are left out.
     pub fn prepare(&self, blocks: &[Block]) -> Result<Prepared> {
-        let (mut changes, states) = self.merge(blocks);
+        self.prepare_with(blocks, OwedStorage::Partial)
+    }
+
+    pub(crate) fn prepare_with(&self, blocks: &[Block], owed: OwedStorage) -> Result<Prepared> {
+        let partial = owed == OwedStorage::Partial;
+        let (mut changes, states) = self.merge(blocks, partial);
         let patches = changes.patches();
         let roots = rehash(&self.view, &patches, &mut changes.branches)?;
         let roots: BTreeMap<_, _> = patches.iter().map(|patch| patch.tree).zip(roots).collect();
@@ -56,7 +70,7 @@ impl Store {
             let mut slim = Vec::new();
             if let Some(AccountState { nonce, balance, code_hash }) = state {
                 // The root of storage that is only partly here cannot be computed.
-                let owed = debt.filter(|debt| debt.owes_storage() && !wiped);
+                let owed = debt.filter(|debt| partial && debt.owes_storage() && !wiped);
                 let storage_root = owed.map_or(local_root, |debt| debt.storage_root);
                 (touched.storage_root, touched.code_hash) = (storage_root, code_hash);
                 slim = Account { nonce, balance, storage_root, code_hash }.slim();
@@ -73,15 +87,22 @@ impl Store {
     }
 
     /// What the blocks do to storage, and what each changed account ends up as.
-    fn merge(&self, blocks: &[Block]) -> (Changes, Vec<(B256, Option<AccountState>)>) {
+    fn merge(
+        &self,
+        blocks: &[Block],
+        partial: bool,
+    ) -> (Changes, Vec<(B256, Option<AccountState>)>) {
         let (mut changes, mut states) = (Changes::default(), BTreeMap::new());
         let all = blocks.iter().flat_map(|block| &block.accounts);
         for change in all.filter(|change| !self.meta.gaps.contains(&change.key)) {
             if change.wipe || change.state.is_none() {
                 changes.wipe(change.key);
             }
-            let debt =
-                self.debts.open.get(&change.key).filter(|_| !changes.wipes.contains(&change.key));
+            let debt = self
+                .debts
+                .open
+                .get(&change.key)
+                .filter(|_| partial && !changes.wipes.contains(&change.key));
             let here = |(key, _): &(&B256, _)| debt.is_none_or(|debt| !debt.gaps.contains(key));
             for (key, value) in change.slots.iter().filter(here) {
                 let at = Position { tree: Tree::Storage(change.key), key: *key };
@@ -132,7 +153,7 @@ impl Store {
         drop(disk);
         let mut batch = Batch::new();
         codes.iter().for_each(|(hash, code)| self.debts.add_code(*hash, code, &mut batch));
-        (self.meta.root, self.meta.head) = (root, Some(header.clone()));
+        (self.meta.root, self.meta.head, self.meta.base) = (root, Some(header.clone()), None);
         self.write_logged(&changes, batch)?;
         self.hold(header);
         self.fold_if_due()

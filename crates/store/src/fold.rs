@@ -41,7 +41,7 @@ impl Store {
         // The views are freed after the lock is, so that readers do not wait for that.
         let held = std::mem::take(&mut self.reader.published.write().held);
         drop(held);
-        self.meta.head = None;
+        (self.meta.base, self.meta.head) = (self.base(), None);
         self.fold()
     }
 

@@ -4,9 +4,10 @@
 //! it touches, and the gaps that it closes. So progress never runs ahead of data.
 
 use alloy_primitives::B256;
-use larkspur_chain::Block;
+use larkspur_chain::{Block, TrustedHeader};
 use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT, Proven, Span, Tree};
 
+use crate::blocks::OwedStorage;
 use crate::changes::{BranchChange, Changes};
 use crate::fold::delete_branches;
 use crate::keys::Position;
@@ -71,10 +72,34 @@ impl Store {
     /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
     /// from the stored leaves, so whatever this leaves wrong, healing finds.
     pub fn roll_forward(&mut self, blocks: &[Block]) -> Result<Written> {
+        self.make_room_in_log()?;
+        self.apply_unchecked(blocks, OwedStorage::Partial)
+    }
+
+    /// Durably applies the blocks from [`Self::base`] up to `header` to a store that a heal left
+    /// unfinished, and makes `header` the base.
+    ///
+    /// A heal changes only leaves that later blocks change too, and blocks overwrite them. So the
+    /// store is whole at `header` once that is no older than any root that was healed to.
+    pub fn replay(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
+        self.make_room_in_log()?;
+        self.meta.base = Some(header);
+        let written = self.apply_unchecked(blocks, OwedStorage::Outdated)?;
+        if !written.durable {
+            self.reader.disk.checkpoint()?;
+        }
+        Ok(Written { durable: true, ..written })
+    }
+
+    fn make_room_in_log(&mut self) -> Result<()> {
         if self.is_logging() && self.log.memory_bytes > self.options.fold_bytes {
             self.let_go()?;
         }
-        let Prepared { root, changes, codes, accounts, .. } = self.prepare(blocks)?;
+        Ok(())
+    }
+
+    fn apply_unchecked(&mut self, blocks: &[Block], owed: OwedStorage) -> Result<Written> {
+        let Prepared { root, changes, codes, accounts, .. } = self.prepare_with(blocks, owed)?;
         self.meta.root = root;
         let plan = Plan { touched: accounts, changes, ..Plan::default() };
         self.carry_out(&Proven::from_codes(codes), plan)

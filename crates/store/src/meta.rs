@@ -26,12 +26,22 @@ pub(crate) struct Meta {
     pub stored_bytes: u64,
     /// The last root declared, for as long as the disk can produce all of it.
     pub head: Option<TrustedHeader>,
+    /// What [`Store::base`](crate::Store::base) returns, when that is not `head`.
+    pub base: Option<TrustedHeader>,
 }
 
 impl Meta {
     pub(crate) fn empty(network: u64) -> Self {
         let gaps = Gaps::all();
-        Self { format: FORMAT, network, root: EMPTY_ROOT, gaps, stored_bytes: 0, head: None }
+        Self {
+            format: FORMAT,
+            network,
+            root: EMPTY_ROOT,
+            gaps,
+            stored_bytes: 0,
+            head: None,
+            base: None,
+        }
     }
 
     pub(crate) fn load(snapshot: &dyn Snapshot) -> Result<Option<Self>> {

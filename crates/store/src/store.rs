@@ -98,7 +98,7 @@ impl Store {
         let published = Published { held: VecDeque::new(), working: view.clone() };
         let reader = Reader { disk, published: Arc::new(RwLock::new(published)) };
         let mut store = Self { options, reader, view, meta, debts, log: Log::default() };
-        store.replay()?;
+        store.replay_log()?;
         if let Some(head) = store.head() {
             store.hold(head);
         }
@@ -106,7 +106,7 @@ impl Store {
     }
 
     /// Rebuilds the logged changes in memory, as one version.
-    fn replay(&mut self) -> Result<()> {
+    fn replay_log(&mut self) -> Result<()> {
         let mut changes = Changes::default();
         self.view.snapshot.for_each(Column::Log, |_, record| {
             self.log.records += 1;
@@ -145,6 +145,12 @@ impl Store {
         self.meta.head.clone().filter(|head| self.is_whole_at(head.root))
     }
 
+    /// The header after which blocks alone can make the store whole again: the last one declared,
+    /// committed or replayed. Unlike [`Self::head`], it outlasts a heal that was never finished.
+    pub fn base(&self) -> Option<TrustedHeader> {
+        self.meta.base.clone().or_else(|| self.meta.head.clone())
+    }
+
     /// Whether every node and code under `root` is stored.
     pub fn is_whole_at(&self, root: B256) -> bool {
         self.meta.root == root && self.debts.open.is_empty()
@@ -173,7 +179,7 @@ impl Store {
         if !self.is_logging() {
             self.reader.disk.checkpoint()?;
         }
-        self.meta.head = Some(header.clone());
+        (self.meta.head, self.meta.base) = (Some(header.clone()), None);
         self.meta.gaps = Gaps::default();
         self.reader.disk.write_durably(vec![self.meta.put()])?;
         self.hold(header);

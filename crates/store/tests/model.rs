@@ -77,6 +77,39 @@ fn ranges_and_blocks_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_
 }
 
 #[test]
+fn the_blocks_since_its_base_make_a_half_healed_store_whole_across_restarts() {
+    for seed in 0..12 {
+        let (mut world, dirs) = (World::new(seed), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        // With the smaller log, the heal makes the store give up the root that it holds.
+        let options = Options { fold_bytes: [4 << 10, 96 << 20][seed as usize % 2], ..options() };
+        let mut source = world.import(dirs[0].path(), options.clone());
+        let mut store = world.import(dirs[1].path(), options.clone());
+        let (mut base, mut missed) = (world.header(), Vec::new());
+        for _ in 0..8 {
+            let blocks = [world.block()];
+            source.commit(source.prepare(&blocks).unwrap(), world.header()).unwrap();
+            missed.push((blocks, world.header()));
+            let owed = store.debts().map(|(key, _)| *key);
+            let owed = owed.filter(|key| world.state.accounts.contains_key(key)).step_by(2);
+            for tree in Vec::from_iter(owed.map(Tree::Storage).chain([Tree::Accounts])) {
+                let span = world.span(tree);
+                store.write(&world.range(&source, tree, span, usize::MAX)).unwrap();
+            }
+        }
+        for (blocks, header) in missed {
+            drop(store);
+            store = Store::open(dirs[1].path(), options.clone()).unwrap();
+            assert_eq!(store.base(), Some(base));
+            store.replay(&blocks, header.clone()).unwrap();
+            world::assert_consistent(&store);
+            base = header;
+        }
+        store.declare(base).unwrap();
+        world.state.assert_read_by(&store.reader().latest().unwrap().1);
+    }
+}
+
+#[test]
 fn a_change_that_is_divided_among_subtrees_and_threads_gives_the_same_root() {
     let (mut world, dir) = (World::new(0), tempfile::tempdir().unwrap());
     let mut store = world.import(dir.path(), options());
