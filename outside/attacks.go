@@ -221,8 +221,8 @@ func (a *attacker) calls() {
 			a.expect("http", code == 403, "%s with %v gets 403: %d", path, header, code)
 		}
 	}
-	code, _ := a.fetch("/", []byte(balance+strings.Repeat(" ", 9<<20)))
-	a.expect("http", code != 200, "a request over 8 MiB is refused: %d", code)
+	code, _ := a.fetch("/", []byte(balance+strings.Repeat(" ", 17<<20)))
+	a.expect("http", code != 200, "a request over 17 MiB is refused: %d", code)
 }
 
 // unreadAnswers asks for the largest answers there are, from many addresses, and reads none.

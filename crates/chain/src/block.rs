@@ -8,6 +8,14 @@ use larkspur_trie::{EMPTY_CODE, Kind, Leaves, Malformed};
 
 use crate::rlp::put_list;
 
+/// The largest encoded block on any network, and so the largest code too. With its header it fits
+/// one devp2p message of 10 MiB. It holds about 100,000 changes, or 340 of Ethereum's largest codes.
+pub const MAX_BLOCK_BYTES: usize = 8 << 20;
+
+/// More codes than the accounts of the largest block could refer to. Without this limit, a block of
+/// tiny codes would take fifty times its size in memory.
+const MAX_CODES: usize = 1 << 17;
+
 /// What turns the state at one root into the state at the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Block {
@@ -52,18 +60,20 @@ impl Block {
         out.into()
     }
 
-    /// Decodes a block, and checks its order and form.
-    ///
-    /// A list of tiny codes takes much more memory than its encoding, so compare the bytes with a
-    /// trusted header's `block_hash` first.
+    /// Decodes a block, and checks its size, order and form.
     pub fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
+        require(input.len() <= MAX_BLOCK_BYTES)?;
         let mut fields = Header::decode_bytes(&mut input, true)?;
         let mut changes = Header::decode_bytes(&mut fields, true)?;
         let mut accounts = Vec::new();
         while !changes.is_empty() {
             accounts.push(AccountChange::decode(&mut changes)?);
         }
-        let codes = Vec::decode(&mut fields)?;
+        let (mut list, mut codes) = (Header::decode_bytes(&mut fields, true)?, Vec::new());
+        while !list.is_empty() {
+            require(codes.len() < MAX_CODES)?;
+            codes.push(Bytes::decode(&mut list)?);
+        }
         require(input.is_empty() && fields.is_empty())?;
         require(accounts.is_sorted_by(|a, b| a.key < b.key))?;
         Ok(Self { accounts, codes })

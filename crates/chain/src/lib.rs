@@ -9,7 +9,7 @@ mod network;
 pub mod rlp;
 mod trust;
 
-pub use block::{AccountChange, AccountState, Block};
+pub use block::{AccountChange, AccountState, Block, MAX_BLOCK_BYTES};
 pub use header::{Header, Signature, SignedHeader, address_of};
 pub use network::{EthChain, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;

@@ -1,7 +1,7 @@
 //! Blocks have one encoding, and only well-formed ones decode.
 
 use alloy_primitives::{B256, Bytes, U256};
-use larkspur_chain::{AccountChange, AccountState, Block};
+use larkspur_chain::{AccountChange, AccountState, Block, MAX_BLOCK_BYTES};
 use larkspur_trie::{EMPTY_CODE, Malformed};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
@@ -67,4 +67,14 @@ fn a_deleted_account_cannot_have_slots() {
 #[test]
 fn bytes_after_a_block_are_refused() {
     assert_eq!(Block::decode(&[&Block::default().encode()[..], &[0]].concat()), Err(Malformed));
+}
+
+#[test]
+fn a_block_decodes_up_to_the_largest_size_and_with_no_absurd_number_of_codes() {
+    let encoded = |codes| Block { accounts: Vec::new(), codes }.encode();
+    let largest = encoded(vec![vec![1; MAX_BLOCK_BYTES - 13].into()]);
+    assert_eq!(largest.len(), MAX_BLOCK_BYTES);
+    assert!(Block::decode(&largest).is_ok());
+    assert!(Block::decode(&encoded(vec![vec![1; MAX_BLOCK_BYTES - 12].into()])).is_err());
+    assert!(Block::decode(&encoded(vec![Bytes::from_static(&[1]); 200_000])).is_err());
 }

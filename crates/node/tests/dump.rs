@@ -100,8 +100,9 @@ fn a_wrong_file_is_refused_with_what_is_wrong() {
             "not the hash of its code",
         ),
         (account(&format!(r#", "codeHash": "{zero}""#)), "--nocode"),
+        (account(&format!(r#", "code": "0x{}""#, "60".repeat((8 << 20) + 1))), "over 8 MiB"),
     ] {
         let error = root_of(&text).unwrap_err().to_string();
-        assert!(error.contains(complaint), "{text}: {error}");
+        assert!(error.contains(complaint), "{text:.200}: {error}");
     }
 }

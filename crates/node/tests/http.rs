@@ -263,7 +263,7 @@ fn requests_and_batches_are_bounded() {
     let batch = |calls| json!(vec![call("eth_getBalance", json!([USER])); calls]).to_string();
     assert_eq!(node.post(&batch(1_000))[999]["result"], "0x66");
     assert_eq!(node.post(&batch(1_001))["error"]["code"], -32010);
-    assert_eq!(node.send(&format!("{POST}\ncontent-length: 9000000"), "").0, 413);
+    assert_eq!(node.send(&format!("{POST}\ncontent-length: {}", (17 << 20) + 1), "").0, 413);
 }
 
 /// Nothing at all, half a head, and half a body.

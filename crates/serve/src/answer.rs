@@ -56,6 +56,9 @@ fn codes(reader: &Reader, hashes: &[B256], mut budget: Budget) -> Result<Respons
         let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { reader.code(hash)? };
         budget.looked_up();
         if let Some(code) = code {
+            if !budget.has_room_for(code.len()) {
+                break;
+            }
             budget.add(code.len());
             codes.push(code);
         }

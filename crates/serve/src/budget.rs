@@ -5,6 +5,7 @@
 
 use std::time::Instant;
 
+use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::{Request, Response};
 
 /// The most that a request's soft limit counts for. It is what other snap/1 servers allow.
@@ -47,6 +48,12 @@ impl Budget {
     #[inline]
     pub(crate) fn add(&mut self, bytes: usize) {
         self.bytes += bytes;
+    }
+
+    /// Whether the answer would still fit one message with an item of `bytes`. The largest code
+    /// fits only by itself.
+    pub(crate) fn has_room_for(&self, bytes: usize) -> bool {
+        self.bytes + bytes <= MAX_BLOCK_BYTES
     }
 
     /// Counts a lookup that has been made.

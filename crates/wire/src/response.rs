@@ -5,8 +5,8 @@
 
 use alloy_primitives::Bytes;
 use alloy_rlp::Encodable;
-use larkspur_chain::SignedHeader;
 use larkspur_chain::rlp::{put_list, put_string};
+use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader};
 use larkspur_trie::{Kind, Leaves};
 
 use crate::leaves::{put_pairs, put_run, read_accounts, read_pairs, read_slots, runs};
@@ -22,6 +22,9 @@ const LEAF_OVERHEAD: usize = 5;
 
 /// Room for a message's id and outer headers, and for those of one item in a list.
 const HEADER_ROOM: usize = 32;
+
+/// The most that the soft limit of a request for blocks counts for, as for the requests of snap/1.
+const MAX_SOFT_BYTES: u64 = 2 << 20;
 
 /// An answer. One with nothing in it is a refusal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -79,6 +82,24 @@ impl Response {
             Request::GetTrieNodes { .. } => Self::TrieNodes(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
         }
+    }
+
+    /// The answer to a request for `count` blocks in about `bytes`, given the consecutive blocks
+    /// that the server has from the first one wanted. It always fits one message.
+    pub fn blocks(
+        available: impl Iterator<Item = (SignedHeader, Bytes)>,
+        count: u32,
+        bytes: u64,
+    ) -> Self {
+        let (mut blocks, mut taken) = (Vec::new(), 0);
+        for (header, block) in available.take(MAX_ITEMS.min(count as usize)) {
+            if taken as u64 > bytes.min(MAX_SOFT_BYTES) || taken + block.len() > MAX_BLOCK_BYTES {
+                break;
+            }
+            taken += header.length() + block.len();
+            blocks.push((header, block));
+        }
+        Self::Blocks(blocks)
     }
 
     /// Whether it has nothing in it.

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{B256, Bytes, hex};
 use larkspur_chain::rlp::put_list;
-use larkspur_chain::{Header, SignedHeader};
+use larkspur_chain::{Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Signature, SignedHeader};
 use larkspur_trie::{Account, Leaves, Path, Span, Tree};
 use larkspur_wire::Protocol::{Lark, Snap};
 use larkspur_wire::{
@@ -170,5 +170,18 @@ fn inline_storage_must_add_up() {
         [&[], &[0], &[0, 1], &[0, 3], &[2, 2], &[0, 0, 0, 2], &[0, u32::MAX], &[0, 1, u32::MAX, 1]];
     for numbers in wrong {
         assert!(!decodes(numbers), "{numbers:?}");
+    }
+}
+
+#[test]
+fn the_largest_block_is_sent_by_itself_and_fits_a_message_with_the_largest_header() {
+    let signed = SignedHeader::sign(Header::default(), &[]);
+    let signed = SignedHeader { signatures: vec![Signature::ZERO; MAX_VALIDATORS], ..signed };
+    let blocks = [(2 << 20) - (32 << 10), MAX_BLOCK_BYTES, 1];
+    let blocks = blocks.map(|bytes| (signed.clone(), vec![1; bytes].into()));
+    for first in 0..3 {
+        let answer = Response::blocks(blocks[first..].iter().cloned(), u32::MAX, u64::MAX);
+        assert!(answer == Response::Blocks(blocks[first..=first].to_vec()));
+        assert!(Response::decode(&answer.encode(u64::MAX, Encoding::Packed)) == Ok(answer));
     }
 }

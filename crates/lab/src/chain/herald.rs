@@ -14,8 +14,8 @@ use crate::scenario;
 /// How often the audience is looked at: soon enough after a kill that no root is late.
 const TICK: Duration = Duration::from_millis(100);
 
-/// An answer ends with the block that passes this, and a peer with this much unread gets no more.
-const MAX_ANSWER_BYTES: u64 = 2 << 20;
+/// A peer with this much unread gets no more answers.
+const MAX_UNSENT_BYTES: u64 = 2 << 20;
 
 /// What the herald hears of.
 pub(super) enum News {
@@ -137,25 +137,19 @@ impl Herald {
             return Some(*blocks?.end());
         }
         let (id, encoding, request) = Request::decode(raw).ok()?;
-        if self.network.unsent(peer) > MAX_ANSWER_BYTES {
+        if self.network.unsent(peer) > MAX_UNSENT_BYTES {
             return None;
         }
         let Request::GetBlocks { first, count, bytes } = request else {
             self.network.send(peer, Response::refusal(&request).encode(id, encoding));
             return None;
         };
-        let (mut blocks, mut sent) = (Vec::new(), 0);
         let wanted = self.recent.iter().skip_while(|(header, _)| header.number != first);
-        for (header, block) in wanted.take(count as usize) {
-            blocks.push((header.signed().clone(), block.clone()));
-            sent += block.len() as u64;
-            if sent >= bytes.min(MAX_ANSWER_BYTES) {
-                break;
-            }
-        }
-        let newest = blocks.last().map(|(signed, _)| signed.header.number);
-        self.network.send(peer, Response::Blocks(blocks).encode(id, encoding));
-        newest
+        let wanted = wanted.map(|(header, block)| (header.signed().clone(), block.clone()));
+        let answer = Response::blocks(wanted, count, bytes);
+        self.network.send(peer, answer.encode(id, encoding));
+        let Response::Blocks(blocks) = answer else { return None };
+        blocks.last().map(|(signed, _)| signed.header.number)
     }
 }
 

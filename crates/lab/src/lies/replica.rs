@@ -10,9 +10,6 @@ use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use super::forger;
 
-/// The most blocks' bytes in one reply, as on an honest node.
-const MAX_BLOCK_BYTES: u64 = 2 << 20;
-
 /// A whole state and its recent history, which answers as an honest node would.
 pub struct Replica {
     store: Store,
@@ -87,13 +84,8 @@ impl Replica {
             let answer = larkspur_serve::answer(&self.reader, request, encoding);
             return answer.unwrap_or_else(|_| Response::refusal(request));
         };
-        let mut room = Some(bytes.min(MAX_BLOCK_BYTES));
         let wanted = self.recent.iter().skip_while(|(signed, _)| signed.header.number != first);
-        let fitting = wanted.take(count as usize).map_while(|block| {
-            room = room?.checked_sub(block.1.len() as u64);
-            Some(block.clone())
-        });
-        Response::Blocks(fitting.collect())
+        Response::blocks(wanted.cloned(), count, bytes)
     }
 
     /// The honest account of what it has.

@@ -8,7 +8,7 @@ use std::fmt;
 use std::io::{BufReader, Read};
 
 use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
-use larkspur_chain::AccountState;
+use larkspur_chain::{AccountState, MAX_BLOCK_BYTES};
 use larkspur_trie::EMPTY_CODE;
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
@@ -173,6 +173,9 @@ impl Draft {
             agreed(self.code_hash, (!self.code.is_empty()).then(|| keccak256(&self.code)))
                 .ok_or("an account's `codeHash` is not the hash of its code")?
                 .unwrap_or(EMPTY_CODE);
+        if self.code.len() > MAX_BLOCK_BYTES {
+            return Err("an account's code is over 8 MiB, which no node could send to another");
+        }
         let balance = self.balance.ok_or("an account has no `balance`")?;
         let state = AccountState { nonce: self.nonce.to(), balance, code_hash };
         Ok(Item::Account(key, state, self.code))

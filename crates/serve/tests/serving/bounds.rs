@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::{B256, keccak256};
+use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_serve::{answer_within, cost};
 use larkspur_trie::{Path, Span, Tree};
 use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
@@ -60,5 +61,16 @@ fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
             |time| answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();
         let (hurried, whole) = (within(Duration::ZERO), within(Duration::MAX));
         assert!(!hurried.is_refusal() && hurried.bytes() < whole.bytes(), "{request:?}");
+    }
+}
+
+#[test]
+fn the_largest_code_is_sent_by_itself_so_that_it_fits_a_message() {
+    let (mut world, codes) = (World::new(&[1]), [vec![1; 2 << 20], vec![2; MAX_BLOCK_BYTES]]);
+    world.deploy(codes.iter().map(|code| code.clone().into()).collect());
+    for first in 0..2 {
+        let hashes = codes[first..].iter().map(keccak256).collect();
+        let sent = world.nodes_or_codes(&Request::GetByteCodes { hashes, bytes: ROOMY });
+        assert!(sent == codes[first..=first]);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use alloy_primitives::{B256, U256, keccak256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_serve::answer;
 use larkspur_store::{Options, Reader, Store};
@@ -68,6 +68,19 @@ impl World {
         let block = Block { accounts: self.keys.iter().map(change).collect(), codes: Vec::new() };
         let prepared = self.store.prepare(&[block]).unwrap();
         let header = header(number, parent.hash(), prepared.root());
+        self.store.commit(prepared, header).unwrap();
+    }
+
+    /// Applies a block that brings `codes`.
+    pub(crate) fn deploy(&mut self, codes: Vec<Bytes>) {
+        let parent = self.store.head().unwrap();
+        let account = |code| {
+            let state = AccountState { nonce: 1, balance: U256::ONE, code_hash: keccak256(code) };
+            AccountChange { key: state.code_hash, state: Some(state), ..AccountChange::default() }
+        };
+        let block = Block { accounts: codes.iter().map(account).collect(), codes };
+        let prepared = self.store.prepare(&[block]).unwrap();
+        let header = header(parent.number + 1, parent.hash(), prepared.root());
         self.store.commit(prepared, header).unwrap();
     }
 

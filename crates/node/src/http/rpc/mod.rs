@@ -16,6 +16,7 @@ use axum::routing::{MethodRouter, post};
 use jsonrpsee::RpcModule;
 use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, stop_channel};
 use jsonrpsee::types::ErrorObjectOwned;
+use larkspur_chain::MAX_BLOCK_BYTES;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 
@@ -23,8 +24,8 @@ use self::error::Error;
 use self::params::Params;
 use super::Site;
 
-/// Room for a block of 4 MiB in hex, which is twenty times a busy one.
-pub(super) const MAX_REQUEST_BYTES: u32 = 8 << 20;
+/// Room for the largest block in hex, and a mebibyte for its header and the call around them.
+pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20);
 
 /// Room for the largest `eth_getProof`: a thousand proofs, ten nodes deep, in hex.
 const MAX_RESPONSE_BYTES: u32 = 16 << 20;
