@@ -1,7 +1,9 @@
 //! Inputs with enough structure to get past the first length check. `make fuzz` runs the fuzzers.
 
+use alloy_primitives::{B256, U256};
 use arbitrary::Arbitrary;
 use larkspur_chain::rlp::put_list;
+use larkspur_trie::{Account, Kind};
 
 /// RLP whose lengths add up, unless it has [`Item::Loose`] bytes in it.
 #[derive(Arbitrary, Debug)]
@@ -74,4 +76,39 @@ pub fn edited(bytes: &[u8], edits: &[Edit]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     edits.iter().for_each(|edit| edit.apply(&mut bytes));
     bytes
+}
+
+/// A key that follows one stem up to some byte. Two of them share a long prefix.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Key {
+    stem: u8,
+    depth: u8,
+    turn: u8,
+}
+
+/// A well-formed value of either kind.
+#[derive(Arbitrary, Clone, Copy, Debug)]
+pub struct Value {
+    pub byte: u8,
+    pub len: u8,
+}
+
+impl Key {
+    pub fn full(self) -> B256 {
+        let mut key = B256::repeat_byte([0x00, 0x5a, 0xff][usize::from(self.stem % 3)]);
+        key[usize::from(self.depth % 32)] ^= self.turn;
+        key
+    }
+}
+
+impl Value {
+    pub fn full(self, kind: Kind) -> Vec<u8> {
+        let bytes = vec![self.byte.max(1); usize::from(self.len % 32) + 1];
+        match kind {
+            Kind::Slot => bytes,
+            Kind::Account => {
+                Account { balance: U256::from_be_slice(&bytes), ..Account::default() }.slim()
+            }
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Error, Reader, View};
-use larkspur_trie::{EMPTY_CODE, Path, Tree};
+use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
 use larkspur_wire::{Encoding, Request, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
@@ -45,6 +45,9 @@ fn answer_on(
             ranges::storage(&view, accounts, *span, budget)
         }
         (Request::GetTrieNodes { paths, .. }, Some(view)) => nodes(&view, paths, budget),
+        (Request::GetTrieDiffs { salt, sketches, .. }, Some(view)) => {
+            diffs(&view, *salt, sketches, budget)
+        }
         (Request::GetByteCodes { hashes, .. }, _) => codes(reader, hashes, budget),
         _ => Ok(Response::refusal(request)),
     }
@@ -97,4 +100,32 @@ fn nodes(
         }
     }
     Ok(Response::TrieNodes(nodes))
+}
+
+fn diffs(
+    view: &View,
+    salt: u8,
+    sketches: &[(Tree, Bytes)],
+    mut budget: Budget,
+) -> Result<Response, Error> {
+    let mut cursor = view.cursor();
+    let mut diffs = Vec::new();
+    for (tree, sketch) in sketches.iter().take(MAX_BLOBS) {
+        let mut encoded = Vec::new();
+        if let Ok(theirs) = Fingerprints::decode(sketch) {
+            let may_read = |leaf_bytes| {
+                budget.looked_up();
+                !budget.is_spent_after(leaf_bytes)
+            };
+            let diff = theirs.answer(&mut cursor, *tree, salt, may_read)?;
+            encoded = diff.encode(tree.kind(), theirs.path());
+        }
+        budget.looked_up();
+        budget.add(encoded.len());
+        diffs.push(encoded.into());
+        if budget.is_spent() {
+            break;
+        }
+    }
+    Ok(Response::TrieDiffs(diffs))
 }

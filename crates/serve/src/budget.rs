@@ -15,7 +15,7 @@ const MAX_BYTES: u64 = 2 << 20;
 /// times as long as a range of `MAX_BYTES`.
 const MAX_LOOKUPS: usize = 4096;
 
-/// The most codes or nodes that one answer looks for. Other snap/1 servers stop at the same number.
+/// The most codes, nodes or diffs that one answer looks for. Other snap/1 servers stop there too.
 pub(crate) const MAX_BLOBS: usize = 1024;
 
 /// What a lookup costs in bytes served. It reads about a page, however little it yields.
@@ -23,6 +23,11 @@ const LOOKUP_COST: usize = 4096;
 
 /// What a node costs in lookups. Most are not stored, and are hashed again from a page's leaves.
 const NODE_LOOKUPS: usize = 3;
+
+/// Below its top node, a diff makes a lookup only for a node that it opens, which takes at least
+/// this many bytes of the sketch or adds an entry, and for an entry, which is at least a hash long.
+const SKETCH_BYTES_PER_LOOKUP: usize = 4;
+const DIFF_BYTES_PER_LOOKUP: usize = 32;
 
 /// The message itself and the two edges of a proof count as a lookup each.
 const MESSAGE_LOOKUPS: usize = 3;
@@ -67,7 +72,13 @@ impl Budget {
     /// servers, the item that passes the limit is the last.
     #[inline]
     pub(crate) fn is_spent(&self) -> bool {
-        self.bytes > self.limit || self.tired
+        self.is_spent_after(0)
+    }
+
+    /// Whether it would have to end after `bytes` more.
+    #[inline]
+    pub(crate) fn is_spent_after(&self, bytes: usize) -> bool {
+        self.bytes + bytes > self.limit || self.tired
     }
 
     /// Whether even a tree that has been begun must be cut. One that ends within a tenth more is
@@ -83,6 +94,11 @@ pub fn cost(request: &Request, response: &Response) -> u64 {
     let lookups = match (request, response) {
         (Request::GetByteCodes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
         (_, Response::TrieNodes(nodes)) => nodes.len() * NODE_LOOKUPS,
+        (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) => {
+            let asked: usize = sketches.iter().zip(diffs).map(|((_, it), _)| it.len()).sum();
+            let below = asked / SKETCH_BYTES_PER_LOOKUP + response.bytes() / DIFF_BYTES_PER_LOOKUP;
+            diffs.len() * NODE_LOOKUPS + below.min(MAX_LOOKUPS)
+        }
         (_, Response::StorageRanges { counts, .. }) => counts.len(),
         _ => 0,
     };

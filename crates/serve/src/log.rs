@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use alloy_primitives::{B256, Bytes, keccak256};
-use larkspur_trie::{Leaves, Path, Span, Tree};
+use larkspur_trie::{Fingerprints, Leaves, Path, Span, Tree};
 use larkspur_wire::{Request, Response};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -48,6 +48,8 @@ pub enum Subject {
     Codes,
     /// Trie nodes.
     Nodes,
+    /// Diffs of subtrees.
+    Diffs,
 }
 
 /// A part of an answer. `account` names a storage tree, and is `None` for the tree of accounts.
@@ -79,13 +81,13 @@ pub enum Piece {
         /// Its size.
         bytes: u64,
     },
-    /// One trie node.
+    /// One trie node, or one diff of the subtree under it.
     Node {
         /// Its tree.
         account: Option<B256>,
         /// Its path, hex-prefix encoded.
         path: Bytes,
-        /// Its hash.
+        /// The hash of what was sent.
         hash: B256,
         /// Its size.
         bytes: u64,
@@ -138,7 +140,13 @@ impl Entry {
                 (Subject::Codes, codes.iter().map(piece).collect())
             }
             (Request::GetTrieNodes { paths, .. }, Response::TrieNodes(nodes)) => {
-                (Subject::Nodes, paths.iter().zip(nodes).filter_map(node).collect())
+                (Subject::Nodes, paths.iter().copied().zip(nodes).filter_map(node).collect())
+            }
+            (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) => {
+                let place = |(tree, sketch): &(Tree, Bytes)| {
+                    Some((*tree, Fingerprints::decode(sketch).ok()?.path()))
+                };
+                (Subject::Diffs, sketches.iter().map(place).zip(diffs).filter_map(node).collect())
             }
             _ => return None,
         };
@@ -180,7 +188,7 @@ fn trees(
     accounts.iter().zip(counts).enumerate().map(piece).collect()
 }
 
-fn node((place, node): (&Option<(Tree, Path)>, &Bytes)) -> Option<Piece> {
+fn node((place, node): (Option<(Tree, Path)>, &Bytes)) -> Option<Piece> {
     let (tree, path) = place.filter(|_| !node.is_empty())?;
     let account = match tree {
         Tree::Accounts => None,

@@ -39,6 +39,7 @@ mod meta;
 mod nodes;
 mod pages;
 mod plan;
+mod read_trie;
 mod reader;
 mod recent;
 mod rehash;

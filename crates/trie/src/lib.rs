@@ -9,6 +9,7 @@
 
 mod account;
 mod branch;
+mod diff;
 mod hasher;
 mod keccak;
 mod leaves;
@@ -20,6 +21,7 @@ mod proven;
 
 pub use account::{Account, EMPTY_CODE, EMPTY_ROOT};
 pub use branch::{Branch, SMALL_SUBTREE, Subtree};
+pub use diff::{Diff, Entry, Fingerprints, ReadTrie, Sketch};
 pub use hasher::{Hashed, Hasher, Parts, root};
 pub use keccak::keccak_all;
 pub use leaves::{Kind, Leaves, Tree};
@@ -28,5 +30,6 @@ pub use packed::{Malformed, Packer, Unpacker};
 pub use path::{Path, Span, precedes};
 pub use proof::{Forgery, verify_key};
 pub use proven::{
-    HealedSpan, Proven, ProvenNode, ProvenRange, verify_accounts, verify_range, verify_storage,
+    HealedSpan, NodeSet, Proven, ProvenDiff, ProvenNode, ProvenRange, Target, verify_accounts,
+    verify_range, verify_storage,
 };

@@ -24,10 +24,10 @@ impl Protocol {
     /// How many message codes snap/1 has.
     pub const SNAP_MESSAGES: u8 = 8;
     /// How many message codes lark/1 has.
-    pub const LARK_MESSAGES: u8 = 9;
+    pub const LARK_MESSAGES: u8 = 11;
 }
 
-/// How ranges travel. Code and nodes always go by snap/1, and blocks by lark/1.
+/// How ranges travel. Code and nodes always go by snap/1, and diffs and blocks by lark/1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Encoding {
     /// snap/1.
@@ -70,6 +70,7 @@ pub(crate) enum Subject {
     Storage(Encoding),
     Codes,
     Nodes,
+    Diffs,
     Blocks,
 }
 
@@ -106,6 +107,8 @@ const LARK: [Code; Protocol::LARK_MESSAGES as usize] = [
     Code::Response(Subject::Accounts(Encoding::Packed)),
     Code::Request(Subject::Storage(Encoding::Packed)),
     Code::Response(Subject::Storage(Encoding::Packed)),
+    Code::Request(Subject::Diffs),
+    Code::Response(Subject::Diffs),
 ];
 
 impl Raw {

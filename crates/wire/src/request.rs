@@ -1,6 +1,6 @@
 //! What one node asks of another.
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Encodable;
 use larkspur_chain::rlp::put_list;
 use larkspur_trie::{Path, Span, Tree};
@@ -10,7 +10,7 @@ use crate::reader::Reader;
 use crate::{Encoding, Malformed, Raw};
 
 /// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
-/// nodes or blocks in a reply. This many trees of one slot fill a reply of the usual size.
+/// nodes, diffs or blocks in a reply. This many trees of one slot fill a reply of the usual size.
 ///
 /// Any answer may stop early, so a longer request is cut, not refused.
 pub const MAX_ITEMS: usize = 16_384;
@@ -55,6 +55,17 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// How subtrees differ from the asker's.
+    GetTrieDiffs {
+        /// The state to read.
+        root: B256,
+        /// Which byte of a hash is its fingerprint.
+        salt: u8,
+        /// The tree of each subtree, and its encoded [`Fingerprints`](larkspur_trie::Fingerprints).
+        sketches: Vec<(Tree, Bytes)>,
+        /// The soft limit.
+        bytes: u64,
+    },
     /// Consecutive blocks with their headers.
     GetBlocks {
         /// The number of the first.
@@ -72,7 +83,8 @@ impl Request {
         match self {
             Self::GetAccountRange { root, .. }
             | Self::GetStorageRanges { root, .. }
-            | Self::GetTrieNodes { root, .. } => Some(*root),
+            | Self::GetTrieNodes { root, .. }
+            | Self::GetTrieDiffs { root, .. } => Some(*root),
             Self::GetByteCodes { .. } | Self::GetBlocks { .. } => None,
         }
     }
@@ -83,6 +95,7 @@ impl Request {
         | Self::GetStorageRanges { bytes, .. }
         | Self::GetByteCodes { bytes, .. }
         | Self::GetTrieNodes { bytes, .. }
+        | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }) = self;
         *bytes
     }
@@ -93,6 +106,7 @@ impl Request {
         | Self::GetStorageRanges { bytes, .. }
         | Self::GetByteCodes { bytes, .. }
         | Self::GetTrieNodes { bytes, .. }
+        | Self::GetTrieDiffs { bytes, .. }
         | Self::GetBlocks { bytes, .. }) = self;
         *bytes = most.min(*bytes);
     }
@@ -104,6 +118,7 @@ impl Request {
             Self::GetStorageRanges { .. } => Subject::Storage(encoding),
             Self::GetByteCodes { .. } => Subject::Codes,
             Self::GetTrieNodes { .. } => Subject::Nodes,
+            Self::GetTrieDiffs { .. } => Subject::Diffs,
             Self::GetBlocks { .. } => Subject::Blocks,
         };
         Raw::build(Code::Request(subject), 0, |out| {
@@ -121,6 +136,10 @@ impl Request {
                 }
                 Self::GetByteCodes { hashes, .. } => hashes.encode(out),
                 Self::GetTrieNodes { paths, .. } => put_list(out, |out| put_path_sets(paths, out)),
+                Self::GetTrieDiffs { salt, sketches, .. } => {
+                    salt.encode(out);
+                    put_list(out, |out| put_sketch_sets(sketches, out));
+                }
                 Self::GetBlocks { first, count, .. } => {
                     first.encode(out);
                     count.encode(out);
@@ -159,6 +178,12 @@ impl Request {
                 paths: path_sets(fields.list()?)?,
                 bytes: fields.item()?,
             },
+            Subject::Diffs => Self::GetTrieDiffs {
+                root: fields.item()?,
+                salt: fields.item()?,
+                sketches: sketch_sets(fields.list()?, &raw.payload)?,
+                bytes: fields.item()?,
+            },
             Subject::Blocks => Self::GetBlocks {
                 first: fields.item()?,
                 count: fields.item()?,
@@ -168,7 +193,7 @@ impl Request {
         let encoding = match subject {
             Subject::Accounts(encoding) | Subject::Storage(encoding) => encoding,
             Subject::Codes | Subject::Nodes => Encoding::Snap,
-            Subject::Blocks => Encoding::Packed,
+            Subject::Diffs | Subject::Blocks => Encoding::Packed,
         };
         fields.finish((id, encoding, request))
     }
@@ -234,4 +259,28 @@ fn place(tree: Tree, compact: &[u8]) -> Option<(Tree, Path)> {
     // A path flagged as a leaf's names a value, not a node.
     let (path, leaf) = Path::ROOT.join_compact(compact).ok()?;
     (!leaf).then_some((tree, path))
+}
+
+/// A set is the key of an account, which is empty for the account tree, and sketches of that tree.
+fn put_sketch_sets(sketches: &[(Tree, Bytes)], out: &mut Vec<u8>) {
+    for set in sketches.chunk_by(|a, b| a.0 == b.0) {
+        put_list(out, |out| {
+            set[0].0.account().as_ref().map_or(&[][..], B256::as_slice).encode(out);
+            set.iter().for_each(|(_, sketch)| sketch.encode(out));
+        });
+    }
+}
+
+fn sketch_sets(mut sets: Reader, payload: &Bytes) -> Result<Vec<(Tree, Bytes)>, Malformed> {
+    let mut sketches = Vec::new();
+    while !sets.is_empty() && sketches.len() < MAX_ITEMS {
+        let mut set = sets.list()?;
+        let tree = match set.string()? {
+            [] => Tree::Accounts,
+            key => Tree::Storage(B256::try_from(key).map_err(|_| Malformed)?),
+        };
+        let sketch = |set: &mut Reader| Ok((tree, payload.slice_ref(set.string()?)));
+        sketches.extend(set.take(MAX_ITEMS - sketches.len(), sketch)?);
+    }
+    Ok(sketches)
 }

@@ -53,6 +53,9 @@ pub enum Response {
     ByteCodes(Vec<Bytes>),
     /// Trie nodes in the order asked for. An empty one says that its path leads to no node.
     TrieNodes(Vec<Bytes>),
+    /// One encoded [`Diff`](larkspur_trie::Diff) for each sketch, in the order asked for. An empty
+    /// one says that the sketch is malformed, or that its path leads to no node.
+    TrieDiffs(Vec<Bytes>),
     /// Consecutive headers, each with its encoded block.
     Blocks(Vec<(SignedHeader, Bytes)>),
 }
@@ -80,6 +83,7 @@ impl Response {
             }
             Request::GetByteCodes { .. } => Self::ByteCodes(Vec::new()),
             Request::GetTrieNodes { .. } => Self::TrieNodes(Vec::new()),
+            Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
         }
     }
@@ -107,7 +111,9 @@ impl Response {
         match self {
             Self::AccountRange { accounts, proof, .. } => accounts.is_empty() && proof.is_empty(),
             Self::StorageRanges { counts, proof, .. } => counts.is_empty() && proof.is_empty(),
-            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) => blobs.is_empty(),
+            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) | Self::TrieDiffs(blobs) => {
+                blobs.is_empty()
+            }
             Self::Blocks(blocks) => blocks.is_empty(),
         }
     }
@@ -120,7 +126,7 @@ impl Response {
                 accounts.bytes() + slots.bytes() + sum(proof)
             }
             Self::StorageRanges { slots, proof, .. } => slots.bytes() + sum(proof),
-            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) => sum(blobs),
+            Self::ByteCodes(blobs) | Self::TrieNodes(blobs) | Self::TrieDiffs(blobs) => sum(blobs),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
             }
@@ -138,6 +144,7 @@ impl Response {
             }
             Self::ByteCodes(codes) => (Subject::Codes, 0, codes.len()),
             Self::TrieNodes(nodes) => (Subject::Nodes, 0, nodes.len()),
+            Self::TrieDiffs(diffs) => (Subject::Diffs, 0, diffs.len()),
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
@@ -152,7 +159,9 @@ impl Response {
                     put_storage(encoding, slots, counts, out);
                     proof.encode(out);
                 }
-                Self::ByteCodes(blobs) | Self::TrieNodes(blobs) => blobs.encode(out),
+                Self::ByteCodes(blobs) | Self::TrieNodes(blobs) | Self::TrieDiffs(blobs) => {
+                    blobs.encode(out)
+                }
                 Self::Blocks(blocks) => put_blocks(blocks, out),
             }
         })
@@ -180,6 +189,7 @@ impl Response {
             }
             Subject::Codes => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Blocks => Self::Blocks(fields.list()?.all(MAX_ITEMS, |blocks| {
                 let mut pair = blocks.list()?;
                 let block = (pair.item()?, blob(&mut pair)?);

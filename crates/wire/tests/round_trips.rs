@@ -50,12 +50,17 @@ fn requests() -> impl Strategy<Value = Request> {
     let storage = (0..2u8).prop_map(|byte| Tree::Storage(B256::repeat_byte(byte)));
     let path = (keys(), 0..=64usize).prop_map(|(key, len)| Path::new(&key, len));
     let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
-    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..5).prop_map(
+    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..6).prop_map(
         |(root, span, hashes, paths, bytes, kind)| match kind {
             0 => Request::GetAccountRange { root, span, bytes },
             1 => Request::GetStorageRanges { root, accounts: hashes, span, bytes },
             2 => Request::GetByteCodes { hashes, bytes },
             3 => Request::GetTrieNodes { root, paths, bytes },
+            4 => {
+                let sketch = |(tree, path): (Tree, Path)| (tree, path.to_compact().into());
+                let sketches = paths.into_iter().flatten().map(sketch).collect();
+                Request::GetTrieDiffs { root, salt: bytes as u8, sketches, bytes }
+            }
             _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
         },
     )
@@ -84,7 +89,7 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
         .prop_map(|(headers, blocks)| Response::Blocks(headers.into_iter().zip(blocks).collect()));
     let (codes, nodes) =
         (blobs().prop_map(Response::ByteCodes), blobs().prop_map(Response::TrieNodes));
-    prop_oneof![accounts, storage, codes, nodes, blocks]
+    prop_oneof![accounts, storage, codes, nodes, blobs().prop_map(Response::TrieDiffs), blocks]
 }
 
 fn gossip() -> impl Strategy<Value = Gossip> {

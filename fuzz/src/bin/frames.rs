@@ -8,7 +8,7 @@
 use arbitrary::Arbitrary;
 use larkspur_chain::SecretKey;
 use larkspur_fuzz::{Edit, Item, edited};
-use larkspur_net::rlpx::{Frame, Framing, DisconnectReason, Hello, Initiator, Layout, accept};
+use larkspur_net::rlpx::{DisconnectReason, Frame, Framing, Hello, Initiator, Layout, accept};
 use larkspur_wire::{MAX_MESSAGE_BYTES, Protocol, eth};
 
 #[derive(Arbitrary, Debug)]

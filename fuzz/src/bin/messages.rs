@@ -5,7 +5,7 @@
 
 use alloy_primitives::B256;
 use larkspur_fuzz::Item;
-use larkspur_trie::{Span, verify_accounts, verify_storage};
+use larkspur_trie::{Diff, Path, Sketch, Span, Target, Tree, verify_accounts, verify_storage};
 use larkspur_wire::{Class, Encoding, Gossip, Protocol, Raw, Request, Response};
 
 libfuzzer_sys::fuzz_target!(|payload: Item| {
@@ -48,6 +48,13 @@ fn assert_proves_nothing(response: Response) {
             let trees = [1, 2, 3].map(|account| (B256::repeat_byte(account), ROOT));
             if let Ok((proven, _)) = verify_storage(&trees, Span::ALL, slots, &counts, &proof) {
                 assert!(proven.ranges().is_empty());
+            }
+        }
+        Response::TrieDiffs(diffs) => {
+            let (tree, path, local) = (Tree::Accounts, Path::ROOT, Sketch::default());
+            let target = Target { tree, path, node: ROOT.into(), local };
+            for diff in diffs.iter().filter_map(|it| Diff::decode(tree.kind(), path, it).ok()) {
+                assert!(target.verify_diff(&diff).is_err());
             }
         }
         Response::ByteCodes(_) | Response::TrieNodes(_) | Response::Blocks(_) => {}

@@ -6,11 +6,12 @@
 #![no_main]
 
 #[path = "../../../crates/trie/tests/verifier/oracle.rs"]
+#[allow(dead_code, reason = "each fuzzer uses a part of it")]
 mod oracle;
 
-use alloy_primitives::{B256, U256, keccak256};
+use alloy_primitives::{B256, keccak256};
 use arbitrary::Arbitrary;
-use larkspur_fuzz::{Edit, Item, edited};
+use larkspur_fuzz::{Edit, Item, Key, Value, edited};
 use larkspur_trie::{
     Account, Kind, Leaves, Node, Path, Span, Tree, verify_accounts, verify_key, verify_storage,
 };
@@ -27,20 +28,6 @@ struct Input {
     most: u16,
     lies: Vec<Lie>,
     leaves: Vec<(Key, Value)>,
-}
-
-/// A key that follows one stem up to some byte. Two of them share a long prefix.
-#[derive(Arbitrary, Clone, Copy, Debug)]
-struct Key {
-    stem: u8,
-    depth: u8,
-    turn: u8,
-}
-
-#[derive(Arbitrary, Clone, Copy, Debug)]
-struct Value {
-    byte: u8,
-    len: u8,
 }
 
 #[derive(Arbitrary, Debug)]
@@ -86,26 +73,6 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         check_inline(&oracle, &reply);
     }
 });
-
-impl Key {
-    fn full(self) -> B256 {
-        let mut key = B256::repeat_byte([0x00, 0x5a, 0xff][usize::from(self.stem % 3)]);
-        key[usize::from(self.depth % 32)] ^= self.turn;
-        key
-    }
-}
-
-impl Value {
-    fn full(self, kind: Kind) -> Vec<u8> {
-        let bytes = vec![self.byte.max(1); usize::from(self.len % 32) + 1];
-        match kind {
-            Kind::Slot => bytes,
-            Kind::Account => {
-                Account { balance: U256::from_be_slice(&bytes), ..Account::default() }.slim()
-            }
-        }
-    }
-}
 
 impl Lie {
     fn tell(&self, oracle: &Oracle, reply: &mut Reply) {

@@ -9,11 +9,12 @@ use rand::seq::{IndexedMutRandom, IteratorRandom};
 use super::draft::{Draft, place};
 use super::{Deed, Dice};
 
-/// Alters a value, key, proof node, trie node, code or block, if the answer has any.
+/// Alters a value, key, proof node, trie node, diff, code or block, if the answer has any.
 pub(super) fn alter(mut response: Response, dice: &mut Dice) -> Option<(Deed, Response)> {
     let deed = match &mut response {
         Response::ByteCodes(codes) => flip_any(codes, dice).map(|()| "altered codes")?,
         Response::TrieNodes(nodes) => flip_any(nodes, dice).map(|()| "altered trie nodes")?,
+        Response::TrieDiffs(diffs) => flip_any(diffs, dice).map(|()| "altered diffs")?,
         Response::Blocks(blocks) => {
             flip(&mut blocks.choose_mut(dice)?.1, dice);
             "altered blocks"

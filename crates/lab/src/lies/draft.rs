@@ -48,7 +48,10 @@ impl Draft {
                 let trees = counts.iter().map(|n| slots.by_ref().take(*n as usize).collect());
                 Some(Self { kind: Kind::Slot, trees: trees.collect(), proof: proof.clone() })
             }
-            Response::ByteCodes(_) | Response::TrieNodes(_) | Response::Blocks(_) => None,
+            Response::ByteCodes(_)
+            | Response::TrieNodes(_)
+            | Response::TrieDiffs(_)
+            | Response::Blocks(_) => None,
         }
     }
 

@@ -1,9 +1,10 @@
 //! The `gappy` peer: true leaves and true proofs, put together wrongly.
 
 use alloy_primitives::{B256, Bytes, U256};
-use larkspur_trie::Span;
+use larkspur_trie::{Diff, Entry, Fingerprints, Span};
 use larkspur_wire::{Request, Response};
 use rand::Rng;
+use rand::seq::IteratorRandom;
 
 use super::draft::{Draft, place};
 use super::{Asked, Deed, Dice, Replica, least};
@@ -21,24 +22,50 @@ pub(super) fn rearrange(
     (0..DRAWS).find_map(|_| {
         let (deed, lie) = match Draft::of(&truth) {
             Some(mut draft) => (edit_range(&mut draft, asked, replica, dice)?, draft.finish()),
-            None => edit_items(truth.clone(), dice)?,
+            None => edit_items(&asked.request, truth.clone(), dice)?,
         };
         (lie != truth).then_some((deed, lie))
     })
 }
 
-fn edit_items(mut response: Response, dice: &mut Dice) -> Option<(Deed, Response)> {
+fn edit_items(
+    request: &Request,
+    mut response: Response,
+    dice: &mut Dice,
+) -> Option<(Deed, Response)> {
     let deed = match &mut response {
         Response::TrieNodes(nodes) if !nodes.is_empty() && dice.random() => {
             let at = place(nodes.len(), dice);
             nodes[at] = Bytes::new();
             "nodes said not to exist"
         }
-        Response::TrieNodes(blobs) | Response::ByteCodes(blobs) => shuffle(blobs, dice)?,
+        Response::TrieDiffs(diffs) if dice.random_ratio(3, 4) => edit_diff(request, diffs, dice)?,
+        Response::TrieNodes(blobs) | Response::TrieDiffs(blobs) | Response::ByteCodes(blobs) => {
+            shuffle(blobs, dice)?
+        }
         Response::Blocks(blocks) => shuffle(blocks, dice)?,
         Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,
     };
     Some((deed, response))
+}
+
+/// Changes one entry of one diff. The result looks like a collision of fingerprints, so only the
+/// true nodes show that it is a lie.
+fn edit_diff(request: &Request, diffs: &mut [Bytes], dice: &mut Dice) -> Option<Deed> {
+    let Request::GetTrieDiffs { sketches, .. } = request else { return None };
+    let ((tree, sketch), encoded) = sketches.iter().zip(diffs).choose(dice)?;
+    let path = Fingerprints::decode(sketch).ok()?.path();
+    let mut diff = Diff::decode(tree.kind(), path, encoded).ok()?;
+    let at = (0..diff.0.len()).filter(|at| diff.0[*at].1 != Entry::Same).choose(dice)?;
+    let deed = if dice.random() {
+        diff.0[at].1 = Entry::Same;
+        "changes hidden"
+    } else {
+        diff.0.remove(at);
+        "subtrees left out"
+    };
+    *encoded = diff.encode(tree.kind(), path).into();
+    Some(deed)
 }
 
 fn edit_range(

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, Header};
 use larkspur_chain::rlp::put_list;
-use larkspur_trie::Span;
+use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Request, Response};
 use rand::Rng;
 
@@ -124,6 +124,7 @@ fn any_reply(id: u64, dice: &mut Dice) -> Raw {
     let mut response = Response::refusal(&any_request(dice));
     if let Response::ByteCodes(blobs)
     | Response::TrieNodes(blobs)
+    | Response::TrieDiffs(blobs)
     | Response::AccountRange { proof: blobs, .. }
     | Response::StorageRanges { proof: blobs, .. } = &mut response
     {
@@ -136,11 +137,15 @@ fn any_request(dice: &mut Dice) -> Request {
     let root = B256::from(dice.random::<[u8; 32]>());
     let span = Span { first: Span::ALL.last, last: Span::ALL.first };
     let bytes = pick(&[0, u64::MAX], dice);
-    match dice.random_range(0..5) {
+    match dice.random_range(0..6) {
         0 => Request::GetAccountRange { root, span, bytes },
         1 => Request::GetStorageRanges { root, accounts: Vec::new(), span, bytes },
         2 => Request::GetByteCodes { hashes: vec![root; 3], bytes },
         3 => Request::GetTrieNodes { root, paths: vec![None; 3], bytes },
+        4 => {
+            let sketches = vec![(Tree::Storage(root), dice.random::<[u8; 40]>().into()); 3];
+            Request::GetTrieDiffs { root, salt: u8::MAX, sketches, bytes }
+        }
         _ => Request::GetBlocks { first: u64::MAX, count: u32::MAX, bytes },
     }
 }

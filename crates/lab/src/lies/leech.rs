@@ -1,7 +1,7 @@
 //! The `leech`: requests that cost a server the most, in bytes sent or in pages read for nothing.
 
 use alloy_primitives::B256;
-use larkspur_trie::{Account, EMPTY_ROOT, Path, Span, Tree};
+use larkspur_trie::{Account, EMPTY_ROOT, Path, Sketch, Span, Tree};
 use larkspur_wire::{Encoding, Raw, Request, Response};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -57,7 +57,7 @@ impl Arsenal {
         let bytes = u64::MAX;
         let mut contracts = self.contracts.clone();
         contracts.shuffle(dice);
-        let (deed, request) = match dice.random_range(0..6) {
+        let (deed, request) = match dice.random_range(0..7) {
             0 => (
                 "floods of accounts",
                 Request::GetAccountRange { root, span: from_anywhere(dice), bytes },
@@ -84,6 +84,15 @@ impl Arsenal {
                 let known = dice.random();
                 let hashes = if known { self.codes.clone() } else { contracts };
                 ("floods of code", Request::GetByteCodes { hashes, bytes })
+            }
+            5 => {
+                let path = |_| Path::new(&any_key(dice), dice.random_range(NODE_DEPTHS));
+                // An empty sketch has the server read every child of the node.
+                let sketch = |path| {
+                    (Tree::Accounts, Sketch::default().fingerprints(path, 0).encode().into())
+                };
+                let sketches = contracts.iter().map(path).map(sketch).collect();
+                ("floods of diffs", Request::GetTrieDiffs { root, salt: 0, sketches, bytes })
             }
             _ => {
                 let first =

@@ -295,12 +295,7 @@ fn pick<T: Copy>(choices: &[T], dice: &mut Dice) -> T {
 /// The same request with the smallest budget, which still yields one leaf, node, code or block.
 fn least(request: &Request) -> Request {
     let mut least = request.clone();
-    let (Request::GetAccountRange { bytes, .. }
-    | Request::GetStorageRanges { bytes, .. }
-    | Request::GetByteCodes { bytes, .. }
-    | Request::GetTrieNodes { bytes, .. }
-    | Request::GetBlocks { bytes, .. }) = &mut least;
-    *bytes = 0;
+    least.limit(0);
     least
 }
 
@@ -309,7 +304,8 @@ fn at_root(request: &Request, other: B256) -> Request {
     let mut moved = request.clone();
     if let Request::GetAccountRange { root, .. }
     | Request::GetStorageRanges { root, .. }
-    | Request::GetTrieNodes { root, .. } = &mut moved
+    | Request::GetTrieNodes { root, .. }
+    | Request::GetTrieDiffs { root, .. } = &mut moved
     {
         *root = other;
     }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
-use larkspur_store::{Reader, Result, Store};
+use larkspur_store::{Reader, Result, Store, View};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use super::forger;
@@ -86,6 +86,11 @@ impl Replica {
         };
         let wanted = self.recent.iter().skip_while(|(signed, _)| signed.header.number != first);
         Response::blocks(wanted.cloned(), count, bytes)
+    }
+
+    /// Its state as it is now.
+    pub fn latest(&self) -> View {
+        self.reader.working()
     }
 
     /// The honest account of what it has.

@@ -2,7 +2,7 @@
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::Block;
-use larkspur_trie::{Path, Span, Tree};
+use larkspur_trie::{Path, Sketch, Span, Tree};
 use larkspur_wire::Class;
 
 use super::*;
@@ -29,6 +29,12 @@ fn questions(chain: &Chain) -> Vec<Asked> {
     let contracts = state.iter().filter(|(_, holder)| !holder.slots.is_empty());
     let codes = state.values().filter(|holder| !holder.code.is_empty());
     let paths = (0..16).map(|nibble| Some((Tree::Accounts, Path::ROOT.child(nibble))));
+    let old = chain.replica(Behaviour::Stale).latest();
+    let sketch = |(tree, path)| {
+        let sketch = Sketch::read(&mut old.cursor(), tree, path).unwrap();
+        (tree, sketch.fingerprints(path, 0).encode().into())
+    };
+    let sketches = paths.clone().flatten().map(sketch).collect();
     let span = Span { first: B256::repeat_byte(0x20), ..Span::ALL };
     let requests = [
         Request::GetAccountRange { root, span, bytes },
@@ -43,6 +49,7 @@ fn questions(chain: &Chain) -> Vec<Asked> {
             bytes,
         },
         Request::GetTrieNodes { root, paths: paths.collect(), bytes },
+        Request::GetTrieDiffs { root, salt: 0, sketches, bytes },
         Request::GetBlocks { first: 2, count: 3, bytes: 1 << 20 },
     ];
     let ask = |encoding| requests.clone().map(|request| Asked { id: 7, encoding, request });
@@ -97,7 +104,9 @@ fn a_trickle_is_one_item_at_once() {
     let items = |response| match response {
         Response::AccountRange { accounts, slots, .. } => accounts.len() + slots.len(),
         Response::StorageRanges { slots, .. } => slots.len(),
-        Response::ByteCodes(blobs) | Response::TrieNodes(blobs) => blobs.len(),
+        Response::ByteCodes(blobs) | Response::TrieNodes(blobs) | Response::TrieDiffs(blobs) => {
+            blobs.len()
+        }
         Response::Blocks(blocks) => blocks.len(),
     };
     all(Behaviour::Trickle, |it| it.plan.after.is_zero() && items(it.response()) == 1);
@@ -122,14 +131,14 @@ fn stale_peers_refusers_and_leeches_serve_no_new_root() {
 #[test]
 fn a_corrupt_peer_alters_every_answer_in_every_way() {
     let deeds = all(Behaviour::Corrupt, |it| !it.is_right());
-    let parts = ["blocks", "codes", "keys", "proof nodes", "trie nodes", "values"];
+    let parts = ["blocks", "codes", "diffs", "keys", "proof nodes", "trie nodes", "values"];
     assert_eq!(deeds, parts.map(|part| format!("altered {part}")));
 }
 
 #[test]
 fn a_gappy_peer_is_always_wrong_and_always_well_formed() {
     let deeds = all(Behaviour::Gappy, |it| !it.is_right() && it.response().bytes() < 1 << 20);
-    assert_eq!(deeds.len(), 10, "{deeds:?}");
+    assert_eq!(deeds.len(), 12, "{deeds:?}");
 }
 
 #[test]
@@ -209,7 +218,7 @@ fn a_leech_asks_for_what_a_server_really_has() {
         assert_eq!((raw.class(), request.bytes()), (Ok(Class::Request), u64::MAX));
         assert!(request.root().is_none() || !replica.answer(&request, encoding).is_refusal());
     }
-    assert_eq!(liar.tally().len(), 6);
+    assert_eq!(liar.tally().len(), 7);
 }
 
 #[test]

@@ -166,7 +166,8 @@ impl Rogue {
             return headers.into_iter().try_for_each(|signed| self.follow(signed));
         }
         if let Ok((number, encoding, request)) = Request::decode(raw) {
-            peer.heals |= matches!(request, Request::GetTrieNodes { .. });
+            peer.heals |=
+                matches!(request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
             let _ =
                 self.waiting.push(id, raw.payload.len(), Asked { id: number, encoding, request });
         } else if peer.owes > 0 && matches!(raw.class(), Ok(Class::Response { .. })) {

@@ -132,7 +132,8 @@ impl World {
             }
             return Ok(());
         };
-        link.heals |= matches!(request, Request::GetTrieNodes { .. });
+        link.heals |=
+            matches!(request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
         let (heals, asked) = (link.heals, Asked { id: number, encoding, request });
         self.trace(format_args!("link {id} asks {at:?} for {number}: {:?}", asked.request));
         match at {

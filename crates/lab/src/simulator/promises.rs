@@ -3,7 +3,7 @@
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::{AccountState, TrustedHeader};
 use larkspur_store::{Options, Reader, Store, View};
-use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Span, Tree};
+use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Sketch, Span, Tree};
 use larkspur_wire::{Encoding, Request};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -148,7 +148,12 @@ pub(super) fn serves_truly(reader: &Reader, chain: &Chain, dice: &mut Dice) -> V
     let paths = paths(Tree::Accounts, account).chain(paths(Tree::Storage(*account), slot));
     let (from, bytes) =
         (|key: &B256| Span { first: *key, ..Span::ALL }, dice.random_range(0..2000));
+    // What it has now, compared with what the root had.
+    let tree = *[Tree::Accounts, Tree::Storage(*account)].choose(dice).unwrap_or(&Tree::Accounts);
+    let sketch = Sketch::read(&mut reader.working().cursor(), tree, Path::ROOT)?;
+    let sketches = vec![(tree, sketch.fingerprints(Path::ROOT, 0).encode().into())];
     let requests = [
+        Request::GetTrieDiffs { root, salt: 0, sketches, bytes },
         Request::GetAccountRange { root, span: from(account), bytes },
         Request::GetStorageRanges { root, accounts: vec![*account], span: from(slot), bytes },
         Request::GetTrieNodes { root, paths: paths.collect(), bytes },

@@ -8,7 +8,7 @@ use larkspur_serve::{answer_within, cost};
 use larkspur_trie::{Path, Span, Tree};
 use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
 
-use crate::world::{CODES, ROOMY, World};
+use crate::world::{CODES, ROOMY, World, all_leaves};
 
 #[test]
 fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
@@ -37,11 +37,36 @@ fn thousands_of_paths_or_hashes_that_lead_nowhere_are_cut_short() {
 }
 
 #[test]
+fn diffs_are_cut_short_and_charged_for_the_nodes_that_they_read() {
+    // Each child of the root has too many leaves to send, so each is read in vain.
+    let world = World::new(&[0; 2000]);
+    let request = all_leaves(world.root(), MAX_ITEMS, ROOMY);
+    let response = world.ask(&request, Encoding::Packed);
+    let Response::TrieDiffs(diffs) = &response else { panic!() };
+    assert_eq!(diffs.len(), 4096_usize.div_ceil(17));
+    assert!(cost(&request, &response) > 4096 * 4096);
+
+    let sketches = vec![(Tree::Accounts, vec![0xff].into()); MAX_ITEMS];
+    let malformed = Request::GetTrieDiffs { root: world.root(), salt: 0, sketches, bytes: ROOMY };
+    let nothing = Response::TrieDiffs(vec![Default::default(); 1024]);
+    assert_eq!(world.ask(&malformed, Encoding::Packed), nothing);
+}
+
+#[test]
+fn one_diff_stops_taking_leaves_at_the_limit() {
+    let world = World::new(&[0; 600]);
+    let size = |bytes| world.ask(&all_leaves(world.root(), 1, bytes), Encoding::Packed).bytes();
+    assert!(size(1000) < 4000 && size(ROOMY) > 20_000);
+}
+
+#[test]
 fn no_answer_is_much_over_two_mebibytes_whatever_is_asked() {
     let world = World::new(&[&[70_000], &[250; 300][..]].concat());
     let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
     let storage = Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes };
-    for request in [storage, Request::GetAccountRange { root, span, bytes }] {
+    for request in
+        [storage, Request::GetAccountRange { root, span, bytes }, all_leaves(root, 999, bytes)]
+    {
         let size = world.ask(&request, Encoding::Packed).bytes();
         assert!((2 << 20..(2 << 20) * 12 / 10).contains(&size), "{size}");
     }
@@ -56,6 +81,7 @@ fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
         Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes },
         Request::GetByteCodes { hashes: CODES.map(keccak256).to_vec(), bytes },
         Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT)); 2], bytes },
+        all_leaves(root, 2, bytes),
     ] {
         let within =
             |time| answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();

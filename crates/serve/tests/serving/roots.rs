@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{EMPTY_ROOT, Kind, Path, Span, Tree};
 use larkspur_wire::{Encoding, Request, Response};
 
-use crate::world::{ENCODINGS, RETAINED_ROOTS, ROOMY, World, ask, verified};
+use crate::world::{ENCODINGS, RETAINED_ROOTS, ROOMY, World, all_leaves, ask, verified};
 
 fn all_accounts(root: B256) -> Request {
     Request::GetAccountRange { root, span: Span::ALL, bytes: ROOMY }
@@ -23,9 +23,12 @@ fn a_root_that_has_expired_or_never_was_is_refused_and_every_held_one_is_served(
         let (accounts, span, bytes) = (world.keys.clone(), Span::ALL, ROOMY);
         let nodes =
             Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT))], bytes };
-        for request in
-            [all_accounts(root), Request::GetStorageRanges { root, accounts, span, bytes }, nodes]
-        {
+        for request in [
+            all_accounts(root),
+            Request::GetStorageRanges { root, accounts, span, bytes },
+            nodes,
+            all_leaves(root, 1, bytes),
+        ] {
             for encoding in ENCODINGS {
                 assert_eq!(world.ask(&request, encoding), Response::refusal(&request));
             }

@@ -6,7 +6,9 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_serve::answer;
 use larkspur_store::{Options, Reader, Store};
-use larkspur_trie::{EMPTY_CODE, Kind, Leaves, Proven, Span, verify_accounts, verify_storage};
+use larkspur_trie::{
+    EMPTY_CODE, Kind, Leaves, Path, Proven, Sketch, Span, Tree, verify_accounts, verify_storage,
+};
 use larkspur_wire::{Encoding, Request, Response};
 use tempfile::TempDir;
 
@@ -122,6 +124,13 @@ pub(crate) fn ask(reader: &Reader, request: &Request, encoding: Encoding) -> Res
     let (id, encoding, request) = Request::decode(&request.encode(1, encoding)).unwrap();
     let response = answer(reader, &request, encoding).unwrap();
     Response::decode(&response.encode(id, encoding)).unwrap()
+}
+
+/// Asks `times` over for the diff of the account tree from an empty one.
+pub(crate) fn all_leaves(root: B256, times: usize, bytes: u64) -> Request {
+    let nothing = Sketch::default().fingerprints(Path::ROOT, 0).encode();
+    let sketches = vec![(Tree::Accounts, nothing.into()); times];
+    Request::GetTrieDiffs { root, salt: 0, sketches, bytes }
 }
 
 /// Verifies an answer with accounts.

@@ -5,6 +5,7 @@
 
 mod nodes;
 mod ranges;
+mod target;
 
 use std::ops::Range;
 
@@ -12,6 +13,7 @@ use alloy_primitives::{B256, Bytes};
 
 pub use self::nodes::{HealedSpan, ProvenNode};
 pub use self::ranges::{verify_accounts, verify_range, verify_storage};
+pub use self::target::{NodeSet, ProvenDiff, Target};
 use crate::{Branch, Hashed, Leaves, Path, SMALL_SUBTREE, Span, Subtree, Tree, keccak_all};
 
 /// Verified leaves and code. Its ranges ascend by tree and key, and do not overlap.

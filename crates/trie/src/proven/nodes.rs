@@ -4,7 +4,7 @@ use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
 
 use super::{Proven, ProvenRange};
-use crate::{EMPTY_ROOT, Forgery, Node, NodeRef, Path, Span, Tree, keccak_all};
+use crate::{EMPTY_ROOT, Forgery, Leaves, Node, NodeRef, Path, Span, Tree, keccak_all};
 
 /// A node that has the hash which its parent, or a trusted root, gives for it.
 #[derive(Debug)]
@@ -14,12 +14,12 @@ pub struct ProvenNode {
     node: Node,
 }
 
-/// That a span holds one leaf, or none, as a [`ProvenNode`] shows.
+/// That a span holds exactly these leaves, perhaps none, as a verified node shows.
 #[derive(Clone, Debug)]
 pub struct HealedSpan {
-    tree: Tree,
-    span: Span,
-    leaf: Option<(B256, Vec<u8>)>,
+    pub(super) tree: Tree,
+    pub(super) span: Span,
+    pub(super) leaves: Leaves,
 }
 
 impl ProvenNode {
@@ -73,7 +73,8 @@ impl ProvenNode {
             Node::Leaf(key, value) => Some((*key, value.clone())),
             Node::Inner(_) => None,
         };
-        let healed = |span| HealedSpan { tree: self.tree, span, leaf: leaf.clone() };
+        let healed =
+            |span| HealedSpan { tree: self.tree, span, leaves: leaf.clone().into_iter().collect() };
         spans.into_iter().chain(rest).map(healed).collect()
     }
 }
@@ -81,7 +82,7 @@ impl ProvenNode {
 impl HealedSpan {
     /// That a tree with this root has no leaves, if that is so.
     pub fn empty_tree(tree: Tree, root: B256) -> Option<Self> {
-        (root == EMPTY_ROOT).then_some(Self { tree, span: Span::ALL, leaf: None })
+        (root == EMPTY_ROOT).then_some(Self { tree, span: Span::ALL, leaves: Leaves::default() })
     }
 
     /// The tree and keys that it speaks for.
@@ -91,7 +92,12 @@ impl HealedSpan {
 
     /// The leaf there.
     pub fn leaf(&self) -> Option<(&B256, &[u8])> {
-        self.leaf.as_ref().map(|(key, value)| (key, &value[..]))
+        self.leaves.iter().next()
+    }
+
+    /// The leaves there.
+    pub fn leaves(&self) -> &Leaves {
+        &self.leaves
     }
 }
 
@@ -101,12 +107,10 @@ impl Proven {
         spans.sort_by_key(|healed| (healed.tree, healed.span));
         spans.dedup_by(|next, kept| next.tree == kept.tree && next.span.overlaps(&kept.span));
         let mut proven = Self::default();
-        for HealedSpan { tree, span, leaf } in spans {
+        for HealedSpan { tree, span, leaves: healed } in spans {
             let leaves = proven.leaves_mut(tree);
             let start = leaves.len();
-            if let Some((key, value)) = leaf {
-                leaves.push(key, &value);
-            }
+            healed.iter().for_each(|(key, value)| leaves.push(*key, value));
             let at = start..leaves.len();
             proven.ranges.push(ProvenRange::new(tree, span, at));
         }

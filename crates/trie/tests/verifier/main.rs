@@ -1,5 +1,6 @@
 //! The verifier against `alloy-trie`: what is true is accepted, and what is accepted is true.
 
+mod diffs;
 mod forgeries;
 mod oracle;
 mod properties;

@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_trie::proof::ProofRetainer;
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_trie::{
-    Account, Forgery, Hasher, Kind, Leaves, NodeRef, Parts, Path, Proven, ProvenRange, Span,
-    Subtree, Tree, verify_range,
+    Account, Diff, Fingerprints, Forgery, Hasher, Kind, Leaves, Malformed, NodeRef, NodeSet, Parts,
+    Path, Proven, ProvenDiff, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree,
+    verify_range,
 };
 
 pub(crate) type Leaf = (B256, Vec<u8>);
@@ -83,6 +84,42 @@ impl Oracle {
         Ok(range.span)
     }
 
+    /// The node at `path` as a target of healing, for one who has `local`.
+    pub(crate) fn target(&self, path: Path, mut local: &Self) -> Target {
+        let local = Sketch::read(&mut local, self.tree, path).unwrap();
+        Target { tree: self.tree, path, node: keccak256(&self.nodes[&path]).into(), local }
+    }
+
+    /// The honest diff for `target`, as it arrives.
+    pub(crate) fn diff(mut self: &Self, target: &Target, salt: u8) -> Diff {
+        let sent = Fingerprints::decode(&target.fingerprints(salt).encode()).unwrap();
+        let diff = sent.answer(&mut self, target.tree, salt, |_| true).unwrap();
+        let kind = self.tree.kind();
+        assert_eq!(Diff::decode(kind, target.path, &diff.encode(kind, target.path)).unwrap(), diff);
+        diff
+    }
+
+    /// Whether the true nodes show `claim` to be a lie.
+    pub(crate) fn refutes(&self, target: &Target, claim: &Diff, salt: u8) -> bool {
+        let items = self.nodes_at(&target.paths_to_judge(claim));
+        target.refutes(claim, salt, &mut NodeSet::new(&items, items.len()).unwrap())
+    }
+
+    /// The honest reply to a request for the nodes at `paths`.
+    pub(crate) fn nodes_at(&self, paths: &[Path]) -> Vec<Bytes> {
+        paths.iter().map(|path| self.nodes.get(path).cloned().unwrap_or_default()).collect()
+    }
+
+    /// Asserts that all of `proven` is so in this tree.
+    pub(crate) fn assert_true_diff(&self, proven: &ProvenDiff) {
+        let healed = Proven::from_healed(proven.healed.clone());
+        assert_eq!(healed.ranges().len(), proven.healed.len());
+        healed.ranges().iter().for_each(|range| self.assert_true(&healed, range));
+        for (path, node) in &proven.missing {
+            assert_eq!(*node, NodeRef::to(&self.nodes[path]), "at {path:?}");
+        }
+    }
+
     /// Asserts that a range has exactly this tree's leaves in its span, and only its true hashes.
     pub(crate) fn assert_true(&self, proven: &Proven, range: &ProvenRange) {
         let inside = self.leaves.iter().filter(|(key, _)| range.span.contains(key));
@@ -106,6 +143,24 @@ impl Oracle {
         let mut hasher = Hasher::default();
         hasher.add(Parts { subtrees: &range.subtrees, ..Parts::of(self.tree.kind(), &loose) }, 0);
         assert_eq!(hasher.finish().root(0), larkspur_trie::root(self.tree.kind(), &expected));
+    }
+}
+
+impl ReadTrie for &Oracle {
+    type Error = Malformed;
+
+    fn node_at(&mut self, _: Tree, path: &Path) -> Result<Option<Bytes>, Malformed> {
+        Ok(self.nodes.get(path).cloned())
+    }
+
+    fn leaves_under(
+        &mut self,
+        _: Tree,
+        path: &Path,
+        most: usize,
+    ) -> Result<Option<Leaves>, Malformed> {
+        let leaves: Leaves = self.leaves.iter().filter(|it| path.covers(&it.0)).cloned().collect();
+        Ok((leaves.len() <= most).then_some(leaves))
     }
 }
 

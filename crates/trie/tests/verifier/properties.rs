@@ -16,7 +16,7 @@ use crate::oracle::Oracle;
 
 /// Random keys, and clumps that leave one of three keys at a few depths, the last nibble among
 /// them.
-fn keys() -> impl Strategy<Value = B256> {
+pub(crate) fn keys() -> impl Strategy<Value = B256> {
     let stem = prop::sample::select(&[0x00, 0x5a, 0xff][..]);
     let depth = prop_oneof![Just(0), Just(5), Just(61), Just(62), 0..64usize];
     (stem, depth, any::<[u8; 32]>()).prop_map(|(stem, depth, random)| {
@@ -37,7 +37,7 @@ fn accounts() -> impl Strategy<Value = Vec<u8>> {
     })
 }
 
-fn trees() -> impl Strategy<Value = Oracle> {
+pub(crate) fn trees() -> impl Strategy<Value = Oracle> {
     prop_oneof![1..8usize, 1..100usize, 100..900usize].prop_flat_map(|size| {
         prop_oneof![
             vec((keys(), slots()), size).prop_map(Oracle::slots),

@@ -1,0 +1,23 @@
+//! The reads from which healing makes its sketches, and serving its diffs.
+
+use alloy_primitives::Bytes;
+use larkspur_trie::{Leaves, Path, ReadTrie, Tree};
+
+use crate::{Cursor, Error, Result};
+
+impl ReadTrie for Cursor<'_> {
+    type Error = Error;
+
+    fn node_at(&mut self, tree: Tree, path: &Path) -> Result<Option<Bytes>> {
+        self.node(tree, path)
+    }
+
+    fn leaves_under(&mut self, tree: Tree, path: &Path, most: usize) -> Result<Option<Leaves>> {
+        let mut leaves = Leaves::default();
+        let are_few = self.scan_span(tree, path.span(), |key, value| {
+            leaves.push(*key, value);
+            leaves.len() <= most
+        })?;
+        Ok(are_few.then_some(leaves))
+    }
+}

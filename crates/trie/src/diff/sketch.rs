@@ -1,0 +1,121 @@
+//! What the healing node has under a path, and the short form of that which it sends.
+
+use alloy_primitives::B256;
+
+use super::{ReadTrie, fingerprint, inner_paths, only, read_node, under};
+use crate::path::shared_nibbles;
+use crate::{Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Span, Subtree, Tree};
+
+/// A subtree of up to this many leaves is sketched leaf by leaf, and so is healed in one round trip
+/// however deep it is. More would save few round trips, and lengthen requests, which often have the
+/// slower direction of a link.
+const FEW_LEAVES: usize = 16;
+
+/// A larger subtree is sketched level by level until it has this many parts. With hashed keys that
+/// is one level. Where keys share long prefixes it is many, which then cost one round trip.
+const ENOUGH_PARTS: usize = 12;
+
+/// A peer that takes no sketch is asked in advance for the nodes that have one part in this many
+/// below them, since those are likely to differ too.
+const LIKELY_SHARE: usize = 2;
+
+/// The local leaves under a path, as the top nodes of disjoint subtrees in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Sketch(Vec<(Path, NodeRef)>);
+
+/// A [`Sketch`] as it is sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fingerprints {
+    /// The path of the node that is asked for.
+    pub(super) path: Path,
+    /// The parts below that path.
+    pub(super) parts: Vec<(Path, u8)>,
+}
+
+impl Sketch {
+    /// Reads what `trie` has under `path`.
+    pub fn read<R: ReadTrie>(trie: &mut R, tree: Tree, path: Path) -> Result<Self, R::Error> {
+        if let Some(leaves) = trie.leaves_under(tree, &path, FEW_LEAVES)? {
+            return Ok(Self::of_leaves(tree.kind(), &leaves, path));
+        }
+        // If a local extension passes through `path`, no node starts there. The one part that is
+        // left then says only that there are leaves, and matches no node.
+        let mut unopened = std::collections::VecDeque::from([(path, B256::ZERO.into())]);
+        let mut parts = Vec::new();
+        while parts.len() + unopened.len() < ENOUGH_PARTS
+            && let Some(part) = unopened.pop_front()
+        {
+            match read_node(trie, tree, part.0)? {
+                Some(Node::Inner(children)) => unopened.extend(children),
+                Some(Node::Leaf(..)) | None => parts.push(part),
+            }
+        }
+        parts.extend(unopened);
+        parts.sort_by_key(|(path, _)| *path);
+        Ok(Self(parts))
+    }
+
+    /// Has one part for each leaf, at the depth where its key parts from its neighbours'.
+    fn of_leaves(kind: Kind, leaves: &Leaves, path: Path) -> Self {
+        let (keys, mut hasher) = (leaves.keys(), Hasher::with_capacity(leaves.len()));
+        let mut paths = Vec::with_capacity(keys.len());
+        for (index, key) in keys.iter().enumerate() {
+            let neighbours = [index.wrapping_sub(1), index + 1].map(|other| keys.get(other));
+            let parting = neighbours.into_iter().flatten().map(|it| shared_nibbles(key, it) + 1);
+            let depth = parting.max().unwrap_or(path.depth());
+            hasher.add(Parts { at: index..index + 1, ..Parts::of(kind, leaves) }, depth);
+            paths.push(Path::new(key, depth));
+        }
+        let hashed = hasher.finish();
+        Self(paths.into_iter().zip((0..).map_while(|index| hashed.top(index))).collect())
+    }
+
+    /// Whether there are no local leaves.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What is sent of the sketch that was read at `path`.
+    pub fn fingerprints(&self, path: Path, salt: u8) -> Fingerprints {
+        let below = self.0.iter().filter(|(at, _)| *at != path);
+        Fingerprints {
+            path,
+            parts: below.map(|(at, node)| (*at, fingerprint(node, salt))).collect(),
+        }
+    }
+
+    /// Appends the paths of the nodes at and under `path` that hold much of the sketch.
+    pub(crate) fn likely_paths(&self, path: Path, out: &mut Vec<Path>) {
+        inner_paths(&self.0, path, self.0.len() / LIKELY_SHARE + 1, out);
+    }
+
+    /// The part at exactly `path`.
+    pub(crate) fn part(&self, path: &Path) -> Option<NodeRef> {
+        only(under(&self.0, path), path).copied()
+    }
+
+    /// The local node at `path`, which may have several parts below it.
+    pub(crate) fn node(&self, kind: Kind, path: &Path) -> Option<NodeRef> {
+        let parts = under(&self.0, path);
+        if parts.len() < 2 {
+            return self.part(path);
+        }
+        let subtree = |&(path, node): &(Path, NodeRef)| Subtree { path, node, kept: false };
+        let (subtrees, none) = (parts.iter().map(subtree).collect::<Vec<_>>(), Leaves::default());
+        let mut hasher = Hasher::default();
+        hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &none) }, path.depth());
+        hasher.finish().top(0)
+    }
+
+    /// Whether `span` may have local leaves.
+    pub(crate) fn overlaps(&self, span: &Span) -> bool {
+        self.0.iter().any(|(path, _)| path.span().overlaps(span))
+    }
+}
+
+impl Fingerprints {
+    /// The path of the node that is asked for.
+    pub fn path(&self) -> Path {
+        self.path
+    }
+}
