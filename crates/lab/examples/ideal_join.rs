@@ -17,7 +17,10 @@ use larkspur_lab::lies::{Act, Asked, Liar, Replica, Victim};
 use larkspur_lab::scenario::{Behaviour, Rate, Scenario};
 use larkspur_lab::state::{self, Base, Model};
 use larkspur_store::{Options, Store};
-use larkspur_sync::{Action, Config, Engine, Event, PeerId, REPLY_TIMEOUT, Reputation, Resume};
+use larkspur_sync::{
+    Action, Config, Connection, Engine, Event, Now, PeerId, REPLY_TIMEOUT, Reputation, Resume,
+    Subnet,
+};
 use larkspur_wire::{Raw, Request};
 
 const STEP: Duration = Duration::from_millis(5);
@@ -63,6 +66,8 @@ enum Due {
 struct World {
     now: Duration,
     engine: Engine,
+    /// What the engine has yet to be told.
+    events: Vec<Event>,
     store: Store,
     replica: Replica,
     peers: Vec<Peer>,
@@ -152,12 +157,11 @@ impl World {
                 sending: VecDeque::new(),
             }
         });
-        let mut engine = Engine::new(config);
-        engine.handle(Duration::ZERO, Event::Opened(Resume::of(&store)));
         let (now, due, count, received, nearly_done) = Default::default();
         Self {
             now,
-            engine,
+            engine: Engine::new(config),
+            events: vec![Event::Opened(Resume::of(&store))],
             store,
             replica,
             peers: peers.collect(),
@@ -203,7 +207,7 @@ impl World {
         let peer = &mut self.peers[index];
         peer.sending.clear();
         if let Ok(id) = std::mem::replace(&mut peer.connection, Err(self.now + AWAY)) {
-            self.engine.handle(self.now, Event::Disconnected(id));
+            self.events.push(Event::Disconnected(id));
         }
     }
 
@@ -213,7 +217,9 @@ impl World {
             if self.peers[index].connection.is_err_and(|back| back <= self.now) {
                 self.count += 1;
                 self.peers[index].connection = Ok(self.count);
-                self.engine.handle(self.now, Event::Connected { peer: self.count, lark: true });
+                let subnet = Subnet::of([10, (index >> 8) as u8, index as u8, 1].into());
+                let connection = Connection { lark: true, subnet, dialled: true };
+                self.events.push(Event::Connected(self.count, connection));
                 self.announce(index);
             }
         }
@@ -224,7 +230,10 @@ impl World {
                 self.happen(on, what)?;
             }
         }
-        self.engine.poll(self.now).into_iter().try_for_each(|action| self.act(action))
+        // Every header here has the timestamp zero.
+        let now = Now { monotonic: self.now, unix_ms: 0 };
+        let actions = self.engine.step(now, self.events.drain(..));
+        actions.into_iter().try_for_each(|action| self.act(action))
     }
 
     /// Shares the joiner's link equally among the peers that can use their share.
@@ -260,7 +269,7 @@ impl World {
 
     fn happen(&mut self, on: Option<PeerId>, what: Due) -> Result<()> {
         match what {
-            Due::Event(event) => self.engine.handle(self.now, event),
+            Due::Event(event) => self.events.push(event),
             Due::Request(index, raw) => {
                 let Ok((id, encoding, request)) = Request::decode(&raw) else { return Ok(()) };
                 let victim = Victim { nearly_done: self.nearly_done, patience: REPLY_TIMEOUT };
@@ -288,19 +297,17 @@ impl World {
 
     fn act(&mut self, action: Action) -> Result<()> {
         let done = match action {
-            Action::Check(check) => Event::Checked(check.run(&self.store.reader())?),
-            Action::Write(write) => Event::Stored(write.run(&mut self.store)?),
-            Action::Checkpoint => self.store.reader().checkpoint().map(|()| Event::Checkpointed)?,
+            Action::Run(job) => job.run(&mut self.store)?,
             Action::Send(id, raw) => {
                 let Some(index) = self.index_of(id) else { return Ok(()) };
                 self.later(self.peers[index].one_way, Some(id), Due::Request(index, raw));
                 return Ok(());
             }
-            Action::Judge(id, Reputation::Liar) => {
+            Action::ReportPeer(id, Reputation::Liar) => {
                 self.index_of(id).into_iter().for_each(|index| self.hang_up(index));
                 return Ok(());
             }
-            Action::Judge(..) | Action::Hungry(_) => return Ok(()),
+            Action::ReportPeer(..) | Action::NeedPeers(_) => return Ok(()),
         };
         self.later(STEP, None, Due::Event(done));
         Ok(())

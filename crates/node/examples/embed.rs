@@ -3,7 +3,7 @@
 //! The engine has no sockets, threads or clock, so a whole join fits in one loop. Here the only
 //! peer is a second store; a real client would put its own network where `answer` is called.
 
-use std::collections::VecDeque;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::time::Instant;
 
@@ -11,7 +11,7 @@ use alloy_primitives::{B256, U256, keccak256};
 use anyhow::{Context, Result};
 use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_store::{Options, Reader, Store};
-use larkspur_sync::{Action, Config, Engine, Event, PeerId, Resume};
+use larkspur_sync::{Action, Config, Connection, Engine, Event, Now, PeerId, Resume, Subnet};
 use larkspur_trie::EMPTY_CODE;
 use larkspur_wire::{Raw, Request};
 
@@ -24,25 +24,21 @@ fn main() -> Result<()> {
 
     let network = Network::parse("id = 1\nroot_interval = '12s'\nretained_roots = 128")?;
     let mut engine = Engine::new(Config::new(network));
-    let mut events = VecDeque::from([
+    let subnet = Subnet::of(Ipv4Addr::LOCALHOST.into());
+    let mut events = vec![
         Event::Opened(Resume::of(&store)),
         // Our own consensus says which root to trust. The peer speaks plain snap/1.
         Event::Header(header, None),
-        Event::Connected { peer: PEER, lark: false },
-    ]);
+        Event::Connected(PEER, Connection { lark: false, subnet, dialled: true }),
+    ];
 
     let started = Instant::now();
     while store.head().is_none() {
-        if let Some(event) = events.pop_front() {
-            engine.handle(started.elapsed(), event);
-        }
-        for action in engine.poll(started.elapsed()) {
-            events.push_back(match action {
+        for action in engine.step(Now::since(started), std::mem::take(&mut events)) {
+            events.push(match action {
                 Action::Send(to, request) => Event::Message(to, answer(&peer.reader(), &request)?),
-                Action::Check(check) => Event::Checked(check.run(&store.reader())?),
-                Action::Write(write) => Event::Stored(write.run(&mut store)?),
-                Action::Checkpoint => store.reader().checkpoint().map(|()| Event::Checkpointed)?,
-                Action::Judge(..) | Action::Hungry(_) => continue,
+                Action::Run(job) => job.run(&mut store)?,
+                Action::ReportPeer(..) | Action::NeedPeers(_) => continue,
             });
         }
     }

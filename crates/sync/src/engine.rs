@@ -1,264 +1,301 @@
-//! The engine's state, and the order in which it thinks.
+//! The engine: it routes each event to the part that owns it, and gathers the parts' actions.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
+use std::fmt::Display;
 
-use larkspur_chain::{Network, TrustedHeader};
-use larkspur_wire::{Class, Gossip, Raw};
+use alloy_primitives::Bytes;
+use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::dispatch::Pending;
-use crate::follow::{Follow, Step};
-use crate::headers::Headers;
-use crate::peer::Peer;
-use crate::replies::Arrived;
-use crate::report::Tally;
-use crate::work::Work;
-use crate::write::Outcome;
-use crate::{Action, Blocks, Event, PeerId, Progress, Reputation, RollForward, Stored};
+use crate::chain::{Announcer, Blocks, Chain};
+use crate::clock::{Clock, Now};
+use crate::config::Config;
+use crate::event::{Action, Event, Job};
+use crate::jobs::{Checkpoint, Verdict, Verified};
+use crate::peers::{Connection, Peers};
+use crate::phase::{Surroundings, Syncer};
+use crate::report::{Recorder, Report};
+use crate::requests::{Reply, Scheduler};
+use crate::task::Task;
 
-/// The engine should be polled at least this often. It counts no longer gap between calls as
-/// more than two ticks, so that our own pause makes no peer look slow.
-pub const TICK: Duration = Duration::from_millis(100);
-
-/// A whole node looks for more peers after this many root intervals without a new header.
+/// A complete node looks for more peers after this many root intervals without a new header, or
+/// without its next block.
 const QUIET_ROOTS: u32 = 3;
 
-/// How an engine behaves.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Whose signatures are trusted, and how fast the root moves.
-    pub network: Arc<Network>,
-    /// The most verified data that may be waiting to become durable.
-    pub checkpoint_bytes: usize,
-    /// The longest that it waits, on a healthy disk.
-    pub checkpoint_interval: Duration,
-    /// A cap on the size of requests, below what peers' rates call for.
-    pub max_request_bytes: usize,
-    /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
-    pub packed: bool,
-    /// When blocks are applied to a download that is not whole yet.
-    pub roll_forward: RollForward,
-}
-
-impl Config {
-    /// The default settings.
-    pub fn new(network: Network) -> Self {
-        Self {
-            network: Arc::new(network),
-            checkpoint_bytes: 128 << 20,
-            checkpoint_interval: Duration::from_secs(2),
-            max_request_bytes: usize::MAX,
-            packed: true,
-            roll_forward: RollForward::default(),
-        }
-    }
-}
-
 /// Takes a store from wherever it is to the network's newest root, and keeps it there.
-///
-/// Times are durations since any fixed moment, and never go back.
 #[derive(Debug)]
 pub struct Engine {
-    pub(crate) config: Config,
-    /// Our own time, which stands still while we are not running, and the caller's.
-    pub(crate) now: Duration,
-    called_at: Option<Duration>,
-    pub(crate) actions: Vec<Action>,
-
-    pub(crate) peers: BTreeMap<PeerId, Peer>,
-    pub(crate) headers: Headers,
-    pub(crate) blocks: Blocks,
-    /// When the newest header came, and the last useful reply.
-    pub(crate) heard_at: Duration,
-    pub(crate) served_at: Duration,
-    pub(crate) serving: bool,
-    /// What peers were last told that we hold.
-    pub(crate) told: Gossip,
-    hungry: Option<bool>,
-
+    config: Config,
+    clock: Clock,
+    chain: Chain,
+    announcer: Announcer,
+    peers: Peers,
+    requests: Scheduler,
     /// Present while the store is open.
-    pub(crate) work: Option<Work>,
-    pub(crate) follow: Follow,
-    /// Whether anything that the choice of pivot rests on has changed.
-    pub(crate) pivot_in_doubt: bool,
-
-    /// Requests, as they wait for a reply, for room in the backlog, and for their check.
-    pub(crate) pending: BTreeMap<u64, Pending>,
-    pub(crate) arrived: VecDeque<(Arrived, Raw)>,
-    pub(crate) checking: BTreeMap<u64, Arrived>,
-    pub(crate) requests_sent: u64,
-
-    pub(crate) progress: Progress,
-    pub(crate) tally: Tally,
-    pub(crate) lies: u64,
+    syncer: Option<Syncer>,
+    serving: bool,
+    recorder: Recorder,
+    /// What the caller was last told of our need for peers.
+    needs_peers: Option<bool>,
+    /// What the current step will return.
+    actions: Vec<Action>,
 }
 
 impl Engine {
     /// An engine without peers or a store.
     pub fn new(config: Config) -> Self {
         Self {
-            now: Duration::ZERO,
-            called_at: None,
-            actions: Vec::new(),
-            peers: BTreeMap::new(),
-            headers: Headers::new(config.network.retained_roots),
-            blocks: Blocks::default(),
-            heard_at: Duration::ZERO,
-            served_at: Duration::ZERO,
+            clock: Clock::default(),
+            chain: Chain::new(config.network.clone()),
+            announcer: Announcer::default(),
+            peers: Peers::new(config.request_limit_bytes()),
+            requests: Scheduler::new(&config),
+            syncer: None,
             serving: false,
-            told: Gossip::Holding { roots: None, blocks: None },
-            hungry: None,
-            work: None,
-            follow: Follow::default(),
-            pivot_in_doubt: true,
-            pending: BTreeMap::new(),
-            arrived: VecDeque::new(),
-            checking: BTreeMap::new(),
-            requests_sent: 0,
-            progress: Progress::default(),
-            tally: Tally::default(),
-            lies: 0,
+            recorder: Recorder::default(),
+            needs_peers: None,
+            actions: Vec::new(),
             config,
         }
     }
 
     /// The recent blocks, from which other nodes' requests for them are answered.
     pub fn blocks(&self) -> Blocks {
-        self.blocks.clone()
+        self.chain.blocks().clone()
     }
 
     /// The newest trusted header that it has heard of.
     pub fn head(&self) -> Option<&TrustedHeader> {
-        self.headers.newest()
+        self.chain.headers().newest()
     }
 
-    /// Takes in an event. Call [`Self::poll`] after one or several.
-    pub fn handle(&mut self, now: Duration, event: Event) {
-        self.pass_time(now);
-        match event {
-            Event::Opened(resume) => self.work = Some(Work::resume(resume, &self.config)),
-            Event::Closed => self.close(),
-            Event::Serving(serving) => self.serving = serving,
-            Event::Connected { peer, lark } => {
-                self.peers.insert(peer, Peer::new(lark, self.max_request_bytes(), self.now));
-                self.assume_windows();
-                self.pivot_in_doubt = true;
-            }
-            Event::Disconnected(peer) => {
-                self.abandon_all(|pending| pending.peer == peer);
-                self.peers.remove(&peer);
-                self.pivot_in_doubt = true;
-            }
-            Event::Message(peer, raw) => match raw.class() {
-                Ok(Class::Response { id }) => self.receive(peer, id, raw),
-                Ok(Class::Gossip) => self.hear(peer, &raw),
-                Ok(Class::Request | Class::Eth) => {}
-                Err(malformed) => self.accuse(peer, &malformed),
-            },
-            Event::Header(header, block) => {
-                if let Some(block) = block {
-                    self.blocks.insert(header.clone(), block);
-                }
-                self.learn(header);
-            }
-            Event::Checked(checked) => self.checked(checked),
-            Event::Stored(stored) => self.stored(stored),
-            Event::Checkpointed => {
-                if let Some(work) = &mut self.work {
-                    work.backlog.end_checkpoint();
-                }
-                self.tally.checkpoints += 1;
-            }
-        }
-    }
-
-    /// Decides what to do next.
-    pub fn poll(&mut self, now: Duration) -> Vec<Action> {
-        self.pass_time(now);
-        self.expire();
-        self.advance();
-        self.tell();
-        let replies_wait = self.start_checks();
-        let no_room = self.dispatch();
-        let behind = self.work.as_ref().is_some_and(|work| work.backlog.is_behind());
-        self.tally.held_back = replies_wait || (no_room && behind);
-        if let Some(work) = &mut self.work
-            && work.backlog.begin_checkpoint(self.now, replies_wait)
-        {
-            self.actions.push(Action::Checkpoint);
-        }
+    /// Takes in all that has happened since the last step, and returns what to do next.
+    ///
+    /// Call it whenever there are events, and at least once every [`TICK`](crate::TICK).
+    pub fn step(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
+        let passed = self.clock.advance(now);
+        self.recorder.on_time_passed(passed, self.syncer.as_ref().map(Syncer::snap));
+        events.into_iter().for_each(|event| self.handle(event));
+        self.advance_store();
+        self.announce();
+        self.run_pipeline();
         self.review_peers();
         std::mem::take(&mut self.actions)
     }
 
-    fn pass_time(&mut self, now: Duration) {
-        let last = self.called_at.replace(now).unwrap_or(now);
-        let passed = now.saturating_sub(last).min(TICK * 2);
-        self.now += passed;
-        self.count_time(passed);
-    }
-
-    fn abandon_all(&mut self, which: impl Fn(&Pending) -> bool) {
-        for id in self.pending_ids(which) {
-            self.abandon(id);
+    /// The engine as of the last step.
+    pub fn report(&self) -> Report {
+        let (now, syncer) = (self.clock.now(), self.syncer.as_ref());
+        let backlog = syncer.map(|syncer| syncer.backlog().plus(self.requests.verifying_bytes()));
+        Report {
+            head: self.head().cloned(),
+            heard_ago: now - self.chain.head_arrived_at(),
+            undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
+            ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
         }
     }
 
-    fn close(&mut self) {
-        self.abandon_all(|_| true);
-        self.arrived.clear();
-        self.checking.clear();
-        // What was meant for this store must not reach the next, which has lost the writes before.
-        self.actions.retain(|action| matches!(action, Action::Send(..) | Action::Judge(..)));
-        (self.work, self.follow) = (None, Follow::default());
+    fn handle(&mut self, event: Event) {
+        let now = self.clock.now();
+        match (event, &mut self.syncer) {
+            (Event::Opened(resume), _) => {
+                self.syncer = Some(Syncer::new(resume, &self.config, &self.chain));
+            }
+            (Event::Closed, _) => self.on_closed(),
+            (Event::Serving(serving), _) => self.serving = serving,
+            (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
+            (Event::Disconnected(peer), _) => self.on_disconnected(peer),
+            (Event::Message(peer, raw), _) => self.on_message(peer, raw),
+            (Event::Header(header, block), _) => self.on_header(header, block),
+            (Event::Verified(verified), Some(_)) => self.on_verified(verified),
+            (Event::Written(written), Some(syncer)) => syncer.on_written(written, now),
+            (Event::Checkpointed, Some(syncer)) => {
+                syncer.on_checkpointed();
+                self.recorder.on_checkpoint();
+            }
+            (Event::Verified(_) | Event::Written(_) | Event::Checkpointed, None) => {}
+        }
     }
 
-    fn stored(&mut self, Stored { outcome, held }: Stored) {
-        let Some(work) = &mut self.work else { return };
-        work.held = held;
-        match outcome {
-            Outcome::Written(written) => work.written(written, self.now),
-            Outcome::Whole(header) => {
-                work.became_whole(header, self.now);
-                self.follow.step = None;
-                self.follow.behind_since = None;
+    /// Writes that were meant for this opening go with it: the next has lost those before them.
+    fn on_closed(&mut self) {
+        if let Some(mut syncer) = self.syncer.take() {
+            self.requests.abandon_all(&mut self.peers, &mut syncer, self.clock.now());
+            self.recorder.on_closed(syncer.snap());
+        }
+    }
+
+    fn on_connected(&mut self, peer: PeerId, connection: Connection) {
+        self.peers.add(peer, connection, self.clock.now());
+        if connection.lark {
+            self.announcer.add_peer(peer);
+        }
+        self.on_offers_changed();
+    }
+
+    fn on_disconnected(&mut self, peer: PeerId) {
+        if let Some(syncer) = &mut self.syncer {
+            self.requests.on_disconnected(peer, &mut self.peers, syncer, self.clock.now());
+        }
+        self.peers.remove(peer);
+        self.announcer.remove_peer(peer);
+        self.on_offers_changed();
+    }
+
+    fn on_message(&mut self, from: PeerId, raw: Raw) {
+        let now = self.clock.now();
+        match (raw.class(), self.peers.get_mut(from)) {
+            (Ok(Class::Response { id }), Some(peer)) => {
+                let tasks = self.syncer.as_mut();
+                if let Err(lie) = self.requests.on_reply((from, peer), id, raw, tasks, now) {
+                    self.on_lie(from, &lie);
+                }
             }
-            Outcome::Unfit => {
-                tracing::warn!("a signed block does not give its header's root; healing instead");
-                let Some(Step { from: Some(head) }) = self.follow.step.take() else { return };
-                self.follow.unfit_after = Some(head.number);
-                work.became_whole(head, self.now);
+            (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
+                Ok(Gossip::Holding { roots, blocks }) => {
+                    peer.announced(roots, blocks);
+                    self.on_offers_changed();
+                }
+                Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
+                Ok(Gossip::Status { .. }) => {}
+                Err(_) => self.on_lie(from, &"malformed gossip"),
+            },
+            (Ok(_), _) => {}
+            (Err(malformed), _) => self.on_lie(from, &malformed),
+        }
+    }
+
+    fn on_gossiped_headers(&mut self, from: PeerId, headers: Vec<SignedHeader>) {
+        // Without validators our roots come from the operator, and nobody's signature counts.
+        if self.config.network.validators.is_empty() {
+            return;
+        }
+        self.announcer.on_headers(from, &headers);
+        for signed in headers {
+            match self.chain.verify(signed) {
+                Ok(Some(header)) => self.on_header(header, None),
+                Ok(None) => {}
+                Err(untrusted) => return self.on_lie(from, &untrusted),
             }
         }
     }
 
-    /// Whether the store is whole at a root, or is taking the last step to one.
-    pub(crate) fn is_whole(&self) -> bool {
-        self.work.as_ref().is_some_and(|work| work.whole.is_some()) || self.follow.step.is_some()
+    fn on_header(&mut self, header: TrustedHeader, block: Option<Bytes>) {
+        self.chain.insert(header, block, self.clock.now());
+        self.on_offers_changed();
+    }
+
+    /// Notes a change in which roots exist, or in who offers them.
+    fn on_offers_changed(&mut self) {
+        if let Some(window) = self.chain.headers().numbers() {
+            self.peers.assume_window(&window);
+        }
+        self.syncer.iter_mut().for_each(Syncer::reconsider_pivot);
+    }
+
+    fn on_verified(&mut self, Verified { id, verdict }: Verified) {
+        let now = self.clock.now();
+        let Some(reply) = self.requests.on_verified(id, &verdict, &mut self.peers, now) else {
+            return;
+        };
+        if verdict.bytes() > 0 {
+            self.recorder.on_served(now);
+        }
+        self.accept(&reply, verdict);
+        if let Some(syncer) = &mut self.syncer {
+            self.requests.finish(reply, syncer);
+        }
+    }
+
+    /// Passes on what a reply has proven.
+    fn accept(&mut self, reply: &Reply, verdict: Verdict) {
+        let (Some(syncer), assignment) = (&mut self.syncer, reply.assignment()) else { return };
+        match (verdict, &assignment.task) {
+            (Verdict::Lie(forgery), _) => self.on_lie(reply.peer(), &forgery),
+            (Verdict::Refusal, Task::ByteCodes(_)) => {}
+            (Verdict::Refusal, _) => syncer.reconsider_pivot(),
+            (Verdict::Proven { proven, changed }, _) => {
+                let (span, bytes) =
+                    (proven.ranges().first().map(|range| range.span), proven.bytes());
+                if syncer.accept(assignment, proven, changed) {
+                    self.recorder.on_accepted(reply, span, bytes, syncer.snap());
+                }
+            }
+            (Verdict::TrieNodes { nodes, bytes }, Task::TrieNodes { pass, .. }) => {
+                syncer.accept_nodes(*pass, nodes, bytes);
+                self.recorder.on_healed(bytes);
+            }
+            (Verdict::TrieNodes { .. }, task) => {
+                unreachable!("trie nodes were verified for {task:?}")
+            }
+            (Verdict::Blocks(blocks), _) => {
+                blocks.iter().for_each(|(_, block)| syncer.on_block(block.len()));
+                blocks.into_iter().for_each(|(header, block)| self.on_header(header, Some(block)));
+            }
+        }
+    }
+
+    fn on_lie(&mut self, liar: PeerId, lie: &dyn Display) {
+        tracing::debug!(peer = liar, %lie, "a peer lied");
+        self.recorder.on_lie();
+        if let Some(peer) = self.peers.get_mut(liar) {
+            peer.lied(self.clock.now());
+            self.actions.push(Action::ReportPeer(liar, Reputation::Liar));
+        }
+    }
+
+    /// Takes the store as far as it can go without another reply.
+    fn advance_store(&mut self) {
+        let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        self.requests.expire(&mut self.peers, syncer, now);
+        let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
+        syncer.advance(Surroundings { chain, peers, requests, now });
+        self.actions.extend(syncer.take_writes().into_iter().map(Job::Write).map(Action::Run));
+    }
+
+    fn announce(&mut self) {
+        let roots = self.syncer.as_ref().filter(|_| self.serving).and_then(Syncer::held);
+        let holding = Gossip::Holding { roots, blocks: self.chain.blocks().numbers() };
+        let messages = self.announcer.announce(self.chain.headers(), holding);
+        self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
+    }
+
+    /// Fills the room in the backlog, first with replies that wait and then with new requests, and
+    /// begins a checkpoint if one is due.
+    fn run_pipeline(&mut self) {
+        let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        let backlog = syncer.backlog();
+        while let Some(verify) = self.requests.next_to_verify(backlog) {
+            self.actions.push(Action::Run(Job::Verify(verify)));
+        }
+        let no_room = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
+        let requests = self.requests.take_messages();
+        self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
+
+        let replies_wait = self.requests.replies_wait();
+        let behind = backlog.plus(self.requests.verifying_bytes()).is_behind();
+        self.recorder.set_held_back(replies_wait || (no_room && behind));
+        if syncer.begin_checkpoint(now, replies_wait) {
+            self.actions.push(Action::Run(Job::Checkpoint(Checkpoint(()))));
+        }
     }
 
     /// Tells the caller whether we need peers, and which of them are worth their place.
     fn review_peers(&mut self) {
-        if self.work.is_none() {
-            return;
+        let (Some(syncer), now) = (&self.syncer, self.clock.now()) else { return };
+        let waited = syncer.behind_for(now).max(now - self.chain.head_arrived_at());
+        let complete = syncer.is_complete();
+        let needs_peers = !complete || waited > self.config.network.root_interval * QUIET_ROOTS;
+        if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
+            self.actions.push(Action::NeedPeers(needs_peers));
         }
-        let whole = self.is_whole();
-        let quiet = self.config.network.root_interval * QUIET_ROOTS;
-        let stuck = self.follow.behind_since.is_some_and(|since| self.now > since + quiet);
-        let hungry = !whole || stuck || self.now > self.heard_at + quiet;
-        if self.hungry.replace(hungry) != Some(hungry) {
-            self.actions.push(Action::Hungry(hungry));
-        }
-        let oldest = self.headers.newest().map(|_| self.headers.oldest_number());
-        for (id, peer) in &mut self.peers {
-            let is_recent = |newest| oldest.is_some() && newest >= oldest;
-            let has_something =
-                is_recent(peer.newest_root()) || (whole && is_recent(peer.newest_block()));
-            let reputation = peer.review(has_something || !hungry, self.now);
-            if peer.reputation != reputation && peer.reputation != Reputation::Liar {
-                peer.reputation = reputation;
-                self.actions.push(Action::Judge(*id, reputation));
+        let oldest = self.chain.headers().numbers().map(|window| *window.start());
+        let is_recent = |newest| oldest.is_some() && newest >= oldest;
+        for (id, peer) in self.peers.iter_mut() {
+            let holdings = peer.holdings();
+            let has_something = is_recent(holdings.newest_root())
+                || (complete && is_recent(holdings.newest_block()));
+            if let Some(reputation) = peer.review(has_something || !needs_peers, now) {
+                self.actions.push(Action::ReportPeer(id, reputation));
             }
         }
     }

@@ -1,42 +1,37 @@
 //! What the engine is told, and what it asks for.
 
-use std::ops::RangeInclusive;
-
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Debt, Gaps, Store};
-use larkspur_wire::Raw;
+use larkspur_store::{Result, Store};
+use larkspur_wire::{PeerId, Raw, Reputation};
 
-use crate::{Check, Checked, PeerId, Reputation, Stored, Write};
+use crate::jobs::{Checkpoint, Verified, Verify, Write, Written};
+use crate::peers::Connection;
+use crate::phase::Resume;
 
 /// Something that happened.
 #[derive(Debug)]
 pub enum Event {
     /// The store is open. Until then the engine only gossips.
     Opened(Resume),
-    /// The store has failed, and will be opened again. Results of earlier writes and checkpoints
-    /// must not be reported after this.
+    /// The store has failed, and will be opened again. The results of earlier jobs must not be
+    /// reported after this.
     Closed,
     /// The roots that the store holds are now served, or no longer, and so are to be announced.
     Serving(bool),
     /// A peer has connected.
-    Connected {
-        /// Its connection.
-        peer: PeerId,
-        /// Whether it speaks lark/1 as well as snap/1.
-        lark: bool,
-    },
+    Connected(PeerId, Connection),
     /// A peer has gone.
     Disconnected(PeerId),
     /// A peer sent anything but a request.
     Message(PeerId, Raw),
     /// A header has come from the operator's root source, or with its block from a validator.
     Header(TrustedHeader, Option<Bytes>),
-    /// An [`Action::Check`] has been run.
-    Checked(Checked),
-    /// The oldest [`Action::Write`] has been run.
-    Stored(Stored),
-    /// The [`Action::Checkpoint`] is done.
+    /// A [`Job::Verify`] is done.
+    Verified(Verified),
+    /// The oldest [`Job::Write`] is done.
+    Written(Written),
+    /// The [`Job::Checkpoint`] is done.
     Checkpointed,
 }
 
@@ -45,39 +40,35 @@ pub enum Event {
 pub enum Action {
     /// Send a message.
     Send(PeerId, Raw),
-    /// Run this on any thread, and report [`Event::Checked`].
-    Check(Check),
-    /// Run this after the writes before it, and report [`Event::Stored`].
-    Write(Write),
-    /// Make the reported writes durable, and report [`Event::Checkpointed`].
-    Checkpoint,
-    /// Our opinion of a peer has changed. A liar should lose its place.
-    Judge(PeerId, Reputation),
+    /// Run a job, and pass its event to a later step.
+    Run(Job),
+    /// Our opinion of a peer has changed. A liar should be disconnected.
+    ReportPeer(PeerId, Reputation),
     /// Whether more and better peers should be looked for.
-    Hungry(bool),
+    NeedPeers(bool),
 }
 
-/// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
+/// Work for the processor or the disk. If a job fails, the store must be closed and opened again.
 #[derive(Debug)]
-pub struct Resume {
-    pub(crate) root: B256,
-    pub(crate) head: Option<TrustedHeader>,
-    pub(crate) held: Option<RangeInclusive<u64>>,
-    pub(crate) gaps: Gaps,
-    pub(crate) debts: Vec<(B256, Debt)>,
-    pub(crate) stored_bytes: u64,
+pub enum Job {
+    /// Verifies a reply. Any number may run at once, in any order.
+    Verify(Verify),
+    /// Changes the store. Writes must run one at a time, in the order given.
+    Write(Write),
+    /// Makes the finished writes durable. Later writes may run meanwhile.
+    Checkpoint(Checkpoint),
 }
 
-impl Resume {
-    /// Where `store` stands.
-    pub fn of(store: &Store) -> Self {
-        Self {
-            root: store.root(),
-            head: store.head(),
-            held: store.reader().held_numbers(),
-            gaps: store.gaps().clone(),
-            debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
-            stored_bytes: store.stored_bytes(),
+impl Job {
+    /// Runs the job on the calling thread. A caller that has a thread for each kind of job calls
+    /// that kind's own `run` instead.
+    pub fn run(self, store: &mut Store) -> Result<Event> {
+        match self {
+            Self::Verify(verify) => verify.run(&store.reader()).map(Event::Verified),
+            Self::Write(write) => write.run(store).map(Event::Written),
+            Self::Checkpoint(checkpoint) => {
+                checkpoint.run(&store.reader()).map(|()| Event::Checkpointed)
+            }
         }
     }
 }

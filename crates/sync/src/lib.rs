@@ -1,62 +1,52 @@
-//! The sync engine: pivots, tasks, healing, following, and each peer's share of the work.
+//! The sync engine. It decides what to fetch, from whom, and when a node may call itself synced.
 //!
-//! The [`Engine`] has no sockets, disk, threads or clock. It is told [`Event`]s and asked for
-//! [`Action`]s. The two actions that are real work come as values for the caller to run where it
-//! likes: a [`Check`] verifies a reply, on any thread, and a [`Write`] changes the store, in order.
+//! The [`Engine`] has no sockets, disk, threads or clock. [`Engine::step`] takes the [`Event`]s
+//! that have happened and returns the [`Action`]s to carry out. Work that needs the processor or
+//! the disk comes out as a [`Job`], which the caller runs where it likes, and whose result is the
+//! next event.
 //!
 //! Every request has the same life:
 //!
-//! 1. A peer with room is given a `Task`, which leaves the free work (`dispatch`, `work`).
-//! 2. Its reply is checked against the root that the request named (`check`).
-//! 3. What is proven and still open is accepted and written (`work`, `write`).
-//! 4. What is left of the task is released, as it is when the peer refuses, lies, leaves or lags.
+//! 1. The scheduler takes a `Task` from the free work and sends it to a peer.
+//! 2. The reply is verified against the root that the request named.
+//! 3. Whatever it proves that is still needed is written to the store.
+//! 4. The rest of the task is freed again, as it is when the peer refuses, lies, leaves or is late.
 //!
-//! | to change | see |
+//! | folder | owns |
 //! |---|---|
-//! | which root is aimed at, and whether by blocks or by healing | `follow`, `pivot`, `roll` |
-//! | what is still to be fetched | `work`, and its `ranges`, `debts`, `codes` and `heal` |
-//! | who is asked, for how much, and for how long | `dispatch`, `peer`, `backlog` |
-//! | what becomes of a reply | `replies`, `check`, `compare`, `write` |
-//! | what is known of the chain | `gossip`, `headers`, `blocks`, `fresh` |
-//! | what the engine says of itself | `report`, `progress` |
+//! | `chain` | the recent headers and blocks, and what peers have been told of them |
+//! | `peers` | what each peer holds, how fast it is, and how it has behaved |
+//! | `requests` | the requests in flight, and the rules for who is asked and for how long |
+//! | `snap` | the ranges, code and trie nodes that the store still lacks |
+//! | `phase` | the choice between syncing and following, the pivot, and readiness |
+//! | `jobs` | verifying and writing, and the bound on data that is not yet durable |
+//! | `report` | progress and statistics, which steer nothing |
 //!
-//! Nothing here decides what is true. Mistakes in scheduling cost time; a root is declared only by
-//! the store, when its own hashes say so.
+//! Nothing here decides what is true. A mistake in scheduling costs time. A root is declared only
+//! by the store, when its own hashes say so.
 
-mod backlog;
-mod blocks;
-mod check;
-mod codes;
-mod compare;
-mod debts;
-mod dispatch;
+mod chain;
+mod clock;
+mod config;
 mod engine;
 mod event;
-mod follow;
-mod fresh;
-mod gossip;
-mod headers;
-mod heal;
-mod peer;
-mod pivot;
-mod progress;
-mod ranges;
-mod ratio;
-mod replies;
+mod ewma;
+mod jobs;
+mod peers;
+mod phase;
 mod report;
-mod roll;
+mod requests;
+mod snap;
 mod task;
-mod work;
-mod write;
 
-pub use blocks::Blocks;
-pub use check::{Check, Checked};
-pub use dispatch::REPLY_TIMEOUT;
-pub use engine::{Config, Engine, TICK};
-pub use event::{Action, Event, Resume};
-pub use fresh::{CatchUp, Freshness};
-pub use larkspur_wire::{PeerId, Reputation};
-pub use progress::{Cell, Giant, Phase, Progress};
-pub use report::{PeerReport, Report};
-pub use roll::RollForward;
-pub use write::{Stored, Write};
+pub use chain::Blocks;
+pub use clock::{Now, TICK};
+pub use config::{Config, RollForward};
+pub use engine::Engine;
+pub use event::{Action, Event, Job};
+pub use jobs::{Checkpoint, Verified, Verify, Write, Written};
+pub use larkspur_wire::{PeerId, Reputation, Subnet};
+pub use peers::Connection;
+pub use phase::{CatchUp, Freshness, Resume};
+pub use report::{Cell, Giant, PeerReport, Phase, Progress, Report};
+pub use requests::REPLY_TIMEOUT;

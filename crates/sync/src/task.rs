@@ -1,6 +1,6 @@
 //! The pieces of work that a request can carry.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
@@ -21,17 +21,17 @@ impl Pivot {
 }
 
 /// A node that healing needs, and how its parent names it.
-pub(crate) type Wanted = (Tree, Path, NodeRef);
+pub(crate) type MissingNode = (Tree, Path, NodeRef);
 
 /// What one request is for.
 #[derive(Debug)]
 pub(crate) enum Task {
     /// A range of accounts.
-    Accounts(Span),
+    AccountRange(Span),
     /// One account again, to learn its storage root at a newer pivot.
-    Reprove(B256),
+    AccountProof(B256),
     /// Whole storage trees, or a span of one.
-    Storage {
+    StorageRanges {
         /// Each account, and the storage root that it was last proven to have.
         trees: Vec<(B256, B256)>,
         span: Span,
@@ -39,11 +39,48 @@ pub(crate) enum Task {
         proven: bool,
     },
     /// Code, by its hashes.
-    Codes(Vec<B256>),
+    ByteCodes(Vec<B256>),
     /// Nodes of one heal pass, and whether round trips now matter more to it than bytes.
-    Nodes { pass: u64, nodes: Vec<Wanted>, hurried: bool },
+    TrieNodes { pass: u64, nodes: Vec<MissingNode>, hurried: bool },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
+}
+
+/// What one peer can take on now.
+#[derive(Clone, Debug)]
+pub(crate) struct Capacity {
+    /// The numbers of the roots that it serves.
+    pub roots: Option<RangeInclusive<u64>>,
+    /// The numbers of the blocks that it serves.
+    pub blocks: Option<RangeInclusive<u64>>,
+    /// False for a while after it has lacked some code.
+    pub serves_code: bool,
+    /// How large its reply should be.
+    pub bytes: usize,
+    /// A smaller size, for a request that others wait on, such as one level of a heal.
+    pub urgent_bytes: usize,
+}
+
+impl Capacity {
+    pub(crate) fn holds(&self, pivot: Pivot) -> bool {
+        self.roots.as_ref().is_some_and(|roots| roots.contains(&pivot.number))
+    }
+}
+
+/// Where the scheduler gets its work. A source knows nothing of who is asked.
+///
+/// Each piece of work is *open* until a reply for it is accepted, and *free* while no peer is
+/// counted on to answer it. If several peers answer, the first reply closes the work and the others
+/// find nothing open.
+pub(crate) trait TaskSource {
+    /// Takes the next free work that suits a peer.
+    fn take(&mut self, peer: &Capacity) -> Option<Assignment>;
+
+    /// Frees whatever is still open of `task`.
+    fn release(&mut self, task: &Task);
+
+    /// About how many bytes have yet to be asked for, if that is known.
+    fn free_bytes(&self) -> Option<f64>;
 }
 
 /// A task, as given to one peer.
@@ -76,16 +113,16 @@ impl Assignment {
     pub(crate) fn request(&self) -> Request {
         let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
         match &self.task {
-            Task::Accounts(span) => Request::GetAccountRange { root, span: *span, bytes },
-            Task::Reprove(account) => {
+            Task::AccountRange(span) => Request::GetAccountRange { root, span: *span, bytes },
+            Task::AccountProof(account) => {
                 Request::GetAccountRange { root, span: Span::only(*account), bytes }
             }
-            Task::Storage { trees, span, .. } => {
+            Task::StorageRanges { trees, span, .. } => {
                 let accounts = trees.iter().map(|(account, _)| *account).collect();
                 Request::GetStorageRanges { root, accounts, span: storage_span(*span), bytes }
             }
-            Task::Codes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
-            Task::Nodes { nodes, .. } => {
+            Task::ByteCodes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
+            Task::TrieNodes { nodes, .. } => {
                 let paths = nodes.iter().map(|(tree, path, _)| Some((*tree, *path))).collect();
                 Request::GetTrieNodes { root, paths, bytes }
             }

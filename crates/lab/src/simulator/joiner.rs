@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use larkspur_chain::Header;
 use larkspur_store::{Error, Store};
-use larkspur_sync::{Action, CatchUp, Check, Config, Engine, Event, Freshness, Resume, Write};
+use larkspur_sync::{Action, CatchUp, Config, Engine, Event, Freshness, Now, Resume};
 use larkspur_wire::{Encoding, Request, Response};
 use rand::Rng;
 
@@ -35,9 +35,9 @@ pub(super) struct Process {
     /// Absent after a failure, until it has been opened again.
     pub(super) store: Option<Store>,
     pub(super) inbox: VecDeque<Event>,
-    checks: Vec<Check>,
-    writes: VecDeque<Write>,
-    checkpoint: bool,
+    checks: Vec<larkspur_sync::Job>,
+    writes: VecDeque<larkspur_sync::Job>,
+    checkpoint: Option<larkspur_sync::Job>,
     catch_up: CatchUp,
     serving: bool,
     /// The stored bytes at the last moment when all was durable, and since when some is not.
@@ -86,7 +86,7 @@ impl Joiner {
             inbox: VecDeque::new(),
             checks: Vec::new(),
             writes: VecDeque::new(),
-            checkpoint: false,
+            checkpoint: None,
             catch_up: CatchUp::default(),
             serving: false,
             durable_bytes: 0,
@@ -130,7 +130,7 @@ impl Joiner {
     /// Does as the driver does when the store fails: closes it, and salvages it if it is damaged.
     pub(super) fn recover(&mut self, error: Error, setup: &Setup, dice: &mut Dice) -> Verdict {
         let Some(process) = &mut self.process else { return Ok(()) };
-        (process.store, process.checkpoint) = (None, false);
+        (process.store, process.checkpoint) = (None, None);
         process.checks.clear();
         process.writes.clear();
         process.inbox.push_back(Event::Closed);
@@ -171,20 +171,16 @@ impl Joiner {
         let Some(store) = &mut process.store else { return Ok(()) };
         let (reader, before) = (store.reader(), store.reader().latest().map(|(header, _)| header));
         let was_whole = store.head().is_some();
-        let event = match job {
-            Job::Check if process.checks.is_empty() => return Ok(()),
+        let next = match job {
+            Job::Check if process.checks.is_empty() => None,
             Job::Check => {
-                let check = process.checks.swap_remove(dice.random_range(0..process.checks.len()));
-                Event::Checked(check.run(&reader)?)
+                Some(process.checks.swap_remove(dice.random_range(0..process.checks.len())))
             }
-            Job::Write => match process.writes.pop_front() {
-                Some(write) => Event::Stored(write.run(store)?),
-                None => return Ok(()),
-            },
-            Job::Checkpoint if !std::mem::take(&mut process.checkpoint) => return Ok(()),
-            Job::Checkpoint => reader.checkpoint().map(|()| Event::Checkpointed)?,
+            Job::Write => process.writes.pop_front(),
+            Job::Checkpoint => process.checkpoint.take(),
         };
-        process.inbox.push_back(event);
+        let Some(next) = next else { return Ok(()) };
+        process.inbox.push_back(next.run(store)?);
 
         if self.disk.is_durable() {
             (process.durable_bytes, process.undurable_since) = (store.stored_bytes(), None);
@@ -234,21 +230,21 @@ impl Process {
         if std::mem::replace(&mut self.serving, serving) != serving {
             self.inbox.push_back(Event::Serving(serving));
         }
-        self.inbox.drain(..).for_each(|event| self.engine.handle(now, event));
+        let now = Now { monotonic: now, unix_ms: now.as_millis() as u64 };
 
         let (mut jobs, mut rest) = (Vec::new(), Vec::new());
-        for action in self.engine.poll(now) {
+        for action in self.engine.step(now, self.inbox.drain(..)) {
             match action {
-                Action::Check(check) => {
+                Action::Run(check @ larkspur_sync::Job::Verify(_)) => {
                     self.checks.push(check);
                     jobs.push(Job::Check);
                 }
-                Action::Write(write) => {
+                Action::Run(write @ larkspur_sync::Job::Write(_)) => {
                     self.writes.push_back(write);
                     jobs.push(Job::Write);
                 }
-                Action::Checkpoint => {
-                    self.checkpoint = true;
+                Action::Run(checkpoint @ larkspur_sync::Job::Checkpoint(_)) => {
+                    self.checkpoint = Some(checkpoint);
                     jobs.push(Job::Checkpoint);
                 }
                 action => rest.push(action),

@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::time::Duration;
 
-use larkspur_sync::{Event, PeerId, Reputation};
+use larkspur_sync::{Connection, Event, PeerId, Reputation, Subnet};
 use larkspur_wire::{Class, Gossip, Protocol, Raw, Request};
 use rand::Rng;
 
@@ -24,6 +24,17 @@ const LONGEST_SENDING: Duration = Duration::from_secs(10);
 pub(super) enum End {
     Joiner(usize),
     Peer(usize),
+}
+
+impl End {
+    /// Every machine has a subnet of its own.
+    fn subnet(self) -> Subnet {
+        let (kind, index) = match self {
+            Self::Joiner(index) => (0, index),
+            Self::Peer(index) => (1, index),
+        };
+        Subnet::of([10, kind, index as u8, 1].into())
+    }
 }
 
 pub(super) struct Link {
@@ -75,9 +86,13 @@ impl World {
         self.trace(format_args!("link {id} joins joiner {joiner} and {end:?}"));
         let sent_by = [self.now; 2];
         self.links.insert(id, Link { ends: (joiner, end), sent_by, lark, heals: false });
-        self.tell(joiner, Event::Connected { peer: id, lark });
+        let connection = Connection { lark, subnet: end.subnet(), dialled: true };
+        self.tell(joiner, Event::Connected(id, connection));
         match end {
-            End::Joiner(other) => self.tell(other, Event::Connected { peer: id, lark }),
+            End::Joiner(other) => {
+                let subnet = End::Joiner(joiner).subnet();
+                self.tell(other, Event::Connected(id, Connection { lark, subnet, dialled: false }));
+            }
             End::Peer(peer) => self.announce(peer, id),
         }
     }

@@ -278,7 +278,7 @@ impl World {
         for action in actions {
             match action {
                 Action::Send(link, raw) => self.send(link, End::Joiner(joiner), raw),
-                Action::Judge(link, reputation) => self.judge(link, joiner, reputation)?,
+                Action::ReportPeer(link, reputation) => self.judge(link, joiner, reputation)?,
                 _ => {}
             }
         }

@@ -83,11 +83,13 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
             scope.spawn(|| check_files(shared, &reader));
         }
         scope.spawn(|| {
-            work_off(shared, Job::Checkpoint, checkpoint_queue, |()| {
-                reader.checkpoint().map(|()| Event::Checkpointed)
+            work_off(shared, Job::Checkpoint, checkpoint_queue, |checkpoint| {
+                checkpoint.run(&reader).map(|()| Event::Checkpointed)
             })
         });
-        work_off(shared, Job::Write, write_queue, |write| write.run(&mut store).map(Event::Stored));
+        work_off(shared, Job::Write, write_queue, |write| {
+            write.run(&mut store).map(Event::Written)
+        });
     });
     shared.tell(Event::Closed);
 

@@ -28,7 +28,7 @@ use std::thread::{self, JoinHandle};
 
 use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
-use larkspur_sync::{Engine, Event, Freshness};
+use larkspur_sync::{Connection, Engine, Event, Freshness, Subnet};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
@@ -149,7 +149,9 @@ fn router(shared: Arc<Shared>, server: Arc<Server>) -> impl Fn(larkspur_net::Eve
     move |event| match event {
         larkspur_net::Event::Connected { peer, info } => {
             server.welcome(peer, info.node);
-            shared.tell(Event::Connected { peer, lark: info.lark });
+            let subnet = Subnet::of(info.addr.ip());
+            let connection = Connection { lark: info.lark, subnet, dialled: !info.inbound };
+            shared.tell(Event::Connected(peer, connection));
         }
         larkspur_net::Event::Disconnected { peer } => {
             server.forget(peer);

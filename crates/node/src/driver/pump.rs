@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_net::{Network, PeerId, Permit};
-use larkspur_sync::{Action, CatchUp, Check, Engine, Event, Reputation, Resume, TICK, Write};
+use larkspur_sync::{
+    Action, CatchUp, Checkpoint, Engine, Event, Job, Now, Reputation, Resume, TICK, Verify, Write,
+};
 use larkspur_wire::Raw;
 
 use super::shared::Shared;
@@ -25,7 +27,7 @@ pub(super) enum Input {
 /// The way to one opening of the store. What is sent after it has failed goes nowhere.
 pub(super) struct Lines {
     pub writes: Sender<Write>,
-    pub checkpoints: Sender<()>,
+    pub checkpoints: Sender<Checkpoint>,
 }
 
 /// Runs the engine until the node stops.
@@ -35,7 +37,6 @@ pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine, inputs: &
         shared,
         net,
         engine,
-        started,
         lines: None,
         catch_up: CatchUp::default(),
         serving: false,
@@ -44,12 +45,11 @@ pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine, inputs: &
     };
     while !shared.is_stopping() {
         let first = inputs.recv_timeout(TICK / 2);
-        for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS)) {
-            pump.take(input);
-        }
+        let inputs = first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS));
+        let mut events: Vec<_> = inputs.map(|input| pump.take(input)).collect();
         pump.note_catching_up();
-        pump.note_serving();
-        for action in pump.engine.poll(started.elapsed()) {
+        events.extend(pump.note_serving());
+        for action in pump.engine.step(Now::since(started), events) {
             pump.act(action);
         }
         if pump.reported.elapsed() >= TICK {
@@ -62,8 +62,6 @@ struct Pump<'a> {
     shared: &'a Arc<Shared>,
     net: &'a Network,
     engine: Engine,
-    /// The engine's times count from here.
-    started: Instant,
     /// Present while the store is open.
     lines: Option<Lines>,
     catch_up: CatchUp,
@@ -75,8 +73,8 @@ struct Pump<'a> {
 }
 
 impl Pump<'_> {
-    fn take(&mut self, input: Input) {
-        let event = match input {
+    fn take(&mut self, input: Input) -> Event {
+        match input {
             Input::Event(Event::Closed) => {
                 self.lines = None;
                 Event::Closed
@@ -87,8 +85,7 @@ impl Pump<'_> {
                 (self.lines, self.catch_up) = (Some(lines), CatchUp::default());
                 Event::Opened(resume)
             }
-        };
-        self.engine.handle(self.started.elapsed(), event);
+        }
     }
 
     fn note_catching_up(&mut self) {
@@ -106,12 +103,10 @@ impl Pump<'_> {
         }
     }
 
-    fn note_serving(&mut self) {
+    fn note_serving(&mut self) -> Option<Event> {
         let serving = self.shared.serving().is_some();
-        if serving != self.serving {
-            self.serving = serving;
-            self.engine.handle(self.started.elapsed(), Event::Serving(serving));
-        }
+        (std::mem::replace(&mut self.serving, serving) != serving)
+            .then_some(Event::Serving(serving))
     }
 
     fn report(&mut self) {
@@ -127,16 +122,16 @@ impl Pump<'_> {
     fn act(&self, action: Action) {
         match (action, &self.lines) {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
-            (Action::Check(check), _) => spawn_check(check, self.shared.clone()),
-            (Action::Hungry(hungry), _) => self.net.set_needs_peers(hungry),
-            (Action::Judge(peer, reputation), _) => self.judge(peer, reputation),
-            (Action::Write(write), Some(lines)) => {
+            (Action::Run(Job::Verify(verify)), _) => spawn_verify(verify, self.shared.clone()),
+            (Action::NeedPeers(hungry), _) => self.net.set_needs_peers(hungry),
+            (Action::ReportPeer(peer, reputation), _) => self.judge(peer, reputation),
+            (Action::Run(Job::Write(write)), Some(lines)) => {
                 lines.writes.send(write).ok();
             }
-            (Action::Checkpoint, Some(lines)) => {
-                lines.checkpoints.send(()).ok();
+            (Action::Run(Job::Checkpoint(checkpoint)), Some(lines)) => {
+                lines.checkpoints.send(checkpoint).ok();
             }
-            (Action::Write(_) | Action::Checkpoint, None) => {}
+            (Action::Run(_), None) => {}
         }
     }
 
@@ -150,11 +145,11 @@ impl Pump<'_> {
     }
 }
 
-fn spawn_check(check: Check, shared: Arc<Shared>) {
+fn spawn_verify(verify: Verify, shared: Arc<Shared>) {
     rayon::spawn_fifo(move || {
         let Some(reader) = shared.reader() else { return };
-        match check.run(&reader) {
-            Ok(checked) => shared.tell(Event::Checked(checked)),
+        match verify.run(&reader) {
+            Ok(verified) => shared.tell(Event::Verified(verified)),
             Err(error) => shared.fail(error),
         }
     });

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_store::{Options, Store};
-use larkspur_sync::{Action, Config, Engine, Event, PeerId, Reputation, Resume};
+use larkspur_sync::{
+    Action, Config, Connection, Engine, Event, Job, Now, PeerId, Reputation, Resume, Subnet,
+};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
 use tempfile::TempDir;
@@ -81,6 +83,7 @@ pub(crate) struct Joiner {
     /// Each peer, and what it last said that it holds.
     peers: BTreeMap<PeerId, Option<RangeInclusive<u64>>>,
     asked: Vec<(PeerId, Raw)>,
+    events: Vec<Event>,
     for_disk: VecDeque<Action>,
     config: Config,
     store: Option<Store>,
@@ -108,6 +111,7 @@ impl Joiner {
             answers_per_turn: usize::MAX,
             peers: (0..peers).map(|peer| (peer, None)).collect(),
             asked: Vec::new(),
+            events: Vec::new(),
             for_disk: VecDeque::new(),
             config,
             store: None,
@@ -140,7 +144,7 @@ impl Joiner {
         self.store = None;
         self.store = Some(reopen(self.dir.path()));
         self.engine = Engine::new(self.config.clone());
-        (self.asked, self.for_disk) = Default::default();
+        (self.asked, self.events, self.for_disk) = Default::default();
         self.handle(Event::Opened(Resume::of(self.store())));
         for peer in Vec::from_iter(self.peers.keys().copied()) {
             self.connect(peer);
@@ -149,7 +153,8 @@ impl Joiner {
 
     pub(crate) fn connect(&mut self, peer: PeerId) {
         self.peers.insert(peer, None);
-        self.handle(Event::Connected { peer, lark: true });
+        let subnet = Subnet::of([10, 0, peer as u8, 1].into());
+        self.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled: true }));
     }
 
     pub(crate) fn disconnect(&mut self, peer: PeerId) {
@@ -265,7 +270,7 @@ impl Joiner {
     }
 
     fn handle(&mut self, event: Event) {
-        self.engine.handle(self.now, event);
+        self.events.push(event);
     }
 
     fn hear_of(&mut self, chain: &Chain) {
@@ -285,7 +290,8 @@ impl Joiner {
     /// Does what the engine says, until it has no more to say.
     fn act(&mut self, chain: &Chain) {
         loop {
-            let mut actions = self.engine.poll(self.now);
+            let now = Now { monotonic: self.now, unix_ms: 0 };
+            let mut actions = self.engine.step(now, self.events.drain(..));
             if !self.disk_stalled {
                 actions.splice(..0, self.for_disk.drain(..));
             }
@@ -298,25 +304,20 @@ impl Joiner {
 
     fn perform(&mut self, action: Action, chain: &Chain) {
         match action {
-            Action::Write(_) | Action::Checkpoint if self.disk_stalled => {
+            Action::Run(Job::Write(_) | Job::Checkpoint(_)) if self.disk_stalled => {
                 self.for_disk.push_back(action)
             }
             Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
                 self.asked.push((peer, raw))
             }
-            Action::Send(..) | Action::Hungry(_) => {}
-            Action::Judge(peer, reputation) => self.judged.push((peer, reputation)),
-            Action::Check(check) => {
-                self.handle(Event::Checked(check.run(&self.store().reader()).unwrap()))
-            }
-            Action::Write(write) => {
-                let stored = write.run(self.store.as_mut().unwrap()).unwrap();
-                self.assert_invariant(chain);
-                self.handle(Event::Stored(stored));
-            }
-            Action::Checkpoint => {
-                self.store().reader().checkpoint().unwrap();
-                self.handle(Event::Checkpointed);
+            Action::Send(..) | Action::NeedPeers(_) => {}
+            Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
+            Action::Run(job) => {
+                let event = job.run(self.store.as_mut().unwrap()).unwrap();
+                if matches!(event, Event::Written(_)) {
+                    self.assert_invariant(chain);
+                }
+                self.handle(event);
             }
         }
     }

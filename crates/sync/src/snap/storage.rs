@@ -12,11 +12,10 @@ use alloy_primitives::B256;
 use larkspur_store::DebtChange;
 use larkspur_trie::Span;
 
-use crate::codes::Codes;
-use crate::peer::Peer;
-use crate::ranges::Ranges;
-use crate::ratio::Ratio;
-use crate::task::{Assignment, Pivot, Task};
+use super::bytecodes::ByteCodes;
+use super::ranges::Ranges;
+use crate::ewma::Ewma;
+use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// More trees would make a request of more than 100 KB.
 const MAX_TREES: usize = 3072;
@@ -26,7 +25,7 @@ const TREE_BYTES: f64 = 1000.0;
 
 /// All that is owed.
 #[derive(Debug, Default)]
-pub(crate) struct Debts {
+pub(crate) struct DebtQueue {
     accounts: BTreeMap<B256, Entry>,
     /// Accounts none of whose storage has been asked for.
     whole: BTreeSet<B256>,
@@ -36,8 +35,8 @@ pub(crate) struct Debts {
     unproven: BTreeSet<B256>,
     /// Accounts whose storage has no gaps, does not match, and is in no heal pass.
     unhealed: BTreeSet<B256>,
-    pub codes: Codes,
-    tree_bytes: Ratio,
+    codes: ByteCodes,
+    tree_bytes: Ewma,
     /// How many accounts have open ranges.
     downloading: usize,
 }
@@ -88,7 +87,7 @@ enum Reproving {
     Accepted,
 }
 
-impl Debts {
+impl DebtQueue {
     pub(crate) fn len(&self) -> usize {
         self.accounts.len()
     }
@@ -167,25 +166,25 @@ impl Debts {
     }
 
     /// Work for `peer`, which holds `pivot`.
-    pub(crate) fn take(&mut self, peer: &Peer, pivot: Pivot, size: usize) -> Option<Assignment> {
+    pub(crate) fn take(&mut self, peer: &Capacity, pivot: Pivot) -> Option<Assignment> {
+        let size = peer.bytes;
         let behind =
             self.large.iter().filter(|account| self.accounts[*account].proven != Some(pivot));
         for account in behind.copied().collect::<Vec<_>>() {
             self.reprove(account);
         }
         if let Some(account) = self.unproven.pop_first() {
-            return Some(Assignment::new(Task::Reprove(account), pivot, 0, size));
+            return Some(Assignment::new(Task::AccountProof(account), pivot, 0, size));
         }
         self.codes
-            .take(peer, size)
+            .take(peer)
             .or_else(|| self.take_whole(peer, pivot, size))
             .or_else(|| self.take_span(peer, size))
     }
 
     /// A batch of untouched trees whose accounts were proven at one pivot.
-    fn take_whole(&mut self, peer: &Peer, pivot: Pivot, size: usize) -> Option<Assignment> {
-        let usable =
-            |account: &B256| self.accounts[account].proven.filter(|at| peer.holds(at.number));
+    fn take_whole(&mut self, peer: &Capacity, pivot: Pivot, size: usize) -> Option<Assignment> {
+        let usable = |account: &B256| self.accounts[account].proven.filter(|at| peer.holds(*at));
         let proven = usable(self.whole.first()?);
         let (count, each) = self.tree_bytes.fit(size, TREE_BYTES, MAX_TREES);
         let batch = self.whole.iter().take(count).take_while(|account| usable(account) == proven);
@@ -194,18 +193,21 @@ impl Debts {
             self.edit(*account, |entry| entry.ranges.take_all());
         }
         let expected = trees.len() * each;
-        let task = Task::Storage { trees, span: Span::ALL, proven: proven.is_some() };
+        let task = Task::StorageRanges { trees, span: Span::ALL, proven: proven.is_some() };
         Some(Assignment::new(task, proven.unwrap_or(pivot), expected, size))
     }
 
     /// The next span of a large tree.
-    fn take_span(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
+    fn take_span(&mut self, peer: &Capacity, size: usize) -> Option<Assignment> {
         self.large.iter().find_map(|account| {
             let entry = self.accounts.get_mut(account)?;
-            let pivot = entry.proven.filter(|at| peer.holds(at.number))?;
+            let pivot = entry.proven.filter(|at| peer.holds(*at))?;
             let (span, expected) = entry.ranges.take(size)?;
-            let task =
-                Task::Storage { trees: vec![(*account, entry.storage_root)], span, proven: true };
+            let task = Task::StorageRanges {
+                trees: vec![(*account, entry.storage_root)],
+                span,
+                proven: true,
+            };
             Some(Assignment::new(task, pivot, expected, size))
         })
     }
@@ -214,6 +216,15 @@ impl Debts {
         if self.accounts.get(&account).is_some_and(|entry| entry.reproving == Reproving::Open) {
             self.unproven.insert(account);
         }
+    }
+
+    pub(crate) fn release_codes(&mut self, hashes: &[B256]) {
+        self.codes.release(hashes);
+    }
+
+    /// Closes the code with these hashes. False if none of it was open.
+    pub(crate) fn accept_codes<'a>(&mut self, hashes: impl IntoIterator<Item = &'a B256>) -> bool {
+        self.codes.accept(hashes)
     }
 
     pub(crate) fn release_storage(&mut self, account: B256, span: Span) {
@@ -242,10 +253,10 @@ impl Debts {
     /// Learns how large the trees of a batch and the codes of a reply were.
     pub(crate) fn measure(&mut self, task: &Task, items: usize, bytes: usize) {
         match task {
-            Task::Storage { span: Span::ALL, .. } => {
+            Task::StorageRanges { span: Span::ALL, .. } => {
                 self.tree_bytes.add(bytes as f64, items as f64)
             }
-            Task::Codes(_) => self.codes.measure(items, bytes),
+            Task::ByteCodes(_) => self.codes.measure(items, bytes),
             _ => {}
         }
     }

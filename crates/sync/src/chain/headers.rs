@@ -1,6 +1,7 @@
 //! The recent trusted headers. Not all need be known: each is trusted by itself.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Header, TrustedHeader};
@@ -13,7 +14,7 @@ pub(crate) struct Headers {
 }
 
 impl Headers {
-    pub(crate) fn new(retained_roots: u32) -> Self {
+    pub(super) fn new(retained_roots: u32) -> Self {
         Self { by_number: BTreeMap::new(), retained: retained_roots.max(1).into() }
     }
 
@@ -36,15 +37,20 @@ impl Headers {
         self.newest().map_or(0, |newest| newest.number.saturating_sub(self.retained - 1))
     }
 
+    /// The numbers within the window, once a header is known.
+    pub(crate) fn numbers(&self) -> Option<RangeInclusive<u64>> {
+        self.newest().map(|newest| self.oldest_number()..=newest.number)
+    }
+
     /// Whether there would be any point in checking this header's signatures.
-    pub(crate) fn is_news(&self, header: &Header) -> bool {
+    pub(super) fn is_news(&self, header: &Header) -> bool {
         header.number >= self.oldest_number()
             && self.by_number.get(&header.number).is_none_or(|known| **known != *header)
     }
 
     /// Signed headers are final, so the first for a number stays. A root source's latest word is
     /// the head, whatever it said before.
-    pub(crate) fn insert(&mut self, header: TrustedHeader) {
+    pub(super) fn insert(&mut self, header: TrustedHeader) {
         if !header.is_signed() {
             self.by_number.split_off(&header.number);
             let forks = |last: &TrustedHeader| {

@@ -1,6 +1,6 @@
 //! A heal pass: making the local tree equal one pivot's, from the top down.
 //!
-//! Each fetched node is compared with the local tree (`compare`), and the children that differ are
+//! Each fetched node is compared with the local tree (`jobs/diff.rs`), and the children that differ are
 //! fetched in turn. Nodes themselves are never stored, so a pass can be dropped at any moment: the
 //! next one finds equal hashes wherever this one finished.
 
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Tree};
 
-use crate::ratio::Ratio;
-use crate::task::{Assignment, Pivot, Task, Wanted};
+use crate::ewma::Ewma;
+use crate::task::{Assignment, MissingNode, Pivot, Task};
 
 /// go-ethereum looks up at most this many nodes for one request.
 const MAX_NODES: usize = 1024;
@@ -26,15 +26,25 @@ const NODE_BYTES: f64 = 400.0;
 #[derive(Debug, Default)]
 pub(crate) struct Heal {
     /// Counts the passes, so that a reply to an earlier one is known for what it is.
-    pub pass: u64,
+    pass: u64,
     /// The pivot of the pass that is under way.
-    pub pivot: Option<Pivot>,
+    pivot: Option<Pivot>,
     open: BTreeMap<(Tree, Path), NodeRef>,
     free: BTreeSet<(Tree, Path)>,
-    node_bytes: Ratio,
+    node_bytes: Ewma,
 }
 
 impl Heal {
+    /// How many passes have begun.
+    pub(crate) fn passes(&self) -> u64 {
+        self.pass
+    }
+
+    /// The pivot of the pass that is under way, if one is.
+    pub(crate) fn pivot(&self) -> Option<Pivot> {
+        self.pivot
+    }
+
     pub(crate) fn start(&mut self, pivot: Pivot) {
         self.pass += 1;
         self.pivot = Some(pivot);
@@ -54,7 +64,7 @@ impl Heal {
         1.0 - accounts.map(|(_, path)| 16f64.powi(-(path.depth() as i32))).sum::<f64>()
     }
 
-    pub(crate) fn want(&mut self, (tree, path, node): Wanted) {
+    pub(crate) fn want(&mut self, (tree, path, node): MissingNode) {
         self.open.insert((tree, path), node);
         self.free.insert((tree, path));
     }
@@ -74,11 +84,11 @@ impl Heal {
         }
         let expected = nodes.len() * each;
         let hurried = outrun && self.open.len() == nodes.len() && nodes.len() < count;
-        let task = Task::Nodes { pass: self.pass, nodes, hurried };
+        let task = Task::TrieNodes { pass: self.pass, nodes, hurried };
         (expected > 0).then(|| Assignment::new(task, pivot, expected, size))
     }
 
-    pub(crate) fn release(&mut self, pass: u64, nodes: &[Wanted]) {
+    pub(crate) fn release(&mut self, pass: u64, nodes: &[MissingNode]) {
         let places = nodes.iter().map(|(tree, path, _)| (*tree, *path));
         self.free.extend(places.filter(|place| pass == self.pass && self.open.contains_key(place)));
     }

@@ -1,7 +1,7 @@
-//! Checking a reply against its request. This is where hashing happens, off the engine's thread.
+//! Verifying a reply against its request. This is where hashing happens, off the engine's thread.
 //!
-//! It tells apart the peer that lied, the peer that lacks what was asked, and, as an error, our own
-//! disk failing.
+//! Three failures stay apart: the peer lied ([`Verdict::Lie`]), the peer lacks the data
+//! ([`Verdict::Refusal`]), and our own disk failed (an error).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,21 +13,21 @@ use larkspur_store::{Reader, Result};
 use larkspur_trie::{Forgery, Proven, ProvenNode, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Request, Response};
 
-use crate::compare::{self, Compared};
+use super::diff::{self, NodeDiff};
 use crate::task::{Assignment, Task};
 
-/// A reply that is waiting to be checked.
+/// A reply that is waiting to be verified.
 #[derive(Debug)]
-pub struct Check {
-    pub(crate) id: u64,
-    pub(crate) assignment: Arc<Assignment>,
-    pub(crate) reply: Raw,
-    pub(crate) network: Arc<Network>,
+pub struct Verify {
+    id: u64,
+    assignment: Arc<Assignment>,
+    reply: Raw,
+    network: Arc<Network>,
 }
 
-/// What a [`Check`] found.
+/// What a [`Verify`] found.
 #[derive(Debug)]
-pub struct Checked {
+pub struct Verified {
     pub(crate) id: u64,
     pub(crate) verdict: Verdict,
 }
@@ -45,25 +45,35 @@ pub(crate) enum Verdict {
         changed: Option<B256>,
     },
     /// Healed nodes, and their size.
-    Compared {
-        nodes: Vec<Compared>,
+    TrieNodes {
+        nodes: Vec<NodeDiff>,
         bytes: usize,
     },
     Blocks(Vec<(TrustedHeader, Bytes)>),
 }
 
-impl Check {
+impl Verify {
+    /// The verification of `reply`, which answers the request numbered `id`.
+    pub(crate) fn new(
+        id: u64,
+        assignment: Arc<Assignment>,
+        reply: Raw,
+        network: Arc<Network>,
+    ) -> Self {
+        Self { id, assignment, reply, network }
+    }
+
     /// Verifies the reply. Healed nodes are also compared with the local tree, through `reader`.
-    pub fn run(self, reader: &Reader) -> Result<Checked> {
+    pub fn run(self, reader: &Reader) -> Result<Verified> {
         let verdict = match (&self.assignment.task, Response::decode(&self.reply)) {
             (_, Err(malformed)) => Err(malformed.into()),
-            (Task::Storage { trees, proven: false, .. }, Ok(reply)) if reply.is_refusal() => {
+            (Task::StorageRanges { trees, proven: false, .. }, Ok(reply)) if reply.is_refusal() => {
                 // An honest peer says the same if the first account is gone.
                 let changed = trees.first().map(|(account, _)| *account);
                 Ok(Verdict::Proven { proven: Proven::default(), changed })
             }
             (_, Ok(reply)) if reply.is_refusal() => Ok(Verdict::Refusal),
-            (Task::Nodes { nodes: wanted, hurried, .. }, Ok(Response::TrieNodes(nodes))) => {
+            (Task::TrieNodes { nodes: wanted, hurried, .. }, Ok(Response::TrieNodes(nodes))) => {
                 let nodes: Vec<&[u8]> = nodes.iter().map(|node| &node[..]).collect();
                 match ProvenNode::verify_all(wanted, &nodes) {
                     Ok(proven) => Ok(compare(&proven, *hurried, self.reply.payload.len(), reader)?),
@@ -72,7 +82,7 @@ impl Check {
             }
             (_, Ok(reply)) => self.verify(reply),
         };
-        Ok(Checked { id: self.id, verdict: verdict.unwrap_or_else(Verdict::Lie) })
+        Ok(Verified { id: self.id, verdict: verdict.unwrap_or_else(Verdict::Lie) })
     }
 
     fn verify(&self, reply: Response) -> Result<Verdict, Forgery> {
@@ -88,7 +98,7 @@ impl Check {
                 Ok(Verdict::Proven { proven, changed: None })
             }
             (
-                Task::Storage { trees, proven: sure, .. },
+                Task::StorageRanges { trees, proven: sure, .. },
                 Request::GetStorageRanges { span, .. },
                 Response::StorageRanges { slots, counts, proof },
             ) => {
@@ -99,7 +109,7 @@ impl Check {
                 // Only the first is suspect: a server that leaves out a tree shifts the rest.
                 Ok(Verdict::Proven { proven, changed: failed.first().copied() })
             }
-            (Task::Codes(asked), _, Response::ByteCodes(codes)) => verify_codes(asked, codes),
+            (Task::ByteCodes(asked), _, Response::ByteCodes(codes)) => verify_codes(asked, codes),
             (Task::Blocks(asked), _, Response::Blocks(blocks)) => {
                 verify_blocks(asked.clone(), blocks, &self.network)
             }
@@ -145,11 +155,11 @@ fn compare(nodes: &[ProvenNode], hurried: bool, bytes: usize, reader: &Reader) -
         return Ok(Verdict::Refusal);
     }
     let local = reader.working();
-    let mut nodes = compare::nodes(nodes, &mut local.cursor())?;
+    let mut nodes = diff::nodes(nodes, &mut local.cursor())?;
     if hurried {
-        compare::take_shortcuts(&mut nodes, &mut local.cursor())?;
+        diff::take_shortcuts(&mut nodes, &mut local.cursor())?;
     }
-    Ok(Verdict::Compared { nodes, bytes })
+    Ok(Verdict::TrieNodes { nodes, bytes })
 }
 
 impl Verdict {
@@ -158,7 +168,7 @@ impl Verdict {
         match self {
             Self::Lie(_) | Self::Refusal => 0,
             Self::Proven { proven, .. } => proven.bytes(),
-            Self::Compared { bytes, .. } => *bytes,
+            Self::TrieNodes { bytes, .. } => *bytes,
             Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
         }
     }
@@ -166,18 +176,18 @@ impl Verdict {
     /// Whether it proves all that `task` asked for.
     pub(crate) fn completes(&self, task: &Task) -> bool {
         match (self, task) {
-            (Self::Proven { proven, .. }, Task::Accounts(span)) => {
+            (Self::Proven { proven, .. }, Task::AccountRange(span)) => {
                 proven.ranges().first().is_some_and(|range| range.span.last >= span.last)
             }
-            (Self::Proven { proven, changed }, Task::Storage { trees, span, .. }) => {
+            (Self::Proven { proven, changed }, Task::StorageRanges { trees, span, .. }) => {
                 let all = proven.ranges().len() == trees.len()
                     && proven.ranges().iter().all(|range| range.span.last >= span.last);
                 all || changed.is_some()
             }
-            (Self::Proven { proven, .. }, Task::Codes(asked)) => {
+            (Self::Proven { proven, .. }, Task::ByteCodes(asked)) => {
                 proven.codes().len() == asked.len()
             }
-            (Self::Compared { nodes, .. }, Task::Nodes { nodes: asked, .. }) => {
+            (Self::TrieNodes { nodes, .. }, Task::TrieNodes { nodes: asked, .. }) => {
                 nodes.len() == asked.len()
             }
             (Self::Proven { .. } | Self::Blocks(_), _) => true,

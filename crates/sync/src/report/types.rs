@@ -1,7 +1,47 @@
-//! How far a join has come, as plain facts. Rates and the time left are worked out from these.
+//! The engine's reports, as plain facts. Rates and the time left are worked out from these.
+
+use std::time::Duration;
 
 use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+use larkspur_wire::{PeerId, Reputation};
 use serde::{Deserialize, Serialize};
+
+/// The engine at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// How far the join has come.
+    pub progress: Progress,
+    /// The newest trusted header.
+    pub head: Option<TrustedHeader>,
+    /// How long ago it came.
+    pub heard_ago: Duration,
+    /// How long ago a peer last sent something that verified, or else the engine started.
+    pub served_ago: Duration,
+    /// Verified data that is not yet durable.
+    pub undurable_bytes: u64,
+    /// Checkpoints written.
+    pub checkpoints: u64,
+    /// Time for which requests were held back because checks, writes or checkpoints were behind.
+    pub held_back: Duration,
+    /// Proven lies, also of peers that have gone.
+    pub lies: u64,
+    /// Who is connected.
+    pub peers: Vec<PeerReport>,
+}
+
+/// What the engine knows of a peer.
+#[derive(Clone, Debug)]
+pub struct PeerReport {
+    /// Its connection.
+    pub id: PeerId,
+    /// What we think of it.
+    pub reputation: Reputation,
+    /// The bytes a second that its answers have come at.
+    pub rate: Option<f64>,
+    /// The least time that it has taken to answer.
+    pub round_trip: Option<Duration>,
+}
 
 /// What the sync engine is mostly doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

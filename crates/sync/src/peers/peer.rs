@@ -7,8 +7,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::Reputation;
-use crate::ratio::Ratio;
+use larkspur_wire::{Reputation, Subnet};
+
+use super::holdings::Holdings;
+use crate::ewma::Ewma;
+use crate::task::Capacity;
 
 /// What a peer is assumed to do until it has been measured. Its first request then has 64 KB.
 const FIRST_RATE: f64 = 32_000.0;
@@ -58,34 +61,37 @@ const WEIGHT_AFTER_FAILURE: f64 = 0.25;
 /// Further failures change neither its say nor its rest, which is then the longest.
 const MAX_FAILURES_COUNTED: u32 = 8;
 
-/// One connected peer.
-#[derive(Debug, Default)]
-pub(crate) struct Peer {
-    /// Whether it speaks lark/1.
+/// What is known of a peer as soon as it has connected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Connection {
+    /// Whether it speaks lark/1 as well as snap/1.
     pub lark: bool,
-    /// The roots and blocks that it says it has.
-    pub roots: Option<RangeInclusive<u64>>,
-    pub blocks: Option<RangeInclusive<u64>>,
-    /// Whether its oldest root has been seen to move, so that its window is known to be full.
-    pub sliding: bool,
-    /// The newest header that it is known to have.
-    pub knows: Option<u64>,
-    /// Whether it has been told what we hold.
-    pub greeted: bool,
-    pub reputation: Reputation,
-    pub connected_at: Duration,
+    /// The subnet of its address. Identities are free and addresses are not, so this is the unit in
+    /// which chances are shared out.
+    pub subnet: Subnet,
+    /// Whether we dialled it. Anyone can arrange to dial us.
+    pub dialled: bool,
+}
+
+/// One connected peer.
+#[derive(Debug)]
+pub(crate) struct Peer {
+    connection: Connection,
+    holdings: Holdings,
+    reputation: Reputation,
+    connected_at: Duration,
     /// Requests that it has not answered, and the bytes expected of them.
-    pub requests: usize,
-    pub expected_bytes: usize,
+    requests: usize,
+    expected_bytes: usize,
     /// When the last of them should be answered.
-    pub busy_until: Duration,
+    busy_until: Duration,
     /// Since when one of them has been late.
-    pub late_since: Option<Duration>,
+    late_since: Option<Duration>,
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
-    pub abandoned: usize,
+    abandoned: usize,
     /// The cap that the settings put on a request.
     max_bytes: usize,
-    rate: Ratio,
+    rate: Ewma,
     round_trip: Option<Duration>,
     last_reply: Duration,
     failures: u32,
@@ -96,61 +102,92 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
-    pub(crate) fn new(lark: bool, max_bytes: usize, now: Duration) -> Self {
-        Self { lark, max_bytes, connected_at: now, ..Self::default() }
+    pub(super) fn new(connection: Connection, max_bytes: usize, now: Duration) -> Self {
+        Self {
+            connection,
+            holdings: Holdings::default(),
+            reputation: Reputation::Unknown,
+            connected_at: now,
+            requests: 0,
+            expected_bytes: 0,
+            busy_until: Duration::ZERO,
+            late_since: None,
+            abandoned: 0,
+            max_bytes,
+            rate: Ewma::default(),
+            round_trip: None,
+            last_reply: Duration::ZERO,
+            failures: 0,
+            failed_at: Duration::ZERO,
+            rest_until: Duration::ZERO,
+            code_rest_until: None,
+        }
     }
 
-    pub(crate) fn holds(&self, number: u64) -> bool {
-        self.roots.as_ref().is_some_and(|roots| roots.contains(&number))
+    pub(crate) fn connection(&self) -> Connection {
+        self.connection
     }
 
-    pub(crate) fn has_block(&self, number: u64) -> bool {
-        self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
+    pub(crate) fn holdings(&self) -> &Holdings {
+        &self.holdings
     }
 
-    pub(crate) fn newest_root(&self) -> Option<u64> {
-        self.roots.as_ref().map(|roots| *roots.end())
+    pub(crate) fn reputation(&self) -> Reputation {
+        self.reputation
     }
 
-    pub(crate) fn newest_block(&self) -> Option<u64> {
-        self.blocks.as_ref().map(|blocks| *blocks.end())
-    }
-
-    /// Notes what it says that it has.
+    /// Takes in its `Holding` message.
     pub(crate) fn announced(
         &mut self,
         roots: Option<RangeInclusive<u64>>,
         blocks: Option<RangeInclusive<u64>>,
     ) {
-        self.sliding = match (&self.roots, &roots) {
-            (Some(was), Some(is)) if is.start() == was.start() => self.sliding,
-            (Some(was), Some(is)) => is.start() > was.start(),
-            _ => false,
-        };
-        (self.roots, self.blocks) = (roots, blocks);
+        self.holdings.announced(roots, blocks);
     }
 
-    /// A peer that speaks only snap/1 cannot say what it holds. It is taken to hold the `window`,
-    /// apart from the old roots that it has refused.
-    pub(crate) fn assume(&mut self, window: RangeInclusive<u64>) {
-        let (oldest, newest) = window.into_inner();
-        let refused_before = self.roots.as_ref().map_or(0, |roots| *roots.start());
-        self.roots = Some(refused_before.clamp(oldest, newest)..=newest);
-        self.sliding = oldest > 0;
-    }
-
-    /// Notes that it refused root `number`, which is how such a peer shows where its window ends.
-    pub(crate) fn refused(&mut self, number: u64) {
-        if !self.lark
-            && let Some(roots) = &mut self.roots
-            && number < *roots.end()
-        {
-            *roots = (number + 1).max(*roots.start())..=*roots.end();
+    pub(super) fn assume_window(&mut self, window: RangeInclusive<u64>) {
+        if !self.connection.lark {
+            self.holdings.assume(window);
         }
     }
 
-    pub(crate) fn lacks_code(&self) -> bool {
-        self.code_rest_until.is_some()
+    /// Notes that it refused root `number`.
+    pub(crate) fn refused(&mut self, number: u64) {
+        if !self.connection.lark {
+            self.holdings.refused(number);
+        }
+    }
+
+    /// What it can take on, with `seconds_left` of the download to go.
+    pub(crate) fn capacity(&self, seconds_left: f64) -> Capacity {
+        let bytes = self.request_size(seconds_left);
+        Capacity {
+            roots: self.holdings.roots(),
+            blocks: self.holdings.blocks(),
+            serves_code: self.code_rest_until.is_none(),
+            bytes,
+            urgent_bytes: bytes.min(self.brief_size()),
+        }
+    }
+
+    pub(super) fn is_delivering(&self) -> bool {
+        self.requests > 0 && self.late_since.is_none()
+    }
+
+    /// Notes since when its oldest late request has been late, if it has one.
+    pub(crate) fn set_late_since(&mut self, since: Option<Duration>) {
+        self.late_since = since;
+    }
+
+    /// Notes that we stopped waiting for a request, whose reply may still come.
+    pub(crate) fn abandon(&mut self, expected_bytes: usize, now: Duration) {
+        self.forget(expected_bytes, now);
+        self.abandoned += 1;
+    }
+
+    /// Whether a reply that matches no request can be put down to an abandoned one.
+    pub(crate) fn excuse_reply(&mut self) -> bool {
+        self.abandoned.checked_sub(1).map(|left| self.abandoned = left).is_some()
     }
 
     pub(crate) fn measured_rate(&self) -> Option<f64> {
@@ -265,6 +302,7 @@ impl Peer {
     }
 
     pub(crate) fn lied(&mut self, now: Duration) {
+        self.reputation = Reputation::Liar;
         self.failures = self.failures.saturating_add(LIE_FAILURES);
         self.rest(now);
     }
@@ -275,17 +313,22 @@ impl Peer {
         self.code_rest_until = Some(now + PATIENCE);
     }
 
-    /// Lets time pass, and returns the reputation that it has earned.
-    pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Reputation {
+    /// Lets time pass, and returns its reputation if that has changed. A liar stays one.
+    pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Option<Reputation> {
         self.code_rest_until.take_if(|until| now >= *until);
         let useless = self.failures >= USELESS_FAILURES
             || self.late_since.is_some_and(|since| now > since + PATIENCE)
             || self.round_trip.is_some_and(|least| least > PATIENCE)
             || (!has_something && now > self.connected_at + PATIENCE);
-        match self.round_trip {
+        let earned = match self.round_trip {
             _ if useless => Reputation::Useless,
             Some(_) if self.failures == 0 => Reputation::Useful,
             _ => Reputation::Unknown,
-        }
+        };
+        let changed = ![earned, Reputation::Liar].contains(&self.reputation);
+        changed.then(|| {
+            self.reputation = earned;
+            earned
+        })
     }
 }

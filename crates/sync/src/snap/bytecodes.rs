@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
 
-use crate::peer::Peer;
-use crate::ratio::Ratio;
-use crate::task::{Assignment, Pivot, Task};
+use crate::ewma::Ewma;
+use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// go-ethereum answers at most this many codes at once.
 const MAX_CODES: usize = 1024;
@@ -16,17 +15,17 @@ const CODE_BYTES: f64 = 6000.0;
 
 /// The missing codes, by their hashes.
 #[derive(Debug, Default)]
-pub(crate) struct Codes {
+pub(crate) struct ByteCodes {
     /// How many accounts name each.
     named: BTreeMap<B256, usize>,
     /// Not yet accepted.
     open: BTreeSet<B256>,
     /// Those of them that nobody is counted on to send.
     free: BTreeSet<B256>,
-    code_bytes: Ratio,
+    code_bytes: Ewma,
 }
 
-impl Codes {
+impl ByteCodes {
     /// About how many bytes have yet to be asked for.
     pub(crate) fn free_bytes(&self) -> f64 {
         self.free.len() as f64 * self.code_bytes.get().unwrap_or(CODE_BYTES)
@@ -53,15 +52,16 @@ impl Codes {
         }
     }
 
-    /// About `size` bytes of code for `peer` to send.
-    pub(crate) fn take(&mut self, peer: &Peer, size: usize) -> Option<Assignment> {
-        if self.free.is_empty() || peer.lacks_code() {
+    /// Code for `peer` to send.
+    pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let size = peer.bytes;
+        if self.free.is_empty() || !peer.serves_code {
             return None;
         }
         let (count, each) = self.code_bytes.fit(size, CODE_BYTES, MAX_CODES);
         let codes: Vec<_> = std::iter::from_fn(|| self.free.pop_first()).take(count).collect();
         let expected = codes.len() * each;
-        Some(Assignment::new(Task::Codes(codes), Pivot::default(), expected, size))
+        Some(Assignment::new(Task::ByteCodes(codes), Pivot::default(), expected, size))
     }
 
     /// Frees those of `codes` that are still open.

@@ -6,7 +6,7 @@
 use larkspur_store::{Cursor, Result};
 use larkspur_trie::{Hasher, HealedSpan, NodeRef, Path, ProvenNode, SMALL_SUBTREE, Span, Tree};
 
-use crate::task::Wanted;
+use crate::task::MissingNode;
 
 /// A branch this full has dozens of leaves or more. If we have none of them, ranges are cheaper.
 const RANGE_CHILDREN: usize = 14;
@@ -20,18 +20,18 @@ const HASHED_TOGETHER: usize = 32;
 
 /// What follows from one fetched node.
 #[derive(Debug)]
-pub(crate) struct Compared {
+pub(crate) struct NodeDiff {
     pub place: (Tree, Path),
     /// Children that differ.
-    pub wanted: Vec<Wanted>,
+    pub missing: Vec<MissingNode>,
     /// What has to be written.
-    pub facts: Vec<HealedSpan>,
+    pub healed: Vec<HealedSpan>,
     /// The node's keys, if they are better fetched as a range.
     pub range: Option<Span>,
 }
 
 /// Compares fetched nodes with the local tree.
-pub(crate) fn nodes(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<Compared>> {
+pub(crate) fn nodes(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<NodeDiff>> {
     let mut compared = Vec::with_capacity(nodes.len());
     for nodes in nodes.chunks(HASHED_TOGETHER) {
         let mut hasher = Hasher::with_capacity(nodes.len() * SMALL_SUBTREE / 4);
@@ -39,8 +39,13 @@ pub(crate) fn nodes(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<
         for node in nodes {
             let children = node.children().iter().map(|(path, _)| path);
             local.hash_children(node.place(), children, &mut hasher)?;
-            let facts = news(node, local)?;
-            compared.push(Compared { place: node.place(), wanted: Vec::new(), facts, range: None });
+            let healed = news(node, local)?;
+            compared.push(NodeDiff {
+                place: node.place(),
+                missing: Vec::new(),
+                healed,
+                range: None,
+            });
         }
         let hashed = hasher.finish();
         let mut tops = (0..).map(|index| hashed.top(index));
@@ -54,34 +59,34 @@ pub(crate) fn nodes(nodes: &[ProvenNode], local: &mut Cursor<'_>) -> Result<Vec<
 
 /// Where we have only a few leaves under a node that differs, has it fetched as a range: ten times
 /// the bytes, but one round trip however deep those leaves lie.
-pub(crate) fn take_shortcuts(compared: &mut [Compared], local: &mut Cursor<'_>) -> Result<()> {
-    for compared in compared.iter_mut().filter(|compared| !compared.wanted.is_empty()) {
+pub(crate) fn take_shortcuts(compared: &mut [NodeDiff], local: &mut Cursor<'_>) -> Result<()> {
+    for compared in compared.iter_mut().filter(|compared| !compared.missing.is_empty()) {
         let ((tree, path), mut leaves) = (compared.place, 0);
         let is_small = local.scan_span(tree, path.span(), |_, _| {
             leaves += 1;
             leaves <= SHORTCUT_LEAVES
         })?;
         if is_small {
-            (compared.wanted, compared.facts) = (Vec::new(), Vec::new());
+            (compared.missing, compared.healed) = (Vec::new(), Vec::new());
             compared.range = Some(path.span());
         }
     }
     Ok(())
 }
 
-/// The node's facts, without those that a span is empty where ours is too.
+/// What the node says of its keys, apart from spans that are empty in our tree too.
 fn news(node: &ProvenNode, local: &mut Cursor<'_>) -> Result<Vec<HealedSpan>> {
     let mut news = Vec::new();
-    for fact in node.healed_spans() {
-        let (tree, span) = fact.place();
-        if fact.leaf().is_some() || !local.is_empty(tree, span)? {
-            news.push(fact);
+    for healed in node.healed_spans() {
+        let (tree, span) = healed.place();
+        if healed.leaf().is_some() || !local.is_empty(tree, span)? {
+            news.push(healed);
         }
     }
     Ok(news)
 }
 
-impl Compared {
+impl NodeDiff {
     /// Adds what follows from the node's children, given ours in their places.
     fn add_children(
         &mut self,
@@ -91,7 +96,7 @@ impl Compared {
     ) -> Result<()> {
         let (tree, path) = self.place;
         if ours.len() >= RANGE_CHILDREN && ours.iter().all(Option::is_none) {
-            (self.facts, self.range) = (Vec::new(), Some(path.span()));
+            (self.healed, self.range) = (Vec::new(), Some(path.span()));
             return Ok(());
         }
         for (&(path, theirs), ours) in node.children().iter().zip(ours) {
@@ -99,12 +104,12 @@ impl Compared {
                 continue;
             }
             match theirs.embedded() {
-                None => self.wanted.push((tree, path, theirs)),
-                // It is too short to name a node by hash, so facts are all that can follow.
+                None => self.missing.push((tree, path, theirs)),
+                // It is too short to name a node by hash, so all that is under it is here.
                 Some(embedded) => {
                     let child = ProvenNode::verify_all(&[(tree, path, theirs)], &[embedded]);
                     let below = nodes(&child.unwrap_or_default(), local)?;
-                    self.facts.extend(below.into_iter().flat_map(|below| below.facts));
+                    self.healed.extend(below.into_iter().flat_map(|below| below.healed));
                 }
             }
         }

@@ -6,7 +6,7 @@
 use larkspur_store::Gaps;
 use larkspur_trie::Span;
 
-use crate::ratio::Ratio;
+use crate::ewma::Ewma;
 
 /// The share of the keys that a request covers while nothing is known of their density: enough
 /// first requests for a full set of peers.
@@ -24,7 +24,7 @@ pub(crate) struct Ranges {
     /// The part of that which nobody is counted on to send.
     free: Gaps,
     /// Bytes to share of the keys.
-    density: Ratio,
+    density: Ewma,
 }
 
 impl Ranges {

@@ -4,10 +4,13 @@
 //! capacity that could serve us still holds it, and then jumps as far ahead as it can. A download
 //! that fits in the window needs no healing at all.
 
+use std::time::Duration;
+
 use larkspur_chain::TrustedHeader;
 
-use crate::headers::Headers;
-use crate::peer::Peer;
+use crate::chain::Headers;
+use crate::peers::{Peer, Peers};
+use crate::snap::SnapSync;
 use crate::task::Pivot;
 
 /// The pivot stays while it has this share of the capacity that the best root has.
@@ -31,16 +34,67 @@ const BACKWARD: f64 = 0.5;
 /// less support the further the download is, down to this share of [`ENOUGH`].
 const MIN_UNMIXED: f64 = 0.3;
 
+/// Decides when the pivot is reconsidered.
+#[derive(Debug)]
+pub(super) struct PivotSelector {
+    root_interval: Duration,
+    /// Whether anything that the choice rests on has changed.
+    in_doubt: bool,
+    /// Until when peers that have yet to reach the pivot are waited for.
+    new_until: Option<Duration>,
+}
+
+impl PivotSelector {
+    pub(super) fn new(root_interval: Duration) -> Self {
+        Self { root_interval, in_doubt: true, new_until: None }
+    }
+
+    /// Notes that the headers or the peers' holdings have changed.
+    pub(super) fn reconsider(&mut self) {
+        self.in_doubt = true;
+    }
+
+    /// The pivot for `snap` to use from now on. It is past `head`, if the store is complete at one.
+    pub(super) fn select(
+        &mut self,
+        snap: &SnapSync,
+        head: Option<&TrustedHeader>,
+        headers: &Headers,
+        peers: &Peers,
+        now: Duration,
+    ) -> Option<Pivot> {
+        let grew_old = self.new_until.take_if(|end| now >= *end).is_some();
+        if !(std::mem::take(&mut self.in_doubt) || grew_old || snap.pivot().is_none()) {
+            return snap.pivot();
+        }
+        let wanted = |header: &TrustedHeader| {
+            let is_source_head = !header.is_signed() && headers.newest() == Some(header);
+            is_source_head || head.is_none_or(|head| header.number > head.number)
+        };
+        let current = Current {
+            pivot: snap.pivot(),
+            is_new: self.new_until.is_some(),
+            passes_lost: snap.passes_lost(),
+            unmixed_left: snap.unmixed_left(),
+        };
+        let pivot = choose(current, headers, wanted, peers.all());
+        if pivot != snap.pivot() {
+            self.new_until = Some(now + self.root_interval);
+        }
+        pivot
+    }
+}
+
 /// The pivot that we have, and what speaks for keeping it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Current {
-    pub pivot: Option<Pivot>,
+struct Current {
+    pivot: Option<Pivot>,
     /// While it is new, peers that are one root short of it count as about to have it.
-    pub is_new: bool,
+    is_new: bool,
     /// How many heal passes have been cut short by a move.
-    pub passes_lost: u32,
+    passes_lost: u32,
     /// The share of the download that is left, if all so far is of this one pivot.
-    pub unmixed_left: Option<f64>,
+    unmixed_left: Option<f64>,
 }
 
 /// A root that could be the pivot, and the capacity of the peers that would serve it.
@@ -50,7 +104,7 @@ struct Candidate {
 }
 
 /// The pivot to use next. `wanted` says which headers would be progress.
-pub(crate) fn choose<'a>(
+fn choose<'a>(
     current: Current,
     headers: &Headers,
     wanted: impl Fn(&TrustedHeader) -> bool,
@@ -100,9 +154,13 @@ fn support<'a>(peers: impl Iterator<Item = &'a Peer>, number: u64, margin: u64, 
 /// Whether `number` is in the peer's window, less `margin` roots at its old end and with `grace`
 /// more at its new end.
 fn will_serve(peer: &Peer, number: u64, margin: u64, grace: u64) -> bool {
-    let Some((oldest, newest)) = peer.roots.clone().map(|roots| roots.into_inner()) else {
+    let Some((oldest, newest)) = peer.holdings().roots().map(|roots| roots.into_inner()) else {
         return false;
     };
-    let margin = if peer.sliding { margin.min(newest.saturating_sub(oldest) / 2) } else { 0 };
+    let margin = if peer.holdings().is_sliding() {
+        margin.min(newest.saturating_sub(oldest) / 2)
+    } else {
+        0
+    };
     (oldest + margin..=newest.saturating_add(grace)).contains(&number)
 }

@@ -1,0 +1,66 @@
+//! The engine's view of time.
+
+use std::time::Duration;
+
+/// The engine must be stepped at least this often, even if nothing has happened.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// The caller's two clocks, read at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// The time since any fixed moment. It must never go back. Deadlines are measured by it.
+    pub monotonic: Duration,
+    /// Milliseconds since 1970. The timestamps of headers are compared with it.
+    pub unix_ms: u64,
+}
+
+impl Now {
+    /// The system's clocks, with the monotonic one counted from `start`.
+    pub fn since(start: std::time::Instant) -> Self {
+        Self { monotonic: start.elapsed(), unix_ms: Self::unix_ms() }
+    }
+
+    /// The system's wall clock.
+    pub fn unix_ms() -> u64 {
+        std::time::SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
+}
+
+/// The time for which the engine has been running.
+///
+/// A gap between two steps counts as two ticks at most. So when our own process is paused or
+/// starved, no deadline passes and no peer is blamed.
+#[derive(Debug, Default)]
+pub(crate) struct Clock {
+    running: Duration,
+    last: Option<Now>,
+}
+
+impl Clock {
+    /// Moves on to `now`, and returns how much running time has passed.
+    pub(crate) fn advance(&mut self, now: Now) -> Duration {
+        let last = self.last.replace(now).unwrap_or(now);
+        let passed = now.monotonic.saturating_sub(last.monotonic).min(TICK * 2);
+        self.running += passed;
+        passed
+    }
+
+    pub(crate) fn now(&self) -> Duration {
+        self.running
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_pause_counts_as_two_ticks() {
+        let at = |ms| Now { monotonic: Duration::from_millis(ms), unix_ms: ms };
+        let mut clock = Clock::default();
+        for ms in [5_000, 5_050, 65_050] {
+            clock.advance(at(ms));
+        }
+        assert_eq!(clock.now(), Duration::from_millis(50) + TICK * 2);
+    }
+}

@@ -1,0 +1,60 @@
+//! The engine's settings.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_chain::Network;
+use serde::{Deserialize, Serialize};
+
+/// No request asks for more than one part in this many of the checkpoint limit. A reply may be half
+/// as large again as was asked, and many must fit within the limit at once.
+const REQUESTS_IN_LIMIT: usize = 24;
+
+/// How an engine behaves.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Whose signatures are trusted, and how fast the root moves.
+    pub network: Arc<Network>,
+    /// The most verified data that may be waiting to become durable.
+    pub checkpoint_bytes: usize,
+    /// The longest that it waits, on a healthy disk.
+    pub checkpoint_interval: Duration,
+    /// A cap on the size of requests, below what peers' rates call for.
+    pub max_request_bytes: usize,
+    /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
+    pub packed: bool,
+    /// When blocks are applied to a download that is not complete yet.
+    pub roll_forward: RollForward,
+}
+
+impl Config {
+    /// The default settings.
+    pub fn new(network: Network) -> Self {
+        Self {
+            network: Arc::new(network),
+            checkpoint_bytes: 128 << 20,
+            checkpoint_interval: Duration::from_secs(2),
+            max_request_bytes: usize::MAX,
+            packed: true,
+            roll_forward: RollForward::default(),
+        }
+    }
+
+    /// The cap that these settings put on every request.
+    pub(crate) fn request_limit_bytes(&self) -> usize {
+        self.max_request_bytes.min(self.checkpoint_bytes / REQUESTS_IN_LIMIT).max(1)
+    }
+}
+
+/// When blocks are applied to a download that is not complete yet.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RollForward {
+    /// Ranges and healing alone.
+    Never,
+    /// Once healing has lost two pivots.
+    #[default]
+    Outrun,
+    /// At every move of the pivot.
+    Always,
+}

@@ -1,0 +1,186 @@
+//! Data on its way from a peer to a checkpoint, and the bound on it.
+//!
+//! One limit covers replies that are expected, being verified, being written, or written and not
+//! yet durable. So it bounds both memory and what a crash can cost, and a slow disk simply leaves
+//! less room for new requests.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::task::Pivot;
+
+/// A checkpoint starts when one part in this many of the limit is written, so that the rest keeps
+/// the link busy while it runs.
+const CHECKPOINT_SHARE: usize = 4;
+
+/// Requests leave one part in this many of the limit free, for replies that come late or larger
+/// than expected: a crash loses those too. The cap covers one from each of dozens of peers.
+const SLACK_SHARE: usize = 3;
+const MAX_SLACK_BYTES: usize = 12 << 20;
+
+/// The writes and checkpoints of one opening of the store.
+#[derive(Debug)]
+pub(crate) struct Backlog {
+    limit_bytes: usize,
+    interval: Duration,
+    /// The writes that have been handed out and not yet reported, oldest first.
+    writes: VecDeque<PendingWrite>,
+    writes_done: u64,
+    undurable: Option<Undurable>,
+    /// The bytes that the checkpoint under way covers, if one is.
+    checkpoint_bytes: Option<usize>,
+}
+
+#[derive(Debug, Default)]
+struct PendingWrite {
+    bytes: usize,
+    pivot: Option<Pivot>,
+}
+
+/// What has been written since the last checkpoint began.
+#[derive(Clone, Copy, Debug)]
+struct Undurable {
+    bytes: usize,
+    since: Duration,
+}
+
+/// How much of the limit is in use at one moment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Usage {
+    bytes: usize,
+    limit_bytes: usize,
+}
+
+impl Backlog {
+    pub(crate) fn new(limit_bytes: usize, interval: Duration) -> Self {
+        Self {
+            limit_bytes,
+            interval,
+            writes: VecDeque::new(),
+            writes_done: 0,
+            undurable: None,
+            checkpoint_bytes: None,
+        }
+    }
+
+    /// What the writes and checkpoints use of the limit. Callers add what they hold themselves.
+    pub(crate) fn usage(&self) -> Usage {
+        let writing: usize = self.writes.iter().map(|write| write.bytes).sum();
+        let undurable = self.undurable.map_or(0, |undurable| undurable.bytes);
+        let bytes = writing + undurable + self.checkpoint_bytes.unwrap_or(0);
+        Usage { bytes, limit_bytes: self.limit_bytes }
+    }
+
+    /// The number that the next write will have, counting from one.
+    pub(crate) fn next_write(&self) -> u64 {
+        self.writes_done + self.writes.len() as u64 + 1
+    }
+
+    pub(crate) fn is_written(&self, write: u64) -> bool {
+        write <= self.writes_done
+    }
+
+    pub(crate) fn is_writing(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Notes a write of `bytes` that were verified against `pivot`.
+    pub(crate) fn begin_write(&mut self, bytes: usize, pivot: Option<Pivot>) {
+        self.writes.push_back(PendingWrite { bytes, pivot });
+    }
+
+    /// Ends the oldest write, and returns its number and pivot.
+    pub(crate) fn end_write(&mut self, durable: bool, now: Duration) -> (u64, Option<Pivot>) {
+        assert!(self.is_writing(), "a write was reported that was never handed out");
+        let PendingWrite { bytes, pivot } = self.writes.pop_front().unwrap_or_default();
+        self.writes_done += 1;
+        if durable {
+            // The store makes a write durable only together with all before it.
+            self.undurable = None;
+        } else {
+            self.undurable.get_or_insert(Undurable { bytes: 0, since: now }).bytes += bytes;
+        }
+        (self.writes_done, pivot)
+    }
+
+    /// Begins a checkpoint if one is due, and returns whether it did. Half of the interval is left
+    /// for the checkpoint itself. It begins early if `replies_wait` for the room that it makes.
+    pub(crate) fn begin_checkpoint(&mut self, now: Duration, replies_wait: bool) -> bool {
+        let Some(Undurable { bytes, since }) = self.undurable else { return false };
+        let due = bytes >= self.limit_bytes / CHECKPOINT_SHARE
+            || now >= since + self.interval / 2
+            || (replies_wait && self.writes.is_empty());
+        if !due || self.checkpoint_bytes.is_some() {
+            return false;
+        }
+        self.undurable = None;
+        self.checkpoint_bytes = Some(bytes);
+        true
+    }
+
+    pub(crate) fn end_checkpoint(&mut self) {
+        assert!(self.checkpoint_bytes.is_some(), "no checkpoint was under way");
+        self.checkpoint_bytes = None;
+    }
+}
+
+impl Usage {
+    pub(crate) fn bytes(self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn plus(self, bytes: usize) -> Self {
+        Self { bytes: self.bytes + bytes, ..self }
+    }
+
+    /// Whether a reply of `bytes` may be verified. One that is larger than the whole limit may go
+    /// alone.
+    pub(crate) fn may_verify(self, bytes: usize) -> bool {
+        self.bytes + bytes <= self.limit_bytes || self.bytes == 0
+    }
+
+    /// Whether replies of `bytes` more may be asked for.
+    pub(crate) fn may_request(self, bytes: usize) -> bool {
+        let slack = (self.limit_bytes / SLACK_SHARE).min(MAX_SLACK_BYTES);
+        self.bytes + bytes + slack <= self.limit_bytes
+    }
+
+    /// Whether there is more than one checkpoint being written and one gathering, which means that
+    /// the disk or the processor is slower than the link.
+    pub(crate) fn is_behind(self) -> bool {
+        self.bytes > self.limit_bytes / CHECKPOINT_SHARE * 2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn bytes_count_against_the_limit_until_their_checkpoint_has_ended() {
+        let mut backlog = Backlog::new(1200, 2 * SECOND);
+        backlog.begin_write(700, None);
+        assert!(!backlog.usage().may_request(101) && backlog.usage().may_request(100));
+        backlog.end_write(false, Duration::ZERO);
+        assert!(backlog.begin_checkpoint(Duration::ZERO, false));
+        assert!(!backlog.usage().may_verify(501));
+        backlog.end_checkpoint();
+        assert_eq!(backlog.usage().bytes(), 0);
+    }
+
+    #[test]
+    fn a_small_write_gets_its_checkpoint_after_half_the_interval_and_never_two_at_once() {
+        let mut backlog = Backlog::new(1200, 2 * SECOND);
+        let write = |backlog: &mut Backlog, now| {
+            backlog.begin_write(1, None);
+            backlog.end_write(false, now);
+        };
+        write(&mut backlog, SECOND);
+        assert!(!backlog.begin_checkpoint(SECOND * 3 / 2, false));
+        assert!(backlog.begin_checkpoint(2 * SECOND, false));
+        write(&mut backlog, 2 * SECOND);
+        assert!(!backlog.begin_checkpoint(9 * SECOND, true));
+    }
+}

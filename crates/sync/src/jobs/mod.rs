@@ -1,0 +1,13 @@
+//! The work that the engine hands to other threads, and the bound on how much is outstanding.
+
+mod backlog;
+mod diff;
+mod verify;
+mod write;
+
+pub(crate) use self::backlog::{Backlog, Usage};
+pub(crate) use self::diff::NodeDiff;
+pub(crate) use self::verify::Verdict;
+pub use self::verify::{Verified, Verify};
+pub(crate) use self::write::{Change, Outcome};
+pub use self::write::{Checkpoint, Write, Written};

@@ -1,0 +1,86 @@
+//! The changes that the engine makes to the store, one after another.
+
+use std::ops::RangeInclusive;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{Block, TrustedHeader};
+use larkspur_store::{Error, Reader, Result, Store};
+use larkspur_trie::{HealedSpan, Proven};
+
+/// A change that is waiting for the store.
+#[derive(Debug)]
+pub struct Write(pub(crate) Change);
+
+#[derive(Debug)]
+pub(crate) enum Change {
+    /// Verified ranges or code.
+    Proven(Proven),
+    /// Leaves and empty spans that healing has found.
+    Healed(Vec<HealedSpan>),
+    /// The store is complete at this header's root, which is to be made durable and held.
+    Declare(TrustedHeader),
+    /// Consecutive blocks, to be applied as one, and the header of the last.
+    Blocks(Vec<Bytes>, TrustedHeader),
+    /// Consecutive blocks, for a store that is not complete.
+    RollForward(Vec<Bytes>),
+}
+
+/// What a [`Write`] did.
+#[derive(Debug)]
+pub struct Written {
+    pub(crate) outcome: Outcome,
+    /// The numbers of the newest roots that the store holds, with none missing between.
+    pub(crate) held: Option<RangeInclusive<u64>>,
+}
+
+#[derive(Debug)]
+pub(crate) enum Outcome {
+    /// Leaves or code were stored.
+    Stored(larkspur_store::Written),
+    /// The store is complete and durable at this header's root.
+    Complete(TrustedHeader),
+    /// Signed blocks did not give their header's root, and were not applied. Healing can still
+    /// reach that root.
+    WrongRoot,
+}
+
+impl Write {
+    /// Makes the change. After an error the store must be opened again.
+    pub fn run(self, store: &mut Store) -> Result<Written> {
+        let outcome = match self.0 {
+            Change::Proven(proven) => Outcome::Stored(store.write(&proven)?),
+            Change::Healed(spans) => Outcome::Stored(store.write(&Proven::from_healed(spans))?),
+            Change::Declare(header) => {
+                store.declare(header.clone())?;
+                Outcome::Complete(header)
+            }
+            Change::RollForward(blocks) => Outcome::Stored(store.roll_forward(&decode(&blocks))?),
+            Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
+        };
+        Ok(Written { outcome, held: store.reader().held_numbers() })
+    }
+}
+
+/// A signed block that does not decode is left out, which then shows in the root.
+fn decode(blocks: &[Bytes]) -> Vec<Block> {
+    blocks.iter().filter_map(|block| Block::decode(block).ok()).collect()
+}
+
+fn apply(blocks: &[Bytes], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    match store.commit(store.prepare(&decode(blocks))?, header.clone()) {
+        Ok(()) => Ok(Outcome::Complete(header)),
+        Err(Error::NotWhole(_)) => Ok(Outcome::WrongRoot),
+        Err(error) => Err(error),
+    }
+}
+
+/// A call to make every finished write durable.
+#[derive(Debug)]
+pub struct Checkpoint(pub(crate) ());
+
+impl Checkpoint {
+    /// Returns when those writes are durable. After an error the store must be opened again.
+    pub fn run(self, reader: &Reader) -> Result<()> {
+        reader.checkpoint()
+    }
+}

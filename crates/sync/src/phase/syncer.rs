@@ -1,0 +1,307 @@
+//! Taking an open store to the next root: by blocks if it is complete and they can be had, and
+//! otherwise by ranges and healing toward a pivot.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+use larkspur_store::{Debt, Gaps, Store};
+use larkspur_trie::Proven;
+
+use super::follower::{Follower, is_ahead};
+use super::pivot::PivotSelector;
+use crate::chain::{BlockFetcher, Chain};
+use crate::config::Config;
+use crate::jobs::{Backlog, Change, NodeDiff, Outcome, Usage, Write, Written};
+use crate::peers::Peers;
+use crate::requests::Scheduler;
+use crate::snap::{NewWrite, Roll, Roller, SnapSync};
+use crate::task::{Assignment, Capacity, Task, TaskSource};
+
+/// Healing, and fetching the blocks after the pivot, start this long before the download ends.
+const LEAD_SECONDS: f64 = 1.0;
+
+/// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
+#[derive(Debug)]
+pub struct Resume {
+    root: B256,
+    head: Option<TrustedHeader>,
+    held: Option<RangeInclusive<u64>>,
+    gaps: Gaps,
+    debts: Vec<(B256, Debt)>,
+    stored_bytes: u64,
+}
+
+impl Resume {
+    /// Where `store` stands.
+    pub fn of(store: &Store) -> Self {
+        Self {
+            root: store.root(),
+            head: store.head(),
+            held: store.reader().held_numbers(),
+            gaps: store.gaps().clone(),
+            debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
+            stored_bytes: store.stored_bytes(),
+        }
+    }
+}
+
+/// What the store is, given the writes that have been handed out.
+///
+/// ```text
+///  Partial ──declare──▶ Committing ──▶ Complete ──blocks──▶ Committing
+///     ▲                                   │
+///     └────── the first healed write ─────┘
+/// ```
+#[derive(Debug)]
+enum Mode {
+    /// Its leaves are not known to be those of any root.
+    Partial,
+    /// It is complete and durable at this header's root.
+    Complete(TrustedHeader),
+    /// A declaration or blocks are being written, which should leave it complete at a newer root.
+    /// Nothing else is decided meanwhile.
+    Committing {
+        /// The header that it was complete at before, if any.
+        from: Option<TrustedHeader>,
+    },
+}
+
+/// The parts of the engine that a [`Syncer`] consults and does not own.
+#[derive(Clone, Copy)]
+pub(crate) struct Surroundings<'a> {
+    pub chain: &'a Chain,
+    pub peers: &'a Peers,
+    pub requests: &'a Scheduler,
+    pub now: Duration,
+}
+
+/// The engine's side of one opening of the store.
+#[derive(Debug)]
+pub(crate) struct Syncer {
+    mode: Mode,
+    snap: SnapSync,
+    pivot: PivotSelector,
+    roller: Roller,
+    blocks: BlockFetcher,
+    follower: Follower,
+    backlog: Backlog,
+    /// The numbers of the newest roots that the store holds, with none missing between.
+    held: Option<RangeInclusive<u64>>,
+    /// Writes that the caller has yet to be given.
+    outbox: Vec<Write>,
+}
+
+impl Syncer {
+    pub(crate) fn new(resume: Resume, config: &Config, chain: &Chain) -> Self {
+        let Resume { root, head, held, gaps, debts, stored_bytes } = resume;
+        Self {
+            mode: head.map_or(Mode::Partial, Mode::Complete),
+            snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
+            pivot: PivotSelector::new(config.network.root_interval),
+            roller: Roller::new(config.roll_forward),
+            blocks: BlockFetcher::new(chain.blocks().clone()),
+            follower: Follower::new(config.network.root_interval),
+            backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
+            held,
+            outbox: Vec::new(),
+        }
+    }
+
+    pub(crate) fn snap(&self) -> &SnapSync {
+        &self.snap
+    }
+
+    pub(crate) fn held(&self) -> Option<RangeInclusive<u64>> {
+        self.held.clone()
+    }
+
+    /// Whether the store is complete at a root, or is taking the last step to one.
+    pub(crate) fn is_complete(&self) -> bool {
+        !matches!(self.mode, Mode::Partial)
+    }
+
+    /// How long a complete store has been waiting for its next block.
+    pub(crate) fn behind_for(&self, now: Duration) -> Duration {
+        self.follower.behind_for(now)
+    }
+
+    /// How much of the checkpoint limit is taken by data that has been verified.
+    pub(crate) fn backlog(&self) -> Usage {
+        self.backlog.usage().plus(self.snap.unwritten_bytes())
+    }
+
+    pub(crate) fn take_writes(&mut self) -> Vec<Write> {
+        std::mem::take(&mut self.outbox)
+    }
+
+    /// Begins a checkpoint if one is due, and returns whether it did.
+    pub(crate) fn begin_checkpoint(&mut self, now: Duration, replies_wait: bool) -> bool {
+        self.backlog.begin_checkpoint(now, replies_wait)
+    }
+
+    pub(crate) fn on_checkpointed(&mut self) {
+        self.backlog.end_checkpoint();
+    }
+
+    /// Notes that the headers or the peers' holdings have changed.
+    pub(crate) fn reconsider_pivot(&mut self) {
+        self.pivot.reconsider();
+    }
+
+    /// Writes what is still needed of verified ranges or code. Returns whether any was.
+    pub(crate) fn accept(
+        &mut self,
+        assignment: &Assignment,
+        proven: Proven,
+        changed: Option<B256>,
+    ) -> bool {
+        changed.into_iter().for_each(|account| self.snap.on_storage_changed(account));
+        let write = self.snap.accept(assignment, proven, &self.backlog);
+        write.map(|write| self.write(write)).is_some()
+    }
+
+    /// Takes in the comparison of fetched trie nodes with ours.
+    pub(crate) fn accept_nodes(&mut self, pass: u64, nodes: Vec<NodeDiff>, bytes: usize) {
+        self.snap.accept_nodes(pass, nodes, bytes);
+    }
+
+    /// Learns the size of a block that has arrived.
+    pub(crate) fn on_block(&mut self, bytes: usize) {
+        self.blocks.measure(bytes);
+    }
+
+    /// Takes in the result of the oldest write.
+    pub(crate) fn on_written(&mut self, Written { outcome, held }: Written, now: Duration) {
+        self.held = held;
+        match (outcome, &self.mode) {
+            (Outcome::Stored(stored), _) => {
+                let (write, pivot) = self.backlog.end_write(stored.durable, now);
+                self.snap.on_written(stored, write, pivot);
+            }
+            (Outcome::Complete(header), _) => {
+                self.follower.on_advanced();
+                self.on_complete(header, now);
+            }
+            (Outcome::WrongRoot, Mode::Committing { from: Some(head) }) => {
+                tracing::warn!("a signed block does not give its header's root; healing instead");
+                self.follower.on_bad_block(head);
+                self.on_complete(head.clone(), now);
+            }
+            (Outcome::WrongRoot, mode) => unreachable!("blocks were applied in {mode:?}"),
+        }
+    }
+
+    fn on_complete(&mut self, header: TrustedHeader, now: Duration) {
+        self.backlog.end_write(true, now);
+        assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
+        self.snap.on_complete(header.root);
+        self.mode = Mode::Complete(header);
+    }
+
+    /// Takes the store one step further, if it can go without a peer's reply.
+    pub(crate) fn advance(&mut self, around: Surroundings<'_>) {
+        let Surroundings { chain, peers, now, .. } = around;
+        let head = match &self.mode {
+            Mode::Committing { .. } => return,
+            Mode::Complete(head) => Some(head.clone()),
+            Mode::Partial => None,
+        };
+        if let Some(head) = &head {
+            self.blocks.want_after(Some(head.number), chain.headers());
+            if let Some((blocks, last)) = self.follower.next_blocks(head, chain.blocks()) {
+                return self.commit(Change::Blocks(blocks, last), Some(head.clone()));
+            }
+            if !self.follower.must_heal(head, chain.headers(), peers, now) {
+                return self.snap.cancel();
+            }
+        }
+        let reached =
+            self.snap.settled_root(&self.backlog).and_then(|root| chain.headers().with_root(root));
+        match reached.filter(|header| head.as_ref().is_none_or(|head| is_ahead(header, head))) {
+            Some(header) => self.commit(Change::Declare(header.clone()), head),
+            None => self.sync(head.as_ref(), around),
+        }
+    }
+
+    /// Goes on toward the pivot by ranges and healing. The store is still complete at `head`, if
+    /// there is one.
+    fn sync(&mut self, head: Option<&TrustedHeader>, around: Surroundings<'_>) {
+        let Surroundings { chain, peers, now, .. } = around;
+        let lead_bytes = peers.total_rate() * LEAD_SECONDS;
+        let pivot = self.pivot.select(&self.snap, head, chain.headers(), peers, now);
+        if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
+            self.write(write);
+        }
+        let rolling = head.is_none() && self.roll_forward(around);
+        if !rolling {
+            self.snap.advance_heal(lead_bytes, &self.backlog);
+        }
+        if let Some(write) = self.snap.write_healed(&self.backlog) {
+            self.write(write);
+        }
+        if head.is_none() {
+            self.follower.on_syncing();
+            let ending =
+                self.snap.accounts().free().is_empty() && self.snap.free_bytes() <= lead_bytes;
+            let after_pivot = pivot.filter(|_| ending).map(|pivot| pivot.number);
+            let after = self.roller.needs_blocks_after(self.snap.passes_lost()).or(after_pivot);
+            self.blocks.want_after(after, chain.headers());
+        }
+    }
+
+    /// Rolls the store toward the pivot. Returns whether healing should wait for that.
+    fn roll_forward(
+        &mut self,
+        Surroundings { chain, peers, requests, now }: Surroundings<'_>,
+    ) -> bool {
+        let Some(pivot) = self.snap.pivot() else { return false };
+        let passes_lost = self.snap.passes_lost();
+        match self
+            .roller
+            .advance(pivot, passes_lost, chain.blocks(), |kind| requests.expects(kind, peers, now))
+        {
+            Roll::Done => return false,
+            Roll::Wait => {}
+            Roll::Apply(blocks) => {
+                let write = self.snap.roll_forward(blocks, &self.backlog);
+                self.write(write);
+            }
+        }
+        true
+    }
+
+    fn commit(&mut self, change: Change, from: Option<TrustedHeader>) {
+        assert!(!self.backlog.is_writing(), "a commit must see every earlier write");
+        self.snap.cancel();
+        self.roller.reset();
+        self.write(NewWrite { change, bytes: 0, pivot: None });
+        self.mode = Mode::Committing { from };
+    }
+
+    fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite) {
+        assert!(!matches!(self.mode, Mode::Committing { .. }), "a write during a commit");
+        self.mode = Mode::Partial;
+        self.backlog.begin_write(bytes, pivot);
+        self.outbox.push(Write(change));
+    }
+}
+
+impl TaskSource for Syncer {
+    /// Blocks come first: they are small, and everything else gets staler without them.
+    fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        self.blocks.take(peer).or_else(|| self.snap.take(peer))
+    }
+
+    fn release(&mut self, task: &Task) {
+        match task {
+            Task::Blocks(numbers) => self.blocks.release(numbers),
+            task => self.snap.release(task),
+        }
+    }
+
+    fn free_bytes(&self) -> Option<f64> {
+        self.snap.known_free_bytes()
+    }
+}

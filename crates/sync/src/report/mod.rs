@@ -1,0 +1,7 @@
+//! What the engine can say about itself. Nothing here steers it.
+
+mod recorder;
+mod types;
+
+pub(crate) use self::recorder::Recorder;
+pub use self::types::{Cell, Giant, PeerReport, Phase, Progress, Report};

@@ -1,0 +1,206 @@
+//! The counters behind a [`Report`], and the estimate of how much is left.
+
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Path, Span};
+
+use super::types::{Cell, Giant, PeerReport, Phase, Progress, Report};
+use crate::peers::Peers;
+use crate::requests::Reply;
+use crate::snap::SnapSync;
+use crate::task::Task;
+
+/// A tree is a giant from this size on.
+const GIANT_BYTES: f64 = 4e6;
+
+/// The most giants that are reported.
+const MAX_GIANTS: usize = 8;
+
+/// The map has a cell for each first byte of a key.
+const CELLS: usize = 256;
+
+/// This many pivots are remembered, so that each is counted once. An older one gets no replies.
+const RECENT_PIVOTS: usize = 16;
+
+/// A tree with more than this share of the state says nothing about the trees yet to be found.
+const OUTLIER_SHARE: f64 = 0.03;
+
+/// A giant cannot be seen until its account arrives. Until then, outliers and code are taken to add
+/// this share to the rest: about as wrong for a state without giants as for one that is a third
+/// giant.
+const OUTLIERS_EXPECTED: f64 = 0.3;
+
+/// Counts since the engine started, across every opening of the store.
+#[derive(Debug, Default)]
+pub(crate) struct Recorder {
+    /// Only its counters are kept up to date.
+    progress: Progress,
+    checkpoints: u64,
+    lies: u64,
+    /// When a peer last sent something that verified.
+    served_at: Duration,
+    /// Whether requests are now held back by our own processor or disk, and for how long in all.
+    is_held_back: bool,
+    held_back: Duration,
+    /// The roots of the last pivots, newest first.
+    pivots: Vec<B256>,
+    /// The pivot of the last range in each 256th of the accounts.
+    map: Vec<Option<u64>>,
+    /// The share of the accounts downloaded by this process, and the bytes that came with them
+    /// apart from code and outliers.
+    share: f64,
+    typical_bytes: f64,
+}
+
+impl Recorder {
+    /// Counts an accepted reply of `bytes` whose first range is `span`.
+    pub(crate) fn on_accepted(
+        &mut self,
+        reply: &Reply,
+        span: Option<Span>,
+        bytes: usize,
+        snap: &SnapSync,
+    ) {
+        let (assignment, pivot) = (reply.assignment(), reply.assignment().pivot);
+        if snap.heal().pivot().is_some() && matches!(assignment.task, Task::AccountRange(_)) {
+            self.on_healed(reply.bytes());
+        }
+        self.progress.verified_bytes += bytes as u64;
+        let Some(span) = span else { return };
+        if !self.pivots.contains(&pivot.root) {
+            self.progress.pivots += 1;
+            self.pivots.insert(0, pivot.root);
+            self.pivots.truncate(RECENT_PIVOTS);
+        }
+        let outlier_bytes = OUTLIER_SHARE * snap.accounts().total_bytes().unwrap_or(0.0);
+        match &assignment.task {
+            Task::AccountRange(_) => {
+                self.map.resize(CELLS, None);
+                self.map[usize::from(span.first[0])..=usize::from(span.last[0])]
+                    .fill(Some(pivot.number));
+                self.share += span.share();
+            }
+            Task::StorageRanges { span: Span::ALL, .. } => {}
+            _ if bytes as f64 / span.share() > outlier_bytes => return,
+            _ => {}
+        }
+        self.typical_bytes += bytes as f64;
+    }
+
+    pub(crate) fn on_healed(&mut self, bytes: usize) {
+        self.progress.heal_bytes += bytes as u64;
+    }
+
+    pub(crate) fn on_served(&mut self, now: Duration) {
+        self.served_at = now;
+    }
+
+    pub(crate) fn on_checkpoint(&mut self) {
+        self.checkpoints += 1;
+    }
+
+    pub(crate) fn on_lie(&mut self) {
+        self.lies += 1;
+    }
+
+    pub(crate) fn set_held_back(&mut self, is_held_back: bool) {
+        self.is_held_back = is_held_back;
+    }
+
+    pub(crate) fn on_time_passed(&mut self, time: Duration, snap: Option<&SnapSync>) {
+        if self.is_held_back {
+            self.held_back += time;
+        }
+        if snap.is_some_and(|snap| snap.heal().pivot().is_some()) {
+            self.progress.heal_seconds += time.as_secs_f64();
+        }
+    }
+
+    /// Keeps the count of the heal passes of a store that is being closed.
+    pub(crate) fn on_closed(&mut self, snap: &SnapSync) {
+        self.is_held_back = false;
+        self.progress.heal_passes += snap.heal().passes();
+    }
+
+    /// The part of a report that comes from these counts. While the store is open, `store` has its
+    /// work and whether it is complete.
+    pub(crate) fn report(
+        &self,
+        store: Option<(&SnapSync, bool)>,
+        peers: &Peers,
+        now: Duration,
+    ) -> Report {
+        let peers = peers.iter().map(|(id, peer)| PeerReport {
+            id,
+            reputation: peer.reputation(),
+            rate: peer.measured_rate(),
+            round_trip: peer.round_trip(),
+        });
+        Report {
+            progress: match store {
+                Some((snap, is_complete)) => self.progress(snap, is_complete),
+                None => self.progress.clone(),
+            },
+            served_ago: now - self.served_at,
+            checkpoints: self.checkpoints,
+            held_back: self.held_back,
+            lies: self.lies,
+            peers: peers.collect(),
+            ..Report::default()
+        }
+    }
+
+    fn progress(&self, snap: &SnapSync, is_complete: bool) -> Progress {
+        let heal = snap.heal();
+        let phase = match heal.pivot() {
+            Some(_) => Phase::Heal,
+            None if is_complete => Phase::Follow,
+            None if snap.is_downloading() || !snap.debts().needs_healing() => Phase::Download,
+            None => Phase::Heal,
+        };
+        Progress {
+            phase,
+            stored_bytes: snap.stored_bytes(),
+            remaining_bytes: self.remaining_bytes(snap).map(|bytes| bytes as u64),
+            debts: snap.debts().len() as u64,
+            heal_passes: self.progress.heal_passes + heal.passes(),
+            heal_share: heal.pivot().map_or(0.0, |_| heal.share_done()),
+            heal_pending: heal.pending() as u64,
+            map: (0..=255).map(|byte| self.cell(snap, byte)).collect(),
+            giants: giants(snap),
+            ..self.progress.clone()
+        }
+    }
+
+    /// What is owed, and what the accounts still to come will bring.
+    fn remaining_bytes(&self, snap: &SnapSync) -> Option<f64> {
+        let (open, owed) = (snap.accounts().open().share(), snap.debts().free_bytes());
+        if open == 0.0 {
+            return Some(owed);
+        }
+        let typical = (self.share > 0.0).then(|| self.typical_bytes / self.share)?;
+        let outliers_found = snap.stored_bytes() as f64 + owed - typical * (1.0 - open);
+        let outliers_hidden = (typical * OUTLIERS_EXPECTED - outliers_found.max(0.0)).max(0.0);
+        Some(owed + (typical + outliers_hidden) * open)
+    }
+
+    fn cell(&self, snap: &SnapSync, byte: u8) -> Cell {
+        let keys = Path::ROOT.child(byte >> 4).child(byte & 0xf).span();
+        let open = snap.accounts().open().spans().iter().filter_map(|gap| gap.intersection(&keys));
+        let done = 1.0 - open.map(|span| span.share() * CELLS as f64).sum::<f64>() as f32;
+        Cell { done, pivot: self.map.get(usize::from(byte)).copied().flatten() }
+    }
+}
+
+/// The largest trees that are being downloaded, largest first.
+fn giants(snap: &SnapSync) -> Vec<Giant> {
+    let giants = snap.debts().large().filter_map(|(account, ranges)| {
+        let bytes = ranges.total_bytes().filter(|bytes| *bytes >= GIANT_BYTES)? as u64;
+        Some(Giant { account: *account, done: 1.0 - ranges.open().share() as f32, bytes })
+    });
+    let mut giants: Vec<_> = giants.collect();
+    giants.sort_by_key(|giant| std::cmp::Reverse(giant.bytes));
+    giants.truncate(MAX_GIANTS);
+    giants
+}

@@ -1,0 +1,131 @@
+//! Every request, from when it is sent until its reply has been verified.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_wire::{PeerId, Raw};
+
+use crate::task::Assignment;
+
+/// The number that a request and its reply carry on the wire. None is used twice.
+pub(super) type RequestId = u64;
+
+/// A request that has been sent.
+#[derive(Debug)]
+pub(super) struct Request {
+    pub peer: PeerId,
+    pub assignment: Arc<Assignment>,
+    pub sent: Duration,
+    pub due: Duration,
+    /// Whether its task has been freed already, for another peer to take.
+    pub released: bool,
+}
+
+/// A reply whose request is known.
+#[derive(Debug)]
+pub(crate) struct Reply {
+    pub(super) id: RequestId,
+    pub(super) request: Request,
+    /// What it counts for in the backlog.
+    pub(super) bytes: usize,
+    /// How long the peer worked on it.
+    pub(super) took: Duration,
+}
+
+impl Reply {
+    pub(crate) fn peer(&self) -> PeerId {
+        self.request.peer
+    }
+
+    pub(crate) fn assignment(&self) -> &Assignment {
+        &self.request.assignment
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+/// The requests at each of their three stages.
+#[derive(Debug, Default)]
+pub(super) struct Table {
+    unanswered: BTreeMap<RequestId, Request>,
+    /// Replies that wait for room in the backlog, oldest first.
+    waiting: VecDeque<(Reply, Raw)>,
+    verifying: BTreeMap<RequestId, Reply>,
+    last_id: RequestId,
+}
+
+impl Table {
+    pub(super) fn insert(&mut self, request: Request) -> RequestId {
+        self.last_id += 1;
+        self.unanswered.insert(self.last_id, request);
+        self.last_id
+    }
+
+    pub(super) fn unanswered(&self) -> impl Iterator<Item = &Request> {
+        self.unanswered.values()
+    }
+
+    pub(super) fn unanswered_ids(&self, which: impl Fn(&Request) -> bool) -> Vec<RequestId> {
+        self.unanswered.iter().filter(|(_, request)| which(request)).map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn get_mut(&mut self, id: RequestId) -> Option<&mut Request> {
+        self.unanswered.get_mut(&id)
+    }
+
+    pub(super) fn remove(&mut self, id: RequestId) -> Option<Request> {
+        self.unanswered.remove(&id)
+    }
+
+    /// Takes out request `id`, if it was sent to `peer`.
+    pub(super) fn remove_if_sent_to(&mut self, id: RequestId, peer: PeerId) -> Option<Request> {
+        match self.unanswered.entry(id) {
+            Entry::Occupied(request) if request.get().peer == peer => Some(request.remove()),
+            _ => None,
+        }
+    }
+
+    /// The replies that are waiting or being verified.
+    pub(super) fn replies(&self) -> impl Iterator<Item = &Reply> {
+        self.waiting.iter().map(|(reply, _)| reply).chain(self.verifying.values())
+    }
+
+    pub(super) fn push_waiting(&mut self, reply: Reply, raw: Raw) {
+        self.waiting.push_back((reply, raw));
+    }
+
+    pub(super) fn has_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub(super) fn waiting_bytes(&self) -> usize {
+        self.waiting.iter().map(|(reply, _)| reply.bytes).sum()
+    }
+
+    pub(super) fn verifying_bytes(&self) -> usize {
+        self.verifying.values().map(|reply| reply.bytes).sum()
+    }
+
+    /// Moves the oldest waiting reply on to being verified, if its size `fits`.
+    pub(super) fn begin_verifying(
+        &mut self,
+        fits: impl FnOnce(usize) -> bool,
+    ) -> Option<(&Reply, Raw)> {
+        let (reply, raw) = self.waiting.pop_front_if(|(reply, _)| fits(reply.bytes))?;
+        Some((self.verifying.entry(reply.id).or_insert(reply), raw))
+    }
+
+    pub(super) fn end_verifying(&mut self, id: RequestId) -> Option<Reply> {
+        self.verifying.remove(&id)
+    }
+
+    /// Forgets every reply, so that none reaches the next opening of the store.
+    pub(super) fn clear_replies(&mut self) {
+        self.waiting.clear();
+        self.verifying.clear();
+    }
+}
