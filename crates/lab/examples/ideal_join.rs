@@ -307,7 +307,7 @@ impl World {
                 self.index_of(id).into_iter().for_each(|index| self.hang_up(index));
                 return Ok(());
             }
-            Action::ReportPeer(..) | Action::NeedPeers(_) => return Ok(()),
+            Action::ReportPeer(..) | Action::NeedPeers(_) | Action::Ready(_) => return Ok(()),
         };
         self.later(STEP, None, Due::Event(done));
         Ok(())

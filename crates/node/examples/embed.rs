@@ -27,26 +27,35 @@ fn main() -> Result<()> {
     let subnet = Subnet::of(Ipv4Addr::LOCALHOST.into());
     let mut events = vec![
         Event::Opened(Resume::of(&store)),
+        // A new store has no files that could be damaged.
+        Event::FilesChecked,
         // Our own consensus says which root to trust. The peer speaks plain snap/1.
         Event::Header(header, None),
         Event::Connected(PEER, Connection { lark: false, subnet, dialled: true }),
     ];
 
     let started = Instant::now();
-    while store.head().is_none() {
+    let mut ready = None;
+    while ready.is_none() {
         for action in engine.step(Now::since(started), std::mem::take(&mut events)) {
             events.push(match action {
                 Action::Send(to, request) => Event::Message(to, answer(&peer.reader(), &request)?),
                 Action::Run(job) => job.run(&mut store)?,
+                Action::Ready(permission) => {
+                    ready = Some(permission);
+                    continue;
+                }
                 Action::ReportPeer(..) | Action::NeedPeers(_) => continue,
             });
         }
     }
 
-    let (header, state) = store.reader().latest().context("no root is held")?;
+    let (header, state) = ready
+        .and_then(|ready| ready.synced(&store.reader(), Now::unix_ms()))
+        .context("not synced")?;
     let account = state.account(&keccak256("account 7"))?.context("the account is missing")?;
     assert_eq!(account.balance, U256::from(7));
-    println!("whole at root {}, where account 7 owns {}", header.root, account.balance);
+    println!("synced at root {}, where account 7 owns {}", header.root, account.balance);
     Ok(())
 }
 
@@ -65,7 +74,8 @@ fn full_store(dir: &Path) -> Result<(Store, TrustedHeader)> {
     for (key, balance) in accounts {
         import.account(key, 0, U256::from(balance), EMPTY_CODE)?;
     }
-    let header = Header { network: 1, number: 1, root: import.finish()?, ..Header::default() };
+    let (root, timestamp_ms) = (import.finish()?, Now::unix_ms());
+    let header = Header { network: 1, number: 1, root, timestamp_ms, ..Header::default() };
     let header = TrustedHeader::vouched(header, B256::with_last_byte(1));
     store.declare(header.clone())?;
     Ok((store, header))

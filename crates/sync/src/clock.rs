@@ -48,6 +48,11 @@ impl Clock {
     pub(crate) fn now(&self) -> Duration {
         self.running
     }
+
+    /// The caller's wall clock, as of the current step.
+    pub(crate) fn unix_ms(&self) -> u64 {
+        self.last.map_or(0, |last| last.unix_ms)
+    }
 }
 
 #[cfg(test)]

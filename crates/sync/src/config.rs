@@ -15,6 +15,8 @@ const REQUESTS_IN_LIMIT: usize = 24;
 pub struct Config {
     /// Whose signatures are trusted, and how fast the root moves.
     pub network: Arc<Network>,
+    /// A root is fresh for this many root intervals after its timestamp.
+    pub fresh_intervals: u32,
     /// The most verified data that may be waiting to become durable.
     pub checkpoint_bytes: usize,
     /// The longest that it waits, on a healthy disk.
@@ -32,12 +34,18 @@ impl Config {
     pub fn new(network: Network) -> Self {
         Self {
             network: Arc::new(network),
+            fresh_intervals: 8,
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(2),
             max_request_bytes: usize::MAX,
             packed: true,
             roll_forward: RollForward::default(),
         }
+    }
+
+    /// The greatest age of a fresh root.
+    pub fn max_age(&self) -> Duration {
+        self.network.root_interval.saturating_mul(self.fresh_intervals)
     }
 
     /// The cap that these settings put on every request.

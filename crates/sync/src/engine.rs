@@ -32,7 +32,6 @@ pub struct Engine {
     requests: Scheduler,
     /// Present while the store is open.
     syncer: Option<Syncer>,
-    serving: bool,
     recorder: Recorder,
     /// What the caller was last told of our need for peers.
     needs_peers: Option<bool>,
@@ -50,7 +49,6 @@ impl Engine {
             peers: Peers::new(config.request_limit_bytes()),
             requests: Scheduler::new(&config),
             syncer: None,
-            serving: false,
             recorder: Recorder::default(),
             needs_peers: None,
             actions: Vec::new(),
@@ -101,18 +99,21 @@ impl Engine {
                 self.syncer = Some(Syncer::new(resume, &self.config, &self.chain));
             }
             (Event::Closed, _) => self.on_closed(),
-            (Event::Serving(serving), _) => self.serving = serving,
             (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
             (Event::Header(header, block), _) => self.on_header(header, block),
+            (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Written(written), Some(syncer)) => syncer.on_written(written, now),
             (Event::Checkpointed, Some(syncer)) => {
                 syncer.on_checkpointed();
                 self.recorder.on_checkpoint();
             }
-            (Event::Verified(_) | Event::Written(_) | Event::Checkpointed, None) => {}
+            (
+                Event::FilesChecked | Event::Verified(_) | Event::Written(_) | Event::Checkpointed,
+                None,
+            ) => {}
         }
     }
 
@@ -250,10 +251,12 @@ impl Engine {
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
         syncer.advance(Surroundings { chain, peers, requests, now });
         self.actions.extend(syncer.take_writes().into_iter().map(Job::Write).map(Action::Run));
+        self.actions
+            .extend(syncer.update_readiness(chain, self.clock.unix_ms()).map(Action::Ready));
     }
 
     fn announce(&mut self) {
-        let roots = self.syncer.as_ref().filter(|_| self.serving).and_then(Syncer::held);
+        let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
         let holding = Gossip::Holding { roots, blocks: self.chain.blocks().numbers() };
         let messages = self.announcer.announce(self.chain.headers(), holding);
         self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));

@@ -7,7 +7,7 @@ use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::jobs::{Checkpoint, Verified, Verify, Write, Written};
 use crate::peers::Connection;
-use crate::phase::Resume;
+use crate::phase::{Ready, Resume};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -17,8 +17,9 @@ pub enum Event {
     /// The store has failed, and will be opened again. The results of earlier jobs must not be
     /// reported after this.
     Closed,
-    /// The roots that the store holds are now served, or no longer, and so are to be announced.
-    Serving(bool),
+    /// The open store's files are known to be sound. After an unclean stop that may take a while,
+    /// during which the sync goes on.
+    FilesChecked,
     /// A peer has connected.
     Connected(PeerId, Connection),
     /// A peer has gone.
@@ -46,6 +47,9 @@ pub enum Action {
     ReportPeer(PeerId, Reputation),
     /// Whether more and better peers should be looked for.
     NeedPeers(bool),
+    /// From now until the store is closed, answer peers' requests from it, and answer reads while
+    /// [`Ready::synced`] gives a root. Until now, refuse both.
+    Ready(Ready),
 }
 
 /// Work for the processor or the disk. If a job fails, the store must be closed and opened again.

@@ -47,6 +47,6 @@ pub use event::{Action, Event, Job};
 pub use jobs::{Checkpoint, Verified, Verify, Write, Written};
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;
-pub use phase::{CatchUp, Freshness, Resume};
+pub use phase::{Freshness, Ready, Resume};
 pub use report::{Cell, Giant, PeerReport, Phase, Progress, Report};
 pub use requests::REPLY_TIMEOUT;

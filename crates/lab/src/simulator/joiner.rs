@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use larkspur_chain::Header;
 use larkspur_store::{Error, Store};
-use larkspur_sync::{Action, CatchUp, Config, Engine, Event, Freshness, Now, Resume};
+use larkspur_sync::{Action, Config, Engine, Event, Now, Ready, Resume};
 use larkspur_wire::{Encoding, Request, Response};
 use rand::Rng;
 
@@ -17,9 +17,6 @@ use super::chain::Chain;
 use super::memory::{Image, Memory};
 use super::promises::{self, Verdict, Violation, promise};
 use super::setup::{Setup, Survives};
-
-/// A root is fresh for this many intervals, as on a real node.
-const FRESH_ROOTS: u32 = 8;
 
 /// Work that the driver gives to another thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,8 +35,7 @@ pub(super) struct Process {
     checks: Vec<larkspur_sync::Job>,
     writes: VecDeque<larkspur_sync::Job>,
     checkpoint: Option<larkspur_sync::Job>,
-    catch_up: CatchUp,
-    serving: bool,
+    ready: Option<Ready>,
     /// The stored bytes at the last moment when all was durable, and since when some is not.
     durable_bytes: u64,
     pub(super) undurable_since: Option<Duration>,
@@ -87,8 +83,7 @@ impl Joiner {
             checks: Vec::new(),
             writes: VecDeque::new(),
             checkpoint: None,
-            catch_up: CatchUp::default(),
-            serving: false,
+            ready: None,
             durable_bytes: 0,
             undurable_since: None,
         });
@@ -122,6 +117,7 @@ impl Joiner {
                 .map_or(Ok(()), |head| promises::reads_truly(&store.reader(), &head, chain))?;
         }
         process.inbox.push_back(Event::Opened(Resume::of(&store)));
+        process.inbox.extend((!self.rotten).then_some(Event::FilesChecked));
         (process.durable_bytes, process.undurable_since) = (store.stored_bytes(), None);
         process.store = Some(store);
         Ok(())
@@ -130,7 +126,7 @@ impl Joiner {
     /// Does as the driver does when the store fails: closes it, and salvages it if it is damaged.
     pub(super) fn recover(&mut self, error: Error, setup: &Setup, dice: &mut Dice) -> Verdict {
         let Some(process) = &mut self.process else { return Ok(()) };
-        (process.store, process.checkpoint) = (None, None);
+        (process.store, process.checkpoint, process.ready) = (None, None, None);
         process.checks.clear();
         process.writes.clear();
         process.inbox.push_back(Event::Closed);
@@ -154,6 +150,7 @@ impl Joiner {
         if let Some(store) = self.store() {
             store.reader().scrub(|| true)?;
             self.rotten = self.disk.survivors().iter().any(Image::has_rotted);
+            self.process.iter_mut().for_each(|it| it.inbox.push_back(Event::FilesChecked));
         }
         Ok(())
     }
@@ -215,21 +212,15 @@ impl Joiner {
 }
 
 impl Process {
-    /// The newest root that it holds, if that is fresh.
-    pub(super) fn synced(&self, now: Duration, setup: &Setup) -> Option<Header> {
-        let (header, _) = self.store.as_ref()?.reader().latest()?;
-        let fresh = Freshness(setup.root_interval * FRESH_ROOTS);
-        fresh.admits(&header, now.as_millis() as u64).then_some(*header)
+    /// The root at which it says that it is synced, if it does.
+    pub(super) fn synced(&self, now: Duration) -> Option<Header> {
+        let (header, _) =
+            self.ready?.synced(&self.store.as_ref()?.reader(), now.as_millis() as u64)?;
+        Some(*header)
     }
 
     /// Gives the engine its events. Returns the jobs that follow, and what concerns the network.
-    pub(super) fn think(&mut self, now: Duration, setup: &Setup) -> (Vec<Job>, Vec<Action>) {
-        // A fresh root of its own stands in for the first fresh header that it heard of.
-        let held = self.synced(now, setup);
-        let serving = self.store.is_some() && self.catch_up.update(held.as_ref(), held.as_ref());
-        if std::mem::replace(&mut self.serving, serving) != serving {
-            self.inbox.push_back(Event::Serving(serving));
-        }
+    pub(super) fn think(&mut self, now: Duration) -> (Vec<Job>, Vec<Action>) {
         let now = Now { monotonic: now, unix_ms: now.as_millis() as u64 };
 
         let (mut jobs, mut rest) = (Vec::new(), Vec::new());
@@ -247,6 +238,7 @@ impl Process {
                     self.checkpoint = Some(checkpoint);
                     jobs.push(Job::Checkpoint);
                 }
+                Action::Ready(ready) => self.ready = Some(ready),
                 action => rest.push(action),
             }
         }
@@ -259,7 +251,7 @@ impl Process {
         request: &Request,
         encoding: Encoding,
     ) -> Result<Response, Violation> {
-        Ok(match (request, self.store.as_ref().filter(|_| self.serving)) {
+        Ok(match (request, self.store.as_ref().filter(|_| self.ready.is_some())) {
             (&Request::GetBlocks { first, count, bytes }, _) => {
                 self.engine.blocks().answer(first, count, bytes)
             }

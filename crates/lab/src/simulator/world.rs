@@ -178,7 +178,7 @@ impl World {
         self.after(self.setup.root_interval, Happening::Block);
         let (calm, head) = (self.now >= self.setup.calm, self.chain.head().number);
         for (joiner, roots) in self.joiners.iter().zip(&mut self.calm_roots) {
-            let synced = joiner.process.as_ref().and_then(|it| it.synced(self.now, &self.setup));
+            let synced = joiner.process.as_ref().and_then(|it| it.synced(self.now));
             let calm_ms = self.setup.calm.as_millis() as u64;
             let counts = synced.filter(|header| !joiner.rotten && header.timestamp_ms >= calm_ms);
             roots.extend(counts.map(|header| header.number));
@@ -270,7 +270,7 @@ impl World {
 
     fn think(&mut self, joiner: usize) -> Verdict {
         let Some(process) = &mut self.joiners[joiner].process else { return Ok(()) };
-        let (jobs, actions) = process.think(self.now, &self.setup);
+        let (jobs, actions) = process.think(self.now);
         for job in jobs {
             let delay = self.job_time();
             self.after(delay, Happening::Run(joiner, job));

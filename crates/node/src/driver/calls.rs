@@ -64,10 +64,7 @@ impl Backend for Node {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        let latest = self.shared.serving().and_then(|reader| reader.latest());
-        latest
-            .filter(|(header, _)| self.shared.is_fresh(header))
-            .ok_or_else(|| why::not_synced(&self.shared))
+        self.shared.synced().ok_or_else(|| why::not_synced(&self.shared))
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {

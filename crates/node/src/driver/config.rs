@@ -41,6 +41,7 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     Config {
         checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
             as usize,
+        fresh_intervals: settings.fresh_intervals,
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
         roll_forward: settings.roll_forward,

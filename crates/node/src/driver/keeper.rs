@@ -5,6 +5,7 @@
 //! last checkpoint. A full disk is reopened when there is room, and a damaged one is salvaged
 //! first.
 
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -75,11 +76,18 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
     let (checked, reader) = (folder.mark_running()?, store.reader());
     let (writes, write_queue) = crossbeam_channel::unbounded();
     let (checkpoints, checkpoint_queue) = crossbeam_channel::unbounded();
-    *shared.disk.write() =
-        DiskState { reader: Some(reader.clone()), checked, ..DiskState::default() };
-    shared.send(Input::Opened(Resume::of(&store), Lines { writes, checkpoints }));
+    let ready = Arc::default();
+    *shared.disk.write() = DiskState {
+        reader: Some(reader.clone()),
+        checked,
+        ready: Arc::clone(&ready),
+        ..DiskState::default()
+    };
+    shared.send(Input::Opened(Resume::of(&store), Lines { writes, checkpoints, ready }));
     thread::scope(|scope| {
-        if !checked {
+        if checked {
+            shared.tell(Event::FilesChecked);
+        } else {
             scope.spawn(|| check_files(shared, &reader));
         }
         scope.spawn(|| {
@@ -139,6 +147,7 @@ fn check_files(shared: &Shared, reader: &Reader) {
         Ok(true) => {
             info!("the last stop was unclean; the files have been checked, and are sound");
             shared.disk.write().checked = true;
+            shared.tell(Event::FilesChecked);
         }
         Err(error) => shared.fail(error),
     }

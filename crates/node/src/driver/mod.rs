@@ -82,9 +82,9 @@ impl Node {
         let opened =
             folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
 
-        let engine = Engine::new(config::engine(&network, &settings));
+        let config = config::engine(&network, &settings);
+        let (freshness, engine) = (Freshness(config.max_age()), Engine::new(config));
         let (inputs, input_queue) = crossbeam_channel::unbounded();
-        let freshness = Freshness(network.root_interval.saturating_mul(settings.fresh_intervals));
         let shared = Arc::new(Shared::new(inputs, freshness, network.root_interval));
         let unread_bytes = config::unread_bytes(&settings);
         let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log, unread_bytes));

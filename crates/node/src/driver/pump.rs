@@ -1,14 +1,13 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
-use std::ops::Deref;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
 use larkspur_net::{Network, PeerId, Permit};
 use larkspur_sync::{
-    Action, CatchUp, Checkpoint, Engine, Event, Job, Now, Reputation, Resume, TICK, Verify, Write,
+    Action, Checkpoint, Engine, Event, Job, Now, Ready, Reputation, Resume, TICK, Verify, Write,
 };
 use larkspur_wire::Raw;
 
@@ -28,27 +27,17 @@ pub(super) enum Input {
 pub(super) struct Lines {
     pub writes: Sender<Write>,
     pub checkpoints: Sender<Checkpoint>,
+    pub ready: Arc<OnceLock<Ready>>,
 }
 
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine, inputs: &Receiver<Input>) {
     let started = Instant::now();
-    let mut pump = Pump {
-        shared,
-        net,
-        engine,
-        lines: None,
-        catch_up: CatchUp::default(),
-        serving: false,
-        reported: started,
-        first_head: None,
-    };
+    let mut pump = Pump { shared, net, engine, lines: None, reported: started, first_head: None };
     while !shared.is_stopping() {
         let first = inputs.recv_timeout(TICK / 2);
         let inputs = first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS));
-        let mut events: Vec<_> = inputs.map(|input| pump.take(input)).collect();
-        pump.note_catching_up();
-        events.extend(pump.note_serving());
+        let events: Vec<_> = inputs.map(|input| pump.take(input)).collect();
         for action in pump.engine.step(Now::since(started), events) {
             pump.act(action);
         }
@@ -64,9 +53,6 @@ struct Pump<'a> {
     engine: Engine,
     /// Present while the store is open.
     lines: Option<Lines>,
-    catch_up: CatchUp,
-    /// What the engine was last told of serving.
-    serving: bool,
     reported: Instant,
     /// The number of the first head reported, and when that was.
     first_head: Option<(u64, Instant)>,
@@ -82,31 +68,10 @@ impl Pump<'_> {
             Input::Event(event) => event,
             Input::Message(peer, raw, _permit) => Event::Message(peer, raw),
             Input::Opened(resume, lines) => {
-                (self.lines, self.catch_up) = (Some(lines), CatchUp::default());
+                self.lines = Some(lines);
                 Event::Opened(resume)
             }
         }
-    }
-
-    fn note_catching_up(&mut self) {
-        let shared = self.shared;
-        if self.lines.is_none() || shared.disk.read().caught_up {
-            return;
-        }
-        let held = shared.reader().and_then(|reader| reader.latest()).map(|(header, _)| header);
-        let held = held.as_deref().filter(|header| shared.is_fresh(header));
-        let heard = self.engine.head().map(Deref::deref).filter(|header| shared.is_fresh(header));
-        if self.catch_up.update(heard, held) && held.is_some() {
-            // The first report that says synced must have the final figures.
-            *shared.report.lock() = self.engine.report();
-            shared.disk.write().caught_up = true;
-        }
-    }
-
-    fn note_serving(&mut self) -> Option<Event> {
-        let serving = self.shared.serving().is_some();
-        (std::mem::replace(&mut self.serving, serving) != serving)
-            .then_some(Event::Serving(serving))
     }
 
     fn report(&mut self) {
@@ -131,7 +96,12 @@ impl Pump<'_> {
             (Action::Run(Job::Checkpoint(checkpoint)), Some(lines)) => {
                 lines.checkpoints.send(checkpoint).ok();
             }
-            (Action::Run(_), None) => {}
+            (Action::Ready(ready), Some(lines)) => {
+                // The first report that says synced must have the final figures.
+                *self.shared.report.lock() = self.engine.report();
+                lines.ready.set(ready).ok();
+            }
+            (Action::Run(_) | Action::Ready(_), None) => {}
         }
     }
 

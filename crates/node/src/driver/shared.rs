@@ -1,12 +1,13 @@
 //! What the node's threads share. No lock here is ever held across a disk write.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Duration, Instant, SystemTime};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
-use larkspur_chain::Header;
-use larkspur_store::{Error, Reader};
-use larkspur_sync::{Event, Freshness, Report};
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_store::{Error, Reader, View};
+use larkspur_sync::{Event, Freshness, Now, Ready, Report};
 use parking_lot::{Mutex, RwLock};
 
 use super::liars::Liars;
@@ -36,8 +37,8 @@ pub(super) struct DiskState {
     pub failure: Option<Error>,
     /// Whether its files are known to be sound.
     pub checked: bool,
-    /// Whether it has reached the first fresh root that was heard of since it was opened.
-    pub caught_up: bool,
+    /// The engine's permission to answer from this opening of it.
+    pub ready: Arc<OnceLock<Ready>>,
     pub writing_since: Option<Instant>,
     pub checkpointing_since: Option<Instant>,
 }
@@ -94,11 +95,17 @@ impl Shared {
     /// The store, if others may be given what it holds.
     pub(super) fn serving(&self) -> Option<Reader> {
         let disk = self.disk.read();
-        disk.reader.clone().filter(|_| disk.checked && disk.caught_up)
+        disk.reader.clone().filter(|_| disk.ready.get().is_some())
+    }
+
+    /// The root at which the node is synced at this moment, if it is.
+    pub(super) fn synced(&self) -> Option<(TrustedHeader, View)> {
+        let disk = self.disk.read();
+        disk.ready.get()?.synced(disk.reader.as_ref()?, Now::unix_ms())
     }
 
     pub(super) fn is_fresh(&self, header: &Header) -> bool {
-        self.freshness.admits(header, now_ms())
+        self.freshness.admits(header, Now::unix_ms())
     }
 
     /// Takes the store away from everyone at once. The keeper then closes and reopens it.
@@ -127,8 +134,4 @@ impl Shared {
     pub(super) fn is_stopping(&self) -> bool {
         self.stopping.load(SeqCst)
     }
-}
-
-pub(super) fn now_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

@@ -4,9 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use larkspur_store::Error;
-use larkspur_sync::Phase;
+use larkspur_sync::{Now, Phase};
 
-use super::shared::{DiskState, Shared, now_ms};
+use super::shared::{DiskState, Shared};
 use crate::Reason;
 
 /// A checkpoint that takes this long is stalled: it only writes.
@@ -35,8 +35,8 @@ pub(super) fn not_synced(shared: &Shared) -> Reason {
     }
     let Some(head) = &report.head else { return Reason::NoFreshRoot { age: None } };
     if !shared.is_fresh(head) {
-        let by = Duration::from_millis(now_ms().abs_diff(head.timestamp_ms));
-        let ahead = now_ms() > head.timestamp_ms;
+        let by = Duration::from_millis(Now::unix_ms().abs_diff(head.timestamp_ms));
+        let ahead = Now::unix_ms() > head.timestamp_ms;
         let arriving =
             shared.chain_moves.load(Relaxed) && report.heard_ago < shared.root_interval * 2;
         // A header from the future, or new ones that are all old, show that it is our clock.
@@ -68,7 +68,7 @@ fn disk_trouble(disk: &DiskState) -> Option<Reason> {
 
 fn is_stalled(disk: &DiskState) -> bool {
     // Once caught up, a write is of one block.
-    let patience = if disk.caught_up { STALLED_CHECKPOINT } else { STALLED_WRITE };
+    let patience = if disk.ready.get().is_some() { STALLED_CHECKPOINT } else { STALLED_WRITE };
     disk.checkpointing_since.is_some_and(|since| since.elapsed() > STALLED_CHECKPOINT)
         || disk.writing_since.is_some_and(|since| since.elapsed() > patience)
 }

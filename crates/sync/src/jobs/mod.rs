@@ -9,5 +9,5 @@ pub(crate) use self::backlog::{Backlog, Usage};
 pub(crate) use self::diff::NodeDiff;
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
-pub(crate) use self::write::{Change, Outcome};
+pub(crate) use self::write::{Change, Held, Outcome};
 pub use self::write::{Checkpoint, Write, Written};

@@ -29,8 +29,22 @@ pub(crate) enum Change {
 #[derive(Debug)]
 pub struct Written {
     pub(crate) outcome: Outcome,
-    /// The numbers of the newest roots that the store holds, with none missing between.
-    pub(crate) held: Option<RangeInclusive<u64>>,
+    pub(crate) held: Held,
+}
+
+/// The roots that a store holds: complete, durable and readable.
+#[derive(Debug)]
+pub(crate) struct Held {
+    /// The numbers of the newest ones, with none missing between.
+    pub numbers: Option<RangeInclusive<u64>>,
+    pub newest: Option<TrustedHeader>,
+}
+
+impl Held {
+    pub(crate) fn of(store: &Store) -> Self {
+        let reader = store.reader();
+        Self { numbers: reader.held_numbers(), newest: reader.latest().map(|(header, _)| header) }
+    }
 }
 
 #[derive(Debug)]
@@ -57,7 +71,7 @@ impl Write {
             Change::RollForward(blocks) => Outcome::Stored(store.roll_forward(&decode(&blocks))?),
             Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
         };
-        Ok(Written { outcome, held: store.reader().held_numbers() })
+        Ok(Written { outcome, held: Held::of(store) })
     }
 }
 

@@ -5,6 +5,6 @@ mod pivot;
 mod readiness;
 mod syncer;
 
-pub use self::readiness::{CatchUp, Freshness};
+pub use self::readiness::{Freshness, Ready};
 pub use self::syncer::Resume;
 pub(crate) use self::syncer::{Surroundings, Syncer};

@@ -1,37 +1,153 @@
-//! When a root is fresh enough to be called synced.
+//! When a node may answer, and at which root it may call itself synced. This is the only place
+//! that decides either.
+//!
+//! After its store is opened a node answers nobody until two things are true: its files are known
+//! to be sound, and it has reached the first fresh root that it heard of. Its disk may be old, and
+//! its own root fresh only by a hair. From then on it serves peers every root that it holds. It is
+//! *synced*, and answers reads, only while its newest root is fresh.
 
 use std::time::Duration;
 
-use larkspur_chain::Header;
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_store::{Reader, View};
 
 /// The greatest age of a fresh root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Freshness(pub Duration);
 
 impl Freshness {
-    /// Whether `header` is fresh at `now_ms`, in milliseconds since 1970. One from far in the
-    /// future is not: our clock is then wrong, and would call stale roots fresh too.
-    pub fn admits(self, header: &Header, now_ms: u64) -> bool {
-        Duration::from_millis(now_ms.abs_diff(header.timestamp_ms)) <= self.0
+    /// Whether `header` is fresh at `unix_ms`. One from far in the future is not: our clock is then
+    /// wrong, and would call stale roots fresh too.
+    pub fn admits(self, header: &Header, unix_ms: u64) -> bool {
+        Duration::from_millis(unix_ms.abs_diff(header.timestamp_ms)) <= self.0
     }
 }
 
-/// Whether a node has caught up since its store was opened. Until it has, it answers nobody: its
-/// disk may be old, and its root fresh only by a hair.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct CatchUp {
-    /// The number of the first fresh header heard of.
-    goal: Option<u64>,
-    done: bool,
+/// The engine's permission to answer from the store. It lasts until that store is closed.
+#[derive(Clone, Copy, Debug)]
+pub struct Ready(Freshness);
+
+impl Ready {
+    /// The root at which the node is synced at `unix_ms`, if it is.
+    ///
+    /// Call this for each read, with the time of that read. A process that has just woken from a
+    /// pause is stale before its engine has had a step in which to notice.
+    pub fn synced(self, reader: &Reader, unix_ms: u64) -> Option<(TrustedHeader, View)> {
+        reader.latest().filter(|(header, _)| self.0.admits(header, unix_ms))
+    }
 }
 
-impl CatchUp {
-    /// Takes in the newest header `heard` of and the newest one `held`, each only if it is fresh.
-    /// Once this has returned true it always does.
-    pub fn update(&mut self, heard: Option<&Header>, held: Option<&Header>) -> bool {
-        // A root source may step back, and the goal with it.
-        self.goal = self.goal.into_iter().chain(heard.map(|header| header.number)).min();
-        self.done |= self.goal.zip(held).is_some_and(|(goal, held)| held.number >= goal);
-        self.done
+/// How near one opening of the store is to being [`Ready`].
+#[derive(Debug)]
+pub(super) struct Readiness {
+    freshness: Freshness,
+    files_checked: bool,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    /// No fresh header has been heard of.
+    Listening,
+    /// The store has yet to hold a fresh root of this number or a later one.
+    CatchingUp(u64),
+    CaughtUp,
+    Ready,
+}
+
+impl Readiness {
+    pub(super) fn new(freshness: Freshness) -> Self {
+        Self { freshness, files_checked: false, stage: Stage::Listening }
+    }
+
+    pub(super) fn on_files_checked(&mut self) {
+        self.files_checked = true;
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        self.stage == Stage::Ready
+    }
+
+    /// Takes in the newest header `heard` of and the newest one `held`. Returns the permission at
+    /// the moment when it is earned, and so only once.
+    pub(super) fn update(
+        &mut self,
+        heard: Option<&Header>,
+        held: Option<&Header>,
+        unix_ms: u64,
+    ) -> Option<Ready> {
+        let fresh =
+            |header: &Header| self.freshness.admits(header, unix_ms).then_some(header.number);
+        let (heard, held) = (heard.and_then(fresh), held.and_then(fresh));
+        match (self.stage, heard) {
+            (Stage::Listening, Some(heard)) => self.stage = Stage::CatchingUp(heard),
+            // A root source may step back, and the goal with it.
+            (Stage::CatchingUp(goal), Some(heard)) => {
+                self.stage = Stage::CatchingUp(goal.min(heard))
+            }
+            _ => {}
+        }
+        if matches!(self.stage, Stage::CatchingUp(goal) if held >= Some(goal)) {
+            self.stage = Stage::CaughtUp;
+        }
+        (self.stage == Stage::CaughtUp && self.files_checked).then(|| {
+            self.stage = Stage::Ready;
+            Ready(self.freshness)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Headers are a second apart, and fresh for eight.
+    fn header(number: u64) -> Header {
+        Header { number, timestamp_ms: number * 1000, ..Header::default() }
+    }
+
+    fn checked() -> Readiness {
+        let mut readiness = Readiness::new(Freshness(Duration::from_secs(8)));
+        readiness.on_files_checked();
+        readiness
+    }
+
+    fn is_ready(readiness: &mut Readiness, heard: Option<u64>, held: u64, second: u64) -> bool {
+        readiness.update(heard.map(header).as_ref(), Some(&header(held)), second * 1000);
+        readiness.is_ready()
+    }
+
+    #[test]
+    fn a_fresh_root_on_disk_is_not_enough_until_the_first_fresh_root_heard_of_is_reached() {
+        let mut readiness = checked();
+        assert!(!is_ready(&mut readiness, None, 100, 105));
+        assert!(!is_ready(&mut readiness, Some(105), 100, 105));
+        assert!(!is_ready(&mut readiness, Some(106), 104, 106));
+        assert!(is_ready(&mut readiness, Some(107), 105, 107));
+    }
+
+    #[test]
+    fn a_root_that_is_stale_or_from_the_future_makes_nobody_ready() {
+        for second in [91, 109] {
+            assert!(!is_ready(&mut checked(), Some(100), 100, second));
+        }
+        let mut readiness = checked();
+        assert!(!is_ready(&mut readiness, Some(100), 90, 100));
+        assert!(!is_ready(&mut readiness, Some(120), 100, 120));
+    }
+
+    #[test]
+    fn nothing_is_answered_from_files_that_have_not_been_checked() {
+        let mut readiness = Readiness::new(Freshness(Duration::from_secs(8)));
+        assert!(!is_ready(&mut readiness, Some(100), 100, 100));
+        readiness.on_files_checked();
+        assert!(is_ready(&mut readiness, Some(100), 100, 100));
+    }
+
+    #[test]
+    fn the_goal_steps_back_with_a_root_source() {
+        let mut readiness = checked();
+        assert!(!is_ready(&mut readiness, Some(100), 90, 100));
+        assert!(is_ready(&mut readiness, Some(99), 99, 100));
     }
 }

@@ -11,9 +11,10 @@ use larkspur_trie::Proven;
 
 use super::follower::{Follower, is_ahead};
 use super::pivot::PivotSelector;
+use super::readiness::{Freshness, Readiness, Ready};
 use crate::chain::{BlockFetcher, Chain};
 use crate::config::Config;
-use crate::jobs::{Backlog, Change, NodeDiff, Outcome, Usage, Write, Written};
+use crate::jobs::{Backlog, Change, Held, NodeDiff, Outcome, Usage, Write, Written};
 use crate::peers::Peers;
 use crate::requests::Scheduler;
 use crate::snap::{NewWrite, Roll, Roller, SnapSync};
@@ -27,7 +28,7 @@ const LEAD_SECONDS: f64 = 1.0;
 pub struct Resume {
     root: B256,
     head: Option<TrustedHeader>,
-    held: Option<RangeInclusive<u64>>,
+    held: Held,
     gaps: Gaps,
     debts: Vec<(B256, Debt)>,
     stored_bytes: u64,
@@ -39,7 +40,7 @@ impl Resume {
         Self {
             root: store.root(),
             head: store.head(),
-            held: store.reader().held_numbers(),
+            held: Held::of(store),
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
@@ -87,8 +88,8 @@ pub(crate) struct Syncer {
     blocks: BlockFetcher,
     follower: Follower,
     backlog: Backlog,
-    /// The numbers of the newest roots that the store holds, with none missing between.
-    held: Option<RangeInclusive<u64>>,
+    held: Held,
+    readiness: Readiness,
     /// Writes that the caller has yet to be given.
     outbox: Vec<Write>,
 }
@@ -105,6 +106,7 @@ impl Syncer {
             follower: Follower::new(config.network.root_interval),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             held,
+            readiness: Readiness::new(Freshness(config.max_age())),
             outbox: Vec::new(),
         }
     }
@@ -113,8 +115,19 @@ impl Syncer {
         &self.snap
     }
 
-    pub(crate) fn held(&self) -> Option<RangeInclusive<u64>> {
-        self.held.clone()
+    /// The numbers of the roots that peers may ask us for.
+    pub(crate) fn served_roots(&self) -> Option<RangeInclusive<u64>> {
+        self.held.numbers.clone().filter(|_| self.readiness.is_ready())
+    }
+
+    pub(crate) fn on_files_checked(&mut self) {
+        self.readiness.on_files_checked();
+    }
+
+    /// The permission to answer, at the step in which it is earned.
+    pub(crate) fn update_readiness(&mut self, chain: &Chain, unix_ms: u64) -> Option<Ready> {
+        let heard = chain.headers().newest().map(|header| &**header);
+        self.readiness.update(heard, self.held.newest.as_deref(), unix_ms)
     }
 
     /// Whether the store is complete at a root, or is taking the last step to one.

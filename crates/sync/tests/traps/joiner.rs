@@ -310,7 +310,7 @@ impl Joiner {
             Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
                 self.asked.push((peer, raw))
             }
-            Action::Send(..) | Action::NeedPeers(_) => {}
+            Action::Send(..) | Action::NeedPeers(_) | Action::Ready(_) => {}
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Run(job) => {
                 let event = job.run(self.store.as_mut().unwrap()).unwrap();
