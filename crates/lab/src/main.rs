@@ -26,6 +26,10 @@ enum Command {
     Merge(rig::Merge),
     /// Run the sync engine against random states, peers and faults, in virtual time
     Simulate(simulator::Args),
+    /// Search for the gang of peers that holds a node up for longest, in virtual time
+    Search(simulator::search::Search),
+    /// Time a gang's strategy again; exit 0 if the harm that it does is within bounds
+    Replay(simulator::search::Replay),
     /// Work out, by a model, the joins of a network that is too large to run
     Project(projection::Args),
     /// Write a scenario's state and blocks as a stream, for other clients to load
@@ -59,6 +63,8 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Run(options) => return Ok(rig::run(&options)?),
         Command::Merge(options) => return Ok(rig::merge(&options)?),
         Command::Simulate(args) => return Ok(simulator::main(&args)),
+        Command::Search(args) => return Ok(simulator::search::search(&args)?),
+        Command::Replay(args) => return Ok(simulator::search::replay(&args)?),
         Command::Up(setting) => rig::up(&setting)?,
         Command::Prepare(options) => rig::prepare(&options)?,
         Command::Project(args) => projection::main(&args)?,

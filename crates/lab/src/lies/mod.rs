@@ -248,7 +248,8 @@ impl Liar {
         let refusal = || at_once(("refusals", Response::refusal(request)));
         let once = self.behaviour == Behaviour::Sly;
         Some(match guise {
-            Behaviour::Honest | Behaviour::Sly => return None,
+            // What a gang does is decided for all its members together, in `gang`.
+            Behaviour::Honest | Behaviour::Sly | Behaviour::Gang => return None,
             Behaviour::Slow => {
                 ("slow answers", late(Duration::from_millis(dice.random_range(SLOW_MILLIS))))
             }

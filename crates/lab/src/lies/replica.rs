@@ -31,6 +31,11 @@ impl Replica {
         self.store.head().map(|head| head.number)
     }
 
+    /// The number of `root`, if it holds that.
+    pub fn number_of(&self, root: &B256) -> Option<u64> {
+        self.reader.held().iter().rfind(|header| header.root == *root).map(|header| header.number)
+    }
+
     /// The newest real header that it has heard of, whether or not it has followed.
     pub fn newest(&self) -> Option<&TrustedHeader> {
         self.newest.as_ref()

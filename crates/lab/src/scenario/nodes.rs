@@ -161,6 +161,8 @@ pub enum Behaviour {
     Hoarder,
     /// Serves nothing, and floods honest peers with the costliest requests there are.
     Leech,
+    /// Never sends a wrong byte, and works with its group to hold up what all else waits for.
+    Gang,
 }
 
 impl fmt::Display for Behaviour {

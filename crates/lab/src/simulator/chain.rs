@@ -1,6 +1,7 @@
 //! The simulated chain, and the real stores from which its peers answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
@@ -18,7 +19,8 @@ use crate::scenario::Behaviour;
 /// Peers that hear of a block late hold their oldest root for that much longer.
 const LAG_ROOTS: u32 = 2;
 
-/// Every state and header so far, by number.
+/// Every state and header so far, by number. Clones share their stores, and can only replay.
+#[derive(Clone)]
 pub(crate) struct Chain {
     pub(crate) network: Network,
     pub(crate) states: Vec<State>,
@@ -27,15 +29,19 @@ pub(crate) struct Chain {
     pub(crate) departed: BTreeSet<B256>,
     /// The newest header as a root source tells it: unsigned, and perhaps under another number.
     pub(crate) vouched: TrustedHeader,
+    /// The size of the first state, as a store counts it.
+    pub(crate) first_bytes: u64,
+    /// The headers still to come, if their blocks were made beforehand.
+    recorded: VecDeque<TrustedHeader>,
     reorganises: bool,
     shape: Shape,
     /// Its own, so that the blocks do not depend on what the nodes do.
     dice: Dice,
     /// One validator, since signatures would otherwise take most of a run's time.
     key: SecretKey,
-    honest: Replica,
-    stale: Replica,
-    forged: Option<Replica>,
+    honest: Arc<Replica>,
+    stale: Arc<Replica>,
+    forged: Option<Arc<Replica>>,
 }
 
 impl Chain {
@@ -56,12 +62,13 @@ impl Chain {
         let first =
             Header { network: NETWORK_ID, root: state.root(), block_hash, ..Header::default() };
         let first = sign(first, &key, &network);
-        let image = import(&state, &first, &setup.store).expect("a state can be imported");
+        let (image, first_bytes) =
+            import(&state, &first, &setup.store).expect("a state can be imported");
         let replica = || {
             let retained_roots = network.retained_roots + LAG_ROOTS;
             let options = Options { retained_roots, ..setup.store.clone() };
             let store = Store::on(Memory::new(image.clone()), options).expect("it opens");
-            Replica::new(store, retained_roots)
+            Arc::new(Replica::new(store, retained_roots))
         };
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
@@ -71,6 +78,8 @@ impl Chain {
             headers: vec![first.clone()],
             departed: BTreeSet::new(),
             vouched: first,
+            first_bytes,
+            recorded: VecDeque::new(),
             reorganises: setup.reorganises,
             shape: setup.shape,
             dice,
@@ -79,6 +88,27 @@ impl Chain {
             stale,
             forged,
         }
+    }
+
+    /// A chain whose first `blocks` are made now, for many timed runs to [`Self::replay`]. Its stores
+    /// hold every root, and it has no states to check a joiner against.
+    pub(crate) fn record(setup: &Setup, blocks: u32) -> Self {
+        let store = Options { retained_roots: blocks, ..setup.store.clone() };
+        let mut chain = Self::new(&Setup { store, ..setup.clone() });
+        for earlier in 0..blocks {
+            chain.advance((setup.root_interval * earlier).as_millis() as u64, true);
+            chain.states.remove(0);
+        }
+        chain.states.clear();
+        chain.recorded = chain.headers.split_off(1).into();
+        chain
+    }
+
+    /// A recorded chain at its start, with `setup`'s window.
+    pub(crate) fn replay(&self, setup: &Setup) -> Self {
+        let mut chain = self.clone();
+        chain.network.retained_roots = setup.store.retained_roots;
+        chain
     }
 
     /// The state that `header` stands for, if the chain or its root source made that header.
@@ -102,6 +132,9 @@ impl Chain {
 
     /// Makes the next block. With `calm` it changes only single leaves.
     pub(crate) fn advance(&mut self, timestamp_ms: u64, calm: bool) {
+        if let Some(header) = self.recorded.pop_front() {
+            return self.headers.push(header);
+        }
         let state = self.shape.next(&self.states, calm, &mut self.dice);
         let block = state.since(&self.states[self.states.len() - 1], &mut self.dice);
         let deleted = block.accounts.iter().filter(|change| change.state.is_none());
@@ -117,11 +150,13 @@ impl Chain {
             network: NETWORK_ID,
         };
         let header = sign(header, &self.key, &self.network);
-        self.honest.follow(vec![block.clone()], &header, false).expect("a block can be applied");
+        own(&mut self.honest)
+            .follow(vec![block.clone()], &header, false)
+            .expect("a block can be applied");
         if let Some(forged) = &mut self.forged {
-            forged.follow(vec![block], &header, true).expect("a forged block can be applied");
+            own(forged).follow(vec![block], &header, true).expect("a forged block can be applied");
         }
-        self.stale.hear(&header);
+        own(&mut self.stale).hear(&header);
         self.vouch(&header, calm);
         self.states.push(state);
         self.headers.push(header);
@@ -140,16 +175,20 @@ impl Chain {
     }
 }
 
+fn own(replica: &mut Arc<Replica>) -> &mut Replica {
+    Arc::get_mut(replica).expect("a replay ends before its recording does")
+}
+
 fn sign(header: Header, key: &SecretKey, network: &Network) -> TrustedHeader {
     network.trust(SignedHeader::sign(header, &[*key])).expect("the only validator has signed")
 }
 
-/// A disk that holds `state` as `header`'s.
+/// A disk that holds `state` as `header`'s, and the bytes that it counts.
 fn import(
     state: &State,
     header: &TrustedHeader,
     options: &Options,
-) -> larkspur_store::Result<Image> {
+) -> larkspur_store::Result<(Image, u64)> {
     let disk = Memory::new(Image::default());
     let mut store = Store::on(disk.clone(), options.clone())?;
     let mut import = store.import();
@@ -162,5 +201,5 @@ fn import(
     }
     import.finish()?;
     store.declare(header.clone())?;
-    Ok(disk.survivors().remove(0))
+    Ok((disk.survivors().remove(0), store.stored_bytes()))
 }

@@ -179,6 +179,9 @@ impl Joiner {
         let Some(next) = next else { return Ok(()) };
         process.inbox.push_back(next.run(store)?);
 
+        if setup.timed.is_some() {
+            return Ok(());
+        }
         if self.disk.is_durable() {
             (process.durable_bytes, process.undurable_since) = (store.stored_bytes(), None);
         } else {

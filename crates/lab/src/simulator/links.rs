@@ -67,7 +67,10 @@ impl World {
         let others = (0..self.joiners.len()).filter(|other| *other != joiner).map(End::Joiner);
         for end in (0..self.peers.len()).map(End::Peer).chain(others) {
             let delay = millis(1..1_500, &mut self.dice);
-            self.after(delay, Happening::Connect(joiner, end));
+            self.after(
+                self.gang_dials_in(joiner, end).unwrap_or(delay),
+                Happening::Connect(joiner, end),
+            );
         }
     }
 
@@ -105,12 +108,20 @@ impl World {
         if let End::Joiner(other) = end {
             self.tell(other, Event::Disconnected(id));
         }
+        if let Some(downlink) = &mut self.downlink {
+            downlink.close(id, self.now);
+            self.drain();
+        }
+        self.gang_disconnected(joiner, end);
         let delay = millis(200..4_000, &mut self.dice);
-        self.after(delay, Happening::Connect(joiner, end));
+        self.after(
+            self.gang_dials_in(joiner, end).unwrap_or(delay),
+            Happening::Connect(joiner, end),
+        );
     }
 
-    /// Puts `bytes` on a link, and says how long they take to arrive.
-    fn carry(&mut self, id: PeerId, from: End, bytes: usize) -> Option<Duration> {
+    /// Puts `bytes` on a link, and says how long the first and the last of them take to arrive.
+    fn carry(&mut self, id: PeerId, from: End, bytes: usize) -> Option<(Duration, Duration)> {
         let link = self.links.get_mut(&id)?;
         let (round_trip, rate) = match link.ends.1 {
             End::Joiner(_) => (JOINER_ROUND_TRIP, JOINER_BYTES_PER_SECOND),
@@ -121,7 +132,8 @@ impl World {
         let sent_by = &mut link.sent_by[usize::from(link.ends.1 == from)];
         let sending = (Duration::from_secs(bytes as u64) / rate).min(LONGEST_SENDING);
         *sent_by = (*sent_by).max(self.now) + sending;
-        Some(*sent_by + round_trip / 2 - self.now)
+        let last = *sent_by + round_trip / 2 - self.now;
+        Some((last - sending, last))
     }
 
     pub(super) fn send(&mut self, id: PeerId, from: End, raw: Raw) {
@@ -129,14 +141,36 @@ impl World {
         let Some(to) = self.links.get(&id).filter(spoken).map(|link| link.other(from)) else {
             return;
         };
-        if let Some(delay) = self.carry(id, from, raw.payload.len()) {
-            self.after(delay, Happening::Arrive(id, to, raw));
+        let Some((first, last)) = self.carry(id, from, raw.payload.len()) else { return };
+        if to == End::Joiner(0) && self.downlink.is_some() {
+            self.after(first, Happening::Enter(id, raw, self.now + last));
+        } else {
+            self.after(last, Happening::Arrive(id, to, raw));
+        }
+    }
+
+    pub(super) fn enter(&mut self, id: PeerId, raw: Raw, arrival: Duration) {
+        if let Some(downlink) = self.downlink.as_mut().filter(|_| self.links.contains_key(&id)) {
+            downlink.push(id, raw.payload.len(), (raw, arrival), self.now);
+            self.drain();
+        }
+    }
+
+    /// Delivers what is through the downlink, and plans to look again.
+    pub(super) fn drain(&mut self) {
+        let now = self.now;
+        while let Some((id, (raw, arrival))) = self.downlink.as_mut().and_then(|it| it.pop(now)) {
+            self.after(arrival.saturating_sub(now), Happening::Arrive(id, End::Joiner(0), raw));
+        }
+        if let Some(at) = self.downlink.as_mut().and_then(|downlink| downlink.alarm(now)) {
+            self.after(at - now, Happening::Drain);
         }
     }
 
     pub(super) fn arrive(&mut self, id: PeerId, at: End, raw: Raw) -> Verdict {
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
         (id, raw.code, raw.payload.len(), raw.payload.get(..64)).hash(&mut self.digest);
+        let dialler = link.ends.0;
         let request = (raw.class() == Ok(Class::Request)).then(|| Request::decode(&raw).ok());
         let Some((number, encoding, request)) = request.flatten() else {
             if let End::Joiner(joiner) = at {
@@ -144,6 +178,8 @@ impl World {
                     self.trace(format_args!("link {id} brings {}", describe(&raw)));
                 }
                 self.tell(joiner, Event::Message(id, raw));
+            } else {
+                self.gang_hears(dialler, at, &raw);
             }
             return Ok(());
         };
@@ -152,6 +188,7 @@ impl World {
         let (heals, asked) = (link.heals, Asked { id: number, encoding, request });
         self.trace(format_args!("link {id} asks {at:?} for {number}: {:?}", asked.request));
         match at {
+            End::Peer(_) if self.gang_sees(dialler, at, &asked) => {}
             End::Peer(peer) => {
                 let plan = self.peers[peer].answer(&asked, heals, &self.chain);
                 self.after(plan.after, Happening::Perform(id, plan.acts));
@@ -173,7 +210,7 @@ impl World {
             match act {
                 Act::Send(raw) => self.send(id, from, raw),
                 Act::HangUp | Act::BreakOff(_) | Act::BadFrame(_) => {
-                    let delay = self.carry(id, from, 0).unwrap_or_default();
+                    let (_, delay) = self.carry(id, from, 0).unwrap_or_default();
                     self.after(delay, Happening::Close(id));
                 }
             }
@@ -199,6 +236,9 @@ impl World {
     }
 
     fn announce(&mut self, peer: usize, link: PeerId) {
+        if let Some(member) = self.gangs.member(End::Peer(peer)) {
+            return self.gang_announce(member, link);
+        }
         for gossip in self.peers[peer].announce(&self.chain) {
             self.send(link, End::Peer(peer), gossip.encode());
         }

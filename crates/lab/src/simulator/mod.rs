@@ -7,12 +7,15 @@
 //! Sockets, discovery, RocksDB and the driver's threads are not here; scenarios test those.
 
 pub(crate) mod chain;
+mod downlink;
 mod faults;
+mod gang;
 mod joiner;
 mod links;
 mod memory;
 mod peer;
 mod promises;
+pub mod search;
 pub(crate) mod setup;
 mod state;
 #[cfg(test)]
@@ -28,13 +31,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::Rng;
 
 use joiner::Joiner;
 use setup::Setup;
 use world::World;
 
-use crate::Dice;
+use crate::{Dice, spread};
 
 /// Runs the sync engine against random states, peers and faults, in virtual time.
 #[derive(Debug, clap::Args)]
@@ -159,12 +161,6 @@ pub fn main(args: &Args) -> bool {
     let passed = args.seeds.clone().count() - failed;
     println!("{passed} passed, {failed} failed, in {:.1?}", start.elapsed());
     failed == 0
-}
-
-/// A number in `range`, as likely to be small as large: each doubling is about equally likely.
-fn spread(range: Range<u32>, dice: &mut Dice) -> u32 {
-    let bits = dice.random_range(range.start.ilog2()..=(range.end - 1).ilog2());
-    dice.random_range(range.start.max(1 << bits)..range.end.min(2 << bits))
 }
 
 /// A time, spread over `range` in milliseconds.

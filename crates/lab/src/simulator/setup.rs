@@ -12,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::state::Shape;
 use super::{Dice, millis, spread};
 use crate::chain::NETWORK_ID;
+use crate::gang::Strategy;
 use crate::scenario::Behaviour;
 
 /// The leech is missing: it asks and never answers, and here serving costs no time.
@@ -51,11 +52,23 @@ pub(crate) struct Setup {
     pub(crate) job_time: Duration,
     /// The first is honest, and fast enough to outrun the chain.
     pub(crate) peers: Vec<PeerSetup>,
+    /// What those of them that are a gang do.
+    pub(crate) gang: Strategy,
     /// When each joiner starts. They are each other's peers too.
     pub(crate) joiners: Vec<Duration>,
     pub(crate) faults: Vec<Fault>,
     /// When every fault has been lifted. Bad peers stay bad.
     pub(crate) calm: Duration,
+    /// Present if the run is to be timed. To be quick, such a run skips the checks of whole states.
+    pub(crate) timed: Option<Timed>,
+}
+
+/// What a run that is timed has besides.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timed {
+    /// The first joiner's downlink, in bytes a second.
+    pub(crate) downlink: u32,
+    pub(crate) roll_forward: RollForward,
 }
 
 #[derive(Clone, Debug)]
@@ -112,7 +125,8 @@ pub(crate) enum Survives {
 impl Setup {
     /// Each way in a third of the runs.
     pub(crate) fn roll_forward(&self) -> RollForward {
-        [RollForward::Never, RollForward::Outrun, RollForward::Always][self.checkpoint_bytes % 3]
+        let ways = [RollForward::Never, RollForward::Outrun, RollForward::Always];
+        self.timed.map_or(ways[self.checkpoint_bytes % 3], |timed| timed.roll_forward)
     }
 
     pub(crate) fn draw(seed: u64) -> Self {
@@ -146,6 +160,8 @@ impl Setup {
             faults: (1..spread(1..12, dice)).map(|_| Fault::draw(&joiners, calm, dice)).collect(),
             joiners,
             calm,
+            gang: Strategy::default(),
+            timed: None,
         };
         setup.reorganises &= setup.root_source;
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);

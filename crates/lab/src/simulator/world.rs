@@ -13,7 +13,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::chain::Chain;
+use super::downlink::Downlink;
 use super::faults::Troubles;
+use super::gang::Gangs;
 use super::joiner::{Job, Joiner};
 use super::links::{End, Link};
 use super::peer::Peer;
@@ -49,10 +51,16 @@ pub(super) enum Happening {
     },
     Run(usize, Job),
     Connect(usize, End),
+    /// A message begins to reach a limited downlink. Without that, it would arrive at this time.
+    Enter(PeerId, Raw, Duration),
+    /// A message may be through that downlink.
+    Drain,
     Arrive(PeerId, End, Raw),
     /// A peer's plan comes due.
     Perform(PeerId, Vec<Act>),
     Close(PeerId),
+    /// The gang may have something to do to this joiner.
+    Gang(usize),
     /// The fault of this index begins, or is about to be remembered for a rollback.
     Strike(usize),
     Remember(usize),
@@ -67,7 +75,10 @@ pub(super) struct World {
     planned: u64,
     pub(super) chain: Chain,
     pub(super) peers: Vec<Peer>,
+    pub(super) gangs: Gangs,
     pub(super) joiners: Vec<Joiner>,
+    /// The first joiner's, if it is limited.
+    pub(super) downlink: Option<Downlink<(Raw, Duration)>>,
     pub(super) links: BTreeMap<PeerId, Link>,
     pub(super) links_made: PeerId,
     pub(super) troubles: Troubles,
@@ -82,6 +93,10 @@ pub(super) struct World {
 
 impl World {
     pub(super) fn new(setup: Setup, tracing: bool) -> Self {
+        Self::on(Chain::new(&setup), setup, tracing)
+    }
+
+    pub(super) fn on(chain: Chain, setup: Setup, tracing: bool) -> Self {
         let mut dice = Dice::seed_from_u64(setup.seed);
         dice.set_stream(1);
         let peers = setup.peers.iter().map(|peer| Peer::new(peer.clone(), dice.random()));
@@ -89,9 +104,11 @@ impl World {
             now: Duration::ZERO,
             future: BTreeMap::new(),
             planned: 0,
-            chain: Chain::new(&setup),
+            chain,
             peers: peers.collect(),
             joiners: setup.joiners.iter().map(|_| Joiner::new()).collect(),
+            gangs: Gangs::new(&setup),
+            downlink: setup.timed.map(|timed| Downlink::new(timed.downlink)),
             links: BTreeMap::new(),
             links_made: 0,
             troubles: Troubles::new(&setup),
@@ -128,21 +145,32 @@ impl World {
 
     /// Runs until every joiner follows the chain, with all faults lifted.
     pub(super) fn run(&mut self) -> Verdict {
-        while (self.steady_roots < STEADY_ROOTS
-            || self.calm_roots.iter().any(|roots| roots.len() < CALM_ROOTS))
-            && let Some(((at, _), happening)) = self.future.pop_first()
+        while self.steady_roots < STEADY_ROOTS
+            || self.calm_roots.iter().any(|roots| roots.len() < CALM_ROOTS)
         {
-            self.now = at;
-            (at, std::mem::discriminant(&happening)).hash(&mut self.digest);
-            if at > self.setup.calm + PATIENCE {
+            self.step()?;
+            if self.now > self.setup.calm + PATIENCE {
                 return Err(Violation::Stuck(self.describe()));
-            }
-            match self.troubles.holds_up(&happening).checked_sub(at).filter(|it| !it.is_zero()) {
-                Some(delay) => self.after(delay, happening),
-                None => self.happen(happening)?,
             }
         }
         self.finish()
+    }
+
+    /// Lets the next thing happen, or puts it off if a fault holds it up.
+    pub(super) fn step(&mut self) -> Verdict {
+        let ((at, _), happening) = self.future.pop_first().expect("a next block is always planned");
+        self.now = at;
+        (at, std::mem::discriminant(&happening)).hash(&mut self.digest);
+        match self.troubles.holds_up(&happening).checked_sub(at).filter(|it| !it.is_zero()) {
+            Some(delay) => self.after(delay, happening),
+            None => self.happen(happening)?,
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_synced(&self, joiner: usize) -> bool {
+        let process = self.joiners[joiner].process.as_ref();
+        process.is_some_and(|process| process.synced(self.now).is_some())
     }
 
     fn happen(&mut self, happening: Happening) -> Verdict {
@@ -165,9 +193,12 @@ impl World {
                 self.wake(joiner);
             }
             Happening::Connect(joiner, end) => self.connect(joiner, end),
+            Happening::Enter(link, raw, arrival) => self.enter(link, raw, arrival),
+            Happening::Drain => self.drain(),
             Happening::Arrive(link, end, raw) => self.arrive(link, end, raw)?,
             Happening::Perform(link, acts) => self.perform(link, acts),
             Happening::Close(link) => self.close(link),
+            Happening::Gang(joiner) => self.gang_acts(joiner),
             Happening::Strike(fault) => self.strike(fault),
             Happening::Remember(fault) => self.remember(fault),
         }
@@ -214,7 +245,8 @@ impl World {
 
     /// Reads from a joiner as a client or a peer might.
     fn probe(&mut self, joiner: usize) -> Verdict {
-        let Some(store) = self.joiners[joiner].store() else { return Ok(()) };
+        let store = self.joiners[joiner].store().filter(|_| self.setup.timed.is_none());
+        let Some(store) = store else { return Ok(()) };
         let reader = store.reader();
         promises::serves_truly(&reader, &self.chain, &mut self.dice)?;
         match (self.dice.random_range(0..24), reader.held().choose(&mut self.dice)) {

@@ -1,0 +1,50 @@
+//! Comparing and resizing the work that requests ask for.
+
+use larkspur_trie::Span;
+use larkspur_wire::Request;
+
+/// Whether one request asks for some of what the other does. Of two lists it looks only at the
+/// first item of each, which is enough when work that has come back is asked for first.
+pub(super) fn same_work(a: &Request, b: &Request) -> bool {
+    use Request::*;
+    match (a, b) {
+        (GetAccountRange { span: a, .. }, GetAccountRange { span: b, .. }) => a.overlaps(b),
+        (
+            GetStorageRanges { accounts: a, span: span_a, .. },
+            GetStorageRanges { accounts: b, span: span_b, .. },
+        ) => share_a_first(a, b) && span_a.overlaps(span_b),
+        (GetByteCodes { hashes: a, .. }, GetByteCodes { hashes: b, .. }) => share_a_first(a, b),
+        (GetTrieNodes { paths: ours, .. }, GetTrieNodes { paths: theirs, .. }) => {
+            a.root() == b.root() && share_a_first(ours, theirs)
+        }
+        (GetTrieDiffs { sketches: ours, .. }, GetTrieDiffs { sketches: theirs, .. }) => {
+            a.root() == b.root() && share_a_first(ours, theirs)
+        }
+        (GetBlocks { first: a, .. }, GetBlocks { first: b, .. }) => a == b,
+        _ => false,
+    }
+}
+
+fn share_a_first<T: PartialEq>(a: &[T], b: &[T]) -> bool {
+    a.first().is_some_and(|first| b.contains(first))
+        || b.first().is_some_and(|first| a.contains(first))
+}
+
+/// A request whose honest answer has about `percent` of the `whole_bytes` that `request`'s has.
+pub(super) fn resized(request: &Request, whole_bytes: usize, percent: u32) -> Request {
+    let mut resized = request.clone();
+    let (Request::GetAccountRange { bytes, .. }
+    | Request::GetStorageRanges { bytes, .. }
+    | Request::GetByteCodes { bytes, .. }
+    | Request::GetTrieNodes { bytes, .. }
+    | Request::GetTrieDiffs { bytes, .. }
+    | Request::GetBlocks { bytes, .. }) = &mut resized;
+    *bytes = whole_bytes as u64 * u64::from(percent) / 100;
+    if let Request::GetAccountRange { span, .. } | Request::GetStorageRanges { span, .. } =
+        &mut resized
+        && percent > 100
+    {
+        span.last = Span::ALL.last;
+    }
+    resized
+}

@@ -1,0 +1,165 @@
+//! The simulated peers that are a gang. It has one [`Gang`] for each joiner, and is stronger than a
+//! real one: it also sees what the joiner asks of honest peers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_sync::PeerId;
+use larkspur_wire::{Gossip, Raw};
+
+use super::links::End;
+use super::setup::Setup;
+use super::world::{Happening, World};
+use crate::gang::{Asking, Gang, Member};
+use crate::lies::Asked;
+use crate::scenario::Behaviour;
+
+/// How often members think again about what to announce, besides at each block.
+const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A connection takes this many round trips to set up: TCP, RLPx and the hellos.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+
+/// The gang's dealings with every joiner.
+pub(super) struct Gangs {
+    /// Each member's index among the peers.
+    peers: Vec<usize>,
+    victims: Vec<Victim>,
+}
+
+struct Victim {
+    gang: Gang,
+    /// Each connected member's link, and what it last announced there.
+    links: BTreeMap<Member, (PeerId, Option<Gossip>)>,
+    /// The members that have lost a connection to it, and so dial it from now on.
+    returning: Vec<bool>,
+    /// When the gang is next to act.
+    wake_at: Duration,
+}
+
+impl Gangs {
+    pub(super) fn new(setup: &Setup) -> Self {
+        let is_member = |peer: &usize| setup.peers[*peer].behaviour == Behaviour::Gang;
+        let peers: Vec<_> = (0..setup.peers.len()).filter(is_member).collect();
+        let victim = |joiner| Victim {
+            gang: Gang::new(setup.gang.clone(), peers.len(), setup.seed ^ joiner as u64),
+            links: BTreeMap::new(),
+            returning: vec![false; peers.len()],
+            wake_at: Duration::MAX,
+        };
+        Self { victims: (0..setup.joiners.len()).map(victim).collect(), peers }
+    }
+
+    /// Whether it is `end` that dials the joiner, and not the joiner that dials.
+    pub(super) fn dials(&self, joiner: usize, end: End) -> bool {
+        let Victim { gang, returning, .. } = &self.victims[joiner];
+        self.member(end).is_some_and(|member| gang.dials(member) || returning[member])
+    }
+
+    pub(super) fn member(&self, end: End) -> Option<Member> {
+        let End::Peer(peer) = end else { return None };
+        self.peers.binary_search(&peer).ok()
+    }
+}
+
+impl World {
+    /// How long `end` takes to connect to a joiner, if it is a member that dials.
+    pub(super) fn gang_dials_in(&self, joiner: usize, end: End) -> Option<Duration> {
+        let End::Peer(peer) = end else { return None };
+        let handshake = self.peers[peer].setup.round_trip * HANDSHAKE_ROUND_TRIPS;
+        self.gangs.dials(joiner, end).then_some(handshake)
+    }
+
+    /// Has a member tell a joiner the newest header, as a new connection or a new block calls for.
+    pub(super) fn gang_announce(&mut self, member: Member, link: PeerId) {
+        let (joiner, end) = self.links[&link].ends;
+        self.gangs.victims[joiner].links.entry(member).or_insert((link, None));
+        let newest = Gossip::Headers(vec![self.chain.head().signed().clone()]);
+        self.send(link, end, newest.encode());
+        self.wake_gang(joiner, self.now);
+    }
+
+    pub(super) fn gang_disconnected(&mut self, joiner: usize, end: End) {
+        let Some(member) = self.gangs.member(end) else { return };
+        let victim = &mut self.gangs.victims[joiner];
+        victim.gang.on_disconnect(member);
+        victim.links.remove(&member);
+        victim.returning[member] = true;
+    }
+
+    /// Shows the gang a message from a joiner that is not a request.
+    pub(super) fn gang_hears(&mut self, joiner: usize, end: End, raw: &Raw) {
+        if self.gangs.member(end).is_some()
+            && let Ok(gossip) = Gossip::decode(raw)
+        {
+            self.gangs.victims[joiner].gang.on_gossip(&gossip);
+        }
+    }
+
+    /// Shows the gang a joiner's request to `end`. Returns whether it is the gang's to answer.
+    pub(super) fn gang_sees(&mut self, joiner: usize, end: End, asked: &Asked) -> bool {
+        if self.gangs.peers.is_empty() {
+            return false;
+        }
+        let (member, replica) = (self.gangs.member(end), self.chain.replica(Behaviour::Gang));
+        let gang = &mut self.gangs.victims[joiner].gang;
+        match member {
+            Some(member) => gang.ask(member, asked, replica, self.now),
+            None => gang.overhear(&asked.request, Asking::Honest, replica, self.now),
+        }
+        if let Some(due) = gang.next_due() {
+            self.wake_gang(joiner, due.max(self.now));
+        }
+        member.is_some()
+    }
+
+    /// Sends the announcements that have changed, and the answers that are due.
+    pub(super) fn gang_acts(&mut self, joiner: usize) {
+        let victim = &mut self.gangs.victims[joiner];
+        if self.now < victim.wake_at {
+            return;
+        }
+        victim.wake_at = Duration::MAX;
+        let stored = self.joiners[joiner].store().map_or(0, |store| store.stored_bytes());
+        victim.gang.on_progress(stored as f64 / self.chain.first_bytes.max(1) as f64);
+        self.update_claims(joiner);
+        for (member, _, act) in self.gangs.victims[joiner].gang.due(self.now) {
+            if let Some((link, _)) = self.gangs.victims[joiner].links.get(&member) {
+                self.perform(*link, vec![act]);
+            }
+        }
+        let due = self.gangs.victims[joiner].gang.next_due().unwrap_or(Duration::MAX);
+        self.wake_gang(joiner, due.min(self.now + CLAIM_INTERVAL));
+    }
+
+    fn update_claims(&mut self, joiner: usize) {
+        let newest = self.chain.head().number;
+        let window = (newest + 1).saturating_sub(self.setup.store.retained_roots.into())..=newest;
+        let Victim { gang, links, .. } = &mut self.gangs.victims[joiner];
+        let mut changed = Vec::new();
+        for (member, (link, told)) in links {
+            let claim = gang.claim(*member, &window, self.now);
+            if told.replace(claim.clone()).as_ref() != Some(&claim) {
+                changed.push((*link, End::Peer(self.gangs.peers[*member]), claim));
+            }
+        }
+        for (link, end, claim) in changed {
+            // A joiner can aim only at a root whose header it has.
+            if let Gossip::Holding { roots: Some(roots), .. } = &claim
+                && *roots.end() < newest
+            {
+                let header = self.chain.headers[*roots.end() as usize].signed().clone();
+                self.send(link, end, Gossip::Headers(vec![header]).encode());
+            }
+            self.send(link, end, claim.encode());
+        }
+    }
+
+    fn wake_gang(&mut self, joiner: usize, at: Duration) {
+        let wake_at = &mut self.gangs.victims[joiner].wake_at;
+        if at < *wake_at {
+            *wake_at = at;
+            self.after(at - self.now, Happening::Gang(joiner));
+        }
+    }
+}
