@@ -89,7 +89,8 @@ impl World {
         self.trace(format_args!("link {id} joins joiner {joiner} and {end:?}"));
         let sent_by = [self.now; 2];
         self.links.insert(id, Link { ends: (joiner, end), sent_by, lark, heals: false });
-        let connection = Connection { lark, subnet: end.subnet(), dialled: true };
+        let dialled = !self.gangs.dials(joiner, end);
+        let connection = Connection { lark, subnet: end.subnet(), dialled };
         self.tell(joiner, Event::Connected(id, connection));
         match end {
             End::Joiner(other) => {
