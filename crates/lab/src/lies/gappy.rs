@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::draft::{Draft, place};
-use super::{Asked, Deed, Dice, Replica, least};
+use super::{Asked, Deed, Dice, Replica, with_budget};
 
 /// Not every trick fits every answer. This many draws nearly always find one that does.
 const DRAWS: usize = 16;
@@ -87,7 +87,7 @@ fn edit_range(
         }
         // The proof of the origin alone is all that a truly empty range would come with.
         4 => {
-            draft.proof = ask(&least(&asked.request))?.proof;
+            draft.proof = ask(&with_budget(&asked.request, 0))?.proof;
             draft.trees = vec![Vec::new(); dice.random_range(0..2)];
             Some("ranges said to be empty")
         }
@@ -109,7 +109,7 @@ fn edit_range(
             {
                 span.first = Span::ALL.after(&skipped)?.first;
             }
-            let mut origin = ask(&least(&asked.request))?.proof;
+            let mut origin = ask(&with_budget(&asked.request, 0))?.proof;
             *draft = ask(&later)?;
             origin.retain(|node| !draft.proof.contains(node));
             draft.proof.extend(origin);

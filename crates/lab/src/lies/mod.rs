@@ -36,6 +36,15 @@ const FLAKY_ODDS: u32 = 8;
 /// A `sly` peer misbehaves once in this many answers.
 const SLY_PERIOD: u64 = 20;
 
+/// The bytes of state that a `sybil` gives each peer in a second. Proofs come on top.
+const SYBIL_BYTES_PER_SECOND: u64 = 1_000;
+
+/// How much idle time a `sybil` saves up. Its first answer then comes at once, and looks good.
+pub const SYBIL_BURST: Duration = Duration::from_secs(5);
+
+/// A `sybil` gives one part in this many of what was asked, so as not to count as a `trickle`.
+const SYBIL_PARTS: u64 = 12;
+
 /// What a `sly` peer can be for one answer.
 const SLY_GUISES: [Behaviour; 11] = [
     Behaviour::Slow,
@@ -203,7 +212,9 @@ impl Liar {
                 self.count("claims to have no root");
                 vec![headers, Gossip::Holding { roots: None, blocks: replica.blocks() }]
             }
-            Behaviour::Leech => vec![headers, Gossip::Holding { roots: None, blocks: None }],
+            Behaviour::Leech | Behaviour::Flood => {
+                vec![headers, Gossip::Holding { roots: None, blocks: None }]
+            }
             _ => vec![headers, replica.holding()],
         }
     }
@@ -255,7 +266,7 @@ impl Liar {
             }
             // Asked as snap/1, an account comes without its storage.
             Behaviour::Trickle => {
-                let least = replica.answer(&least(request), Encoding::Snap);
+                let least = replica.answer(&with_budget(request, 0), Encoding::Snap);
                 ("least answers", asked.truthfully(&least, Duration::ZERO))
             }
             Behaviour::Silent => ("requests ignored", Plan::default()),
@@ -267,7 +278,10 @@ impl Liar {
             }
             Behaviour::Stale if !once && !truth().is_refusal() => return None,
             Behaviour::Refuser if matches!(request, Request::GetBlocks { .. }) => return None,
-            Behaviour::Stale | Behaviour::Refuser | Behaviour::Leech => refusal(),
+            Behaviour::Stale | Behaviour::Refuser | Behaviour::Leech | Behaviour::Flood => {
+                refusal()
+            }
+            Behaviour::Sybil => ("answers at 1 kB a second", drip(asked, replica)),
             Behaviour::Corrupt => at_once(corrupt::alter(truth(), dice)?),
             Behaviour::Gappy => at_once(gappy::rearrange(asked, replica, dice)?),
             Behaviour::WrongRoot => at_once(from_other_root(asked, replica, dice)?),
@@ -293,11 +307,26 @@ fn pick<T: Copy>(choices: &[T], dice: &mut Dice) -> T {
     *choices.choose(dice).expect("there is a choice")
 }
 
-/// The same request with the smallest budget, which still yields one leaf, node, code or block.
-fn least(request: &Request) -> Request {
-    let mut least = request.clone();
-    least.limit(0);
-    least
+/// A small right answer, after the time that it takes at a `sybil`'s rate.
+fn drip(asked: &Asked, replica: &Replica) -> Plan {
+    let most = SYBIL_BYTES_PER_SECOND * SYBIL_BURST.as_secs();
+    let budget = (asked.request.bytes() / SYBIL_PARTS).clamp(SYBIL_BYTES_PER_SECOND, most);
+    let response = replica.answer(&with_budget(&asked.request, budget), asked.encoding);
+    let proof_bytes = match &response {
+        Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. } => {
+            proof.iter().map(|node| node.len()).sum()
+        }
+        _ => 0,
+    };
+    let seconds = (response.bytes() - proof_bytes) as f64 / SYBIL_BYTES_PER_SECOND as f64;
+    asked.truthfully(&response, Duration::from_secs_f64(seconds))
+}
+
+/// The same request with no more than `budget` bytes. Even none yields one leaf, node, code or block.
+fn with_budget(request: &Request, budget: u64) -> Request {
+    let mut smaller = request.clone();
+    smaller.limit(budget);
+    smaller
 }
 
 /// The same request of another state.

@@ -121,7 +121,7 @@ fn a_flaky_peer_is_right_or_gone_also_in_the_middle_of_a_message() {
 
 #[test]
 fn stale_peers_refusers_and_leeches_serve_no_new_root() {
-    for behaviour in [Behaviour::Stale, Behaviour::Refuser, Behaviour::Leech] {
+    for behaviour in [Behaviour::Stale, Behaviour::Refuser, Behaviour::Leech, Behaviour::Flood] {
         all(behaviour, |it| it.request.root().is_none() || it.response().is_refusal());
     }
     let gossip = Liar::new(Behaviour::Stale, 1, 0).announce(chain().replica(Behaviour::Stale));
@@ -205,6 +205,19 @@ fn a_hoarder_turns_when_the_joiner_is_nearly_done_and_answers_just_in_time() {
         interview(Behaviour::Hoarder, Victim { nearly_done: true, ..FAR_FROM_DONE });
     let last_moments = Duration::from_secs(16)..FAR_FROM_DONE.patience;
     assert!(exchanges.iter().all(|it| it.is_right() && last_moments.contains(&it.plan.after)));
+}
+
+#[test]
+fn a_sybil_answers_rightly_and_takes_a_second_for_each_kilobyte_of_state() {
+    all(Behaviour::Sybil, |it| {
+        let state_bytes = match it.response() {
+            Response::AccountRange { accounts, slots, .. } => accounts.bytes() + slots.bytes(),
+            Response::StorageRanges { slots, .. } => slots.bytes(),
+            other => other.bytes(),
+        };
+        let paid_for = (it.plan.after.as_secs_f64() * 1e3).round() as usize;
+        it.plan.truthful && state_bytes > 0 && paid_for == state_bytes
+    });
 }
 
 #[test]

@@ -29,6 +29,7 @@ pub use copy::PlainCopy;
 pub use gauge::gauge;
 use route::Routes;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub(crate) use streams::bind_source;
 
 /// One node's connection to the network.
 #[derive(Clone, Copy, Debug, Default)]

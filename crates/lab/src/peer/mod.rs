@@ -8,33 +8,48 @@
 //! honest peers treat it, and after any fault it is soon as dangerous as before.
 
 mod acts;
+mod connection;
+mod flood;
+mod follower;
 mod records;
 mod rogue;
+mod sybil;
 
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use larkspur_net::{Enr, Network, NodeId, node_id};
 use larkspur_serve::RequestLog;
 use larkspur_store::{Options, Store};
 use rand::SeedableRng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::runtime::{self, Runtime};
 
 use crate::Dice;
 use crate::actor::{Actor, Error, contact, lines};
 use crate::lies::Replica;
 use crate::scenario::Behaviour;
 use crate::state::{Model, clone_store};
+use flood::Flood;
+use follower::Follower;
 use records::Records;
 use rogue::{Character, Rogue};
+pub(crate) use sybil::Identity;
 
 /// How many honest peers it stays connected to for headers. One may be down, or tired of it.
 const SOURCES: usize = 2;
 
 /// How often a disk that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(500);
+
+/// How often it reads and writes its files.
+const TICK: Duration = Duration::from_millis(200);
+
+/// The most threads of an attacker with many identities. Each makes a few thousand handshakes a
+/// second.
+const MAX_THREADS: usize = 6;
 
 /// Serves, and lies, as a scenario's behaviour says.
 #[derive(Debug, clap::Args)]
@@ -63,6 +78,12 @@ pub struct Args {
     /// A file with the enode URL of each honest peer, one a line.
     #[arg(long)]
     honest: PathBuf,
+    /// A file with the record of each real node, honest peer or joiner, one a line.
+    #[arg(long)]
+    victims: PathBuf,
+    /// For a sybil group, a file with each identity that this process plays, one a line.
+    #[arg(long, required_if_eq("behaviour", "sybil"))]
+    identities: Option<PathBuf>,
     /// Where it keeps the count of what it has done, as JSON.
     #[arg(long)]
     tally: PathBuf,
@@ -88,14 +109,41 @@ pub fn main(args: &Args) -> Result<(), Error> {
 /// Runs it until its store fails, which a disk fault can cause.
 fn run(args: &Args) -> Result<(), Error> {
     let (chain, scenario) = (args.actor.network()?, args.actor.scenario()?);
+    let store = open(&args.actor.datadir().state(), chain.id, args)?;
+    let replica = Replica::new(store, args.retained_roots);
+    let (model, turns_after) = (Model::of(&scenario), Duration::from_millis(args.turns_after_ms));
+    let follower = Follower::new(chain.clone(), model, replica, args.behaviour, turns_after);
+    let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;
+    let records = Records::open(args.tally.clone(), args.progress.clone(), log);
+
+    let Some(identities) = &args.identities else {
+        return run_rogue(args, chain, scenario.seed, follower, records);
+    };
+    let group = sybil::Group {
+        identities: lines(identities)?.iter().map(|line| line.parse()).collect::<Result<_, _>>()?,
+        victims: read_records(&args.victims)?,
+        allies: read_records(&args.allies)?,
+        network: chain.id,
+        seed: scenario.seed,
+    };
+    sybil::run(group, follower, records)
+}
+
+/// Runs a peer that has one lasting identity.
+fn run_rogue(
+    args: &Args,
+    chain: larkspur_chain::Network,
+    scenario_seed: u64,
+    follower: Follower,
+    records: Records,
+) -> Result<(), Error> {
     let mut config = args.actor.config(&chain, args.max_peers)?;
     let own =
         u64::from_be_bytes(*node_id(&config.key.public_key()).first_chunk().unwrap_or(&[0; 8]));
-    let seed = scenario.seed ^ own;
+    let seed = scenario_seed ^ own;
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
     let character = Character {
         behaviour: args.behaviour,
-        turns_after: Duration::from_millis(args.turns_after_ms),
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
         honest: honest.iter().map(|url| Ok(contact(url)?.id())).collect::<Result<_, Error>>()?,
@@ -110,15 +158,25 @@ fn run(args: &Args) -> Result<(), Error> {
     let plain = args.behaviour == Behaviour::Garbage && args.turns_after_ms == 0;
     config.lark = !(plain && seed.is_multiple_of(3));
 
-    let store = open(&args.actor.datadir().state(), chain.id, args)?;
-    let replica = Replica::new(store, args.retained_roots);
-    let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;
-    let records = Records::open(args.tally.clone(), args.progress.clone(), log);
+    let flood = (args.behaviour == Behaviour::Flood).then(|| {
+        // All flooders draw the same order, so that they bear down on the same node together.
+        let mut victims: Vec<_> =
+            read_records(&args.victims)?.iter().filter_map(connection::contact).collect();
+        victims.shuffle(&mut Dice::seed_from_u64(scenario_seed));
+        Ok::<_, Error>(Flood::new(config.listen.ip(), chain, victims)?)
+    });
+    let flood = flood.transpose()?;
     let (events, heard) = channel();
     let network = Network::start(config, move |event| {
         events.send(event).ok();
     })?;
-    Rogue::new(character, chain, network, replica, Model::of(&scenario), records).run(&heard)
+    Rogue::new(character, network, follower, records, flood).run(&heard)
+}
+
+/// The threads of an attacker with many identities.
+fn runtime() -> io::Result<Runtime> {
+    let threads = thread::available_parallelism()?.get().min(MAX_THREADS);
+    runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
 }
 
 /// Opens its store, or a new clone of the base if that has been wiped or damaged.
@@ -140,6 +198,13 @@ fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
 }
 
 fn id_of(record: &str) -> Result<NodeId, larkspur_net::Error> {
-    let parsed = record.parse::<Enr>().map_err(|_| larkspur_net::Error::Record(record.into()))?;
-    Ok(parsed.node_id().raw().into())
+    Ok(parse_record(record)?.node_id().raw().into())
+}
+
+fn read_records(file: &Path) -> Result<Vec<Enr>, Error> {
+    lines(file)?.iter().map(|record| Ok(parse_record(record)?)).collect()
+}
+
+fn parse_record(text: &str) -> Result<Enr, larkspur_net::Error> {
+    text.parse().map_err(|_| larkspur_net::Error::Record(text.into()))
 }

@@ -11,18 +11,17 @@ use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Class, Gossip, MAX_ITEMS, Raw, Request};
 
+use super::TICK;
 use super::acts::perform;
+use super::flood::Flood;
+use super::follower::Follower;
 use super::records::Records;
 use crate::actor::Error;
-use crate::lies::{Arsenal, Asked, Deed, Liar, Plan, Replica, Victim};
+use crate::lies::{Arsenal, Asked, Liar, Plan, Victim};
 use crate::scenario::Behaviour;
-use crate::state::Model;
 
 /// How long it sleeps while something waits for a time or for a socket to drain.
 const POLL: Duration = Duration::from_millis(5);
-
-/// How often it reads and writes its files. Every fifth time it also pesters its peers.
-const TICK: Duration = Duration::from_millis(200);
 
 /// A peer with this much unread is sent no more, as by an honest node.
 const MAX_UNSENT_BYTES: u64 = 1 << 20;
@@ -36,15 +35,11 @@ const NEARLY_DONE: f64 = 0.85;
 
 /// How many requests a leech keeps open at each victim. It also adds one a tick, so that it
 /// overruns any queue in the end.
-const FLOOD: usize = 32;
-
-/// Counted once, when it stops being honest.
-const TURNED: Deed = "turned bad";
+const LEECH_REQUESTS: usize = 32;
 
 /// Who a bad peer is, and whom it knows.
 pub(super) struct Character {
     pub(super) behaviour: Behaviour,
-    pub(super) turns_after: Duration,
     pub(super) seed: u64,
     pub(super) allies: HashSet<NodeId>,
     pub(super) honest: HashSet<NodeId>,
@@ -68,50 +63,46 @@ struct Pending {
 
 pub(super) struct Rogue {
     character: Character,
-    chain: larkspur_chain::Network,
     network: Network,
-    replica: Replica,
+    follower: Follower,
     records: Records,
     liar: Liar,
     arsenal: Option<Arsenal>,
-    model: Model,
+    flood: Option<Flood>,
     peers: BTreeMap<PeerId, Peer>,
     waiting: Queue<Asked>,
     pending: Vec<(Instant, Pending)>,
-    /// When block one was made, in milliseconds since 1970, as far as the headers show.
-    epoch_ms: Option<u64>,
 }
 
 impl Rogue {
     pub(super) fn new(
         character: Character,
-        chain: larkspur_chain::Network,
         network: Network,
-        replica: Replica,
-        model: Model,
+        follower: Follower,
         records: Records,
+        flood: Option<Flood>,
     ) -> Self {
         let arsenal = (character.behaviour == Behaviour::Leech)
-            .then(|| Arsenal::gather(&replica, MAX_ITEMS / 4, character.seed));
+            .then(|| Arsenal::gather(follower.replica(), MAX_ITEMS / 4, character.seed));
         Self {
             liar: Liar::new(Behaviour::Honest, character.seed, BULK_BYTES),
             character,
-            chain,
             network,
-            replica,
+            follower,
             records,
             arsenal,
-            model,
+            flood,
             peers: BTreeMap::new(),
             waiting: Queue::default(),
             pending: Vec::new(),
-            epoch_ms: None,
         }
     }
 
     pub(super) fn run(mut self, events: &Receiver<Event>) -> Result<(), Error> {
         for tick in 0u64.. {
-            self.turn_if_due();
+            if self.follower.turn_if_due(&mut self.liar, &self.records) {
+                self.announce_to_all();
+            }
             self.records.exchange(self.liar.tally())?;
             self.harass(tick.is_multiple_of(5));
             let next_tick = Instant::now() + TICK;
@@ -126,19 +117,6 @@ impl Rogue {
             }
         }
         Ok(())
-    }
-
-    fn turn_if_due(&mut self) {
-        let age = self.epoch_ms.map_or(0, |epoch| crate::now_ms().saturating_sub(epoch));
-        let did_before = self.records.did_before(TURNED);
-        let due = did_before || Duration::from_millis(age) >= self.character.turns_after;
-        if due && self.liar.behaviour() != self.character.behaviour {
-            self.liar.turn(self.character.behaviour);
-            if !did_before {
-                self.liar.count(TURNED);
-            }
-            self.announce_to_all();
-        }
     }
 
     fn hear(&mut self, event: Event) -> Result<(), Error> {
@@ -173,28 +151,16 @@ impl Rogue {
         } else if peer.owes > 0 && matches!(raw.class(), Ok(Class::Response { .. })) {
             peer.owes -= 1;
             self.liar.count("flood requests answered");
-            self.flood(id, 0);
+            self.leech(id, 0);
         }
         Ok(())
     }
 
     /// Moves on to a header, if it is a new one of the real chain.
     fn follow(&mut self, signed: SignedHeader) -> Result<(), Error> {
-        let known = self.replica.newest().map_or(0, |newest| newest.number);
-        let news = (signed.header.number > known).then(|| self.chain.trust(signed));
-        let Some(Ok(header)) = news else { return Ok(()) };
-        let since_first = self.chain.root_interval.as_millis() as u64 * (header.number - 1);
-        self.epoch_ms.get_or_insert(header.timestamp_ms.saturating_sub(since_first));
-        self.replica.hear(&header);
-
-        let behaviour = self.liar.behaviour();
-        if let Some(own) = self.replica.number().filter(|_| behaviour != Behaviour::Stale) {
-            self.model.reach(header.number);
-            let blocks = (own + 1..=header.number).map(|number| self.model.block(number));
-            self.replica.follow(blocks.collect(), &header, behaviour == Behaviour::Forger)?;
-            self.liar.count("roots followed");
+        if self.follower.follow(signed, &mut self.liar)? {
+            self.announce_to_all();
         }
-        self.announce_to_all();
         Ok(())
     }
 
@@ -205,19 +171,24 @@ impl Rogue {
     }
 
     fn announce(&mut self, peer: PeerId) {
-        let newest = self.replica.newest().map(|newest| newest.signed().clone());
+        let newest = self.follower.replica().newest().map(|newest| newest.signed().clone());
         let gossip = match self.peers[&peer].is_ally {
             true => vec![Gossip::Headers(newest.into_iter().collect())],
-            false => self.liar.announce(&self.replica),
+            false => self.liar.announce(self.follower.replica()),
         };
         gossip.iter().for_each(|gossip| self.network.send(peer, gossip.encode()));
     }
 
     /// Does what nobody asked for.
     fn harass(&mut self, pester: bool) {
+        if let (Some(flood), Some(newest)) = (&self.flood, self.follower.replica().newest())
+            && self.liar.behaviour() == Behaviour::Flood
+        {
+            flood.sustain(newest.signed(), &mut self.liar);
+        }
         let strangers = self.peers.iter().filter(|(_, peer)| !peer.is_ally);
         for peer in strangers.map(|(peer, _)| *peer).collect::<Vec<_>>() {
-            self.flood(peer, 1);
+            self.leech(peer, 1);
             if pester {
                 let plan = self.liar.pester();
                 self.schedule(Pending { peer, plan, request: None });
@@ -226,16 +197,18 @@ impl Rogue {
     }
 
     /// If it is a leech, fills an honest peer's pipeline, and sends `beyond` requests more.
-    fn flood(&mut self, id: PeerId, beyond: usize) {
+    fn leech(&mut self, id: PeerId, beyond: usize) {
         let (Some(arsenal), Some(peer)) = (&self.arsenal, self.peers.get_mut(&id)) else { return };
         if self.liar.behaviour() != Behaviour::Leech
             || !self.character.honest.contains(&peer.info.node)
         {
             return;
         }
-        for _ in 0..FLOOD.saturating_sub(peer.owes) + beyond {
+        for _ in 0..LEECH_REQUESTS.saturating_sub(peer.owes) + beyond {
             let room = self.network.unsent(id) < MAX_UNSENT_BYTES;
-            let Some(raw) = room.then(|| self.liar.leech(arsenal, &self.replica)).flatten() else {
+            let Some(raw) =
+                room.then(|| self.liar.leech(arsenal, self.follower.replica())).flatten()
+            else {
                 return;
             };
             self.network.send(id, raw);
@@ -252,7 +225,7 @@ impl Rogue {
         let progress = self.records.progress(peer.info.node);
         let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);
         let victim = Victim { nearly_done, patience: REPLY_TIMEOUT };
-        let plan = self.liar.answer(&asked, victim, &self.replica);
+        let plan = self.liar.answer(&asked, victim, self.follower.replica());
         self.schedule(Pending { peer: id, plan, request: Some(asked.request) });
         true
     }

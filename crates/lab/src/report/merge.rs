@@ -50,8 +50,6 @@ impl Report {
         let mut missing_machines: Vec<_> = (0..identity.machines).collect();
         missing_machines.retain(|machine| parts.iter().all(|part| part.machine != *machine));
         let failures = run.failures(&missing_machines);
-        let honest = run.cast.iter().filter(|member| member.is_honest_peer());
-        let honest = honest.filter_map(|member| run.record(member));
 
         Ok(Self {
             ok: violations.is_empty() && failures.is_empty(),
@@ -67,7 +65,8 @@ impl Report {
             serving_cpu_seconds: run.serving_cpu_seconds(),
             serving_max_lag_roots: run.lags().max().unwrap_or(0),
             serving_timely_share: run.timely_share(),
-            serving_peak_rss_bytes: honest.map(|r| r.figures.peak_rss_bytes).max().unwrap_or(0),
+            serving_peak_rss_bytes: run.peak_rss_bytes(Member::is_honest_peer),
+            honest_peak_rss_bytes: run.peak_rss_bytes(Member::is_larkspur),
             roots: run.chain.last().map_or(0, |entry| entry.number),
             run_seconds: run.seconds(run.end_ms()),
             machines: identity.machines,
@@ -284,6 +283,13 @@ impl<'a> Run<'a> {
             flat_seconds,
             ratio: slowest_join.map(|seconds| seconds / flat_seconds),
         })
+    }
+
+    /// The most memory that any of some nodes has had, over the whole run.
+    fn peak_rss_bytes(&self, among: fn(&Member) -> bool) -> u64 {
+        let records =
+            self.cast.iter().filter(|member| among(member)).filter_map(|m| self.record(m));
+        records.map(|record| record.figures.peak_rss_bytes).max().unwrap_or(0)
     }
 
     /// The samples just outside the joins are taken, so this errs against the node.

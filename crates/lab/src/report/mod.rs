@@ -43,6 +43,7 @@ pub(crate) struct Report {
     serving_max_lag_roots: u64,
     serving_timely_share: Option<f64>,
     serving_peak_rss_bytes: u64,
+    honest_peak_rss_bytes: u64,
     roots: u64,
     run_seconds: f64,
     machines: usize,

@@ -155,7 +155,11 @@ impl fmt::Display for Report {
             writeln!(f, "Peers {behaviour}: {deeds}")?;
         }
         let (cpu, lag) = (self.serving_cpu_seconds, self.serving_max_lag_roots);
-        writeln!(f, "Honest peers: {cpu:.1} s of CPU; their greatest lag in roots was {lag}")?;
+        let memory = size(self.serving_peak_rss_bytes);
+        writeln!(
+            f,
+            "Honest peers: {cpu:.1} s of CPU, {memory} at most; their greatest lag in roots was {lag}"
+        )?;
         if let Some((joiner, read)) =
             self.joiners.iter().find_map(|j| Some((j, j.first_read.as_ref()?)))
         {

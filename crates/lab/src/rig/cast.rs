@@ -1,5 +1,6 @@
 //! Who the nodes of a run are. Every machine works out the same list from the scenario.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use alloy_primitives::keccak256;
@@ -27,6 +28,8 @@ pub(crate) struct Member {
     pub(crate) key: SecretKey,
     pub(crate) machine: usize,
     pub(crate) public: Public,
+    /// The place of the member whose process plays it, which is its own unless it is a sybil.
+    pub(crate) played_by: usize,
 }
 
 impl Member {
@@ -60,9 +63,19 @@ impl Member {
         matches!(&self.role, Role::Peer(group) if group.behaviour != Behaviour::Honest)
     }
 
+    /// Whether it is only an identity, which a process plays together with the rest of its group.
+    pub(crate) fn is_sybil(&self) -> bool {
+        matches!(&self.role, Role::Peer(group) if group.behaviour == Behaviour::Sybil)
+    }
+
+    /// Whether it has a process and a disk. Of a sybil group, the first on each machine has.
+    pub(crate) fn has_process(&self) -> bool {
+        self.played_by == self.place
+    }
+
     /// Whether it begins with the first state on its disk.
     pub(crate) fn has_first_state(&self) -> bool {
-        !matches!(&self.role, Role::Joiner(group, _) if !group.from_backup)
+        self.has_process() && !matches!(&self.role, Role::Joiner(group, _) if !group.from_backup)
     }
 
     /// Whether its process is the real node.
@@ -106,15 +119,22 @@ pub(crate) fn cast(
     let peers = peers.enumerate().map(|(n, node)| (node, (n + 1) % serving));
     let joiners = joiners.enumerate().map(|(n, node)| (node, joiner_machine(n)));
     let all = peers.chain(joiners).chain([((CHAIN.to_string(), Role::Chain), 0)]).enumerate();
-    all.map(|(place, ((name, role), machine))| Member {
+    let all = all.map(|(place, ((name, role), machine))| Member {
         place,
         key: key(scenario.seed, &name),
         name,
         role,
         machine,
         public: public_address(scenario, place),
-    })
-    .collect()
+        played_by: place,
+    });
+    let mut cast: Vec<_> = all.collect();
+    let mut players = HashMap::new();
+    for sybil in cast.iter_mut().filter(|member| member.is_sybil()) {
+        let group_here = (sybil.group().to_owned(), sybil.machine);
+        sybil.played_by = *players.entry(group_here).or_insert(sybil.place);
+    }
+    cast
 }
 
 /// The public address of the node at `place`. A group's addresses are dealt to its nodes in turn.

@@ -13,6 +13,7 @@ use super::Result;
 use super::cast::{Member, Role};
 use super::folder::{Folder, publish};
 use crate::link::Addresses;
+use crate::peer::Identity;
 use crate::scenario::{Peers, Scenario};
 
 /// The ending of a request log's name.
@@ -71,6 +72,19 @@ impl Launcher {
         larkspur_net::record(&member.key, self.addresses.door(member.place)).to_base64()
     }
 
+    fn identity(&self, Member { key, place, .. }: &Member) -> Identity {
+        Identity {
+            key: *key,
+            listen: self.addresses.listen(*place),
+            door: self.addresses.door(*place),
+        }
+    }
+
+    /// Where a sybil group's process reads whom it plays.
+    fn identities(&self, player: &Member) -> PathBuf {
+        self.folder.own(&format!("{}.identities", player.name))
+    }
+
     /// The network file. Its bootnodes are honest and bad peers by turns.
     pub(super) fn network(&self, cast: &[Member]) -> Network {
         let mut honest = cast.iter().filter(|member| member.is_honest_peer());
@@ -88,9 +102,15 @@ impl Launcher {
             publish(&self.folder.own(name), &lines.collect::<String>())
         };
         write("honest", Member::is_honest_peer, Self::enode)?;
-        write("bad", Member::is_bad_peer, Self::enode)?;
+        write("bad", |member| member.is_bad_peer() && member.has_process(), Self::enode)?;
         write("joiners", Member::is_joiner, Self::enode)?;
         write("allies", Member::is_bad_peer, Self::record)?;
+        write("victims", Member::is_larkspur, Self::record)?;
+        for player in cast.iter().filter(|member| member.is_sybil() && member.has_process()) {
+            let played = cast.iter().filter(|member| member.played_by == player.place);
+            let lines = played.map(|member| format!("{}\n", self.identity(member)));
+            publish(&self.identities(player), &lines.collect::<String>())?;
+        }
         publish(&self.folder.own("network.toml"), &self.network(cast).to_toml())
     }
 
@@ -138,6 +158,8 @@ impl Launcher {
             .flag("--base", &self.base)
             .flag("--allies", self.folder.own("allies"))
             .flag("--honest", self.folder.own("honest"))
+            .flag("--victims", self.folder.own("victims"))
+            .maybe("--identities", member.is_sybil().then(|| self.identities(member)))
             .flag("--tally", self.tally(member))
             .flag("--progress", self.progress())
             .maybe("--request-log", self.request_log(member))

@@ -100,6 +100,10 @@ impl Node {
     }
 
     pub(super) fn start(&mut self, crew: &Crew) -> Result<()> {
+        // A sybil's process is another member's, or its own that no fault has ended.
+        if !self.member.has_process() || self.running.is_some() {
+            return Ok(());
+        }
         let Member { place, name, .. } = &self.member;
         let mut command = crew.launcher.command(&self.member);
         if let Some(disk) = &self.disk {
@@ -216,12 +220,16 @@ impl Node {
                 || self.sight().is_some()
                 || now_ms() > running.since_ms + STARTUP_MS
         });
-        up && !self.faults.iter().any(|fault| [action, Action::Pause].contains(fault))
+        (up || self.member.is_sybil())
+            && !self.faults.iter().any(|fault| [action, Action::Pause].contains(fault))
     }
 
     /// Applies a fault. Returns what it destroyed, if anything.
     pub(super) fn strike(&mut self, action: Action, crew: &Crew) -> io::Result<Option<String>> {
         self.faults.push(action);
+        if self.member.is_sybil() {
+            return Ok(self.cut_sybil(crew));
+        }
         if action.kills() {
             self.take_arrival(crew);
             self.measure(crew);
@@ -243,12 +251,22 @@ impl Node {
         crew: &Crew,
     ) -> io::Result<Option<String>> {
         self.faults.retain(|other| *other != action);
+        if self.member.is_sybil() {
+            return Ok(self.cut_sybil(crew));
+        }
         self.lifted_ms = Some(now_ms());
         self.switch(action, false, crew)?;
         let damage =
             action.destroys_data().then(|| self.damage(action, fault, crew)).transpose()?;
         self.tell(crew, Note::Lifted(action));
         Ok(damage)
+    }
+
+    /// A sybil has no process or disk of its own, so any fault cuts its link while it lasts.
+    fn cut_sybil(&self, crew: &Crew) -> Option<String> {
+        let cut = !self.faults.is_empty();
+        crew.links.cut(self.member.place, cut);
+        cut.then(|| "its link was cut".into())
     }
 
     fn switch(&mut self, action: Action, on: bool, crew: &Crew) -> io::Result<()> {
@@ -286,6 +304,9 @@ impl Node {
 
     /// Copies its disk at one instant, for the rollback that has the number `fault`.
     pub(super) fn take_copy(&mut self, fault: usize, crew: &Crew) -> io::Result<()> {
+        if self.member.is_sybil() {
+            return Ok(());
+        }
         let copy = self.copy_for(fault, crew);
         folder::remove(&copy)?;
         let paused = self.faults.contains(&Action::Pause);
@@ -337,7 +358,7 @@ fn disk_options(member: &Member, crew: &Crew) -> Option<disk::Options> {
     let may_lose_power = may(Action::PowerLoss);
     let needed =
         rate.is_some() || may_lose_power || may(Action::DiskStall) || may(Action::DiskFull);
-    needed.then_some(disk::Options { rate, may_lose_power })
+    (needed && !member.is_sybil()).then_some(disk::Options { rate, may_lose_power })
 }
 
 /// The end of a log, on one line.

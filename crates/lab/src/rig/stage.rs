@@ -1,6 +1,7 @@
 //! Sets up this machine's share of a run: its folder, first state, links and nodes. None is started
 //! yet.
 
+use std::collections::HashMap;
 use std::io::ErrorKind;
 use std::path::Path;
 use std::process::Command;
@@ -152,12 +153,14 @@ impl Stage {
     /// Writes `nodes.json`. A node that is not running has no pid.
     pub(super) fn publish_nodes(&self) -> Result<()> {
         let launcher = &self.crew.launcher;
-        let nodes = self.nodes.iter().map(|Node { member, running, .. }| {
+        let pid = |node: &Node| Some((node.member.place, node.running.as_ref()?.process.id()));
+        let pids: HashMap<_, _> = self.nodes.iter().filter_map(pid).collect();
+        let nodes = self.nodes.iter().map(|Node { member, .. }| {
             let http = launcher.addresses.http(member.place);
             json!({
                 "name": member.name,
                 "behaviour": member.behaviour(),
-                "pid": running.as_ref().map(|running| running.process.id()),
+                "pid": pids.get(&member.played_by),
                 "enode": launcher.enode(member),
                 "rpc": member.is_larkspur().then(|| format!("http://{http}")),
                 "datadir": launcher.datadir(member).to_string_lossy(),

@@ -163,6 +163,10 @@ pub enum Behaviour {
     Leech,
     /// Never sends a wrong byte, and works with its group to hold up what all else waits for.
     Gang,
+    /// Takes every place that it can on every node, and answers rightly at 1 kB a second.
+    Sybil,
+    /// Sends every node forged headers and the largest messages, under ever new identities.
+    Flood,
 }
 
 impl fmt::Display for Behaviour {
