@@ -5,7 +5,7 @@ mod common;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use common::{CONTRACT, USER};
@@ -277,6 +277,19 @@ fn wait_until_closed(mut stream: &TcpStream) {
     }
 }
 
+fn wait_until_at_most_open(count: usize, mut streams: Vec<TcpStream>) {
+    streams.iter().for_each(|stream| stream.set_nonblocking(true).unwrap());
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while streams.len() > count {
+        assert!(Instant::now() < deadline, "{} are still open", streams.len());
+        streams.retain(|mut stream| {
+            let read = stream.read_to_end(&mut Vec::new());
+            read.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        });
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
 #[test]
 fn an_unfinished_request_is_not_waited_for_without_end() {
     let node = Served::new();
@@ -292,7 +305,8 @@ fn stalled_and_idle_connections_keep_nobody_out_not_even_at_their_own_address() 
     for text in unfinished_requests().into_iter().chain([ready.to_owned()]) {
         let flood = node.connect_many(600, "127.0.0.1", &text);
         assert_eq!(node.result("eth_getBalance", json!([USER])), "0x66");
-        wait_until_closed(&flood[0]);
+        // Which ones go depends on the order in which they were served.
+        wait_until_at_most_open(511, flood);
     }
     // The oldest connection of all is still open, because it is from another address.
     neighbour.write_all(b"GET /ready HTTP/1.0\r\n\r\n").unwrap();
