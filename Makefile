@@ -27,7 +27,7 @@ test-ops: build
 	@scripts/need chromium curl jq prometheus
 	ops/test
 
-## interop: tests against go-ethereum, viem, ethers and EthereumJS
+## interop: tests against go-ethereum, Foundry, Hardhat, viem, ethers and EthereumJS
 interop: build setup-go
 	@command -v npm >/dev/null || scripts/need nodejs npm
 	cd interop/clients && npm ci --no-audit --no-fund --ignore-scripts

@@ -1,11 +1,18 @@
 package interop
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"reflect"
 	"strings"
 	"sync/atomic"
@@ -175,4 +182,48 @@ func TestARootSourceThatIsDownIsShownAndCostsNothing(tt *testing.T) {
 	head = t.mine(chain, 2)
 	up.Store(true)
 	t.sameAnswers(node, chain, head)
+}
+
+// loopbackCertificate is self-signed. Go's own test certificate is an authority's, which rustls
+// does not accept from a server.
+func (t test) loopbackCertificate() tls.Certificate {
+	public, key, err := ed25519.GenerateKey(rand.Reader)
+	t.check(err)
+	template := &x509.Certificate{
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)},
+		NotBefore:   time.Now().Add(-time.Hour),
+		NotAfter:    time.Now().Add(time.Hour),
+	}
+	template.Subject.CommonName = "root source"
+	signed, err := x509.CreateCertificate(rand.Reader, template, template, public, key)
+	t.check(err)
+	return tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: key}
+}
+
+func TestAnHTTPSRootSourceIsUsedOnlyIfItsCertificateIsTrusted(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	target, err := url.Parse(chain.URL())
+	t.check(err)
+	source := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(target))
+	source.TLS = &tls.Config{Certificates: []tls.Certificate{t.loopbackCertificate()}}
+	source.StartTLS()
+	t.Cleanup(source.Close)
+
+	const apiKey = "secret-key"
+	config := t.followerOf(chain, source.URL+"/?key="+apiKey)
+	node := t.startNode(config)
+	if status := t.await(node, reasonHas("root source")); larkspur.Open(status) || !strings.Contains(status.Reason, "certificate") {
+		t.Fatalf("an unknown certificate should be the reason: %+v", status)
+	}
+	node.Stop()
+	if log, _ := os.ReadFile(config.DataDir + ".log"); strings.Contains(string(log), apiKey) {
+		t.Fatal("the source's URL is in the log")
+	}
+
+	roots := t.newPath("roots.pem")
+	t.check(os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o644))
+	config.Prefix = []string{"env", "SSL_CERT_FILE=" + roots}
+	t.sameAnswers(t.startNode(config), chain, head)
 }

@@ -39,6 +39,7 @@ Figures are of the code as it was then.
 ## Running a node
 
 - [Each node is one process with a whole copy](one-process-one-copy.md)
+- [Ordinary tools: what a block must have, and a WebSocket of our own](ordinary-tools.md)
 - [The time left, and what limits a join](time-left.md)
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
@@ -92,7 +93,17 @@ func (c *Chain) Nonce() uint64 { return c.Eth.TxPool().Nonce(c.Sender()) }
 // Mine makes a block whose transactions write, clear and create storage, and fails unless every
 // one of them is in it and succeeded.
 func (c *Chain) Mine() (*types.Header, error) {
-	txs := c.traffic.block(c.Genesis.Config, c.Nonce())
+	return c.mine(c.traffic.block(c.Genesis.Config, c.Nonce()))
+}
+
+// Deploy makes a block that creates a contract, and returns the contract's address.
+func (c *Chain) Deploy(initCode []byte) (common.Address, error) {
+	nonce := c.Nonce()
+	_, err := c.mine([]*types.Transaction{c.traffic.sign(c.Genesis.Config, nonce, nil, 0, initCode)})
+	return crypto.CreateAddress(c.Sender(), nonce), err
+}
+
+func (c *Chain) mine(txs []*types.Transaction) (*types.Header, error) {
 	for _, err := range c.Eth.TxPool().Add(txs, true) {
 		if err != nil {
 			return nil, fmt.Errorf("pooling a transaction: %w", err)

@@ -102,13 +102,17 @@ func (t *traffic) genesis() *core.Genesis {
 	return genesis
 }
 
+func (t *traffic) sign(config *params.ChainConfig, nonce uint64, to *common.Address, wei int64, data []byte) *types.Transaction {
+	return types.MustSignNewTx(t.key, types.LatestSigner(config), &types.DynamicFeeTx{
+		ChainID: config.ChainID, Nonce: nonce, To: to, Value: big.NewInt(wei), Data: data,
+		Gas: txGas, GasTipCap: big.NewInt(params.GWei), GasFeeCap: big.NewInt(10 * params.GWei),
+	})
+}
+
 // block is one block's transactions, numbered from the sender's nonce.
 func (t *traffic) block(config *params.ChainConfig, nonce uint64) (txs []*types.Transaction) {
 	send := func(to *common.Address, wei int64, data []byte) {
-		txs = append(txs, types.MustSignNewTx(t.key, types.LatestSigner(config), &types.DynamicFeeTx{
-			ChainID: config.ChainID, Nonce: nonce + uint64(len(txs)), To: to, Value: big.NewInt(wei), Data: data,
-			Gas: txGas, GasTipCap: big.NewInt(params.GWei), GasFeeCap: big.NewInt(10 * params.GWei),
-		}))
+		txs = append(txs, t.sign(config, nonce+uint64(len(txs)), to, wei, data))
 	}
 	store := func(to common.Address, slots int, pair func(i int) (key, value common.Hash)) {
 		var input []byte

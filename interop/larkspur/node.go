@@ -60,7 +60,7 @@ type Config struct {
 	DataDir string   // its log goes beside this, with ".log" added
 	Peers   []string // enodes
 	Flags   []string
-	Prefix  []string // a command to run it under, such as taskset
+	Prefix  []string // a command to run it under, such as taskset or env
 }
 
 // Node is a running `larkspur` on loopback.
@@ -84,7 +84,7 @@ type Status struct {
 
 // Start runs a node. It dies with this process at the latest.
 func Start(config Config) (*Node, error) {
-	addresses, err := freeAddresses(2)
+	addresses, err := FreeAddresses(2)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,8 @@ func Start(config Config) (*Node, error) {
 	return node, nil
 }
 
-func freeAddresses(count int) (addresses []string, err error) {
+// FreeAddresses are loopback addresses that nothing listens on just now.
+func FreeAddresses(count int) (addresses []string, err error) {
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

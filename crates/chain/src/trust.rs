@@ -6,7 +6,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use alloy_rlp::{RlpDecodable, RlpDecodableWrapper, RlpEncodable, RlpEncodableWrapper};
 
 use crate::{Header, Network, SignedHeader};
@@ -19,9 +19,11 @@ use crate::{Header, Network, SignedHeader};
 pub struct TrustedHeader(Arc<Trusted>);
 
 #[derive(Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
 struct Trusted {
     signed: SignedHeader,
     hash: B256,
+    source_json: Option<Bytes>,
 }
 
 /// Why a header is not trusted.
@@ -61,7 +63,8 @@ impl Network {
             let place = yet_to_sign.iter().position(|validator| Some(*validator) == signer);
             yet_to_sign.swap_remove(place.ok_or(Untrusted::BadSignature)?);
         }
-        Ok(TrustedHeader(Arc::new(Trusted { hash: signed.header.hash(), signed })))
+        let hash = signed.header.hash();
+        Ok(TrustedHeader(Arc::new(Trusted { signed, hash, source_json: None })))
     }
 }
 
@@ -69,7 +72,18 @@ impl TrustedHeader {
     /// Takes the word of the operator's own root source, which knows this header by `hash`.
     /// It has no signatures, so no peer would trust it.
     pub fn vouched(header: Header, hash: B256) -> Self {
-        Self(Arc::new(Trusted { signed: SignedHeader { header, signatures: Vec::new() }, hash }))
+        Self::vouched_with(header, hash, None)
+    }
+
+    /// Like [`Self::vouched`], and keeps the root source's JSON of the block for RPC clients.
+    pub fn vouched_with(header: Header, hash: B256, source_json: Option<Bytes>) -> Self {
+        let signed = SignedHeader { header, signatures: Vec::new() };
+        Self(Arc::new(Trusted { signed, hash, source_json }))
+    }
+
+    /// The block as the root source's `eth_getBlockByNumber` gave it, if it came from one.
+    pub fn source_json(&self) -> Option<&[u8]> {
+        self.0.source_json.as_ref().map(|json| &json[..])
     }
 
     /// The hash by which its child and clients name it.

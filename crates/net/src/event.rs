@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use larkspur_wire::Raw;
+use secp256k1::PublicKey;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{NodeId, PeerId};
@@ -39,10 +40,14 @@ pub enum Event {
 pub struct PeerInfo {
     /// Its id, which outlasts the connection.
     pub node: NodeId,
+    /// The key that it proved in the handshake.
+    pub key: PublicKey,
     /// The other end of the socket.
     pub addr: SocketAddr,
     /// What it calls its software: short, and safe to print.
     pub client: String,
+    /// The protocols that both sides speak, such as `snap/1`.
+    pub protocols: Vec<String>,
     /// Whether it speaks lark/1.
     pub lark: bool,
     /// Whether it dialled us.

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{Parser, value_parser};
+use clap::{ArgAction, Parser, value_parser};
 use larkspur_net::Contact;
 use larkspur_sync::RollForward;
 use serde::Deserialize;
@@ -34,8 +34,9 @@ pub struct Settings {
     #[arg(value_parser = |url: &str| url.parse::<Contact>().map(|_| url.to_owned()))]
     pub peers: Vec<String>,
 
-    /// An Ethereum JSON-RPC endpoint to trust for roots, in place of signed headers
-    #[arg(long, value_name = "URL", value_parser = parse_url)]
+    /// One Ethereum JSON-RPC endpoint, http or https, to trust for roots in place of signed headers
+    // Appending keeps a second value, which the command line can then refuse.
+    #[arg(long, value_name = "URL", value_parser = parse_url, action = ArgAction::Append)]
     pub root_source: Option<Uri>,
 
     /// The most peers to keep, those that join from us included
@@ -95,8 +96,9 @@ const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 const MIN_MEMORY_BYTES: u64 = 256 << 20;
 
 fn parse_url(text: &str) -> Result<Uri, &'static str> {
-    let url = text.parse::<Uri>().ok().filter(|url| url.scheme_str() == Some("http"));
-    url.ok_or("expected a URL such as http://127.0.0.1:8545; https needs a proxy")
+    let url = text.parse::<Uri>().ok();
+    url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")))
+        .ok_or("expected a URL such as http://127.0.0.1:8545 or https://rpc.example.org")
 }
 
 fn parse_roll_forward(text: &str) -> Result<RollForward, serde::de::value::Error> {

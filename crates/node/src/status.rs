@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Progress, Reason, Reputation};
 
+/// The name and version of this software, as clients and operators are told it.
+pub const VERSION: &str = concat!("larkspur/v", env!("CARGO_PKG_VERSION"));
+
 /// A node at one moment. Counters start at zero with the process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -26,6 +29,12 @@ pub struct Status {
     pub unbroken_from: Option<u64>,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,
+    /// The id of its network.
+    pub network: u64,
+    /// The name and version of its software.
+    pub version: String,
+    /// Where it listens for peers.
+    pub listen: Option<SocketAddr>,
     /// Its address as an enode URL.
     pub enode: String,
     /// Its discovery record.
@@ -63,6 +72,12 @@ pub struct Peer {
     pub id: B256,
     /// Where it is.
     pub addr: SocketAddr,
+    /// Its key and that address as an enode URL.
+    pub enode: String,
+    /// Whether it dialled us.
+    pub inbound: bool,
+    /// The protocols that both sides speak, such as `snap/1`.
+    pub protocols: Vec<String>,
     /// The name that it gives its software. Peers can put anything here.
     pub client: String,
     /// What we think of it.

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, from_value, json};
 use socket2::{Domain, Socket, Type};
+use tungstenite::Message;
 
 struct Puppet {
     reader: Reader,
@@ -69,7 +70,7 @@ impl Served {
         });
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
-        let site = Site { node: node.clone(), monitor, network: 7, datadir };
+        let site = Site { node: node.clone(), monitor, network: 7, datadir, root_source: None };
         let access =
             Access { hosts: vec!["node.test".into()], origins: vec!["https://app.test".into()] };
         let server =
@@ -112,6 +113,11 @@ impl Served {
         serde_json::from_str(self.send(&head, body).1.split_once("\r\n\r\n").unwrap().1).unwrap()
     }
 
+    fn websocket(&self) -> WebSocket {
+        let stream = TcpStream::connect(self.server.addr()).unwrap();
+        WebSocket(tungstenite::client("ws://localhost/", stream).unwrap().0)
+    }
+
     fn result(&self, method: &str, params: Value) -> Value {
         let answer = self.post(&call(method, params).to_string());
         answer.get("result").unwrap_or_else(|| panic!("{answer}")).clone()
@@ -120,6 +126,23 @@ impl Served {
     fn fails(&self, method: &str, params: Value, code: i64, words: &str) {
         let answer = self.post(&call(method, params).to_string());
         assert!(answer["error"]["code"] == code && answer.to_string().contains(words), "{answer}");
+    }
+}
+
+struct WebSocket(tungstenite::WebSocket<TcpStream>);
+
+impl WebSocket {
+    fn ask(&mut self, request: &Value) -> Value {
+        self.0.send(Message::text(request.to_string())).unwrap();
+        self.next()
+    }
+
+    fn next(&mut self) -> Value {
+        loop {
+            if let Message::Text(text) = self.0.read().unwrap() {
+                return serde_json::from_str(&text).unwrap();
+            }
+        }
     }
 }
 
@@ -238,7 +261,7 @@ fn a_malformed_call_is_told_what_is_wrong() {
         ("eth_getBalance", json!([]), "address"),
         ("eth_getBalance", json!(["0x12"]), "40 hex digits"),
         ("eth_getBalance", json!({ "address": USER }), "list"),
-        ("eth_getBalance", json!([USER, 1, 2, 3]), "at most 3"),
+        ("eth_getBalance", json!([USER, 1, 2, 3, 4]), "at most 4"),
         ("eth_getBalance", json!([USER, 2]), "block"),
         ("eth_getBalance", json!([USER, "0x+2"]), "block"),
         ("eth_getBalance", json!([USER, "0x10000000000000000"]), "block"),
@@ -253,7 +276,9 @@ fn a_malformed_call_is_told_what_is_wrong() {
     ] {
         node.fails(method, params, -32602, words);
     }
-    node.fails("eth_call", json!([]), -32601, "Method not found");
+    node.fails("eth_getLogs", json!([]), -32601, "Method not found");
+    node.fails("eth_call", json!([{}, "latest", {}, {}]), -32601, "anvil --fork-url");
+    node.fails("eth_subscribe", json!(["newHeads"]), -32601, "WebSocket");
     assert_eq!(node.post("{ not json")["error"]["code"], -32700);
 }
 
@@ -353,4 +378,67 @@ fn the_store_is_cloned_only_for_one_who_can_write_in_the_data_folder() {
     std::fs::write(node.dir.path().join("clone-5.wanted"), "").unwrap();
     node.result("larkspur_clone", json!([5]));
     assert!(node.dir.path().join("clone-5").is_dir());
+}
+
+#[test]
+fn calls_are_counted_by_method_and_outcome() {
+    let node = Served::new();
+    node.post(&json!(vec![call("eth_getBalance", json!([USER])); 2]).to_string());
+    node.fails("eth_getBalance", json!([USER, "0x9"]), -32001, "not held");
+    node.fails("made_up", json!([]), -32601, "not found");
+    let metrics = node.get("/metrics").1;
+    for line in [
+        r#"larkspur_rpc_calls_total{method="eth_getBalance",outcome="ok"} 2"#,
+        r#"larkspur_rpc_calls_total{method="eth_getBalance",outcome="not_held"} 1"#,
+        r#"larkspur_rpc_call_seconds_count{method="eth_getBalance"} 3"#,
+    ] {
+        assert!(metrics.contains(line), "{line} is not in {metrics}");
+    }
+    assert!(!metrics.contains("made_up"));
+}
+
+#[test]
+fn a_subscription_gets_the_heads_that_can_be_read_until_it_is_ended() {
+    let mut node = Served::new();
+    let mut socket = node.websocket();
+    assert_eq!(socket.ask(&call("eth_subscribe", json!(["logs"])))["error"]["code"], -32602);
+    let [kept, ended] =
+        [(); 2].map(|()| socket.ask(&call("eth_subscribe", json!(["newHeads"])))["result"].clone());
+    assert_eq!(socket.ask(&call("eth_unsubscribe", json!([ended])))["result"], true);
+    assert_eq!(socket.ask(&call("eth_unsubscribe", json!([ended])))["result"], false);
+
+    *node.node.reason.lock() = Reason::CatchingUp;
+    let heads = [(); 2].map(|()| common::advance(&mut node.store).0);
+    assert_eq!(
+        socket.ask(&json!([call("eth_blockNumber", json!([]))]))[0]["error"]["code"],
+        -32002
+    );
+    *node.node.reason.lock() = Reason::Following;
+    for head in heads {
+        let news = socket.next()["params"].take();
+        assert_eq!([&news["subscription"], &news["result"]["hash"]], [&kept, &json!(head.hash())]);
+    }
+    assert_eq!(socket.ask(&call("eth_blockNumber", json!([])))["result"], "0x4");
+}
+
+#[test]
+fn a_websocket_that_reads_no_answers_is_not_read_either() {
+    let node = Served::new();
+    let WebSocket(mut socket) = node.websocket();
+    socket.get_ref().set_write_timeout(Some(Duration::from_secs(1))).unwrap();
+    // The id comes back in the answer. Together the calls are far more than the sockets can buffer.
+    let large = json!({ "jsonrpc": "2.0", "id": "x".repeat(200_000), "method": "eth_chainId" });
+    assert!((0..1_000).any(|_| socket.send(Message::text(large.to_string())).is_err()));
+    assert_eq!(node.result("eth_chainId", json!([])), "0x7");
+}
+
+#[test]
+fn subscriptions_and_websocket_messages_are_bounded() {
+    let node = Served::new();
+    let mut socket = node.websocket();
+    let granted =
+        |_: &u32| socket.ask(&call("eth_subscribe", json!(["newHeads"]))).get("result").is_some();
+    assert_eq!((0..20).filter(granted).count(), 16);
+    socket.0.send(Message::text(" ".repeat(300_000))).ok();
+    assert!(!socket.0.read().is_ok_and(|message| message.is_text()));
 }

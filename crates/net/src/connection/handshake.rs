@@ -72,7 +72,15 @@ impl<'a> Handshake<'a> {
     async fn finish(mut self, remote: PublicKey, addr: SocketAddr) -> Result<Established, End> {
         let (client, layout) = self.exchange_hellos(remote).await?;
         let lark = layout.version(Protocol::Lark).is_some();
-        let info = PeerInfo { node: node_id(&remote), addr, client, lark, inbound: self.inbound };
+        let info = PeerInfo {
+            node: node_id(&remote),
+            key: remote,
+            addr,
+            client,
+            protocols: layout.protocols(),
+            lark,
+            inbound: self.inbound,
+        };
         let link = Arc::new(Link::new(info, layout, self.reader.traffic()));
         match self.take_place(&link).await {
             Ok(admission) => {

@@ -173,6 +173,12 @@ impl Layout {
         Self { shared, framing }
     }
 
+    /// The name and version of each protocol that is spoken, such as `snap/1`.
+    pub fn protocols(&self) -> Vec<String> {
+        let spell = |shared: &Shared| format!("{}/{}", name(shared.protocol), shared.version);
+        self.shared.iter().map(spell).collect()
+    }
+
     /// How messages travel after the Hellos.
     pub fn framing(&self) -> Framing {
         self.framing

@@ -5,11 +5,12 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{Block, SignedHeader, TrustedHeader};
+use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
 use larkspur_sync::Event;
 
 use super::{Node, why};
-use crate::{Backend, Peer, Reason, Status};
+use crate::{Backend, Peer, Reason, Status, VERSION};
 
 /// How long a validator's call waits for its block to be applied.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,6 +28,9 @@ impl Backend for Node {
             Some(Peer {
                 id: info.node,
                 addr: info.addr,
+                enode: Contact::new(info.key, info.addr).to_string(),
+                inbound: info.inbound,
+                protocols: info.protocols,
                 client: info.client,
                 reputation: seen.reputation,
                 bytes: self.net.received(id),
@@ -46,6 +50,9 @@ impl Backend for Node {
             oldest: held.first().map(|header| header.number),
             unbroken_from: self.reader().and_then(|reader| Some(*reader.held_numbers()?.start())),
             head: report.head.as_ref().map(|header| header.number),
+            network: self.network.id,
+            version: VERSION.to_owned(),
+            listen: Some(self.net.local_addr()),
             enode: self.net.enode(),
             enr: self.net.enr(),
             peers: peers.collect(),

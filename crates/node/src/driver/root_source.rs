@@ -14,13 +14,12 @@ use larkspur_net::Network as Net;
 use larkspur_sync::Event;
 use larkspur_wire::eth;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tracing::{info, warn};
-use ureq::Agent;
 use ureq::http::Uri;
 
 use super::shared::Shared;
+use crate::{CallError, RpcClient};
 
 /// A new root is then noticed within a tenth of the time that it has until the next.
 const POLLS_PER_INTERVAL: u32 = 10;
@@ -28,18 +27,11 @@ const POLLS_PER_INTERVAL: u32 = 10;
 /// Keeps a very short root interval from flooding the endpoint.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// A header takes milliseconds to look up, so an endpoint that needs this long is down.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// Why the source gave no head. The texts leave out its URL, which may hold a secret.
 #[derive(Debug, thiserror::Error)]
 enum Failure {
-    #[error("it does not answer: {0}")]
-    Down(#[from] ureq::Error),
-    #[error("it refuses {0}: {1}")]
-    Refused(&'static str, String),
-    #[error("its answer to {0} is not as expected: {1}")]
-    Malformed(&'static str, serde_json::Error),
+    #[error("it {0}")]
+    Call(#[from] CallError),
     #[error("it is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }
@@ -89,8 +81,7 @@ fn note_trouble(shared: &Shared, failure: Option<&Failure>) {
 }
 
 struct Endpoint {
-    agent: Agent,
-    url: Uri,
+    client: RpcClient,
     network: u64,
 }
 
@@ -120,17 +111,16 @@ struct Fork {
 
 impl Endpoint {
     fn new(url: Uri, network: &Network) -> Self {
-        let config = Agent::config_builder().timeout_global(Some(CALL_TIMEOUT)).proxy(None);
-        Self { agent: config.build().into(), url, network: network.id }
+        Self { client: RpcClient::new(url), network: network.id }
     }
 
     fn head_other_than(&self, known: Option<B256>) -> Result<Option<TrustedHeader>, Failure> {
-        let block = self.block("latest")?;
+        let (block, json) = self.block("latest")?;
         if Some(block.hash) == known {
             return Ok(None);
         }
         // Asked each time, because what stands behind a URL can change without a failed call.
-        let theirs = self.call::<U64>("eth_chainId", json!([]))?.to();
+        let theirs = self.client.call::<U64>("eth_chainId", json!([]))?.to();
         if theirs != self.network {
             return Err(Failure::OtherChain { theirs, ours: self.network });
         }
@@ -142,29 +132,25 @@ impl Endpoint {
             root: block.state_root,
             block_hash: B256::ZERO,
         };
-        Ok(Some(TrustedHeader::vouched(header, block.hash)))
+        let json = json.to_string().into_bytes().into();
+        Ok(Some(TrustedHeader::vouched_with(header, block.hash, Some(json))))
     }
 
     fn eth_chain(&self) -> Result<EthChain, Failure> {
-        let forks: Forks = self.call("eth_config", json!([]))?;
+        let forks: Forks = self.client.call("eth_config", json!([]))?;
         Ok(EthChain {
-            genesis: self.block("0x0")?.hash,
+            genesis: self.block("0x0")?.0.hash,
             fork_hash: forks.current.fork_id,
             fork_next: forks.next.map_or(0, |fork| fork.activation_time),
             latest: None,
         })
     }
 
-    fn block(&self, number: &str) -> Result<Block, Failure> {
-        self.call("eth_getBlockByNumber", json!([number, false]))
-    }
-
-    fn call<T: DeserializeOwned>(&self, method: &'static str, params: Value) -> Result<T, Failure> {
-        let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let reply: Value = self.agent.post(&self.url).send_json(call)?.body_mut().read_json()?;
-        match reply["error"]["message"].as_str() {
-            Some(message) => Err(Failure::Refused(method, message.into())),
-            None => T::deserialize(&reply["result"]).map_err(|why| Failure::Malformed(method, why)),
-        }
+    /// The fields of a block that the node needs, and all of the source's answer.
+    fn block(&self, number: &str) -> Result<(Block, Value), CallError> {
+        const METHOD: &str = "eth_getBlockByNumber";
+        let json: Value = self.client.call(METHOD, json!([number, false]))?;
+        let block = Block::deserialize(&json).map_err(|why| CallError::Malformed(METHOD, why))?;
+        Ok((block, json))
     }
 }

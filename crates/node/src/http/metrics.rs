@@ -1,23 +1,25 @@
 //! A report in Prometheus's format.
 //!
-//! Every scrape is made afresh from one [`Report`], so metrics cannot disagree with `/status`,
-//! and no other part of the node knows of Prometheus. What is unknown is left out, not zero.
+//! Every scrape is made afresh from one [`Report`], so metrics cannot disagree with `/status`.
+//! Only JSON-RPC calls are counted elsewhere. What is unknown is left out, not zero.
 
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use prometheus::{Counter, Gauge, Opts, Registry, Result, TEXT_FORMAT, TextEncoder};
 
+use super::rpc::RpcMetrics;
 use crate::{Report, Reputation, State};
 
-pub(super) fn respond(report: &Report) -> Response {
-    match encode(report) {
+pub(super) fn respond(report: &Report, rpc: &RpcMetrics) -> Response {
+    match encode(report, rpc) {
         Ok(text) => ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn encode(report: &Report) -> Result<String> {
+fn encode(report: &Report, rpc: &RpcMetrics) -> Result<String> {
     let registry = Registry::new();
+    rpc.register(&registry)?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
     for (opts, value) in gauges(report).into_iter().chain(labelled(report)) {

@@ -14,17 +14,18 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
+use axum::extract::{State, WebSocketUpgrade};
 use axum::http::StatusCode;
-use axum::response::IntoResponse;
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, get, post};
+use axum::{Extension, Json, Router};
 use tokio::runtime::{self, Runtime};
 use tower_http::timeout::TimeoutLayer;
 
 pub use self::guard::Access;
 use self::listener::Listener;
-use crate::{Backend, DataDir, Monitor};
+use self::rpc::{Rpc, websocket};
+use crate::{Backend, DataDir, Monitor, RpcClient};
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call.
 const THREADS: usize = 2;
@@ -45,6 +46,8 @@ pub struct Site {
     pub network: u64,
     /// Its data folder, where its store is cloned on request.
     pub datadir: DataDir,
+    /// Its root source, if it has one, which is asked for a block's transactions.
+    pub root_source: Option<RpcClient>,
 }
 
 /// Serves HTTP until it is dropped.
@@ -90,14 +93,30 @@ impl Drop for Server {
 
 fn routes(site: Arc<Site>) -> Router {
     type With = State<Arc<Site>>;
+    let rpc = Rpc::of_node(site.clone());
+    let calls = rpc.metrics().clone();
     Router::new()
-        .route("/", rpc::route(site.clone()).get(page::page))
+        .route("/", root(rpc, page::page))
         .route("/status", get(async |site: With| Json(site.monitor.report())))
         .route("/history", get(async |site: With| Json(site.monitor.history())))
-        .route("/metrics", get(async |site: With| metrics::respond(&site.monitor.report())))
+        .route(
+            "/metrics",
+            get(async move |site: With| metrics::respond(&site.monitor.report(), &calls)),
+        )
         .route("/ready", get(ready))
         .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT))
         .with_state(site)
+}
+
+/// The path `/`: JSON-RPC by POST or over a WebSocket, and `page` for any other GET.
+fn root<S: Clone + Send + Sync + 'static>(rpc: Rpc, page: fn() -> Response) -> MethodRouter<S> {
+    let sockets = rpc.clone();
+    let on_get = async move |Extension(caller), upgrade: Result<WebSocketUpgrade, _>| match upgrade
+    {
+        Ok(upgrade) => websocket::accept(upgrade, sockets, caller),
+        Err(_) => page(),
+    };
+    post(|request| rpc.answer(request)).get(on_get)
 }
 
 async fn ready(site: State<Arc<Site>>) -> impl IntoResponse {

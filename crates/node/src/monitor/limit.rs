@@ -155,6 +155,9 @@ mod tests {
             let peers = (0..).zip(bytes(second)).map(|(id, bytes)| Peer {
                 id: B256::repeat_byte(id),
                 addr: ([127, 0, 0, id], 1).into(),
+                enode: String::new(),
+                inbound: false,
+                protocols: Vec::new(),
                 client: String::new(),
                 reputation: Reputation::Useful,
                 bytes,

@@ -18,6 +18,8 @@ fn a_wrong_flag_or_value_is_named_with_what_is_allowed() {
         ("--checkpoint-interval 0s", ["--checkpoint-interval", "250ms"]),
         ("--advertise example.org", ["--advertise", "IP address and a port"]),
         ("--peer enode://nonsense", ["--peer", "enode://"]),
+        ("--root-source ws://a.test", ["--root-source", "https://"]),
+        ("--root-source http://a.test --root-source https://b.test", ["--root-source", "only one"]),
         ("LARKSPUR_MEMORY=lots", ["LARKSPUR_MEMORY", "512MiB"]),
     ] {
         place.refuses(&format!("{RUN} {flags}"), 2, &words);
@@ -35,6 +37,7 @@ fn a_wrong_key_or_value_in_the_settings_file_is_named_with_what_is_allowed() {
         ("max-peers = -1", ["`max-peers`", "1..=65535"]),
         ("log-level = 'loud'", ["`log-level`", "debug"]),
         ("listen = ['127.0.0.1:1']", ["`listen`", "one string"]),
+        ("root-source = ['http://a.test', 'http://b.test']", ["--root-source", "only one"]),
         ("\nmemory: 1GiB", ["settings.toml", "line 2"]),
     ] {
         place.write("settings.toml", text);

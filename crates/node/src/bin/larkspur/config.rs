@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use clap::error::ErrorKind;
-use clap::{Arg, ArgAction, Command, CommandFactory, Error, FromArgMatches};
+use clap::{Arg, ArgAction, ArgMatches, Command, CommandFactory, Error, FromArgMatches};
 use toml::{Table, Value};
 
 use crate::Cli;
@@ -35,7 +35,21 @@ pub(crate) fn parse() -> Result<Cli, Error> {
         }
         None => Values::new(),
     };
-    Cli::from_arg_matches(&layer(Cli::command(), &flags, &values).try_get_matches()?)
+    let matches = layer(Cli::command(), &flags, &values).try_get_matches()?;
+    refuse_second_root_source(&matches)?;
+    Cli::from_arg_matches(&matches)
+}
+
+/// A repeated flag normally replaces the earlier one. But an operator who names two root sources
+/// expects a fallback or a cross-check, and must learn that there is neither.
+fn refuse_second_root_source(matches: &ArgMatches) -> Result<(), Error> {
+    let sources = matches.subcommand_matches("run").and_then(|run| run.get_raw("root_source"));
+    if sources.is_some_and(|sources| sources.len() > 1) {
+        let message = "--root-source is given more than once, and a node follows only one source; \
+                       to fall back from one to another, name a load balancer";
+        return Err(refusal(message.to_owned()));
+    }
+    Ok(())
 }
 
 /// The whole command, as it is without a file.

@@ -51,8 +51,10 @@ impl Display {
         let terminal = io::stderr().is_terminal() && !logging.log_json;
         let bar =
             if terminal { bar("{prefix:.bold}\n{wide_bar:.blue/dim}\n{msg}") } else { hidden() };
-        // Libraries say much of what peers do wrong, which is routine here.
-        let filter = EnvFilter::new(format!("error,discv5=off,larkspur={}", logging.log_level));
+        // Libraries say much of what peers do wrong, which is routine here. A bad certificate is
+        // logged once as the root source's failure, and not again for every call.
+        let quiet = "error,discv5=off,rustls_platform_verifier=off";
+        let filter = EnvFilter::new(format!("{quiet},larkspur={}", logging.log_level));
         let above = bar.clone();
         let log = tracing_subscriber::fmt()
             .with_env_filter(filter)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::Node;
 use larkspur::http::{Access, Server, Site};
-use larkspur::{Backend, DataDir, Monitor, Settings};
+use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings};
 use larkspur_chain::Network;
 use larkspur_net::{Contact, Enr};
 use tokio::signal::unix::{SignalKind, signal};
@@ -77,7 +77,9 @@ async fn run(args: Args) -> Result<()> {
     let (id, datadir) = (network.id, DataDir::from(args.datadir));
     let node = Arc::new(Node::start(network, datadir.clone(), args.settings.clone())?);
     let monitor = Monitor::start(node.clone(), &datadir, &args.settings)?;
-    let site = Site { node: node.clone(), monitor: monitor.clone(), network: id, datadir };
+    let root_source = args.settings.root_source.map(RpcClient::new);
+    let site =
+        Site { node: node.clone(), monitor: monitor.clone(), network: id, datadir, root_source };
     let server = Server::start(listener, args.access, site)?;
     info!("on network {id} as {}", node.status().enode);
     info!("status and JSON-RPC: http://{}/", server.addr());

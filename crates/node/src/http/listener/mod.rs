@@ -45,12 +45,33 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Listener {
     router: Router,
     max_body_bytes: u32,
-    turns: Turns,
+    turns: Arc<Turns>,
+}
+
+/// The client of a request, given to the router as an extension. Through it a WebSocket's calls
+/// and answers count against the same limits as those sent by POST.
+#[derive(Clone)]
+pub(super) struct Caller {
+    client: IpAddr,
+    tracker: Tracker,
+    turns: Arc<Turns>,
+}
+
+impl Caller {
+    /// Waits for this client's turn to be answered, which lasts until the result is dropped.
+    pub(super) async fn take_turn(&self) -> impl Sized + use<> {
+        self.turns.take(self.client).await
+    }
+
+    /// Reports the size of the message that a WebSocket is waiting to send.
+    pub(super) fn set_unsent(&self, bytes: usize) {
+        self.tracker.set(State::Upgraded, bytes);
+    }
 }
 
 impl Listener {
     pub(super) fn new(router: Router, max_body_bytes: u32) -> Self {
-        Self { router, max_body_bytes, turns: Turns::new() }
+        Self { router, max_body_bytes, turns: Arc::new(Turns::new()) }
     }
 
     /// Serves the connections of `tcp` for ever.
@@ -102,7 +123,12 @@ impl Listener {
         tracker: &Tracker,
         request: Request<Incoming>,
     ) -> Response {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        head.extensions.insert(Caller {
+            client,
+            tracker: tracker.clone(),
+            turns: self.turns.clone(),
+        });
         let body = match self.read_body(tracker, body).await {
             Ok(body) => body,
             Err(refusal) => return refusal,

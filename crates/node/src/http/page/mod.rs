@@ -1,7 +1,7 @@
 //! The status page: one document, built into the binary, that may load nothing from elsewhere.
 
 use axum::http::header;
-use axum::response::{Html, IntoResponse};
+use axum::response::{Html, IntoResponse, Response};
 
 const PAGE: &str = concat!(
     include_str!("page.html"),
@@ -15,6 +15,6 @@ const PAGE: &str = concat!(
 const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
                       style-src 'unsafe-inline'; script-src 'unsafe-inline'";
 
-pub(super) async fn page() -> impl IntoResponse {
-    ([(header::CONTENT_SECURITY_POLICY, POLICY)], Html(PAGE))
+pub(super) fn page() -> Response {
+    ([(header::CONTENT_SECURITY_POLICY, POLICY)], Html(PAGE)).into_response()
 }

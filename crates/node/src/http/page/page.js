@@ -47,6 +47,7 @@ function showHeadline(status) {
   const left = status.seconds_left === null ? "no estimate" : `${time(status.seconds_left)} left`;
   showState(status.advice ? "stuck" : status.state, [status.advice ?? [], status.warnings].flat());
   document.title = `${figure} · Larkspur`;
+  show("identity", `network ${status.network} · ${status.version.split("/").at(-1)}`);
   show("figure", figure);
   show("left", synced ? `block ${count(status.number)}` : left);
   show("reason", status.reason);

@@ -6,7 +6,10 @@ use std::fs;
 use larkspur_chain::SignedHeader;
 use serde_json::{Value, json};
 
-use super::{Error, Params, Site, reads};
+use super::error::Error;
+use super::params::Params;
+use super::source::StateSource;
+use crate::http::Site;
 
 /// Takes a signed header in RLP and its block, and returns the header's hash.
 pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Error> {
@@ -24,6 +27,6 @@ pub(super) fn clone_store(site: &Site, params: &mut Params) -> Result<Value, Err
     if fs::remove_file(wanted).is_err() {
         return Err(Error::Refused("no such clone is wanted in this node's data folder".into()));
     }
-    reads::reader(site)?.clone_to(&clone)?;
+    site.reader()?.clone_to(&clone)?;
     Ok(json!(true))
 }

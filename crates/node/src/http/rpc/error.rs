@@ -1,9 +1,9 @@
 //! Why a call has no answer. A read that fails says so: it never yields a default value.
 
 use jsonrpsee::types::ErrorObjectOwned;
-use jsonrpsee::types::error::{INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE};
+use jsonrpsee::types::error::{INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE};
 
-use crate::Reason;
+use crate::{CallError, Reason};
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum Error {
@@ -17,6 +17,31 @@ pub(super) enum Error {
     Refused(String),
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
+    #[error("transactions come from the root source, which {0}")]
+    RootSource(#[from] CallError),
+    #[error("the call was interrupted")]
+    Interrupted,
+    #[error(
+        "Larkspur holds state and executes nothing. Fork it with `anvil --fork-url THIS_URL`, and \
+         send calls and transactions to anvil"
+    )]
+    NoExecution,
+    #[error("subscriptions need a WebSocket (ws:// at this address), and a call outside a batch")]
+    NeedsWebSocket,
+}
+
+impl Error {
+    /// Its name in metrics.
+    pub(super) fn label(&self) -> &'static str {
+        match self {
+            Self::Params(_) => "bad_params",
+            Self::Syncing(_) => "syncing",
+            Self::NotHeld { .. } => "not_held",
+            Self::Refused(_) => "refused",
+            Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
+            Self::NoExecution | Self::NeedsWebSocket => "unsupported",
+        }
+    }
 }
 
 /// The codes are those of EIP-1474.
@@ -27,7 +52,8 @@ impl From<Error> for ErrorObjectOwned {
             Error::NotHeld { .. } => -32001,
             Error::Syncing(_) => -32002,
             Error::Refused(_) => -32003,
-            Error::Store(_) => INTERNAL_ERROR_CODE,
+            Error::Store(_) | Error::RootSource(_) | Error::Interrupted => INTERNAL_ERROR_CODE,
+            Error::NoExecution | Error::NeedsWebSocket => METHOD_NOT_FOUND_CODE,
         };
         Self::owned(code, error.to_string(), None::<()>)
     }

@@ -1,28 +1,38 @@
-//! Ethereum's JSON-RPC: which methods there are, and the bounds on a call.
+//! Ethereum's JSON-RPC: which methods there are, how a call is run, and the bounds on it.
 
 mod admin;
+mod blocks;
 mod error;
+mod fees;
+mod metrics;
+mod node;
 mod params;
 mod reads;
+mod source;
+pub(super) mod websocket;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use alloy_primitives::U64;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::StatusCode;
-use axum::response::IntoResponse;
-use axum::routing::{MethodRouter, post};
-use jsonrpsee::RpcModule;
-use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, stop_channel};
+use axum::response::{IntoResponse, Response};
+use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, TowerService, stop_channel};
 use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::{Methods, RpcModule};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use serde_json::{Value, json};
 use tower::ServiceExt;
+use tower::layer::util::Identity;
 
 use self::error::Error;
+pub(super) use self::metrics::RpcMetrics;
 use self::params::Params;
+use self::source::StateSource;
 use super::Site;
+use crate::VERSION;
 
 /// Room for the largest block in hex, and a mebibyte for its header and the call around them.
 pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20);
@@ -33,95 +43,136 @@ const MAX_RESPONSE_BYTES: u32 = 16 << 20;
 /// What go-ethereum allows, and so the most that clients send.
 const MAX_BATCH_CALLS: u32 = 1_000;
 
-type Method = fn(&Site, &mut Params) -> Result<Value, Error>;
+/// Whether a method may wait, for the disk or the root source. If so it runs on the blocking pool.
+#[derive(Clone, Copy)]
+enum Waits {
+    No,
+    Yes,
+}
 
-/// Methods that answer from memory.
-const QUICK: [(&str, Method); 5] = [
-    ("eth_blockNumber", reads::block_number),
-    ("eth_chainId", |site, _| Ok(json!(U64::from(site.network)))),
-    ("eth_syncing", syncing),
-    ("net_version", |site, _| Ok(json!(site.network.to_string()))),
-    ("web3_clientVersion", |_, _| Ok(json!(concat!("larkspur/v", env!("CARGO_PKG_VERSION"))))),
+/// A method's name, and how it is answered from a `Context`.
+type Method<Context> = (&'static str, Waits, fn(&Context, &mut Params) -> Result<Value, Error>);
+
+/// The methods that need only a state.
+const STATE_METHODS: [Method<dyn StateSource>; 24] = [
+    ("eth_getAccountInfo", Waits::Yes, reads::account_info),
+    ("eth_getBalance", Waits::Yes, reads::balance),
+    ("eth_getCode", Waits::Yes, reads::code),
+    ("eth_getProof", Waits::Yes, reads::proof),
+    ("eth_getStorageAt", Waits::Yes, reads::storage),
+    ("eth_getTransactionCount", Waits::Yes, reads::nonce),
+    ("eth_getBlockByHash", Waits::Yes, blocks::block),
+    ("eth_getBlockByNumber", Waits::Yes, blocks::block),
+    ("eth_blockNumber", Waits::No, blocks::number),
+    ("eth_gasPrice", Waits::No, fees::gas_price),
+    ("eth_feeHistory", Waits::Yes, fees::history),
+    ("eth_maxPriorityFeePerGas", Waits::No, |_, _| Ok(json!(U64::ZERO))),
+    // A fork passes these on until it has mined a transaction, and fails on an error. Null is what
+    // go-ethereum answers for a transaction that is not in its index, and we index none.
+    ("eth_getTransactionByHash", Waits::No, |_, _| Ok(Value::Null)),
+    ("eth_getTransactionReceipt", Waits::No, |_, _| Ok(Value::Null)),
+    ("eth_accounts", Waits::No, |_, _| Ok(json!([]))),
+    ("eth_chainId", Waits::No, |source, _| Ok(json!(U64::from(source.network())))),
+    ("net_version", Waits::No, |source, _| Ok(json!(source.network().to_string()))),
+    ("web3_clientVersion", Waits::No, |_, _| Ok(json!(VERSION))),
+    ("eth_call", Waits::No, |_, _| Err(Error::NoExecution)),
+    ("eth_estimateGas", Waits::No, |_, _| Err(Error::NoExecution)),
+    ("eth_sendRawTransaction", Waits::No, |_, _| Err(Error::NoExecution)),
+    ("eth_sendTransaction", Waits::No, |_, _| Err(Error::NoExecution)),
+    // A WebSocket answers these two itself, so they get here only over HTTP or in a batch.
+    ("eth_subscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
+    ("eth_unsubscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
 ];
 
-/// Methods that may wait for the disk.
-const BLOCKING: [(&str, Method); 9] = [
-    ("eth_getBalance", reads::balance),
-    ("eth_getBlockByHash", reads::header),
-    ("eth_getBlockByNumber", reads::header),
-    ("eth_getCode", reads::code),
-    ("eth_getProof", reads::proof),
-    ("eth_getStorageAt", reads::storage),
-    ("eth_getTransactionCount", reads::nonce),
-    ("larkspur_clone", admin::clone_store),
-    ("larkspur_submitBlock", admin::submit_block),
+/// The methods that need a running node.
+const NODE_METHODS: [Method<Site>; 7] = [
+    ("eth_syncing", Waits::No, node::syncing),
+    ("net_listening", Waits::No, |_, _| Ok(json!(true))),
+    ("net_peerCount", Waits::No, node::peer_count),
+    ("admin_nodeInfo", Waits::No, node::info),
+    ("admin_peers", Waits::No, node::peers),
+    ("larkspur_clone", Waits::Yes, admin::clone_store),
+    ("larkspur_submitBlock", Waits::Yes, admin::submit_block),
 ];
 
-/// Answers `POST /`.
-pub(super) fn route(site: Arc<Site>) -> MethodRouter<Arc<Site>> {
-    let config = ServerConfig::builder()
-        .http_only()
-        .max_request_body_size(MAX_REQUEST_BYTES)
-        .max_response_body_size(MAX_RESPONSE_BYTES)
-        .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_CALLS))
-        // The listener bounds connections and requests, and shares them fairly.
-        .max_connections(u32::MAX)
-        .build();
-    // The service ends with the runtime that it runs on, so nothing signals it to stop.
-    let (stop, _) = stop_channel();
-    let service =
-        Server::builder().set_config(config).to_service_builder().build(methods(site), stop);
-    post(move |request: Request| async move {
-        match service.oneshot(request).await {
+/// Answers JSON-RPC requests. Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Rpc {
+    service: TowerService<Identity, Identity>,
+    source: Arc<dyn StateSource>,
+    metrics: RpcMetrics,
+}
+
+impl Rpc {
+    /// All the methods of a node.
+    pub(super) fn of_node(site: Arc<Site>) -> Self {
+        let metrics = RpcMetrics::new();
+        let methods = bind(NODE_METHODS, &site, &metrics);
+        Self::new(site, methods, metrics)
+    }
+
+    /// The methods that read `source`, beside `methods`.
+    fn new(source: Arc<dyn StateSource>, mut methods: Methods, metrics: RpcMetrics) -> Self {
+        methods.merge(bind(STATE_METHODS, &source, &metrics)).expect("the names are distinct");
+        let config = ServerConfig::builder()
+            .http_only()
+            .max_request_body_size(MAX_REQUEST_BYTES)
+            .max_response_body_size(MAX_RESPONSE_BYTES)
+            .set_batch_request_config(BatchRequestConfig::Limit(MAX_BATCH_CALLS))
+            // The listener bounds connections and requests, and shares them fairly.
+            .max_connections(u32::MAX)
+            .build();
+        // The service ends with the runtime that it runs on, so nothing signals it to stop.
+        let (stop, _) = stop_channel();
+        let service =
+            Server::builder().set_config(config).to_service_builder().build(methods, stop);
+        Self { service, source, metrics }
+    }
+
+    pub(super) fn metrics(&self) -> &RpcMetrics {
+        &self.metrics
+    }
+
+    /// Answers a POST that holds one call or a batch.
+    pub(super) async fn answer(self, request: Request) -> Response {
+        match self.service.oneshot(request).await {
             Ok(response) => response.map(Body::new),
             Err(error) => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
         }
-    })
+    }
 }
 
-fn methods(site: Arc<Site>) -> RpcModule<Site> {
-    const DISTINCT: &str = "the methods' names are distinct";
-    let mut module = RpcModule::from_arc(site);
-    for (name, method) in QUICK {
-        let run =
-            move |params: jsonrpsee::types::Params, site: &Site, _: &_| call(method, site, &params);
-        module.register_method(name, run).expect(DISTINCT);
+/// Makes each method of `table` callable with `context`, and has its calls measured.
+fn bind<Context: StateSource + ?Sized>(
+    table: impl IntoIterator<Item = Method<Context>>,
+    context: &Arc<Context>,
+    metrics: &RpcMetrics,
+) -> Methods {
+    let mut module = RpcModule::new(());
+    for (name, waits, method) in table {
+        let (context, metrics) = (context.clone(), metrics.clone());
+        let handler = move |params: jsonrpsee::types::Params<'static>, _, _| {
+            let (context, metrics) = (context.clone(), metrics.clone());
+            let run = move || {
+                let answer = method(&context, &mut Params::new(params.as_str())?);
+                if let Err(Error::Store(error)) = &answer {
+                    context.read_failed(error);
+                }
+                answer
+            };
+            async move {
+                let started = Instant::now();
+                let answer = match waits {
+                    Waits::No => run(),
+                    Waits::Yes => {
+                        tokio::task::spawn_blocking(run).await.unwrap_or(Err(Error::Interrupted))
+                    }
+                };
+                metrics.record(name, answer.as_ref().err(), started.elapsed());
+                answer.map_err(ErrorObjectOwned::from)
+            }
+        };
+        module.register_async_method(name, handler).expect("the names are distinct");
     }
-    for (name, method) in BLOCKING {
-        module
-            .register_blocking_method(name, move |params, site, _| call(method, &site, &params))
-            .expect(DISTINCT);
-    }
-    module
-}
-
-fn call(
-    method: Method,
-    site: &Site,
-    params: &jsonrpsee::types::Params,
-) -> Result<Value, ErrorObjectOwned> {
-    let answer = method(site, &mut Params::new(params.as_str())?);
-    if let Err(Error::Store(error)) = &answer {
-        site.node.read_failed(error);
-    }
-    Ok(answer?)
-}
-
-/// `false`, or go-ethereum's fields as far as they have a meaning here, and then our own.
-fn syncing(site: &Site, _: &mut Params) -> Result<Value, Error> {
-    if site.node.readable().is_ok() {
-        return Ok(json!(false));
-    }
-    let report = site.monitor.report();
-    let quantity = |number: Option<u64>| U64::from(number.unwrap_or(0));
-    Ok(json!({
-        "startingBlock": quantity(report.status.oldest),
-        "currentBlock": quantity(report.status.number),
-        "highestBlock": quantity(report.status.head),
-        "healedTrienodeBytes": U64::from(report.status.progress.heal_bytes),
-        "healingTrienodes": U64::from(report.status.progress.heal_pending),
-        "reason": report.reason,
-        "progress": report.progress,
-        "secondsLeft": report.seconds_left,
-    }))
+    module.into()
 }

@@ -3,17 +3,18 @@
 use std::fmt;
 
 use alloy_primitives::{Address, B256, Bytes, U256, hex};
+use larkspur_chain::TrustedHeader;
 use serde::de::{self, DeserializeOwned, Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use serde_json::{Value, from_str};
 
-use super::Error;
+use super::error::Error;
 
 /// What go-ethereum allows in one `eth_getProof`.
 const MAX_SLOTS: usize = 1_024;
 
-/// No method takes more.
-const MAX_PARAMS: usize = 3;
+/// No method takes more. `eth_call` has four, and must get as far as its own error.
+const MAX_PARAMS: usize = 4;
 
 /// No way to name a block is half as long.
 const MAX_BLOCK_BYTES: usize = 512;
@@ -69,6 +70,23 @@ impl<'a> Params<'a> {
 
     pub(super) fn plain<T: DeserializeOwned>(&mut self, rule: &str) -> Result<T, Error> {
         self.take(rule, |json| from_str(json).ok())
+    }
+
+    /// The length of a list of at most `most` items; zero, if it is left out.
+    pub(super) fn count(&mut self, name: &str, most: usize) -> Result<usize, Error> {
+        if self.0.len() == 0 {
+            return Ok(0);
+        }
+        let rule = format!("{name} must be a list of at most {most}");
+        self.take(&rule, |json| Some(list(json, most)?.len()))
+    }
+
+    /// A boolean; false, if it is left out.
+    pub(super) fn flag(&mut self, name: &str) -> Result<bool, Error> {
+        if self.0.len() == 0 {
+            return Ok(false);
+        }
+        self.plain(&format!("{name} must be true or false"))
     }
 
     /// A block; the newest, if it is left out.
@@ -136,6 +154,19 @@ fn block(value: &Value) -> Option<BlockId> {
         "earliest" => Some(BlockId::Number(0)),
         _ if text.len() == 66 => digits(text)?.parse().ok().map(BlockId::Hash),
         _ => u64::from_str_radix(digits(text)?, 16).ok().map(BlockId::Number),
+    }
+}
+
+impl BlockId {
+    /// Whether this names `header`, when headers are tried from the newest down.
+    pub(super) fn names(self, header: &TrustedHeader) -> bool {
+        match self {
+            Self::Latest => true,
+            // A root source can reorganise, and does not say what is final. A signature is final.
+            Self::Final => header.is_signed(),
+            Self::Number(number) => header.number == number,
+            Self::Hash(hash) => header.hash() == hash,
+        }
     }
 }
 

@@ -1,0 +1,109 @@
+//! Blocks, as Ethereum's clients expect to see them.
+//!
+//! A block from a root source is returned as the source gave it. A block of Larkspur's own has no
+//! transactions, so it is shown as an empty Ethereum block with our number, hash, parent, time and
+//! state root. Clients refuse a block that lacks any of the other fields.
+
+use alloy_primitives::{Address, B64, B256, Bloom, U64, b256};
+use larkspur_chain::TrustedHeader;
+use larkspur_store::Error::Damaged;
+use larkspur_trie::EMPTY_ROOT;
+use serde_json::{Map, Value, json};
+
+use super::error::Error;
+use super::params::{BlockId, Params};
+use super::source::StateSource;
+
+/// Nothing is executed here, but a fork takes this as the limit for its own calls. It is mainnet's.
+const GAS_LIMIT: u64 = 60_000_000;
+
+/// The keccak256 of an empty RLP list.
+const NO_UNCLES: B256 = b256!("1dcc4de8dec75d7aab85b567b6ccd41ad312451b948a7413f0a142fd40d49347");
+
+/// The SHA-256 of no bytes, which EIP-7685 gives a block without requests.
+const NO_REQUESTS: B256 = b256!("e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855");
+
+/// The fields that a block has and its header, as `newHeads` sends it, has not.
+const BODY_FIELDS: [&str; 4] = ["size", "transactions", "uncles", "withdrawals"];
+
+pub(super) fn number(source: &dyn StateSource, _: &mut Params) -> Result<Value, Error> {
+    Ok(json!(U64::from(source.open(BlockId::Latest)?.0.number)))
+}
+
+/// A block, or `null` for a number that has not come yet.
+pub(super) fn block(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+    let (id, full_transactions) = (params.block()?, params.flag("the second parameter")?);
+    let header = match (source.open(id), id) {
+        (Err(Error::NotHeld { newest, .. }), BlockId::Number(number)) if number > newest => {
+            return Ok(Value::Null);
+        }
+        (opened, _) => opened?.0,
+    };
+    let mut block = block_json(&header)?;
+    if let Some(Value::Array(hashes)) = block.get_mut("transactions")
+        && full_transactions
+        && !hashes.is_empty()
+    {
+        *hashes = transactions(source, &header)?;
+    }
+    Ok(block.into())
+}
+
+/// The header alone, as a subscription to `newHeads` gets it.
+pub(super) fn header_json(header: &TrustedHeader) -> Result<Value, Error> {
+    let mut block = block_json(header)?;
+    block.retain(|name, _| !BODY_FIELDS.contains(&name.as_str()));
+    Ok(block.into())
+}
+
+/// Only the hashes of a block's transactions are stored, so the root source is asked for the rest.
+/// Without one the list is empty: Hardhat asks for it before it forks, and gives up on an error.
+fn transactions(source: &dyn StateSource, header: &TrustedHeader) -> Result<Vec<Value>, Error> {
+    #[derive(serde::Deserialize)]
+    struct Body {
+        transactions: Vec<Value>,
+    }
+    let Some(root_source) = source.root_source() else { return Ok(Vec::new()) };
+    let body: Body = root_source.call("eth_getBlockByHash", json!([header.hash(), true]))?;
+    Ok(body.transactions)
+}
+
+fn block_json(header: &TrustedHeader) -> Result<Map<String, Value>, Error> {
+    let block = match header.source_json() {
+        Some(json) => serde_json::from_slice(json),
+        None => serde_json::from_value(empty_block(header)),
+    };
+    Ok(block.map_err(|why| Damaged(format!("the JSON of block {}: {why}", header.number)))?)
+}
+
+fn empty_block(header: &TrustedHeader) -> Value {
+    json!({
+        "number": U64::from(header.number),
+        "hash": header.hash(),
+        "parentHash": header.parent,
+        "timestamp": U64::from(header.timestamp_ms / 1_000),
+        "stateRoot": header.root,
+        "size": U64::from(alloy_rlp::Encodable::length(header.signed())),
+        "gasLimit": U64::from(GAS_LIMIT),
+
+        "baseFeePerGas": U64::ZERO,
+        "blobGasUsed": U64::ZERO,
+        "difficulty": U64::ZERO,
+        "excessBlobGas": U64::ZERO,
+        "extraData": "0x",
+        "gasUsed": U64::ZERO,
+        "logsBloom": Bloom::ZERO,
+        "miner": Address::ZERO,
+        "mixHash": B256::ZERO,
+        "nonce": B64::ZERO,
+        "parentBeaconBlockRoot": B256::ZERO,
+        "receiptsRoot": EMPTY_ROOT,
+        "requestsHash": NO_REQUESTS,
+        "sha3Uncles": NO_UNCLES,
+        "transactions": [],
+        "transactionsRoot": EMPTY_ROOT,
+        "uncles": [],
+        "withdrawals": [],
+        "withdrawalsRoot": EMPTY_ROOT,
+    })
+}

@@ -1,0 +1,63 @@
+//! The fees that wallets, and forks on their behalf, ask for before they send a transaction.
+//!
+//! Base fees are those of the headers, and so zero on a network of Larkspur's own. A node sees no
+//! transactions, so every tip is zero, and the next base fee is taken to be the newest.
+
+use std::iter;
+
+use alloy_primitives::{U64, U256};
+use larkspur_chain::TrustedHeader;
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::blocks::header_json;
+use super::error::Error;
+use super::params::{BlockId, Params};
+use super::source::StateSource;
+
+/// What go-ethereum allows in one `eth_feeHistory`.
+const MAX_BLOCKS: usize = 1_024;
+const MAX_PERCENTILES: usize = 100;
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Fees {
+    number: U64,
+    base_fee_per_gas: U256,
+    gas_used: U64,
+    gas_limit: U64,
+}
+
+impl Fees {
+    /// A field that the root source left out, as for a chain without EIP-1559, counts as zero.
+    fn of(header: &TrustedHeader) -> Result<Self, Error> {
+        Ok(Self::deserialize(header_json(header)?).unwrap_or_default())
+    }
+
+    fn gas_used_ratio(&self) -> f64 {
+        f64::from(self.gas_used) / f64::from(self.gas_limit).max(1.0)
+    }
+}
+
+pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Value, Error> {
+    Ok(json!(Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee_per_gas))
+}
+
+/// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
+pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+    let count: U64 = params.plain("the count of blocks must be a number")?;
+    let newest = source.open(params.block()?)?.0;
+    let percentiles = params.count("the percentiles", MAX_PERCENTILES)?;
+
+    let headers = iter::successors(Some(newest), |child| source.parent_of(child));
+    let headers = headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS));
+    let mut blocks = headers.map(|header| Fees::of(&header)).collect::<Result<Vec<_>, _>>()?;
+    blocks.reverse();
+    let base_fees = blocks.iter().chain(blocks.last()).map(|block| block.base_fee_per_gas);
+    Ok(json!({
+        "oldestBlock": blocks.first().map_or(U64::ZERO, |block| block.number),
+        "baseFeePerGas": base_fees.collect::<Vec<_>>(),
+        "gasUsedRatio": blocks.iter().map(Fees::gas_used_ratio).collect::<Vec<_>>(),
+        "reward": vec![vec![U64::ZERO; percentiles]; blocks.len()],
+    }))
+}

@@ -1,0 +1,71 @@
+//! What monitoring tools ask about a node, under go-ethereum's names for the fields.
+
+use alloy_primitives::U64;
+use larkspur_net::Contact;
+use serde_json::{Map, Value, json};
+
+use super::error::Error;
+use super::params::Params;
+use crate::Peer;
+use crate::http::Site;
+
+/// `false`, or go-ethereum's fields as far as they have a meaning here, and then our own.
+pub(super) fn syncing(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    if site.node.readable().is_ok() {
+        return Ok(json!(false));
+    }
+    let report = site.monitor.report();
+    let quantity = |number: Option<u64>| U64::from(number.unwrap_or(0));
+    Ok(json!({
+        "startingBlock": quantity(report.status.oldest),
+        "currentBlock": quantity(report.status.number),
+        "highestBlock": quantity(report.status.head),
+        "healedTrienodeBytes": U64::from(report.status.progress.heal_bytes),
+        "healingTrienodes": U64::from(report.status.progress.heal_pending),
+        "reason": report.reason,
+        "progress": report.progress,
+        "secondsLeft": report.seconds_left,
+    }))
+}
+
+pub(super) fn peer_count(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    Ok(json!(U64::from(site.node.status().peers.len())))
+}
+
+pub(super) fn info(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    let status = site.node.status();
+    let contact = status.enode.parse::<Contact>().ok();
+    let port = contact.map(|contact| contact.addr.port());
+    Ok(json!({
+        "id": contact.map(|contact| format!("{:x}", contact.id())),
+        "name": status.version,
+        "enode": status.enode,
+        "enr": status.enr,
+        "ip": contact.map(|contact| contact.addr.ip()),
+        "ports": { "discovery": port, "listener": port },
+        "listenAddr": status.listen,
+        "protocols": {
+            "lark": { "network": status.network, "number": status.number, "root": status.root },
+            "snap": {},
+        },
+    }))
+}
+
+pub(super) fn peers(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    Ok(site.node.status().peers.iter().map(peer_json).collect())
+}
+
+fn peer_json(peer: &Peer) -> Value {
+    let version = |protocol: &String| {
+        let (name, version) = protocol.split_once('/')?;
+        Some((name.to_owned(), json!({ "version": version.parse::<u64>().ok()? })))
+    };
+    json!({
+        "id": format!("{:x}", peer.id),
+        "name": peer.client,
+        "enode": peer.enode,
+        "caps": peer.protocols,
+        "network": { "remoteAddress": peer.addr, "inbound": peer.inbound },
+        "protocols": peer.protocols.iter().filter_map(version).collect::<Map<_, _>>(),
+    })
+}

@@ -1,0 +1,68 @@
+//! Where reads take their state from.
+
+use larkspur_chain::TrustedHeader;
+use larkspur_store::{Reader, View};
+
+use super::error::Error;
+use super::params::BlockId;
+use crate::http::Site;
+use crate::{Reason, RpcClient};
+
+/// A state that can be read at some blocks.
+pub(super) trait StateSource: Send + Sync + 'static {
+    /// The id of its network.
+    fn network(&self) -> u64;
+
+    /// The header and state of `block`. This is the only way to the state, and it fails unless
+    /// that block may be read at this moment.
+    fn open(&self, block: BlockId) -> Result<(TrustedHeader, View), Error>;
+
+    /// The header before `child`, if that block may be read.
+    fn parent_of(&self, child: &TrustedHeader) -> Option<TrustedHeader> {
+        let (parent, _) = self.open(BlockId::Hash(child.parent)).ok()?;
+        Some(parent).filter(|parent| parent.number < child.number)
+    }
+
+    /// Its store, in which code is looked up by hash.
+    fn reader(&self) -> Result<Reader, Error>;
+
+    /// The root source, if there is one to ask for a block's transactions.
+    fn root_source(&self) -> Option<&RpcClient>;
+
+    /// Reports that the store failed a read.
+    fn read_failed(&self, error: &larkspur_store::Error);
+}
+
+/// A node can be read while it is synced, at every root that it holds.
+impl StateSource for Site {
+    fn network(&self) -> u64 {
+        self.network
+    }
+
+    fn open(&self, block: BlockId) -> Result<(TrustedHeader, View), Error> {
+        let (latest, view) = self.node.readable().map_err(Error::Syncing)?;
+        if block.names(&latest) {
+            return Ok((latest, view));
+        }
+        let reader = self.reader()?;
+        let held = reader.held();
+        let (oldest, newest) =
+            reader.held_numbers().unwrap_or(latest.number..=latest.number).into_inner();
+        held.iter()
+            .rfind(|header| block.names(header))
+            .and_then(|header| Some((header.clone(), reader.at(&header.root)?)))
+            .ok_or_else(|| Error::NotHeld { block: block.to_string(), oldest, newest })
+    }
+
+    fn reader(&self) -> Result<Reader, Error> {
+        self.node.reader().ok_or(Error::Syncing(Reason::Starting))
+    }
+
+    fn root_source(&self) -> Option<&RpcClient> {
+        self.root_source.as_ref()
+    }
+
+    fn read_failed(&self, error: &larkspur_store::Error) {
+        self.node.read_failed(error);
+    }
+}

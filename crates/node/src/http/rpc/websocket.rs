@@ -1,0 +1,180 @@
+//! JSON-RPC over WebSocket, and the `newHeads` subscription.
+//!
+//! A connection is read only after its last answer has been sent, so a client that sends calls and
+//! does not read holds one answer of ours and no more. jsonrpsee's own WebSocket server starts a
+//! task for every message without such a bound, which is why it is not used.
+
+use std::time::{Duration, Instant};
+
+use alloy_primitives::U64;
+use axum::body::{Body, Bytes};
+use axum::extract::Request;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::http::header;
+use axum::response::Response;
+use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::types::error::reject_too_many_subscriptions;
+use larkspur_chain::TrustedHeader;
+use serde_json::{Value, json};
+use tokio::time;
+
+use super::Rpc;
+use super::blocks::header_json;
+use super::error::Error;
+use super::params::{BlockId, Params};
+use super::source::StateSource;
+use crate::http::listener::Caller;
+
+/// Room for a batch of a thousand reads. The listener cannot see a message while it arrives, so
+/// this keeps all connections' messages within what it allows for requests. Blocks go by POST.
+const MAX_MESSAGE_BYTES: usize = 256 << 10;
+
+/// Libraries open one subscription for each listener, and programs have a few of those.
+const MAX_SUBSCRIPTIONS: usize = 16;
+
+/// How often a connection with subscriptions looks for a new head: little beside a root interval.
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A client that takes nothing for this long is dropped.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A ping this often keeps proxies from closing the connection, and lets TCP find a dead client.
+const PING_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Completes the handshake, and serves the connection on a task of its own.
+pub(in crate::http) fn accept(upgrade: WebSocketUpgrade, rpc: Rpc, caller: Caller) -> Response {
+    let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
+    upgrade.on_upgrade(async move |socket| {
+        let (subscriptions, last_id, last_head) = (Vec::new(), 0, None);
+        Connection { socket, caller, rpc, subscriptions, last_id, last_head }.run().await;
+    })
+}
+
+struct Connection {
+    socket: WebSocket,
+    caller: Caller,
+    rpc: Rpc,
+    subscriptions: Vec<U64>,
+    last_id: u64,
+    /// The newest head that the subscriptions know of.
+    last_head: Option<TrustedHeader>,
+}
+
+impl Connection {
+    /// Serves the client until it leaves or fails.
+    async fn run(mut self) -> Option<()> {
+        let mut polls = time::interval(HEAD_POLL_INTERVAL);
+        polls.set_missed_tick_behavior(time::MissedTickBehavior::Delay);
+        let mut pings = time::interval_at(time::Instant::now() + PING_INTERVAL, PING_INTERVAL);
+        loop {
+            tokio::select! {
+                message = self.socket.recv() => match message?.ok()? {
+                    Message::Text(text) => self.answer(text.into()).await?,
+                    Message::Binary(bytes) => self.answer(bytes).await?,
+                    Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
+                },
+                _ = polls.tick(), if !self.subscriptions.is_empty() => self.send_heads().await?,
+                _ = pings.tick() => self.send(Message::Ping(Bytes::new())).await?,
+            }
+        }
+    }
+
+    async fn send(&mut self, message: Message) -> Option<()> {
+        self.caller.set_unsent(message.to_text().map_or(0, str::len));
+        time::timeout(SEND_TIMEOUT, self.socket.send(message)).await.ok()?.ok()?;
+        self.caller.set_unsent(0);
+        Some(())
+    }
+
+    /// Every message but a subscription's is answered as the same POST would be.
+    async fn answer(&mut self, message: Bytes) -> Option<()> {
+        if let Some(reply) = self.manage_subscriptions(&message) {
+            return self.send(Message::text(reply.to_string())).await;
+        }
+        let post = Request::post("/").header(header::CONTENT_TYPE, "application/json");
+        let turn = self.caller.take_turn().await;
+        let response = self.rpc.clone().answer(post.body(Body::from(message)).ok()?).await;
+        drop(turn);
+        match axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()? {
+            // A call without an id gets no answer.
+            reply if reply.is_empty() || reply == "null" => Some(()),
+            reply => self.send(Message::Text(reply.try_into().ok()?)).await,
+        }
+    }
+
+    /// The reply to `message`, if that is a call to `eth_subscribe` or `eth_unsubscribe`.
+    fn manage_subscriptions(&mut self, message: &[u8]) -> Option<Value> {
+        let call: jsonrpsee::types::Request = serde_json::from_slice(message).ok()?;
+        let (started, params) = (Instant::now(), call.params());
+        let params = Params::new(params.as_str());
+        let (method, answer) = match call.method_name() {
+            "eth_subscribe" if self.subscriptions.len() >= MAX_SUBSCRIPTIONS => {
+                let error = reject_too_many_subscriptions(MAX_SUBSCRIPTIONS as u32);
+                return Some(json!({ "jsonrpc": "2.0", "id": call.id, "error": error }));
+            }
+            "eth_subscribe" => ("eth_subscribe", params.and_then(|params| self.subscribe(params))),
+            "eth_unsubscribe" => {
+                ("eth_unsubscribe", params.and_then(|params| self.unsubscribe(params)))
+            }
+            _ => return None,
+        };
+        self.rpc.metrics.record(method, answer.as_ref().err(), started.elapsed());
+        Some(match answer.map_err(ErrorObjectOwned::from) {
+            Ok(result) => json!({ "jsonrpc": "2.0", "id": call.id, "result": result }),
+            Err(error) => json!({ "jsonrpc": "2.0", "id": call.id, "error": error }),
+        })
+    }
+
+    fn subscribe(&mut self, mut params: Params) -> Result<Value, Error> {
+        const RULE: &str = "the only subscription is \"newHeads\"";
+        if params.plain::<String>(RULE)? != "newHeads" {
+            return Err(Error::Params(RULE.into()));
+        }
+        if self.subscriptions.is_empty() {
+            self.last_head = latest(&*self.rpc.source);
+        }
+        self.last_id += 1;
+        self.subscriptions.push(U64::from(self.last_id));
+        Ok(json!(self.subscriptions.last()))
+    }
+
+    fn unsubscribe(&mut self, mut params: Params) -> Result<Value, Error> {
+        let id: U64 = params.plain("the subscription's id must be as eth_subscribe gave it")?;
+        let existed = self.subscriptions.contains(&id);
+        self.subscriptions.retain(|other| *other != id);
+        Ok(json!(existed))
+    }
+
+    async fn send_heads(&mut self) -> Option<()> {
+        for head in heads_since(&*self.rpc.source, self.last_head.as_ref()) {
+            let result = header_json(&head).ok()?;
+            for subscription in self.subscriptions.clone() {
+                let params = json!({ "subscription": subscription, "result": result });
+                let news =
+                    json!({ "jsonrpc": "2.0", "method": "eth_subscription", "params": params });
+                self.send(Message::text(news.to_string())).await?;
+            }
+            self.last_head = Some(head);
+        }
+        Some(())
+    }
+}
+
+/// The heads that have become readable since `last`, oldest first. Blocks that a heal skipped are
+/// left out, and after a reorganisation the new head is given whatever its number.
+fn heads_since(source: &dyn StateSource, last: Option<&TrustedHeader>) -> Vec<TrustedHeader> {
+    let latest =
+        latest(source).filter(|latest| last.is_none_or(|last| last.hash() != latest.hash()));
+    let new_parent = |child: &TrustedHeader| {
+        source
+            .parent_of(child)
+            .filter(|parent| last.is_some_and(|last| parent.number > last.number))
+    };
+    let mut heads: Vec<_> = std::iter::successors(latest, new_parent).collect();
+    heads.reverse();
+    heads
+}
+
+fn latest(source: &dyn StateSource) -> Option<TrustedHeader> {
+    Some(source.open(BlockId::Latest).ok()?.0)
+}
