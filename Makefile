@@ -5,7 +5,7 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
-.PHONY: build demo test test-ops interop outside bench-geth lint doc reference fuzz setup setup-go
+.PHONY: build demo test test-ops package test-package interop outside bench-geth lint doc reference fuzz setup setup-go
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -26,6 +26,16 @@ test: build
 test-ops: build
 	@scripts/need chromium curl jq prometheus
 	ops/test
+
+## package: a Debian package, in dist/
+package: build
+	@scripts/need build-essential debhelper
+	packaging/build
+
+## test-package: that package, installed and put through a join; needs root
+test-package: package
+	@scripts/need curl iproute2 jq lintian man-db strace systemd
+	packaging/test
 
 ## interop: tests against go-ethereum, Foundry, Hardhat, viem, ethers and EthereumJS
 interop: build setup-go

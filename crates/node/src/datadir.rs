@@ -51,6 +51,11 @@ impl DataDir {
         self.0.join("peers.txt")
     }
 
+    /// Where a running node notes the address of its HTTP interface.
+    pub fn http_address(&self) -> PathBuf {
+        self.0.join("http.txt")
+    }
+
     /// Where a running node clones its store for this ticket, and the file that asks it to.
     pub fn clone_paths(&self, ticket: u32) -> (PathBuf, PathBuf) {
         (self.0.join(format!("clone-{ticket}")), self.0.join(format!("clone-{ticket}.wanted")))

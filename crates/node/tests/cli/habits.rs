@@ -51,6 +51,22 @@ fn a_node_that_is_alone_says_so_and_keeps_its_identity_over_a_stop() {
 }
 
 #[test]
+fn status_finds_the_node_of_a_data_folder_and_never_another_at_its_old_address() {
+    let place = Place::new();
+    place.refuses("status --datadir data", 1, &["no node is running in data"]);
+    let node = place.start(RUN);
+    let status = place.output("status --datadir data");
+    assert!(status.contains(&node.wait_for("no_peers")["enode"].as_str().unwrap()[..136]));
+    assert!(status.contains("enr:"), "{status}");
+
+    let http = node.http;
+    drop(node);
+    let _other = place.start(&format!("{RUN} --datadir other --http {http}"));
+    assert!(place.path("data/http.txt").exists());
+    place.refuses("status --datadir data", 1, &["no node is running in data"]);
+}
+
+#[test]
 fn a_block_handed_to_a_node_is_applied_and_a_forged_one_is_refused() {
     let (place, header, block) = seeded();
     let node = place.start(RUN);
@@ -70,7 +86,7 @@ fn a_backup_of_a_running_node_verifies_and_starts_another() {
     node.submit(&header, &block);
     let status = node.wait_for("following");
     let (root, enode) = (&status["root"], status["enode"].as_str().unwrap());
-    let source = format!("--datadir data --http {}", node.http);
+    let source = "--datadir data";
     fs::create_dir(place.path("data/clone-2000000000")).unwrap();
 
     assert!(place.output(&format!("db stats {source}")).contains(root.as_str().unwrap()));

@@ -73,6 +73,12 @@ enum Command {
     /// Print the command reference in Markdown
     #[command(hide = true)]
     Reference,
+    /// Write the manual pages, one for each command
+    #[command(hide = true)]
+    Manual {
+        /// The folder to write them to
+        dir: PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
@@ -97,6 +103,7 @@ fn main() -> ExitCode {
             print(script)
         }
         Command::Reference => print(reference::markdown()),
+        Command::Manual { dir } => reference::write_manual(&dir),
     };
     outcome.map_or_else(
         |error| {

@@ -1,5 +1,8 @@
-//! The command reference, made from the same definitions that parse the command line.
+//! The command reference and the manual pages, made from the same definitions that parse the command line.
 
+use std::path::Path;
+
+use anyhow::{Context, Result};
 use clap::Command;
 
 const OPENING: &str = "\
@@ -13,10 +16,24 @@ Every flag of `run` can also be an environment variable, or a key in the file th
 1 for any other failure.
 ";
 
+const MANUAL_CLOSING: &str = "\
+Every flag of `run` can also be an environment variable, or a key in the file that `--config` names: \
+`--max-peers 25` is `LARKSPUR_MAX_PEERS=25` is `max-peers = 25`. The service reads \
+/etc/larkspur/larkspur.toml, and keeps its data in /var/lib/larkspur. The guides are in \
+/usr/share/doc/larkspur/docs.
+
+The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure.";
+
 pub(crate) fn markdown() -> String {
     let mut command = crate::config::command().term_width(100).disable_help_subcommand(true);
     command.build();
     OPENING.to_owned() + &sections(&mut command)
+}
+
+pub(crate) fn write_manual(dir: &Path) -> Result<()> {
+    let command = crate::config::command().after_long_help(MANUAL_CLOSING);
+    clap_mangen::generate_to(command, dir)
+        .with_context(|| format!("cannot write to {}", dir.display()))
 }
 
 fn sections(command: &mut Command) -> String {

@@ -1,7 +1,7 @@
 //! `larkspur run`: starts a node and its HTTP interface, shows progress, and stops on a signal.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,14 +9,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::Node;
 use larkspur::http::{Access, Server, Site};
-use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings};
+use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
 use larkspur_chain::Network;
 use larkspur_net::{Contact, Enr};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::{task, time};
 use tracing::{info, warn};
 
-use crate::client::Http;
+use crate::client::{AddressFile, DEFAULT_HTTP};
 use crate::display::{Display, Logging};
 
 /// Service managers are promised a stop within 5 s. The store survives being cut off at any
@@ -40,10 +40,12 @@ pub(crate) struct Args {
     #[arg(long, value_name = "DIR")]
     datadir: PathBuf,
 
-    #[command(flatten, next_help_heading = "HTTP")]
-    http: Http,
+    /// The node's HTTP address: JSON-RPC, the status page and metrics
+    #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_HTTP, help_heading = "HTTP")]
+    #[arg(value_parser = units::parse_address)]
+    http: SocketAddr,
 
-    #[command(flatten)]
+    #[command(flatten, next_help_heading = "HTTP")]
     access: Access,
 
     #[command(flatten, next_help_heading = "Logging")]
@@ -70,18 +72,22 @@ async fn run(args: Args) -> Result<()> {
 
     // What can be found wrong without touching the data folder comes first.
     let network = read_network(&args.network)?;
-    let listener = TcpListener::bind(args.http.addr)
-        .with_context(|| format!("cannot listen on {} (--http)", args.http.addr))?;
+    let listener = TcpListener::bind(args.http)
+        .with_context(|| format!("cannot listen on {} (--http)", args.http))?;
 
     let mut display = Display::start(&args.logging);
     let (id, datadir) = (network.id, DataDir::from(args.datadir));
     let node = Arc::new(Node::start(network, datadir.clone(), args.settings.clone())?);
+    let address_file = AddressFile::write(&datadir, listener.local_addr()?)
+        .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
     let monitor = Monitor::start(node.clone(), &datadir, &args.settings)?;
     let root_source = args.settings.root_source.map(RpcClient::new);
     let site =
         Site { node: node.clone(), monitor: monitor.clone(), network: id, datadir, root_source };
     let server = Server::start(listener, args.access, site)?;
-    info!("on network {id} as {}", node.status().enode);
+    let status = node.status();
+    info!("{} on network {id} as {}", status.version, status.enode);
+    info!("node record: {}", status.enr);
     info!("status and JSON-RPC: http://{}/", server.addr());
 
     let mut redraw = time::interval(REDRAW_INTERVAL);
@@ -93,7 +99,7 @@ async fn run(args: Args) -> Result<()> {
             _ = interrupt.recv() => break,
         }
     }
-    drop((display, server));
+    drop((display, server, address_file));
     match time::timeout(STOP_TIMEOUT, task::spawn_blocking(move || node.stop())).await {
         Ok(_) => info!("stopped"),
         Err(_) => {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use larkspur::{Report, Reputation, State, units};
 
-use crate::client::Http;
+use crate::client::Target;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    http: Http,
+    node: Target,
 
     /// Print all of it, as JSON
     #[arg(long)]
@@ -17,7 +17,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> anyhow::Result<()> {
-    let report = args.http.report()?;
+    let report = args.node.client()?.report()?;
     if args.json {
         return crate::print(serde_json::to_string_pretty(&report)? + "\n");
     }
@@ -51,7 +51,10 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
         ("pivots", progress.pivots.to_string()),
         ("healed", healed),
         ("served", served),
+        ("network", status.network.to_string()),
+        ("version", status.version.clone()),
         ("enode", status.enode.clone()),
+        ("record", status.enr.clone()),
     ]);
     rows
 }

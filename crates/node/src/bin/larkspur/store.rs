@@ -3,18 +3,19 @@
 //! A running node has its store locked, so it is asked for a clone. That is made of hard links
 //! to the very files that it reads, and is removed afterwards.
 
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::{fs, process};
 
 use anyhow::{Context, Result, ensure};
-use larkspur::DataDir;
+use larkspur::{DataDir, units};
 use larkspur_store::{Error, Options, Store};
 use rustix::io::Errno;
 use rustix::process::{Pid, geteuid, test_kill_process};
 use serde_json::json;
 
-use crate::client::Http;
+use crate::client::Client;
 
 /// Which node's store.
 #[derive(clap::Args)]
@@ -23,8 +24,9 @@ pub(crate) struct Source {
     #[arg(long, value_name = "DIR")]
     datadir: PathBuf,
 
-    #[command(flatten)]
-    http: Http,
+    /// The node's HTTP address, if it is running [default: found in the data folder]
+    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address)]
+    http: Option<SocketAddr>,
 }
 
 impl Source {
@@ -43,11 +45,11 @@ impl Source {
         }
         let (clone, wanted) = datadir.clone_paths(process::id());
         fs::write(&wanted, "")?;
-        let outcome = self
-            .http
-            .call("larkspur_clone", json!([process::id()]))
+        let node = self.http.map_or_else(|| Client::of_folder(&self.datadir), |at| Ok(Client(at)));
+        let outcome = node
+            .and_then(|node| node.call("larkspur_clone", json!([process::id()])))
             .with_context(|| format!("{name} is in use, and its node gave no clone of it"))
-            .and_then(|()| look(&Store::open(&clone, Options::default())?));
+            .and_then(|_| look(&Store::open(&clone, Options::default())?));
         fs::remove_file(wanted).ok();
         fs::remove_dir_all(clone).ok();
         outcome
