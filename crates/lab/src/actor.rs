@@ -75,7 +75,9 @@ impl Actor {
     /// How it joins `network`. It needs nothing from peers, and so never looks for better ones.
     pub(crate) fn config(&self, network: &Network, max_peers: usize) -> Result<Config, Error> {
         let defaults = Config::new(self.datadir().key()?, network.id, self.listen);
-        Ok(Config { advertise: self.advertise, max_peers, needs_peers: false, ..defaults })
+        // A bad peer may queue whatever it likes for its victims.
+        let (advertise, memory_bytes) = (self.advertise, usize::MAX);
+        Ok(Config { advertise, max_peers, memory_bytes, needs_peers: false, ..defaults })
     }
 }
 

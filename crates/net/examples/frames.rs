@@ -13,7 +13,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
 use larkspur_net::{Config, Event, Network, random_key};
-use larkspur_wire::{Encoding, Response};
+use larkspur_wire::{Encoding, Request, Response};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -54,17 +54,21 @@ fn measure(lark: bool, reply_bytes: usize) -> Result<()> {
     let (server, joiner) = (Node::start(lark)?, Node::start(lark)?);
     joiner.network.dial(server.network.enode().parse()?);
     let Event::Connected { peer, .. } = server.events.recv()? else { Err("no peer")? };
-    joiner.events.recv()?;
+    let Event::Connected { peer: to_server, .. } = joiner.events.recv()? else { Err("no peer")? };
 
     let mut noise = vec![0; reply_bytes];
     rand::fill(&mut noise[..]);
     let reply = Response::ByteCodes(vec![noise.into()]).encode(1, Encoding::Snap);
+    let request = Request::GetByteCodes { hashes: Vec::new(), bytes: 0 }.encode(1, Encoding::Snap);
     let (replies, start) = (TOTAL_BYTES / reply_bytes, Instant::now());
     for turn in 0..replies + WINDOW {
         if turn >= WINDOW {
             joiner.events.recv()?;
         }
         if turn < replies {
+            // Replies that nobody asked for would be slowed down.
+            joiner.network.send(to_server, request.clone());
+            server.events.recv()?;
             server.network.send(peer, reply.clone());
         }
     }

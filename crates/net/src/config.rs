@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use larkspur_wire::eth;
+use larkspur_wire::{MAX_MESSAGE_BYTES, eth};
 use secp256k1::SecretKey;
 
 /// The settings of a [`Network`](crate::Network).
@@ -32,11 +32,15 @@ pub struct Config {
     pub download_rate: Option<u64>,
     /// A cap on the bytes that we write a second, to all peers together.
     pub upload_rate: Option<u64>,
-    /// The most that unfinished messages may hold, from all peers together. Beyond it, the
-    /// connection with the oldest is closed. It must exceed all the replies that are awaited at
-    /// once.
-    pub intake_bytes: usize,
-    /// Whether we start hungry: see [`Network::set_needs_peers`](crate::Network::set_needs_peers).
+    /// The memory for all peers' messages: those that are arriving, those that hold a
+    /// [`Permit`](crate::Permit), and those that wait to be sent. Beyond it, connections of the
+    /// subnet that holds the most are closed. It must exceed all the replies that are awaited at once.
+    pub memory_bytes: usize,
+    /// The largest message that a peer may send while it owes us no reply. A larger one is a breach
+    /// of the protocol, and is refused before it is read or decompressed.
+    pub max_unrequested_bytes: usize,
+    /// Whether we need peers from the start: see
+    /// [`Network::set_needs_peers`](crate::Network::set_needs_peers).
     pub needs_peers: bool,
     /// Whether we offer lark/1 beside snap/1.
     pub lark: bool,
@@ -45,7 +49,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// A hungry node with room for 50 peers, that knows of none yet.
+    /// A node that needs peers, has room for 50, and knows of none yet.
     pub fn new(key: SecretKey, network: u64, listen: SocketAddr) -> Self {
         Self {
             key,
@@ -59,7 +63,8 @@ impl Config {
             recommend_only: None,
             download_rate: None,
             upload_rate: None,
-            intake_bytes: 256 << 20,
+            memory_bytes: 256 << 20,
+            max_unrequested_bytes: MAX_MESSAGE_BYTES,
             needs_peers: true,
             lark: true,
             eth: None,

@@ -2,11 +2,11 @@
 
 use std::net::SocketAddr;
 
-use larkspur_wire::Raw;
+use larkspur_wire::{PeerId, Raw};
 use secp256k1::PublicKey;
-use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{NodeId, PeerId};
+use crate::identity::NodeId;
+use crate::limits::Permit;
 
 /// Something that happened. Each peer has one `Connected`, its messages in order, and one
 /// `Disconnected`.
@@ -25,10 +25,11 @@ pub enum Event {
         peer: PeerId,
         /// The message.
         raw: Raw,
-        /// To be dropped once the message no longer waits in a queue.
+        /// To be kept with the message for as long as it waits in a queue.
         permit: Permit,
     },
-    /// The connection has ended. What was queued for it is lost.
+    /// The connection has ended. What was queued for it is lost, and its messages that still wait
+    /// should be dropped with their permits.
     Disconnected {
         /// The connection.
         peer: PeerId,
@@ -52,11 +53,4 @@ pub struct PeerInfo {
     pub lark: bool,
     /// Whether it dialled us.
     pub inbound: bool,
-}
-
-/// A message's share of its sender's budget. A connection is not read while the budget is spent,
-/// so a fast peer cannot grow a queue without bound.
-#[derive(Debug)]
-pub struct Permit {
-    pub(crate) _bytes: OwnedSemaphorePermit,
 }

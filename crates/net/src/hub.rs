@@ -1,4 +1,5 @@
-//! What all tasks share: the peer manager, the live connections, and the way to the network's owner.
+//! What all of the network's tasks share: the peer manager, the live connections, the budgets, and
+//! the callback to the network's owner.
 //!
 //! The peer manager and the table of links change together, under the peer manager's lock.
 
@@ -7,30 +8,35 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use larkspur_wire::eth;
+use larkspur_wire::{PeerId, Reputation, eth};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
-use crate::connection::{self, Intake, Link, Throttle};
+use crate::config::{Config, Error};
+use crate::event::{Event, PeerInfo};
+use crate::identity::node_id;
+use crate::limits::{Budgets, Throttle};
+use crate::link::Link;
 use crate::peer_manager::{Action, Arrival, PeerManager};
 use crate::rlpx::DisconnectReason;
-use crate::{Config, Error, Event, PeerId, PeerInfo, node_id};
 
-/// How often the peer manager is asked although nothing has happened: its shortest back-off.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How many closed connections may keep their sockets until the peer has read our Disconnect. With
+/// peers, dials and handshakes, this stays well under the usual limit of 1,024 descriptors.
+const MAX_LINGERING: usize = 64;
 
 pub(crate) struct Hub {
     pub(crate) config: Config,
-    /// The Status for new connections, which starts as the configured one.
+    /// The eth Status for new connections, which starts as the configured one.
     pub(crate) eth: Mutex<Option<eth::Status>>,
     pub(crate) download: Throttle,
     pub(crate) upload: Throttle,
-    pub(crate) intake: Intake,
-    pub(crate) on_event: Box<dyn Fn(Event) + Send + Sync>,
+    pub(crate) budgets: Arc<Budgets>,
+    on_event: Box<dyn Fn(Event) + Send + Sync>,
     manager: Mutex<PeerManager>,
     manager_changed: Notify,
     links: RwLock<BTreeMap<PeerId, Arc<Link>>>,
+    lingering: Semaphore,
     next_peer: AtomicU64,
     started: Instant,
 }
@@ -43,48 +49,30 @@ impl Hub {
         let local = node_id(&config.key.public_key());
         let mut manager = PeerManager::new(local, config.max_peers, config.needs_peers);
         for url in &config.static_peers {
-            manager.pin(url.parse()?);
+            manager.add_static(url.parse()?);
         }
         Ok(Self {
             eth: Mutex::new(config.eth),
             download: Throttle::new(config.download_rate),
             upload: Throttle::new(config.upload_rate),
-            intake: Intake::new(config.intake_bytes),
+            budgets: Budgets::new(config.memory_bytes),
             config,
             on_event,
             manager: Mutex::new(manager),
             manager_changed: Notify::new(),
             links: RwLock::default(),
+            lingering: Semaphore::new(MAX_LINGERING),
             next_peer: AtomicU64::new(0),
             started: Instant::now(),
         })
     }
 
-    /// Does what the peer manager decides, for ever.
-    pub(crate) async fn run(self: Arc<Self>) {
-        let mut ticks = self.ticks(POLL_INTERVAL);
-        loop {
-            let actions = self.manager.lock().poll(self.started.elapsed());
-            for action in actions {
-                match action {
-                    Action::Dial(contact) => {
-                        tokio::spawn(connection::dial(self.clone(), contact));
-                    }
-                    Action::Drop(peer, reason) => {
-                        if let Some(link) = self.link(peer) {
-                            link.outbox.close(reason);
-                        }
-                    }
-                }
-            }
-            tokio::select! {
-                _ = ticks.tick() => {}
-                () = self.manager_changed.notified() => {}
-            }
-        }
+    /// Tells the network's owner of `event`.
+    pub(crate) fn emit(&self, event: Event) {
+        (self.on_event)(event);
     }
 
-    /// Ticks at once, and then in step with all other timers, so that an idle node wakes seldom.
+    /// Ticks at once, and then in step with all other timers, so that an idle node seldom wakes.
     /// Ticks that fall into a pause of this process are skipped.
     pub(crate) fn ticks(&self, period: Duration) -> Interval {
         let mut ticks = interval_at(self.started, period);
@@ -92,9 +80,9 @@ impl Hub {
         ticks
     }
 
-    /// Tells the peer manager something, with the time, and has its decisions carried out.
-    pub(crate) fn update<T>(&self, tell: impl FnOnce(&mut PeerManager, Duration) -> T) -> T {
-        let result = tell(&mut self.manager.lock(), self.started.elapsed());
+    /// Calls `change` with the peer manager and the time, and then has the peer manager polled.
+    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut PeerManager, Duration) -> T) -> T {
+        let result = change(&mut self.manager.lock(), self.started.elapsed());
         self.manager_changed.notify_one();
         result
     }
@@ -103,15 +91,58 @@ impl Hub {
         ask(&self.manager.lock())
     }
 
-    /// Asks the peer manager for a place for `link`.
+    /// What the peer manager wants done now.
+    pub(crate) fn poll(&self) -> Vec<Action> {
+        self.manager.lock().poll(self.started.elapsed())
+    }
+
+    /// Returns after the next [`update`](Self::update), or at once if there has been one.
+    pub(crate) async fn manager_changed(&self) {
+        self.manager_changed.notified().await;
+    }
+
+    /// Asks the peer manager for a slot for `link`.
     pub(crate) fn admit(self: &Arc<Self>, link: &Arc<Link>) -> Result<Admission, DisconnectReason> {
-        let PeerInfo { node, addr, inbound, .. } = link.info;
+        let PeerInfo { node, inbound, .. } = link.info;
         let peer = self.next_peer.fetch_add(1, Ordering::Relaxed);
         self.update(|manager, now| {
-            manager.admit(now, Arrival { peer, node, ip: addr.ip(), inbound })?;
+            manager.admit(now, Arrival { peer, node, host: link.account.host(), inbound })?;
             self.links.write().insert(peer, link.clone());
             Ok(Admission { hub: self.clone(), peer })
         })
+    }
+
+    /// Passes a report on to the peer manager. A liar's address is fined, and its connection is
+    /// closed at once.
+    pub(crate) fn report_peer(&self, peer: PeerId, reputation: Reputation) {
+        // A report may be repeated with every reply, and then must not cost a round of decisions.
+        if self.inspect(|manager| manager.reputation(peer)).is_none_or(|known| known == reputation)
+        {
+            return;
+        }
+        let link = self.link(peer);
+        self.update(|manager, now| manager.report_peer(now, peer, reputation));
+        if let Some(link) = link.filter(|_| reputation == Reputation::Liar) {
+            link.account.charge_lie();
+            link.outbox.close(DisconnectReason::PROTOCOL_BREACH);
+        }
+    }
+
+    /// Passes peers' rates on to the peer manager, which looks at them in its own time.
+    pub(crate) fn report_rates(&self, rates: impl IntoIterator<Item = (PeerId, u64)>) {
+        let mut manager = self.manager.lock();
+        rates.into_iter().for_each(|(peer, rate)| manager.report_rate(peer, rate));
+    }
+
+    pub(crate) fn disconnect(&self, peer: PeerId, reason: DisconnectReason) {
+        if let Some(link) = self.link(peer) {
+            link.outbox.close(reason);
+        }
+    }
+
+    /// Leave for a closed connection to keep its socket a little longer, unless too many do.
+    pub(crate) fn start_lingering(&self) -> Option<SemaphorePermit<'_>> {
+        self.lingering.try_acquire().ok()
     }
 
     pub(crate) fn link(&self, peer: PeerId) -> Option<Arc<Link>> {
@@ -123,7 +154,7 @@ impl Hub {
     }
 }
 
-/// A connection's place. It is given back on drop, however the connection ends.
+/// A connection's slot. It is given back on drop, however the connection ends.
 pub(crate) struct Admission {
     hub: Arc<Hub>,
     pub(crate) peer: PeerId,

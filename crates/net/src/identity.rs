@@ -7,7 +7,7 @@ use std::str::FromStr;
 use alloy_primitives::{B256, B512, keccak256};
 use secp256k1::{PublicKey, SecretKey};
 
-use crate::Error;
+use crate::config::Error;
 
 /// The hash of a node's public key.
 pub type NodeId = B256;

@@ -3,21 +3,27 @@
 //! [`Network`] is the handle, and [`Event`]s come back. Behind it:
 //!
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
-//! - `connection` drives that over one socket;
-//! - `discovery` hears of nodes by discv5;
+//! - `connection` drives that over one socket, and `link` is the part of it that other threads see;
+//! - `limits` charges each connection for the memory, processor time and bandwidth that it takes;
+//! - `discovery` finds nodes by discv5;
 //! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
-//! - `hub` and `listener` carry its decisions out.
+//! - `listener` and `dialler` start connections, and `hub` holds what all these tasks share.
 //!
 //! The network has its own threads, which never touch the disk, so pings and handshakes are
-//! answered whatever the rest of the node is waiting for. All that a peer can make it hold is
-//! bounded in bytes.
+//! answered whatever the rest of the node is waiting for. Node keys are free and addresses are not,
+//! so all that peers compete for is shared out by subnet and by host.
 
+mod bind;
+mod census;
 mod config;
 mod connection;
+mod dialler;
 mod discovery;
 mod event;
 mod hub;
 mod identity;
+mod limits;
+mod link;
 mod listener;
 mod network;
 mod peer_manager;
@@ -26,7 +32,8 @@ pub mod rlpx;
 pub use config::{Config, Error};
 pub use discovery::record;
 pub use discv5::Enr;
-pub use event::{Event, PeerInfo, Permit};
+pub use event::{Event, PeerInfo};
 pub use identity::{Contact, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};
+pub use limits::Permit;
 pub use network::Network;

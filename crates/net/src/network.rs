@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use larkspur_wire::{Raw, eth};
+use larkspur_wire::{PeerId, Raw, Reputation, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 
+use crate::config::{Config, Error};
 use crate::discovery::Discovery;
+use crate::event::{Event, PeerInfo};
 use crate::hub::Hub;
+use crate::identity::Contact;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{DisconnectReason, Layout, Sealer};
-use crate::{Config, Contact, Error, Event, PeerId, PeerInfo, Reputation, listener};
+use crate::{bind, dialler, listener};
 
 /// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
 const MAX_THREADS: usize = 2;
@@ -49,12 +52,12 @@ impl Network {
         let _inside = handle.enter();
 
         let addr = config.listen;
-        let (tcp, udp) = listener::bind(addr).map_err(|source| Error::Listen { addr, source })?;
+        let (tcp, udp) = bind::bind(addr).map_err(|source| Error::Listen { addr, source })?;
         config.listen = tcp.local_addr()?;
         let hub = Arc::new(Hub::new(config, Box::new(on_event))?);
         let discovery = Discovery::start(&hub, udp)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
-        tokio::spawn(hub.clone().run());
+        tokio::spawn(dialler::run(hub.clone()));
         Ok(Self { hub, discovery, threads })
     }
 
@@ -75,7 +78,7 @@ impl Network {
 
     /// The bytes queued for `peer` that its socket has not taken yet.
     pub fn unsent(&self, peer: PeerId) -> u64 {
-        self.hub.link(peer).map_or(0, |link| link.outbox.unsent() as u64)
+        self.hub.link(peer).map_or(0, |link| link.outbox.unsent_bytes() as u64)
     }
 
     /// The bytes read from `peer` so far, with those of a message that is still arriving.
@@ -83,17 +86,21 @@ impl Network {
         self.hub.link(peer).map_or(0, |link| link.traffic.received())
     }
 
-    /// Says what `peer` is worth, which decides whether it keeps its place.
-    pub fn report_peer(&self, peer: PeerId, standing: Reputation) {
-        // A verdict may be repeated with every reply, and then must not cost a round of decisions.
-        if self.hub.inspect(|manager| manager.standing(peer)) != Some(standing) {
-            self.hub.update(|manager, now| manager.report_peer(now, peer, standing));
-        }
+    /// Says how good a peer has been, which decides whether it keeps its slot. A liar is
+    /// disconnected, and its address must wait longer for its next handshake.
+    pub fn report_peer(&self, peer: PeerId, reputation: Reputation) {
+        self.hub.report_peer(peer, reputation);
     }
 
-    /// A hungry node needs state: it fills all its slots, and swaps useless peers quickly. A fed
-    /// one dials few, and leaves the other slots to joiners. Once a node has been fed, its record
-    /// says that it holds state.
+    /// Says how many verified bytes peers deliver in a second. While we need peers, the fastest keep
+    /// their slots and the slowest are swapped for others.
+    pub fn report_rates(&self, rates: impl IntoIterator<Item = (PeerId, u64)>) {
+        self.hub.report_rates(rates);
+    }
+
+    /// A node that needs peers, because it is syncing or has fallen behind, fills all its slots and
+    /// swaps useless peers quickly. Any other dials few, and leaves the rest of its slots to joiners.
+    /// Once a node has not needed peers, its record says that it holds state.
     pub fn set_needs_peers(&self, needs_peers: bool) {
         self.hub.update(|manager, now| manager.set_needs_peers(now, needs_peers));
     }
@@ -110,21 +117,19 @@ impl Network {
 
     /// Closes a connection, and holds nothing against the peer.
     pub fn disconnect(&self, peer: PeerId) {
-        if let Some(link) = self.hub.link(peer) {
-            link.outbox.close(DisconnectReason::REQUESTED);
-        }
+        self.hub.disconnect(peer, DisconnectReason::REQUESTED);
     }
 
     /// Closes a connection. After the frame that is being written come the bytes that
-    /// `last_words` returns, in place of a Disconnect.
+    /// `final_bytes` returns, in place of a Disconnect.
     pub fn close_with(
         &self,
         peer: PeerId,
-        last_words: impl FnOnce(&mut Sealer, &Layout) -> Vec<u8> + Send + 'static,
+        final_bytes: impl FnOnce(&mut Sealer, &Layout) -> Vec<u8> + Send + 'static,
     ) {
         if let Some(link) = self.hub.link(peer) {
             let layout = link.layout.clone();
-            link.outbox.close_with(Box::new(move |sealer| last_words(sealer, &layout)));
+            link.outbox.close_with(Box::new(move |sealer| final_bytes(sealer, &layout)));
         }
     }
 

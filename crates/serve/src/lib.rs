@@ -12,4 +12,4 @@ mod ranges;
 pub use answer::{answer, answer_within};
 pub use budget::cost;
 pub use log::{Entry, Piece, RequestLog, Subject};
-pub use queue::Queue;
+pub use queue::{MAX_REQUEST_BYTES, Queue, Turn};

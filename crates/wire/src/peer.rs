@@ -20,10 +20,7 @@ impl Subnet {
 
     /// The subnet of `ip`. An IPv4 address that a dual-stack socket reports as IPv6 counts as IPv4.
     pub fn of(ip: IpAddr) -> Self {
-        Self(match ip.to_canonical() {
-            IpAddr::V4(ip) => (ip & Ipv4Addr::from_bits(!(u32::MAX >> Self::IPV4_BITS))).into(),
-            IpAddr::V6(ip) => (ip & Ipv6Addr::from_bits(!(u128::MAX >> Self::IPV6_BITS))).into(),
-        })
+        Self(prefix(ip, Self::IPV4_BITS, Self::IPV6_BITS))
     }
 }
 
@@ -34,6 +31,33 @@ impl fmt::Display for Subnet {
     }
 }
 
+/// The address of one machine: all of an IPv4 address, or an IPv6 /64, in which a machine may pick
+/// any address that it likes. Within a [`Subnet`], resources are shared out by host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Host(IpAddr);
+
+impl Host {
+    const IPV6_BITS: u32 = 64;
+
+    /// The host of `ip`.
+    pub fn of(ip: IpAddr) -> Self {
+        Self(prefix(ip, Ipv4Addr::BITS, Self::IPV6_BITS))
+    }
+
+    /// The subnet that it lies in.
+    pub fn subnet(self) -> Subnet {
+        Subnet::of(self.0)
+    }
+}
+
+/// The leading bits of `ip`, followed by zeros.
+fn prefix(ip: IpAddr, ipv4_bits: u32, ipv6_bits: u32) -> IpAddr {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => (ip & Ipv4Addr::from(u32::MAX << (Ipv4Addr::BITS - ipv4_bits))).into(),
+        IpAddr::V6(ip) => (ip & Ipv6Addr::from(u128::MAX << (Ipv6Addr::BITS - ipv6_bits))).into(),
+    }
+}
+
 /// What we think of a peer. The engine decides it, and the network acts on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -41,7 +65,7 @@ pub enum Reputation {
     /// It has not been tried. Every connection starts so.
     #[default]
     Unknown,
-    /// Its answers verify. While we are hungry it keeps its place, and is redialled if lost.
+    /// Its answers verify. While we need peers it is preferred to all others, and redialled if lost.
     Useful,
     /// It refuses, or is too slow. It keeps its place only until another node wants it.
     Useless,
@@ -59,5 +83,15 @@ mod tests {
         assert_eq!(subnet("192.0.2.255"), "192.0.2.0/24");
         assert_eq!(subnet("::ffff:192.0.2.7"), "192.0.2.0/24");
         assert_eq!(subnet("2001:db8:1:ffff::9"), "2001:db8:1::/48");
+    }
+
+    #[test]
+    fn a_host_is_an_ipv4_address_or_a_64() {
+        let host = |ip: &str| Host::of(ip.parse().unwrap());
+        assert_eq!(host("::ffff:192.0.2.7"), host("192.0.2.7"));
+        assert_ne!(host("192.0.2.6"), host("192.0.2.7"));
+        assert_eq!(host("2001:db8:1:2::1"), host("2001:db8:1:2:ffff::"));
+        assert_ne!(host("2001:db8:1:2::1"), host("2001:db8:1:3::1"));
+        assert_eq!(host("2001:db8:1:2::1").subnet(), host("2001:db8:1:3::1").subnet());
     }
 }

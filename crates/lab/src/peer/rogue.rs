@@ -9,7 +9,7 @@ use larkspur_chain::SignedHeader;
 use larkspur_net::{Event, Network, NodeId, PeerId, PeerInfo};
 use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
-use larkspur_wire::{Class, Gossip, MAX_ITEMS, Raw, Request};
+use larkspur_wire::{Class, Gossip, Host, MAX_ITEMS, Raw, Request};
 
 use super::TICK;
 use super::acts::perform;
@@ -93,7 +93,7 @@ impl Rogue {
             arsenal,
             flood,
             peers: BTreeMap::new(),
-            waiting: Queue::default(),
+            waiting: Queue::bounded(),
             pending: Vec::new(),
         }
     }
@@ -123,6 +123,7 @@ impl Rogue {
         match event {
             Event::Connected { peer, info } => {
                 let is_ally = self.character.allies.contains(&info.node);
+                self.waiting.add(peer, Host::of(info.addr.ip()));
                 self.peers.insert(peer, Peer { info, is_ally, heals: false, owes: 0 });
                 self.announce(peer);
             }
@@ -219,8 +220,9 @@ impl Rogue {
     /// Plans the answer to one request, and says whether there was one.
     fn serve_one(&mut self) -> bool {
         let ready = |peer| self.network.unsent(peer) < MAX_UNSENT_BYTES;
-        let Some((id, asked)) = self.waiting.pop(ready) else { return false };
-        self.waiting.charge(id, 1);
+        let Some((turn, asked)) = self.waiting.pop(ready) else { return false };
+        let id = turn.peer();
+        self.waiting.charge(turn, 1);
         let peer = &self.peers[&id];
         let progress = self.records.progress(peer.info.node);
         let nearly_done = progress.map_or(peer.heals, |share| share >= NEARLY_DONE);

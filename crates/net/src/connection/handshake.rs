@@ -1,20 +1,24 @@
-//! What comes before the first message: the handshake, the Hellos, the Statuses, and a place.
+//! What comes before the first message: the RLPx handshake, the Hellos, the Statuses, and a slot.
 //!
-//! The listener asks for a place before it sends its Status, and the dialler after it has read it.
-//! So a dialler that is turned away has not yet dropped a peer to make room.
+//! The listener asks for a slot before it sends its Status, and the dialler after it has read that
+//! Status. So a dialler that is refused has not yet dropped a peer to make room.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use larkspur_wire::{Gossip, Protocol, Raw, eth};
+use larkspur_wire::{Gossip, Host, Protocol, Raw, eth};
 use secp256k1::PublicKey;
 use tokio::net::TcpStream;
 
+use super::end::End;
+use super::keepalive;
 use super::socket::{self, Reader, Writer};
-use super::{End, Link, keepalive};
+use crate::event::PeerInfo;
 use crate::hub::{Admission, Hub};
+use crate::identity::{Contact, node_id};
+use crate::limits::{Account, MessageKind};
+use crate::link::Link;
 use crate::rlpx::{Breach, DISCONNECT, DisconnectReason, Frame, HELLO, Hello, Layout};
-use crate::{Contact, PeerInfo, node_id};
 
 /// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
 /// the same work again.
@@ -29,30 +33,39 @@ pub(super) struct Established {
 }
 
 pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established, End> {
-    in_time(hub, async {
-        let (reader, writer) = socket::dial(hub, contact).await?;
-        let handshake = Handshake::new(hub, reader, writer, false);
-        handshake.finish(contact.key, contact.addr).await
+    let account = hub.budgets.open(Host::of(contact.addr.ip()));
+    within_limits(hub, &account, async {
+        let (reader, writer) = socket::dial(hub, &account, contact).await?;
+        Handshake::new(hub, reader, writer, false).finish(contact.key, contact.addr).await
     })
     .await
 }
 
-pub(super) async fn answer(hub: &Arc<Hub>, stream: TcpStream) -> Result<Established, End> {
-    in_time(hub, async {
-        let addr = stream.peer_addr()?;
-        let (remote, reader, writer) = socket::answer(hub, stream).await?;
+pub(super) async fn accept(
+    hub: &Arc<Hub>,
+    stream: TcpStream,
+    addr: SocketAddr,
+) -> Result<Established, End> {
+    let addr = SocketAddr::new(addr.ip().to_canonical(), addr.port());
+    let account = hub.budgets.open(Host::of(addr.ip()));
+    within_limits(hub, &account, async {
+        account.pay_for_handshake().await;
+        let (remote, reader, writer) = socket::accept(hub, &account, stream).await?;
         Handshake::new(hub, reader, writer, true).finish(remote, addr).await
     })
     .await
 }
 
-async fn in_time(
+/// Runs `handshake` until it ends, takes too long, or is evicted for the memory that it holds.
+async fn within_limits(
     hub: &Hub,
+    account: &Account,
     handshake: impl Future<Output = Result<Established, End>>,
 ) -> Result<Established, End> {
     tokio::select! {
         established = handshake => established,
-        () = keepalive::awake_for(hub, TIMEOUT_SECONDS) => Err(End::Silent),
+        () = keepalive::awake_for(hub, TIMEOUT_SECONDS) => Err(End::Timeout),
+        () = account.evicted() => Err(End::Evicted),
     }
 }
 
@@ -81,8 +94,8 @@ impl<'a> Handshake<'a> {
             lark,
             inbound: self.inbound,
         };
-        let link = Arc::new(Link::new(info, layout, self.reader.traffic()));
-        match self.take_place(&link).await {
+        let link = Arc::new(Link::new(info, layout, self.reader.traffic(), self.reader.account()));
+        match self.take_slot(&link).await {
             Ok(admission) => {
                 Ok(Established { link, admission, reader: self.reader, writer: self.writer })
             }
@@ -102,7 +115,7 @@ impl<'a> Handshake<'a> {
         let ours = Hello::new(self.hub.config.key.public_key(), &offered);
         self.writer.send(vec![Frame { id: HELLO, payload: ours.encode().into() }]).await?;
 
-        let frame = self.reader.frame().await?;
+        let (frame, _memory) = self.reader.frame().await?;
         let theirs = Hello::decode(&frame.payload)?;
         if frame.id != HELLO || theirs.key != remote {
             return Err(Breach::Unexpected.into());
@@ -113,7 +126,7 @@ impl<'a> Handshake<'a> {
         Ok((theirs.client, layout))
     }
 
-    async fn take_place(&mut self, link: &Arc<Link>) -> Result<Admission, End> {
+    async fn take_slot(&mut self, link: &Arc<Link>) -> Result<Admission, End> {
         if link.layout.version(Protocol::Snap).is_none() {
             return Err(End::Refused(DisconnectReason::USELESS_PEER));
         }
@@ -124,7 +137,7 @@ impl<'a> Handshake<'a> {
         early.map_or_else(admit, Ok)
     }
 
-    /// Sends ours at once, then waits for one of theirs in each protocol that has a Status.
+    /// Sends our Status in each protocol that has one, and then waits for the peer's.
     async fn exchange_statuses(&mut self, link: &Link) -> Result<(), End> {
         let layout = &link.layout;
         let eth = self.eth.zip(layout.version(Protocol::Eth));
@@ -136,7 +149,8 @@ impl<'a> Handshake<'a> {
         self.writer.send(ours).await?;
 
         while !awaited.is_empty() {
-            let frame = self.reader.frame().await?;
+            let (frame, memory) = self.reader.frame().await?;
+            link.account.charge_message(MessageKind::Gossip, memory.bytes());
             let id = frame.id;
             let Some(raw) = layout.raw(frame)? else { continue };
             awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
@@ -147,7 +161,7 @@ impl<'a> Handshake<'a> {
         Ok(())
     }
 
-    /// The fork id is not compared: we execute no blocks, and the roots that we trust say the rest.
+    /// The fork id is not compared: we execute no blocks, and only trust signed roots.
     fn is_our_network(&self, status: &Raw) -> Result<bool, Breach> {
         Ok(match self.eth {
             Some(ours) if status.protocol == Protocol::Eth => {

@@ -1,63 +1,35 @@
-//! Tells a connection that was cut from one that is only slow.
+//! Pings, and the timeout that tells a connection that was cut from one that is only slow.
 //!
-//! Any byte is a sign of life, even in the middle of a message. Time is counted in beats that we
-//! were awake for, so a pause of our own, however long, is two at most. Beats in which we had
-//! stopped reading are not counted at all.
+//! Any byte is a sign of life, even in the middle of a message. Time is counted in one-second ticks
+//! during which this process ran, so a pause of our own, however long, counts as two at most. Ticks
+//! in which we had stopped reading are not counted at all.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use super::Link;
 use crate::hub::Hub;
+use crate::link::{Link, Traffic};
 use crate::rlpx::PING;
 
-const BEAT: Duration = Duration::from_secs(1);
+const TICK: Duration = Duration::from_secs(1);
 
-/// After this many beats without bytes in one direction, we ping. That makes the peer speak, and
+/// After this many ticks without bytes in one direction, we ping. That makes the peer speak, and
 /// lets it hear us while its own pings are stuck behind what it sends.
-const PING_BEATS: u32 = 3;
+const PING_TICKS: u32 = 3;
 
 /// The silence that ends a connection. It leaves the first ping seven seconds to come back.
-const MIN_PATIENCE_BEATS: u32 = 10;
+const MIN_TIMEOUT_TICKS: u32 = 10;
 
 /// Even a connection that has been slow before is given up after this, as other clients do.
-const MAX_PATIENCE_BEATS: u32 = 30;
-
-/// What has passed through a socket.
-#[derive(Default)]
-pub(crate) struct Traffic {
-    received: AtomicU64,
-    sent: AtomicU64,
-    held: AtomicBool,
-}
-
-impl Traffic {
-    pub(crate) fn received(&self) -> u64 {
-        self.received.load(Relaxed)
-    }
-
-    pub(super) fn count_received(&self, bytes: usize) {
-        self.received.fetch_add(bytes as u64, Relaxed);
-    }
-
-    pub(super) fn count_sent(&self, bytes: usize) {
-        self.sent.fetch_add(bytes as u64, Relaxed);
-    }
-
-    /// Says whether we have stopped reading for a reason of our own.
-    pub(super) fn set_held(&self, held: bool) {
-        self.held.store(held, Relaxed);
-    }
-}
+const MAX_TIMEOUT_TICKS: u32 = 30;
 
 /// Pings when needed, and returns when the peer is given up.
 pub(super) async fn until_silent(hub: &Hub, link: &Link) {
-    let (mut pulse, mut beats) = (Keepalive::default(), hub.ticks(BEAT));
+    let (mut keepalive, mut ticks) = (Keepalive::default(), hub.ticks(TICK));
     loop {
-        beats.tick().await;
-        match pulse.beat(&link.traffic) {
+        ticks.tick().await;
+        match keepalive.tick(&link.traffic) {
             Verdict::Fine => {}
-            Verdict::Ping => link.outbox.signal(PING),
+            Verdict::Ping => link.outbox.push_empty(PING),
             Verdict::Dead => return,
         }
     }
@@ -65,9 +37,9 @@ pub(super) async fn until_silent(hub: &Hub, link: &Link) {
 
 /// Sleeps for `seconds` in which this process was running, and up to one more.
 pub(super) async fn awake_for(hub: &Hub, seconds: u32) {
-    let mut beats = hub.ticks(BEAT);
+    let mut ticks = hub.ticks(TICK);
     for _ in 0..seconds + 2 {
-        beats.tick().await;
+        ticks.tick().await;
     }
 }
 
@@ -80,22 +52,22 @@ enum Verdict {
 
 #[derive(Default)]
 struct Keepalive {
-    received: Quiet,
-    sent: Quiet,
+    received: Silence,
+    sent: Silence,
     /// The longest silence that this connection has come back from.
-    survived_beats: u32,
+    survived_ticks: u32,
 }
 
 impl Keepalive {
-    fn beat(&mut self, traffic: &Traffic) -> Verdict {
-        let before = self.received.beats;
-        if !traffic.held.load(Relaxed) && self.received.beat(traffic.received()) == 0 {
-            self.survived_beats = self.survived_beats.max(before);
+    fn tick(&mut self, traffic: &Traffic) -> Verdict {
+        let before = self.received.ticks;
+        if !traffic.is_paused() && self.received.tick(traffic.received()) == 0 {
+            self.survived_ticks = self.survived_ticks.max(before);
         }
-        let (deaf, mute) = (self.received.beats, self.sent.beat(traffic.sent.load(Relaxed)));
-        if deaf >= (3 * self.survived_beats).clamp(MIN_PATIENCE_BEATS, MAX_PATIENCE_BEATS) {
+        let (unheard, unsent) = (self.received.ticks, self.sent.tick(traffic.sent()));
+        if unheard >= (3 * self.survived_ticks).clamp(MIN_TIMEOUT_TICKS, MAX_TIMEOUT_TICKS) {
             Verdict::Dead
-        } else if mute == PING_BEATS || (deaf == PING_BEATS && deaf != before) {
+        } else if unsent == PING_TICKS || (unheard == PING_TICKS && unheard != before) {
             Verdict::Ping
         } else {
             Verdict::Fine
@@ -103,46 +75,50 @@ impl Keepalive {
     }
 }
 
-/// For how many beats a counter has stood still.
+/// For how many ticks a counter has stood still.
 #[derive(Default)]
-struct Quiet {
+struct Silence {
     bytes: u64,
-    beats: u32,
+    ticks: u32,
 }
 
-impl Quiet {
-    fn beat(&mut self, bytes: u64) -> u32 {
-        self.beats = if bytes == self.bytes { self.beats + 1 } else { 0 };
+impl Silence {
+    fn tick(&mut self, bytes: u64) -> u32 {
+        self.ticks = if bytes == self.bytes { self.ticks + 1 } else { 0 };
         self.bytes = bytes;
-        self.beats
+        self.ticks
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
     use super::*;
 
-    /// Runs up to 100 beats, with a byte arriving before each for which `arrives` holds. Gives the
-    /// beat of death, and the number of pings.
+    /// Runs up to 100 ticks, with a byte arriving before each for which `arrives` holds. Gives the
+    /// tick of death, and the number of pings.
     fn run(traffic: &Traffic, arrives: impl Fn(u32) -> bool) -> (Option<u32>, u32) {
-        let (mut pulse, mut pings) = (Keepalive::default(), 0);
-        for beat in 1..=100 {
-            traffic.count_received(arrives(beat).into());
-            match pulse.beat(traffic) {
+        let (mut keepalive, mut pings) = (Keepalive::default(), 0);
+        for tick in 1..=100 {
+            traffic.count_received(arrives(tick).into());
+            match keepalive.tick(traffic) {
                 Verdict::Fine => {}
                 Verdict::Ping => {
                     pings += 1;
                     traffic.count_sent(1);
                 }
-                Verdict::Dead => return (Some(beat), pings),
+                Verdict::Dead => return (Some(tick), pings),
             }
         }
         (None, pings)
     }
 
     #[test]
-    fn a_cut_connection_is_given_up_after_ten_beats() {
-        assert_eq!(run(&Traffic::default(), |beat| beat <= 20).0, Some(30));
+    fn a_cut_connection_is_given_up_after_ten_ticks() {
+        assert_eq!(run(&Traffic::default(), |tick| tick <= 20).0, Some(30));
     }
 
     #[test]
@@ -152,13 +128,14 @@ mod tests {
 
     #[test]
     fn a_connection_that_has_been_slow_is_given_longer() {
-        assert_eq!(run(&Traffic::default(), |beat| [8, 25, 50].contains(&beat)).0, Some(80));
+        assert_eq!(run(&Traffic::default(), |tick| [8, 25, 50].contains(&tick)).0, Some(80));
     }
 
     #[test]
     fn while_we_do_not_read_the_peer_is_not_blamed_and_still_hears_us() {
         let traffic = Traffic::default();
-        traffic.set_held(true);
+        let pause = pin!(traffic.pause_for(pending::<()>()));
+        assert!(pause.poll(&mut Context::from_waker(Waker::noop())).is_pending());
         assert_eq!(run(&traffic, |_| false), (None, 25));
     }
 }

@@ -1,27 +1,31 @@
 //! RLPx on a TCP socket: the handshake, then frames in and out.
 //!
 //! A large frame is read straight into the buffer that is decrypted in place and handed on, so its
-//! bytes are copied once, by the kernel.
+//! bytes are copied once, by the kernel. That buffer is charged to the peer before it is allocated.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use larkspur_wire::MAX_MESSAGE_BYTES;
 use secp256k1::PublicKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use super::End;
-use super::intake::LARGE_BYTES;
-use super::keepalive::Traffic;
-use super::outbox::LastWords;
-use crate::Contact;
+use super::end::End;
+use crate::bind::socket_for;
 use crate::hub::Hub;
-use crate::listener::socket_for;
+use crate::identity::Contact;
+use crate::limits::{Account, Charge};
+use crate::link::{FinalBytes, Traffic};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
 };
+
+/// How much is read and thrown away after we have closed a connection: the few messages that an
+/// honest peer had under way. Reading on would let a flood use our downlink.
+const MAX_DRAINED_BYTES: u64 = 64 << 10;
 
 /// Small messages take one read through this buffer. Larger reads go past it.
 const READ_BUFFER_BYTES: usize = 4096;
@@ -31,8 +35,12 @@ const READ_BUFFER_BYTES: usize = 4096;
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
 
-/// Connects to `contact`, and shakes hands.
-pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<(Reader, Writer), End> {
+/// Connects to `contact`, and does the RLPx handshake.
+pub(super) async fn dial(
+    hub: &Arc<Hub>,
+    account: &Arc<Account>,
+    contact: Contact,
+) -> Result<(Reader, Writer), End> {
     let (socket, source) = (socket_for(contact.addr)?, hub.config.listen.ip());
     if !source.is_unspecified() && source.is_ipv4() == contact.addr.is_ipv4() {
         socket.bind(SocketAddr::new(source, 0))?;
@@ -41,19 +49,20 @@ pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<(Reader, Wr
     let initiator = Initiator::new(&hub.config.key, &contact.key);
     sink.write(initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;
-    Ok((Reader { source, opener }, Writer { sink, sealer }))
+    Ok((Reader { source, opener, account: account.clone() }, Writer { sink, sealer }))
 }
 
-/// Shakes hands with a dialler, and says who it claims to be.
-pub(super) async fn answer(
+/// Does the RLPx handshake with a dialler, and returns the key that it claims.
+pub(super) async fn accept(
     hub: &Arc<Hub>,
+    account: &Arc<Account>,
     stream: TcpStream,
 ) -> Result<(PublicKey, Reader, Writer), End> {
     let (mut source, mut sink) = split(hub, stream)?;
     let rlpx::Accepted { remote, ack, sealer, opener } =
         rlpx::accept(&hub.config.key, &source.packet().await?)?;
     sink.write(&ack).await?;
-    Ok((remote, Reader { source, opener }, Writer { sink, sealer }))
+    Ok((remote, Reader { source, opener, account: account.clone() }, Writer { sink, sealer }))
 }
 
 fn split(hub: &Arc<Hub>, stream: TcpStream) -> io::Result<(Source, Sink)> {
@@ -70,28 +79,43 @@ fn split(hub: &Arc<Hub>, stream: TcpStream) -> io::Result<(Source, Sink)> {
 /// The frames that arrive.
 pub(super) struct Reader {
     source: Source,
+    account: Arc<Account>,
     pub(super) opener: Opener,
 }
 
 impl Reader {
-    /// The next message. A Disconnect is the end.
-    pub(super) async fn frame(&mut self) -> Result<Frame, End> {
-        loop {
-            let bytes = self.source.read(self.opener.wants()).await?;
-            match self.opener.feed(bytes)? {
-                Some(Frame { id: DISCONNECT, payload }) => {
-                    return Err(End::Left(DisconnectReason::decode(&payload)));
-                }
-                Some(frame) => return Ok(frame),
-                None => {}
-            }
+    /// The next message, and the charge for its memory. A Disconnect ends the connection.
+    pub(super) async fn frame(&mut self) -> Result<(Frame, Charge), End> {
+        let (account, traffic) = (&self.account, self.traffic());
+        traffic.pause_for(account.pace()).await;
+        let head = self.source.read(self.opener.wants()).await?;
+        let max_unrequested = self.source.hub.config.max_unrequested_bytes;
+        self.opener.limit(if account.awaits_reply() { MAX_MESSAGE_BYTES } else { max_unrequested });
+        self.opener.feed(head)?;
+
+        let mut memory = account.charge_memory(self.opener.wants());
+        traffic.pause_for(account.memory_within_limit()).await;
+        let body = self.source.read(self.opener.wants()).await?;
+        // Decompressing allocates before it is charged. Waiting again means that the limit is passed
+        // by at most one message for each thread, however many bodies end at once.
+        traffic.pause_for(account.memory_within_limit()).await;
+        let frame = self.opener.feed(body)?.expect("a head and a body make a frame");
+        memory.grow_to(frame.payload.len());
+        match frame.id {
+            DISCONNECT => Err(End::Left(DisconnectReason::decode(&frame.payload))),
+            _ => Ok((frame, memory)),
         }
     }
 
-    /// Reads until the other side closes. Closing with bytes unread would reset the connection,
-    /// and our last words with it.
-    pub(super) async fn drain(mut self) -> io::Result<u64> {
-        tokio::io::copy_buf(&mut self.source.half, &mut tokio::io::sink()).await
+    /// Reads until the other side closes. Closing with bytes unread would reset the connection, and
+    /// the peer could lose our Disconnect.
+    pub(super) async fn drain(self) -> io::Result<u64> {
+        let mut rest = self.source.half.take(MAX_DRAINED_BYTES);
+        tokio::io::copy_buf(&mut rest, &mut tokio::io::sink()).await
+    }
+
+    pub(super) fn account(&self) -> Arc<Account> {
+        self.account.clone()
     }
 
     pub(super) fn traffic(&self) -> Arc<Traffic> {
@@ -114,8 +138,8 @@ impl Writer {
     }
 
     /// Writes the last bytes. Dropping the half then tells the other side that no more will come.
-    pub(super) async fn finish(mut self, last_words: LastWords) -> io::Result<()> {
-        self.sink.write(&last_words(&mut self.sealer)).await
+    pub(super) async fn finish(mut self, final_bytes: FinalBytes) -> io::Result<()> {
+        self.sink.write(&final_bytes(&mut self.sealer)).await
     }
 }
 
@@ -127,19 +151,7 @@ struct Source {
 }
 
 impl Source {
-    async fn read(&mut self, count: usize) -> Result<Vec<u8>, End> {
-        if count < LARGE_BYTES {
-            return Ok(self.fill(count, drop).await?);
-        }
-        let hub = self.hub.clone();
-        let (arriving, given_up) = hub.intake.begin();
-        tokio::select! {
-            bytes = self.fill(count, |read| arriving.count(read)) => Ok(bytes?),
-            _ = given_up => Err(End::CrowdedOut),
-        }
-    }
-
-    async fn fill(&mut self, count: usize, on_read: impl Fn(usize)) -> io::Result<Vec<u8>> {
+    async fn read(&mut self, count: usize) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(count);
         while bytes.len() < count {
             let turn = (count - bytes.len()).min(self.hub.download.turn_bytes());
@@ -147,11 +159,8 @@ impl Source {
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            on_read(read);
             self.traffic.count_received(read);
-            self.traffic.set_held(true);
-            self.hub.download.pay(read).await;
-            self.traffic.set_held(false);
+            self.traffic.pause_for(self.hub.download.pay(read)).await;
         }
         Ok(bytes)
     }

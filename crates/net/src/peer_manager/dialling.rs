@@ -1,138 +1,156 @@
-//! Whom to dial. A node is dialled when a slot is free, or a peer would give way to it; that peer
-//! stays until the new one has answered.
+//! Whom to dial. A node is dialled when a slot is free, or when a peer would give way to it. That
+//! peer stays until the new one has answered, so a failed dial costs nothing.
+//!
+//! Nodes of one rank are dialled a subnet at a time, starting with the subnets that have had the
+//! fewest of our slots. A peer that disappointed us still counts against its subnet once it is gone.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use super::node::Merit;
-use super::places::Place;
-use super::{Action, PeerManager, Reputation};
-use crate::{Contact, NodeId};
+use super::demand::Demand;
+use super::node::Rank;
+use super::slots::{Newcomer, Slot, Slots};
+use super::table::Table;
+use crate::census::{Census, Share};
+use crate::identity::{Contact, NodeId};
 
-/// Enough for a joiner to call all its peers at once. It bounds the sockets that dials hold.
+/// Enough for a joiner to dial all its peers at once. It bounds the sockets that dials hold.
 const MAX_DIALS: usize = 64;
 
 /// A dial that takes longer than this no longer keeps a slot from other candidates.
 const SLOW_DIAL: Duration = Duration::from_secs(1);
 
-/// While we are hungry, one dial in this many goes to whoever has waited longest, whatever it
-/// promises. Otherwise a stream of new strangers could keep a misjudged node out for ever.
+/// While we need peers, one dial in this many goes to the node that has waited longest, whatever its
+/// rank. Otherwise a stream of new strangers could keep a misjudged node out for ever.
 const FAIR_TURN: u64 = 4;
 
-/// Nodes that we hear of within one such stretch have waited equally long for their first dial.
-/// Every joiner hears first of the same few in the bootnodes' tables, so who came first must not
-/// decide.
-const SAME_NEWS_SECONDS: u64 = 30;
+/// Nodes that are discovered within one such period have waited equally long for their first dial.
+/// Every joiner hears first of the same few nodes in the bootnodes' tables, so the order of
+/// discovery must not decide.
+const DISCOVERY_PERIOD_SECONDS: u64 = 30;
 
-/// A hungry node with a quarter of its slots in good hands tries a node that is not known to hold
-/// state only this often. In a crowd those are other joiners, and each try costs both a handshake.
-const LONG_SHOT_INTERVAL: Duration = Duration::from_secs(2);
+/// A joiner that has servers in a quarter of its slots dials a node that is not known to hold state
+/// only this often. In a crowd those are other joiners, and each try costs both sides a handshake.
+const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A node whose back-off has ended.
 struct Candidate {
     id: NodeId,
     contact: Contact,
-    promise: Merit,
-    holds_state: bool,
-    /// When its back-off ended, or else the stretch in which we heard of it ends.
+    newcomer: Newcomer,
+    /// When its back-off ended, or else the end of the period in which it was discovered.
     due: Duration,
     is_untried: bool,
+    /// How many nodes of its subnet and of its host have been dialled, or will be before it.
+    turn: Share,
 }
 
-impl Candidate {
-    /// Whether it is worth a swap while we have useful peers. A liar is not. Nor is a joiner worth
-    /// a server that was judged useless, which in a crowd is often only busy.
-    fn beats(&self, place: &Place) -> bool {
-        self.promise > Merit::Liar && (self.holds_state || place.unjudged < Merit::Holder)
+/// What a round of dialling is decided from.
+pub(super) struct Round<'a> {
+    pub(super) now: Duration,
+    pub(super) demand: Demand,
+    pub(super) table: &'a Table,
+    pub(super) slots: Slots,
+    pub(super) starving: bool,
+    /// Whether nodes that are not known to hold state are worth dialling at all.
+    pub(super) wants_strangers: bool,
+}
+
+pub(super) struct DialScheduler {
+    local: NodeId,
+    dials: u64,
+    /// When a node that is not known to hold state may next be dialled, if we have servers enough.
+    next_stranger: Duration,
+}
+
+impl DialScheduler {
+    pub(super) fn new(local: NodeId) -> Self {
+        Self { local, dials: 0, next_stranger: Duration::ZERO }
     }
-}
 
-impl PeerManager {
-    pub(super) fn dial(&mut self, now: Duration) {
-        let under_way: Vec<_> =
-            self.nodes.values().filter_map(|node| node.dialling_since).collect();
-        let mut lines = MAX_DIALS.saturating_sub(under_way.len());
-        let expected = under_way.iter().filter(|&&since| now < since + SLOW_DIAL).count();
-        let places = self.places(now);
-        let good = places.iter().filter(|place| place.merit >= Merit::Holder).count();
-        let choosy = self.needs_peers && good > self.max_peers / 4;
-        let (mut free, mut places) = self.openings(places, expected);
-
-        let starving = self.is_starving();
-        let mut candidates = self.candidates(now, starving);
-        if self.wanted_nodes() == 0 {
-            // The others are mostly joiners, whose own dial ours would only cross.
-            candidates.retain(|candidate| candidate.promise >= Merit::Holder);
-        }
-        while lines > 0
-            && let Some(candidate) = self.pick(&mut candidates)
+    /// The nodes to dial now.
+    pub(super) fn choose(&mut self, mut round: Round) -> Vec<Contact> {
+        let Round { now, demand, starving, .. } = round;
+        let has_servers = demand.needs_peers && round.slots.servers() > demand.max_peers / 4;
+        let under_way = reserve_for_dials_under_way(&mut round);
+        let (mut candidates, mut chosen) = (self.candidates(&round), Vec::new());
+        while under_way + chosen.len() < MAX_DIALS
+            && let Some(Candidate { contact, newcomer, .. }) = self.pick(demand, &mut candidates)
         {
-            let Candidate { id, contact, promise, holds_state, .. } = candidate;
-            let long_shot = choosy && !holds_state;
-            if long_shot && now < self.next_long_shot {
+            let is_paced = has_servers && !newcomer.holds_state;
+            if is_paced && now < self.next_stranger {
                 continue;
             }
-            let swap = places.iter().position(|place| {
-                place.yields_to(promise, contact.addr.ip()) && (starving || candidate.beats(place))
-            });
-            match swap {
-                _ if promise == Merit::Static => {}
-                _ if free > 0 => free -= 1,
-                Some(place) => {
-                    places.remove(place);
-                }
-                None => continue,
+            let may_swap = |slot: &Slot| starving || is_worth_a_swap(newcomer, slot);
+            let Some(room) = round.slots.for_dialled(newcomer, may_swap) else { continue };
+            round.slots.reserve(newcomer.host, room);
+            if is_paced {
+                self.next_stranger = now + STRANGER_INTERVAL;
             }
-            if long_shot {
-                self.next_long_shot = now + LONG_SHOT_INTERVAL;
-            }
-            self.know(now, id).dialling_since = Some(now);
-            self.actions.push(Action::Dial(contact));
             self.dials += 1;
-            lines -= 1;
+            chosen.push(contact);
         }
+        chosen
     }
 
-    /// How many slots new dials may fill, and which of `places` they may take. The `expected` dials
-    /// that are under way will take the free slots first, and then the worst places.
-    fn openings(&self, mut places: Vec<Place>, expected: usize) -> (usize, Vec<Place>) {
-        let taken = if self.needs_peers { self.seated.len() } else { self.count_seats(false) };
-        let vacant = self.wanted_dials().saturating_sub(taken);
-        places.retain(|place| place.merit < Merit::Useful);
-        if !self.needs_peers {
-            places.retain(|place| !place.seat.inbound && place.merit == Merit::Useless);
-            places.drain(..taken.saturating_sub(self.wanted_dials()).min(places.len()));
-        }
-        places.drain(..expected.saturating_sub(vacant).min(places.len()));
-        (vacant.saturating_sub(expected), places)
-    }
-
-    /// The nodes whose back-off has ended, the best last.
-    fn candidates(&self, now: Duration, starving: bool) -> Vec<Candidate> {
-        let idle = self.nodes.iter().filter(|(_, node)| node.is_idle());
+    /// The nodes that may be dialled, the best last.
+    fn candidates(&self, round: &Round) -> Vec<Candidate> {
+        let idle = round.table.nodes().filter(|(_, node)| node.is_idle());
         let mut candidates: Vec<_> = idle
-            .filter_map(|(&id, node)| {
-                let (promise, due) = (node.promise(), node.due(starving));
-                let holds_state = node.holds_state || promise >= Merit::Useful;
-                let is_untried = node.failures == 0 && node.reputation == Reputation::Unknown;
-                let stretch_end = (due.as_secs() + 1).next_multiple_of(SAME_NEWS_SECONDS);
-                let contact = node.contact.filter(|_| due <= now)?;
-                let due = if is_untried { Duration::from_secs(stretch_end) } else { due };
-                Some(Candidate { id, contact, promise, holds_state, due, is_untried })
+            .filter_map(|(id, node)| {
+                let (due, is_untried) = (node.due(round.starving), node.is_untried());
+                let contact = node.contact().filter(|_| due <= round.now)?;
+                let newcomer = Newcomer::new(node, node.host()?);
+                let period_end = (due.as_secs() + 1).next_multiple_of(DISCOVERY_PERIOD_SECONDS);
+                let due = if is_untried { Duration::from_secs(period_end) } else { due };
+                Some(Candidate { id, contact, newcomer, due, is_untried, turn: Share::default() })
             })
+            .filter(|candidate| round.wants_strangers || candidate.newcomer.rank >= Rank::Server)
             .collect();
         // Ties go by the distance from our own id, so that different nodes choose differently.
-        // The nearest go first: discovery knows those best, and nobody else has the same.
-        candidates.sort_by_key(|it| {
-            (it.promise, it.is_untried, Reverse(it.due), Reverse(it.id ^ self.local))
+        // The nearest go first: discovery knows those best, and nobody else has the same ones.
+        candidates.sort_by_cached_key(|it| {
+            (it.newcomer.rank, it.is_untried, Reverse(it.due), Reverse(it.id ^ self.local))
         });
+        // Failed dials are not counted, because anyone can sign a record that names any address.
+        let tried = round.table.nodes().filter(|(_, it)| !it.is_idle() || it.has_disappointed());
+        let mut census = Census::count(tried.filter_map(|(_, node)| node.host()));
+        for candidate in candidates.iter_mut().rev() {
+            candidate.turn = census.share(candidate.newcomer.host);
+            census.add(candidate.newcomer.host, 1);
+        }
+        candidates.sort_by_key(|candidate| (candidate.newcomer.rank, Reverse(candidate.turn)));
         candidates
     }
 
-    fn pick(&self, candidates: &mut Vec<Candidate>) -> Option<Candidate> {
-        if self.needs_peers && self.dials % FAIR_TURN == FAIR_TURN - 1 {
+    fn pick(&self, demand: Demand, candidates: &mut Vec<Candidate>) -> Option<Candidate> {
+        if demand.needs_peers && self.dials % FAIR_TURN == FAIR_TURN - 1 {
             let longest = (0..candidates.len()).rev().min_by_key(|&at| candidates[at].due)?;
             return Some(candidates.remove(longest));
         }
         candidates.pop()
     }
+}
+
+/// Reserves a slot for each dial that should succeed soon, and returns the number of all dials.
+fn reserve_for_dials_under_way(round: &mut Round) -> usize {
+    let mut under_way = 0;
+    for (_, node) in round.table.nodes() {
+        let Some(since) = node.dialling_since() else { continue };
+        under_way += 1;
+        if round.now < since + SLOW_DIAL
+            && node.connection().is_none()
+            && let Some(host) = node.host()
+            && let Some(room) = round.slots.for_dialled(Newcomer::new(node, host), |_| true)
+        {
+            round.slots.reserve(host, room);
+        }
+    }
+    under_way
+}
+
+/// Whether `newcomer` is worth the slot of another while some peer is useful. A liar is not. Nor is
+/// a joiner worth a server that was found useless, which in a crowd is often only busy.
+fn is_worth_a_swap(newcomer: Newcomer, slot: &Slot) -> bool {
+    newcomer.rank > Rank::Liar && (newcomer.holds_state || slot.initial_rank < Rank::Server)
 }

@@ -1,81 +1,77 @@
-//! Who is connected. It has no I/O and no clock: facts go in with the time, [`Action`]s come out.
+//! Decides whom to dial, admit and disconnect. It has no I/O and no clock: events go in with the
+//! time, and [`Action`]s come out.
 //!
-//! - Nobody is benched for good. Every back-off has an end, which is near while we starve.
-//! - A useful peer keeps its place while we are hungry, and is dialled again when it is lost.
-//! - However many promising strangers we hear of, every node that we know gets its turn.
-//! - Neither one address nor those who dial us can take every slot.
-//!
-//! This file keeps the facts. `places` says who gives way to whom, and `dialling` whom to call.
+//! - Slots are shared out by subnet and host, but only when they run out (`slots`).
+//! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
+//! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
+//! - However many promising strangers are discovered, every node gets its dial (`dialling`).
+//! - While we need peers, the slowest are swapped for others.
 
+mod demand;
 mod dialling;
 mod node;
-mod places;
+mod slots;
+mod table;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::time::Duration;
 
-use self::node::{Merit, Node, Seat};
+use larkspur_wire::{Host, PeerId, Reputation};
+
+use self::demand::Demand;
+use self::dialling::{DialScheduler, Round};
+pub(crate) use self::node::Discovered;
+use self::node::{Connection, Node, Rank};
+use self::slots::{Newcomer, Room, Slot, Slots};
+use self::table::Table;
+use crate::identity::{Contact, NodeId};
 use crate::rlpx::DisconnectReason;
-use crate::{Contact, NodeId, PeerId, Reputation};
 
-/// Many times the slots of any node, and few enough to look through at every decision.
-const MAX_KNOWN: usize = 1024;
+/// Two connections to one node that begin within this time are taken for dials that crossed.
+const CROSSING: Duration = Duration::from_secs(2);
 
-/// How many peers a fed node dials. With a third of the network bad, all of them are bad for one
-/// node in half a million; and that node falls behind, gets hungry, and dials more.
-const FED_DIALS: usize = 12;
+/// A full node rotates a slot this often. Each time, the replies in flight to one peer are lost.
+const ROTATION_INTERVAL: Duration = Duration::from_secs(2);
 
-/// How many nodes are handed on to the next run. After a long stop most are gone, and dialling
-/// them must leave lines free for others.
-const MAX_KNOWN_PEERS: usize = 32;
+/// A node that has synced keeps all its dialled peers for this long, in case it falls behind again.
+const SURPLUS_GRACE: Duration = Duration::from_secs(10);
+
+/// How often peers' rates are compared. A new peer has been measured by then.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
+
+/// In one review of this many, the slowest peer is offered for a swap however fast it is. Otherwise
+/// equally slow peers could keep us from ever trying a better one.
+const REVIEWS_PER_SWAP: u32 = 6;
 
 /// What the peer manager wants done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     /// To be followed by [`PeerManager::dial_ended`].
     Dial(Contact),
-    /// The peer has lost its place already.
-    Drop(PeerId, DisconnectReason),
+    /// The peer has lost its slot already.
+    Disconnect(PeerId, DisconnectReason),
 }
 
-/// A connection that asks for a place.
+/// A connection that asks for a slot.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
     pub(crate) peer: PeerId,
     pub(crate) node: NodeId,
-    pub(crate) ip: IpAddr,
+    pub(crate) host: Host,
     pub(crate) inbound: bool,
-}
-
-/// What a signed record says of a node.
-#[derive(Clone, Debug)]
-pub(crate) struct Discovered {
-    /// The record itself, as text.
-    pub(crate) record: String,
-    pub(crate) contact: Contact,
-    pub(crate) sequence: u64,
-    pub(crate) holds_state: bool,
 }
 
 pub(crate) struct PeerManager {
     local: NodeId,
-    max_peers: usize,
-    needs_peers: bool,
-    /// When `hungry` last changed.
-    appetite_since: Duration,
+    demand: Demand,
     has_synced: bool,
-    nodes: BTreeMap<NodeId, Node>,
-    /// The nodes that have a seat.
-    seated: BTreeMap<PeerId, NodeId>,
-    /// When a peer may next be dropped only to make room.
-    next_room: Duration,
-    /// When a node that is not known to hold state may next be dialled, if we can choose.
-    next_long_shot: Duration,
-    dials: u64,
+    table: Table,
+    scheduler: DialScheduler,
+    /// When a peer may next be disconnected only to give another a turn.
+    next_rotation: Duration,
+    next_review: Duration,
+    reviews: u32,
     actions: Vec<Action>,
 }
 
@@ -83,153 +79,236 @@ impl PeerManager {
     pub(crate) fn new(local: NodeId, max_peers: usize, needs_peers: bool) -> Self {
         Self {
             local,
-            max_peers,
-            needs_peers,
-            appetite_since: Duration::ZERO,
+            demand: Demand { max_peers, needs_peers, since: Duration::ZERO },
             has_synced: !needs_peers,
-            nodes: BTreeMap::new(),
-            seated: BTreeMap::new(),
-            next_room: Duration::ZERO,
-            next_long_shot: Duration::ZERO,
-            dials: 0,
+            table: Table::default(),
+            scheduler: DialScheduler::new(local),
+            next_rotation: Duration::ZERO,
+            next_review: Duration::ZERO,
+            reviews: 0,
             actions: Vec::new(),
         }
     }
 
-    /// Adds a static peer.
-    pub(crate) fn pin(&mut self, contact: Contact) {
+    /// Adds a peer that is always dialled, and has a slot even beyond the limit, or moves one to a
+    /// new address.
+    pub(crate) fn add_static(&mut self, contact: Contact) {
         if contact.id() != self.local {
-            let node = Node { contact: Some(contact), is_static: true, ..Node::default() };
-            self.nodes.insert(contact.id(), node);
+            self.table.add_static(contact);
         }
     }
 
     /// Dials `contact` once, now, whether or not there is room.
     pub(crate) fn invite(&mut self, now: Duration, contact: Contact) {
-        let node = self.know(now, contact.id());
-        node.is_invited = true;
+        let node = self.table.entry(now, contact.id());
+        node.invite();
         if node.is_idle() {
-            node.dialling_since = Some(now);
+            node.start_dial(now);
             self.actions.push(Action::Dial(contact));
         }
     }
 
-    pub(crate) fn on_discovered(&mut self, now: Duration, sighting: Discovered) {
-        let Discovered { record, contact, sequence, holds_state } = sighting;
-        if contact.id() == self.local {
-            return;
+    pub(crate) fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
+        let id = discovered.contact.id();
+        if id != self.local {
+            self.table.entry(now, id).on_discovered(discovered);
         }
-        let node = self.know(now, contact.id());
-        if node.is_static || (node.contact.is_some() && sequence <= node.sequence) {
-            return;
-        }
-        // It has restarted, moved or finished its own join, so what failed before may work now.
-        node.failures = 0;
-        if holds_state && !node.holds_state && node.reputation == Reputation::Useless {
-            node.reputation = Reputation::Unknown;
-        }
-        (node.contact, node.sequence, node.holds_state) = (Some(contact), sequence, holds_state);
-        node.record = Some(record);
     }
 
     /// A dial is over. It has failed unless the node was admitted meanwhile.
     pub(crate) fn dial_ended(&mut self, now: Duration, id: NodeId) {
-        let Some(node) = self.nodes.get_mut(&id) else { return };
-        node.dialling_since = None;
-        if node.seat.is_none() {
-            node.fail(now);
+        self.table.entry(now, id).end_dial(now);
+    }
+
+    /// Gives a connection a slot, if need be that of another, or says why not.
+    pub(crate) fn admit(
+        &mut self,
+        now: Duration,
+        arrival: Arrival,
+    ) -> Result<(), DisconnectReason> {
+        let Arrival { peer, node: id, host, inbound } = arrival;
+        if id == self.local {
+            return Err(DisconnectReason::SELF_CONNECTION);
+        }
+        let starving = self.is_starving();
+        let node = self.table.entry(now, id);
+        let newcomer = Newcomer::new(node, host);
+        let is_backing_off = inbound && node.is_liar() && now < node.due(starving);
+        match node.connection() {
+            Some(old) if outlives(old, now, inbound, id < self.local) => {
+                return Err(DisconnectReason::ALREADY_CONNECTED);
+            }
+            // It is back before we noticed that it had gone. It keeps its slot, unless that would
+            // carry the slot to another address.
+            Some(old) if old.host == host => {
+                self.actions
+                    .push(Action::Disconnect(old.peer, DisconnectReason::ALREADY_CONNECTED));
+            }
+            Some(old) => {
+                self.disconnect(now, old.peer, DisconnectReason::ALREADY_CONNECTED);
+                self.make_room(now, newcomer, inbound)?;
+            }
+            None if is_backing_off => return Err(DisconnectReason::USELESS_PEER),
+            None => self.make_room(now, newcomer, inbound)?,
+        }
+        self.table.connect(id, Connection::new(peer, host, inbound, now));
+        Ok(())
+    }
+
+    pub(crate) fn report_peer(&mut self, now: Duration, peer: PeerId, reputation: Reputation) {
+        let Some(node) = self.table.node_of(peer) else { return };
+        node.report(reputation);
+        if reputation == Reputation::Liar {
+            self.disconnect(now, peer, DisconnectReason::PROTOCOL_BREACH);
         }
     }
 
-    pub(crate) fn report_peer(&mut self, now: Duration, peer: PeerId, standing: Reputation) {
-        let Some(node) = self.seated.get(&peer).and_then(|id| self.nodes.get_mut(id)) else {
-            return;
-        };
-        node.judge(standing);
-        if standing == Reputation::Liar {
-            self.evict(now, peer, DisconnectReason::PROTOCOL_BREACH);
+    /// Notes how many verified bytes `peer` delivers in a second.
+    pub(crate) fn report_rate(&mut self, peer: PeerId, rate: u64) {
+        if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
+            connection.rate = Some(rate);
         }
     }
 
     pub(crate) fn closed(&mut self, now: Duration, peer: PeerId) {
-        if let Some(node) = self.seated.remove(&peer).and_then(|id| self.nodes.get_mut(&id)) {
-            node.leave(now);
-        }
+        self.table.disconnect(now, peer);
     }
 
     pub(crate) fn set_needs_peers(&mut self, now: Duration, needs_peers: bool) {
-        if needs_peers != self.needs_peers {
-            (self.needs_peers, self.appetite_since, self.has_synced) = (needs_peers, now, true);
+        if needs_peers != self.demand.needs_peers {
+            self.demand = Demand { needs_peers, since: now, ..self.demand };
+            self.has_synced = true;
         }
     }
 
     /// What to do now.
     pub(crate) fn poll(&mut self, now: Duration) -> Vec<Action> {
-        self.shed(now);
-        self.dial(now);
+        if self.demand.needs_peers {
+            self.review_rates(now);
+        } else {
+            self.drop_surplus(now);
+        }
+        let round = Round {
+            now,
+            demand: self.demand,
+            table: &self.table,
+            slots: self.slots(now),
+            starving: self.is_starving(),
+            // Otherwise they are mostly joiners, whose own dial ours would only cross.
+            wants_strangers: self.wanted_nodes() > 0,
+        };
+        for contact in self.scheduler.choose(round) {
+            self.table.entry(now, contact.id()).start_dial(now);
+            self.actions.push(Action::Dial(contact));
+        }
         std::mem::take(&mut self.actions)
     }
 
     /// How many nodes discovery should look for: none once we have the peers that we want.
     pub(crate) fn wanted_nodes(&self) -> usize {
-        let wanted = self.wanted_dials();
-        if self.needs_peers || self.seated.len() < wanted { wanted } else { 0 }
+        let wanted = self.demand.dials();
+        if self.demand.needs_peers || self.table.connections().count() < wanted {
+            wanted
+        } else {
+            0
+        }
     }
 
-    /// The records of the nodes that have been useful, then of peers that hold state.
+    /// The records of the nodes that the next run should dial first.
     pub(crate) fn known_peers(&self) -> Vec<String> {
-        let is_good = |node: &&Node| match node.promise() {
-            Merit::Useful => true,
-            promise => promise == Merit::Holder && node.seat.is_some(),
-        };
-        let mut good: Vec<_> = self.nodes.values().filter(is_good).collect();
-        good.sort_by_key(|node| (Reverse(node.promise()), node.seat.is_none()));
-        good.iter().filter_map(|node| node.record.clone()).take(MAX_KNOWN_PEERS).collect()
+        self.table.known_peers()
     }
 
-    pub(crate) fn standing(&self, peer: PeerId) -> Option<Reputation> {
-        Some(self.nodes.get(self.seated.get(&peer)?)?.seat?.standing)
+    pub(crate) fn reputation(&self, peer: PeerId) -> Option<Reputation> {
+        Some(self.table.connection(peer)?.reputation)
     }
 
+    /// Whether this node has been synced at any time since it started.
     pub(crate) fn has_synced(&self) -> bool {
         self.has_synced
     }
 
-    fn wanted_dials(&self) -> usize {
-        if self.needs_peers { self.max_peers } else { FED_DIALS.min(self.max_peers.div_ceil(3)) }
-    }
-
+    /// Whether we need peers and none is useful.
     fn is_starving(&self) -> bool {
-        self.needs_peers && self.seats().all(|(_, seat)| seat.standing != Reputation::Useful)
+        let is_useful = |(_, it): (&Node, Connection)| it.reputation == Reputation::Useful;
+        self.demand.needs_peers && !self.table.connections().any(is_useful)
     }
 
-    fn seats(&self) -> impl Iterator<Item = (&Node, Seat)> {
-        self.seated.values().filter_map(|id| {
-            let node = self.nodes.get(id)?;
-            Some((node, node.seat?))
-        })
+    fn slots(&self, now: Duration) -> Slots {
+        Slots::new(now, self.demand, &self.table, self.is_starving())
     }
 
-    fn count_seats(&self, inbound: bool) -> usize {
-        self.seats().filter(|(_, seat)| seat.inbound == inbound).count()
-    }
-
-    fn evict(&mut self, now: Duration, peer: PeerId, reason: DisconnectReason) {
-        self.closed(now, peer);
-        self.actions.push(Action::Drop(peer, reason));
-    }
-
-    /// Our memory of `id`. If that is new and there are too many, the least promising is forgotten.
-    fn know(&mut self, now: Duration, id: NodeId) -> &mut Node {
-        if self.nodes.len() >= MAX_KNOWN && !self.nodes.contains_key(&id) {
-            let idle = self.nodes.iter().filter(|(_, node)| node.is_idle() && !node.is_static);
-            let least = idle.min_by_key(|(_, node)| {
-                (node.contact.is_some(), node.promise(), Reverse(node.idle_since))
-            });
-            if let Some((&least, _)) = least {
-                self.nodes.remove(&least);
+    fn make_room(
+        &mut self,
+        now: Duration,
+        newcomer: Newcomer,
+        inbound: bool,
+    ) -> Result<(), DisconnectReason> {
+        let slots = self.slots(now);
+        let mut room = if inbound {
+            slots.for_inbound(newcomer)
+        } else {
+            slots.for_dialled(newcomer, |_| true)
+        };
+        if inbound && room.is_none() && now >= self.next_rotation {
+            room = slots.for_rotation(newcomer);
+            if room.is_some() {
+                self.next_rotation = now + ROTATION_INTERVAL;
             }
         }
-        self.nodes.entry(id).or_insert_with(|| Node { idle_since: now, ..Node::default() })
+        if let Room::Displace(slot) = room.ok_or(DisconnectReason::TOO_MANY_PEERS)? {
+            self.displace(now, slot);
+        }
+        Ok(())
     }
+
+    /// Marks the peers that are slow enough to be swapped. They stay until another has answered.
+    fn review_rates(&mut self, now: Duration) {
+        if now < self.next_review {
+            return;
+        }
+        (self.next_review, self.reviews) = (now + REVIEW_INTERVAL, self.reviews + 1);
+        let slow = self.slots(now).slow(self.reviews.is_multiple_of(REVIEWS_PER_SWAP).into());
+        let peers: Vec<_> = self.table.connections().map(|(_, it)| it.peer).collect();
+        for peer in peers {
+            if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
+                connection.is_slow = slow.contains(&peer);
+            }
+        }
+    }
+
+    /// Drops half of the dialled peers that a synced node has too many of, now and then. When the
+    /// chain stalls every node fills its slots, and joiners find no room until this is done.
+    fn drop_surplus(&mut self, now: Duration) {
+        let slots = self.slots(now);
+        let is_time = now >= self.demand.since + SURPLUS_GRACE || slots.is_full();
+        if !is_time || now < self.next_rotation {
+            return;
+        }
+        let surplus = slots.surplus();
+        for &slot in &surplus[..surplus.len().div_ceil(2)] {
+            self.next_rotation = now + ROTATION_INTERVAL;
+            self.displace(now, slot);
+        }
+    }
+
+    fn displace(&mut self, now: Duration, slot: Slot) {
+        let peer = slot.connection.peer;
+        if slot.rank == Rank::Useless {
+            // The engine has not said so of one that is slow, or whose probation ran out.
+            self.report_peer(now, peer, Reputation::Useless);
+        }
+        self.disconnect(now, peer, DisconnectReason::TOO_MANY_PEERS);
+    }
+
+    fn disconnect(&mut self, now: Duration, peer: PeerId, reason: DisconnectReason) {
+        self.table.disconnect(now, peer);
+        self.actions.push(Action::Disconnect(peer, reason));
+    }
+}
+
+/// Whether `old` stays when the same node connects again. It does only if the two dials crossed
+/// and it is the one that the lower id made, which both sides work out alike.
+fn outlives(old: Connection, now: Duration, inbound: bool, their_id_is_lower: bool) -> bool {
+    old.inbound != inbound && now < old.since + CROSSING && old.inbound == their_id_is_lower
 }

@@ -1,33 +1,36 @@
-//! What we remember of one node: what it is worth, and when it may be tried again.
+//! What we remember of one node: how good a peer it has been, and when it may be dialled again.
 
-use std::net::IpAddr;
 use std::time::Duration;
 
-use crate::{Contact, PeerId, Reputation};
+use larkspur_wire::{Host, PeerId, Reputation};
 
-/// The order in which nodes get places, from last to first.
+use crate::identity::Contact;
+
+/// The order in which nodes get slots, from last to first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Merit {
+pub(super) enum Rank {
     Liar,
     Useless,
+    /// A node of which we know nothing.
     Stranger,
     /// A stranger whose record says that it holds state.
-    Holder,
+    Server,
     Useful,
     Static,
 }
 
-/// A connection that ends sooner than this counts as a failed dial, so that a node that lets us in
-/// and throws us out is not dialled in a loop.
-const SHORT_VISIT: Duration = Duration::from_secs(1);
+/// A connection that ends sooner than this counts as a failed dial, so that a node that accepts us
+/// and then disconnects is not dialled in a loop.
+const SHORT_CONNECTION: Duration = Duration::from_secs(1);
 
-/// A stranger that has not answered this many dials ranks with the useless.
+/// A stranger that has not answered this many dials ranks as useless.
 const STRANGER_FAILURES: u32 = 3;
 
 /// A useful node that has not answered this many dials, two minutes' worth, is a stranger again.
 const USEFUL_FAILURES: u32 = 60;
 
-/// How long we wait before trying a node again. The wait doubles each time, from `first` to `last`.
+/// How long we wait before dialling a node again. The wait doubles each time, from `first` to
+/// `last`.
 struct Backoff {
     first: Duration,
     last: Duration,
@@ -38,11 +41,11 @@ impl Backoff {
     const STATIC: Self = Self { first: Duration::from_millis(250), last: Duration::from_secs(1) };
     /// A server that restarts is back in use within two seconds.
     const USEFUL: Self = Self { first: Duration::from_millis(250), last: Duration::from_secs(2) };
-    /// It was down or full. Either can change soon, and many records are of nodes long gone.
+    /// It was down or full. Either can change soon, but many records are of nodes long gone.
     const UNKNOWN: Self = Self { first: Duration::from_secs(1), last: Duration::from_secs(30) };
     /// Each return of a bad node costs a few wasted replies.
     const BAD: Self = Self { first: Duration::from_secs(2), last: Duration::from_secs(120) };
-    /// With no useful peer we have nothing to lose, and nobody waits longer than this.
+    /// With no useful peer we have nothing to lose, so no back-off is longer than this.
     const STARVING: Duration = Duration::from_secs(4);
 
     fn after(&self, times: u32) -> Duration {
@@ -51,62 +54,146 @@ impl Backoff {
     }
 }
 
-/// A node's connection.
+/// What a signed discovery record says of a node.
+#[derive(Clone, Debug)]
+pub(crate) struct Discovered {
+    /// The record itself, as text.
+    pub(crate) record: String,
+    pub(crate) contact: Contact,
+    pub(crate) sequence: u64,
+    pub(crate) holds_state: bool,
+}
+
+/// A node's current connection.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Seat {
+pub(super) struct Connection {
     pub(super) peer: PeerId,
-    pub(super) ip: IpAddr,
+    pub(super) host: Host,
     pub(super) inbound: bool,
     pub(super) since: Duration,
-    pub(super) standing: Reputation,
+    pub(super) reputation: Reputation,
+    /// The verified bytes that it delivers in a second, once the sync engine has measured them.
+    pub(super) rate: Option<u64>,
+    /// Whether the last review of rates found it slow enough to be swapped.
+    pub(super) is_slow: bool,
+}
+
+impl Connection {
+    pub(super) fn new(peer: PeerId, host: Host, inbound: bool, since: Duration) -> Self {
+        let reputation = Reputation::Unknown;
+        Self { peer, host, inbound, since, reputation, rate: None, is_slow: false }
+    }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Node {
+    connection: Option<Connection>,
+    /// A dial may still be under way when the node has connected to us.
+    dialling_since: Option<Duration>,
     /// Unknown for a node that has only ever dialled us.
-    pub(super) contact: Option<Contact>,
+    contact: Option<Contact>,
     /// The record that `contact` and `holds_state` come from, and its sequence number.
-    pub(super) record: Option<String>,
-    pub(super) sequence: u64,
-    pub(super) holds_state: bool,
-    pub(super) is_static: bool,
-    /// Static for one dial and the connection that comes of it.
-    pub(super) is_invited: bool,
-    /// The last verdict on any of its connections.
-    pub(super) reputation: Reputation,
-    /// How many of its connections ended with a bad verdict. A good one halves it.
-    pub(super) strikes: u32,
+    record: Option<String>,
+    sequence: u64,
+    holds_state: bool,
+    is_static: bool,
+    /// Treated as static for one dial and the connection that comes of it.
+    is_invited: bool,
+    /// The last report on any of its connections.
+    reputation: Reputation,
+    /// How many of its connections ended with a bad reputation. A good report halves it.
+    strikes: u32,
     /// How many dials in a row have failed.
-    pub(super) failures: u32,
-    /// When it was first heard of, or last tried.
-    pub(super) idle_since: Duration,
-    pub(super) dialling_since: Option<Duration>,
-    pub(super) seat: Option<Seat>,
+    failures: u32,
+    /// When it was first discovered, or last tried.
+    idle_since: Duration,
 }
 
 impl Node {
-    /// What a new connection to it promises.
-    pub(super) fn promise(&self) -> Merit {
+    pub(super) fn new(now: Duration) -> Self {
+        Self { idle_since: now, ..Self::default() }
+    }
+
+    /// Makes it a static peer, which is dialled at `contact` whatever its records say.
+    pub(super) fn set_static(&mut self, contact: Contact) {
+        (self.contact, self.is_static) = (Some(contact), true);
+    }
+
+    pub(super) fn contact(&self) -> Option<Contact> {
+        self.contact
+    }
+
+    /// The host that it is connected from, or else the one that its record names.
+    pub(super) fn host(&self) -> Option<Host> {
+        let connected = self.connection().map(|connection| connection.host);
+        connected.or_else(|| Some(Host::of(self.contact?.addr.ip())))
+    }
+
+    pub(super) fn record(&self) -> Option<&str> {
+        self.record.as_deref()
+    }
+
+    pub(super) fn idle_since(&self) -> Duration {
+        self.idle_since
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.connection.is_none() && self.dialling_since.is_none()
+    }
+
+    pub(super) fn dialling_since(&self) -> Option<Duration> {
+        self.dialling_since
+    }
+
+    pub(super) fn connection(&self) -> Option<Connection> {
+        self.connection
+    }
+
+    pub(super) fn connection_mut(&mut self) -> Option<&mut Connection> {
+        self.connection.as_mut()
+    }
+
+    /// Whether its record says that it holds state, or it has served us some.
+    pub(super) fn holds_state(&self) -> bool {
+        self.holds_state || self.expected_rank() >= Rank::Useful
+    }
+
+    pub(super) fn is_untried(&self) -> bool {
+        self.failures == 0 && self.reputation == Reputation::Unknown
+    }
+
+    /// Whether it was found useless, or caught lying, when it was last connected.
+    pub(super) fn has_disappointed(&self) -> bool {
+        matches!(self.reputation, Reputation::Useless | Reputation::Liar)
+    }
+
+    pub(super) fn is_liar(&self) -> bool {
+        self.reputation == Reputation::Liar
+    }
+
+    /// The rank that we expect of a new connection to it.
+    pub(super) fn expected_rank(&self) -> Rank {
         match self.reputation {
             Reputation::Unknown if self.failures >= STRANGER_FAILURES => {
-                self.merit(Reputation::Useless)
+                self.rank(Reputation::Useless)
             }
-            reputation => self.merit(reputation),
+            reputation => self.rank(reputation),
         }
     }
 
-    pub(super) fn merit(&self, standing: Reputation) -> Merit {
-        match standing {
-            _ if self.is_static || self.is_invited => Merit::Static,
-            Reputation::Useful => Merit::Useful,
-            Reputation::Unknown if self.holds_state => Merit::Holder,
-            Reputation::Unknown => Merit::Stranger,
-            Reputation::Useless => Merit::Useless,
-            Reputation::Liar => Merit::Liar,
+    /// The rank of a connection to it that has this `reputation`.
+    pub(super) fn rank(&self, reputation: Reputation) -> Rank {
+        match reputation {
+            _ if self.is_static || self.is_invited => Rank::Static,
+            Reputation::Useful => Rank::Useful,
+            Reputation::Unknown if self.holds_state => Rank::Server,
+            Reputation::Unknown => Rank::Stranger,
+            Reputation::Useless => Rank::Useless,
+            Reputation::Liar => Rank::Liar,
         }
     }
 
-    /// When its back-off ends. There is always such a time.
+    /// When its back-off ends. Every back-off does: no node is banned for good.
     pub(super) fn due(&self, starving: bool) -> Duration {
         let wait = match self.reputation {
             Reputation::Liar => Backoff::BAD.after(self.strikes + self.failures),
@@ -118,43 +205,74 @@ impl Node {
         self.idle_since + if starving { wait.min(Backoff::STARVING) } else { wait }
     }
 
-    pub(super) fn is_idle(&self) -> bool {
-        self.seat.is_none() && self.dialling_since.is_none()
+    /// Takes in a record, if it is newer than the one that we have.
+    pub(super) fn on_discovered(&mut self, discovered: Discovered) {
+        let Discovered { record, contact, sequence, holds_state } = discovered;
+        if self.is_static || (self.contact.is_some() && sequence <= self.sequence) {
+            return;
+        }
+        // It has restarted, moved or finished its own sync, so what failed before may work now.
+        self.failures = 0;
+        if holds_state && !self.holds_state && self.reputation == Reputation::Useless {
+            self.reputation = Reputation::Unknown;
+        }
+        (self.contact, self.sequence, self.holds_state) = (Some(contact), sequence, holds_state);
+        self.record = Some(record);
     }
 
-    pub(super) fn judge(&mut self, standing: Reputation) {
-        let Some(seat) = self.seat.as_mut().filter(|seat| seat.standing != standing) else {
-            return;
-        };
-        seat.standing = standing;
-        match standing {
+    pub(super) fn invite(&mut self) {
+        self.is_invited = true;
+    }
+
+    pub(super) fn start_dial(&mut self, now: Duration) {
+        assert!(self.is_idle());
+        self.dialling_since = Some(now);
+    }
+
+    /// Ends a dial. It has failed unless the node has connected meanwhile.
+    pub(super) fn end_dial(&mut self, now: Duration) {
+        self.dialling_since = None;
+        if self.connection.is_none() {
+            self.fail(now);
+        }
+    }
+
+    pub(super) fn connect(&mut self, connection: Connection) {
+        self.connection = Some(connection);
+    }
+
+    /// Takes in the sync engine's report on its connection.
+    pub(super) fn report(&mut self, reputation: Reputation) {
+        let changes = |connection: &&mut Connection| connection.reputation != reputation;
+        let Some(connection) = self.connection_mut().filter(changes) else { return };
+        connection.reputation = reputation;
+        match reputation {
             Reputation::Unknown => return,
             Reputation::Useful => self.strikes /= 2,
             Reputation::Useless | Reputation::Liar => {}
         }
-        self.reputation = standing;
+        self.reputation = reputation;
     }
 
-    pub(super) fn fail(&mut self, now: Duration) {
+    /// Ends its connection, if it has one, and starts its back-off.
+    pub(super) fn disconnect(&mut self, now: Duration) {
+        let Some(connection) = self.connection.take() else { return };
+        (self.idle_since, self.is_invited) = (now, false);
+        if self.has_disappointed() {
+            self.strikes += 1;
+            self.failures = 0;
+        } else if now < connection.since + SHORT_CONNECTION {
+            self.fail(now);
+        } else {
+            self.failures = 0;
+        }
+    }
+
+    fn fail(&mut self, now: Duration) {
         (self.idle_since, self.is_invited) = (now, false);
         self.failures += 1;
         if self.reputation == Reputation::Useful && self.failures >= USEFUL_FAILURES {
             self.reputation = Reputation::Unknown;
         }
-    }
-
-    /// Ends its connection, if it has one.
-    pub(super) fn leave(&mut self, now: Duration) -> Option<Seat> {
-        let seat = self.seat.take()?;
-        (self.idle_since, self.is_invited) = (now, false);
-        if matches!(self.reputation, Reputation::Useless | Reputation::Liar) {
-            self.strikes += 1;
-            self.failures = 0;
-        } else if now < seat.since + SHORT_VISIT {
-            self.fail(now);
-        } else {
-            self.failures = 0;
-        }
-        Some(seat)
     }
 }

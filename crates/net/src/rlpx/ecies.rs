@@ -8,8 +8,8 @@ use ring::digest::{SHA256, digest};
 use ring::hmac;
 use secp256k1::{PublicKey, SecretKey};
 
-use super::Breach;
-use crate::random_key;
+use super::breach::Breach;
+use crate::identity::random_key;
 
 const POINT_BYTES: usize = 65;
 const IV_BYTES: usize = 16;

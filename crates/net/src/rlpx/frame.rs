@@ -5,45 +5,23 @@ use alloy_rlp::{Decodable, Encodable};
 use bytes::Bytes;
 use larkspur_wire::MAX_MESSAGE_BYTES;
 
+use super::breach::Breach;
 use super::gcm::{self, Gcm};
 use super::keccak_mac::{self, KeccakMac};
-use super::{Breach, DISCONNECT, snappy};
+use super::message::{DISCONNECT, Frame, Framing};
+use super::secrets::Secrets;
+use super::snappy;
 
-/// A Hello is a few hundred bytes, and until it has come the sender is nobody.
+/// A Hello is a few hundred bytes, and until it has come the sender has not proved its key.
 const MAX_HELLO_BYTES: usize = 2048;
 
-/// The largest message, with its id and what snappy can add to it.
-const MAX_DATA_BYTES: usize = MAX_MESSAGE_BYTES + MAX_MESSAGE_BYTES / 6 + 64;
+/// The most data that carries a message of `message_bytes`: its id, and what snappy can add to it.
+const fn max_data_bytes(message_bytes: usize) -> usize {
+    message_bytes + message_bytes / 6 + 64
+}
 
 /// More than any frame adds to a message that is not compressed.
 const OVERHEAD_BYTES: usize = 96;
-
-/// What the handshake agreed on.
-#[derive(Clone, Copy)]
-pub(super) struct Secrets {
-    pub(super) aes: B256,
-    pub(super) mac: B256,
-}
-
-/// How messages travel after the Hellos.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Framing {
-    /// As the Hellos did. It is for peers older than version 5 of the base protocol.
-    Plain,
-    /// Compressed.
-    Snappy,
-    /// In the frames of lark/1, uncompressed.
-    Gcm,
-}
-
-/// A message, by its id on this connection.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Frame {
-    /// See [`Layout`](super::Layout).
-    pub id: u8,
-    /// Uncompressed.
-    pub payload: Bytes,
-}
 
 /// One direction of a connection, as both its ends see it.
 struct Direction {
@@ -106,7 +84,8 @@ impl Sealer {
 /// read straight into the buffer in which it is decrypted and handed on.
 pub struct Opener {
     direction: Box<Direction>,
-    max_data_bytes: usize,
+    has_hello: bool,
+    max_message_bytes: usize,
     /// The size of the data whose head has been read.
     awaited: Option<usize>,
 }
@@ -114,13 +93,18 @@ pub struct Opener {
 impl Opener {
     pub(super) fn new(secrets: Secrets, our_nonce: B256, received: &[u8]) -> Self {
         let direction = Direction::new(secrets, our_nonce, received);
-        Self { direction, max_data_bytes: MAX_HELLO_BYTES, awaited: None }
+        Self { direction, has_hello: false, max_message_bytes: MAX_MESSAGE_BYTES, awaited: None }
     }
 
     /// Changes the framing, after their Hello, and lets messages of full size in.
     pub fn switch(&mut self, framing: Framing) {
         self.direction.framing = framing;
-        self.max_data_bytes = MAX_DATA_BYTES;
+        self.has_hello = true;
+    }
+
+    /// Sets the size of the largest message, uncompressed, that is let in from now on.
+    pub fn limit(&mut self, max_message_bytes: usize) {
+        self.max_message_bytes = max_message_bytes.min(MAX_MESSAGE_BYTES);
     }
 
     /// How many bytes the next call of [`feed`](Self::feed) must bring.
@@ -158,7 +142,9 @@ impl Opener {
             Framing::Gcm => Gcm::open_head(head)?,
             Framing::Plain | Framing::Snappy => self.direction.keccak.open_head(head)?,
         };
-        if size > self.max_data_bytes {
+        let max =
+            if self.has_hello { max_data_bytes(self.max_message_bytes) } else { MAX_HELLO_BYTES };
+        if size > max {
             return Err(Breach::Oversized);
         }
         self.awaited = Some(size);
@@ -166,7 +152,7 @@ impl Opener {
     }
 
     fn open_body(&mut self, size: usize, mut body: Vec<u8>) -> Result<Frame, Breach> {
-        let framing = self.direction.framing;
+        let (framing, max_bytes) = (self.direction.framing, self.max_message_bytes);
         match framing {
             Framing::Gcm => self.direction.gcm.open_body(size, &mut body)?,
             Framing::Plain | Framing::Snappy => self.direction.keccak.open_body(&mut body)?,
@@ -177,11 +163,13 @@ impl Opener {
         let carried = body.slice_ref(data);
         let payload = match framing {
             // A peer that turns us away may do so before it has begun to compress.
-            Framing::Snappy if id == DISCONNECT => snappy::decompress(&carried).unwrap_or(carried),
-            Framing::Snappy => snappy::decompress(&carried)?,
+            Framing::Snappy if id == DISCONNECT => {
+                snappy::decompress(&carried, max_bytes).unwrap_or(carried)
+            }
+            Framing::Snappy => snappy::decompress(&carried, max_bytes)?,
             Framing::Plain | Framing::Gcm => carried,
         };
-        if payload.len() > MAX_MESSAGE_BYTES {
+        if payload.len() > max_bytes {
             return Err(Breach::Oversized);
         }
         Ok(Frame { id, payload })
@@ -275,7 +263,7 @@ mod tests {
     #[test]
     fn an_oversized_frame_is_refused_by_its_head() {
         for (mut sealer, mut opener) in [Framing::Plain, Framing::Gcm].map(ends) {
-            let bytes = sealed(&mut sealer, &vec![0; MAX_DATA_BYTES]);
+            let bytes = sealed(&mut sealer, &vec![0; max_data_bytes(MAX_MESSAGE_BYTES)]);
             assert_eq!(opener.open(&mut &bytes[..64]), Err(Breach::Oversized));
         }
     }

@@ -5,8 +5,8 @@
 use alloy_primitives::{B256, keccak256};
 use ring::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
-use super::Breach;
-use super::frame::Secrets;
+use super::breach::Breach;
+use super::secrets::Secrets;
 
 /// The size, big-endian.
 pub(super) const HEAD_BYTES: usize = 4;

@@ -3,15 +3,17 @@
 //! An `auth` can be replayed, and any signature recovers to some key. So the other side has proved
 //! who it is only once its first frame has opened.
 
-use alloy_primitives::{B256, B512, FixedBytes, keccak256};
+use alloy_primitives::{B256, B512, FixedBytes};
 use alloy_rlp::{Decodable, Encodable, Header};
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use secp256k1::{Message, PublicKey, SecretKey};
 
-use super::frame::Secrets;
-use super::{Breach, Opener, Sealer, ecies, list};
-use crate::identity::{key_from_bytes, key_to_bytes};
-use crate::random_key;
+use super::breach::Breach;
+use super::ecies;
+use super::frame::{Opener, Sealer};
+use super::message::list;
+use super::secrets::Secrets;
+use crate::identity::{key_from_bytes, key_to_bytes, random_key};
 
 /// The size that leads a handshake packet.
 pub const PREFIX_BYTES: usize = 2;
@@ -68,7 +70,7 @@ impl Initiator {
             return Err(Breach::Malformed);
         }
         let shared = ecies::agree(&self.ephemeral, &remote_ephemeral);
-        let secrets = derive(shared, self.nonce, remote_nonce);
+        let secrets = Secrets::derive(shared, self.nonce, remote_nonce);
         Ok((Sealer::new(secrets, remote_nonce, &self.auth), Opener::new(secrets, self.nonce, ack)))
     }
 }
@@ -90,7 +92,7 @@ pub fn accept(key: &SecretKey, auth: &[u8]) -> Result<Accepted, Breach> {
     let (remote, remote_ephemeral, remote_nonce) = read_auth(key, auth)?;
     let (ephemeral, nonce) = (random_key(), B256::new(rand::random()));
     let ack = seal(&remote, &[&key_to_bytes(&ephemeral.public_key()), &nonce, &VERSION]);
-    let secrets = derive(ecies::agree(&ephemeral, &remote_ephemeral), remote_nonce, nonce);
+    let secrets = Secrets::derive(ecies::agree(&ephemeral, &remote_ephemeral), remote_nonce, nonce);
     let sealer = Sealer::new(secrets, remote_nonce, &ack);
     Ok(Accepted { remote, ack, sealer, opener: Opener::new(secrets, nonce, auth) })
 }
@@ -106,12 +108,6 @@ fn read_auth(key: &SecretKey, auth: &[u8]) -> Result<(PublicKey, PublicKey, B256
     let token = Message::from_digest((ecies::agree(key, &remote) ^ nonce).0);
     let ephemeral = RecoverableSignature::from_compact(&compact, recovery)?.recover(token)?;
     Ok((remote, ephemeral, nonce))
-}
-
-fn derive(ephemeral: B256, initiator_nonce: B256, recipient_nonce: B256) -> Secrets {
-    let chain = |previous: B256| keccak256([ephemeral, previous].concat());
-    let aes = chain(chain(keccak256([recipient_nonce, initiator_nonce].concat())));
-    Secrets { aes, mac: chain(aes) }
 }
 
 fn seal(to: &PublicKey, fields: &[&dyn Encodable]) -> Vec<u8> {
@@ -157,7 +153,7 @@ mod tests {
     }
 
     fn secrets() -> Secrets {
-        derive(ecies::agree(&key(ONCE_B), &key(ONCE_A).public_key()), NONCE_A, NONCE_B)
+        Secrets::derive(ecies::agree(&key(ONCE_B), &key(ONCE_A).public_key()), NONCE_A, NONCE_B)
     }
 
     #[test]

@@ -9,8 +9,8 @@ use ctr::Ctr64BE;
 use ctr::cipher::{KeyIvInit, StreamCipher};
 use sha3::{Digest, Keccak256};
 
-use super::Breach;
-use super::frame::Secrets;
+use super::breach::Breach;
+use super::secrets::Secrets;
 
 /// The size of an AES block, of a frame's header and of a MAC.
 const BLOCK: usize = 16;

@@ -5,17 +5,9 @@ use alloy_rlp::{Decodable, Header, RlpEncodable};
 use larkspur_wire::{Protocol, Raw, eth};
 use secp256k1::PublicKey;
 
-use super::{Breach, Frame, Framing, list};
+use super::breach::Breach;
+use super::message::{Frame, Framing, list};
 use crate::identity::{key_from_bytes, key_to_bytes};
-
-/// The id of a [`Hello`].
-pub const HELLO: u8 = 0;
-/// The id of a [`DisconnectReason`].
-pub const DISCONNECT: u8 = 1;
-/// The id of a message that asks for a [`PONG`].
-pub const PING: u8 = 2;
-/// The id of the answer to a [`PING`].
-pub const PONG: u8 = 3;
 
 /// The ids below this belong to the base protocol.
 const FIRST_SHARED_ID: u8 = 0x10;

@@ -4,10 +4,9 @@
 //! and one that arrives so is used where it lies.
 
 use bytes::Bytes;
-use larkspur_wire::MAX_MESSAGE_BYTES;
 use snap::raw::{Decoder, Encoder, decompress_len, max_compress_len};
 
-use super::Breach;
+use super::breach::Breach;
 
 /// How much of a message is compressed on trial: enough for repeated code hashes to show.
 const SAMPLE_BYTES: usize = 4096;
@@ -26,10 +25,10 @@ pub(super) fn compress(payload: &[u8], out: &mut Vec<u8>) {
     }
 }
 
-/// Undoes [`compress`], or any other snappy encoder.
-pub(super) fn decompress(data: &Bytes) -> Result<Bytes, Breach> {
+/// Undoes [`compress`], or any other snappy encoder, if the result has at most `max_bytes`.
+pub(super) fn decompress(data: &Bytes, max_bytes: usize) -> Result<Bytes, Breach> {
     let size = decompress_len(data).map_err(|_| Breach::Malformed)?;
-    if size > MAX_MESSAGE_BYTES {
+    if size > max_bytes {
         return Err(Breach::Oversized);
     }
     if size >= SAMPLE_BYTES
@@ -69,6 +68,8 @@ fn literal_head(size: usize) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use larkspur_wire::MAX_MESSAGE_BYTES;
+
     use super::*;
 
     fn compressed(payload: &[u8]) -> Bytes {
@@ -82,7 +83,7 @@ mod tests {
         let noise: Vec<u8> = (0..200_000).map(|_| rand::random()).collect();
         let data = compressed(&noise);
         assert_eq!(Decoder::new().decompress_vec(&data).unwrap(), noise);
-        let payload = decompress(&data).unwrap();
+        let payload = decompress(&data, MAX_MESSAGE_BYTES).unwrap();
         assert_eq!(payload, noise);
         assert_eq!(payload.as_ptr_range().end, data.as_ptr_range().end);
     }
@@ -91,12 +92,12 @@ mod tests {
     fn what_repeats_is_compressed() {
         let data = compressed(&[7; 100_000]);
         assert!(data.len() < 10_000);
-        assert_eq!(decompress(&data).unwrap(), [7; 100_000][..]);
+        assert_eq!(decompress(&data, MAX_MESSAGE_BYTES).unwrap(), [7; 100_000][..]);
     }
 
     #[test]
     fn a_bomb_is_refused_by_its_declared_size() {
         let bomb = compressed(&vec![0; MAX_MESSAGE_BYTES + 1]);
-        assert_eq!(decompress(&bomb.slice(..8)), Err(Breach::Oversized));
+        assert_eq!(decompress(&bomb.slice(..8), MAX_MESSAGE_BYTES), Err(Breach::Oversized));
     }
 }

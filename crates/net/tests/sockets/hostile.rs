@@ -67,7 +67,7 @@ fn a_peer_that_asks_without_reading_is_dropped() {
 
 #[test]
 fn messages_that_are_never_finished_make_room_for_newer_ones() {
-    let node = Node::start(Config { intake_bytes: 3 << 20, ..config() });
+    let node = Node::start(Config { memory_bytes: 3 << 20, ..config() });
     let (raw, mut clients) = (reply(1, 2 << 20), Vec::new());
     let peers = [(); 2].map(|()| {
         let (mut client, mut bytes) = (Client::snap(&node), Vec::new());

@@ -1,5 +1,7 @@
 //! Whole networks on loopback sockets.
 
+#[cfg(target_os = "linux")]
+mod budgets;
 mod discovery;
 mod hostile;
 mod messages;

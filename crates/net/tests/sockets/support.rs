@@ -1,13 +1,14 @@
 //! A node whose events can be waited for, and a bare client that speaks RLPx by hand.
 
 use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use larkspur_net::rlpx::{self, Frame, Hello, Initiator, Layout, Opener, Sealer};
 use larkspur_net::{Config, Contact, Event, Network, PeerId, PeerInfo, Permit, random_key};
 use larkspur_wire::{Encoding, Protocol, Raw, Response};
+use socket2::{Domain, Socket, Type};
 
 /// Reached only by a test that fails.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -95,7 +96,20 @@ impl Client {
     }
 
     pub(crate) fn connect(node: &Node, key: &secp256k1::SecretKey, offers: &[Protocol]) -> Self {
-        let mut stream = TcpStream::connect(node.contact().addr).unwrap();
+        Self::over(TcpStream::connect(node.contact().addr).unwrap(), node, key, offers)
+    }
+
+    /// A new identity that offers only snap/1, at 127.0.`subnet`.1.
+    pub(crate) fn in_subnet(subnet: u8, node: &Node) -> Self {
+        Self::over(socket_from([127, 0, subnet, 1], node), node, &random_key(), &[Protocol::Snap])
+    }
+
+    pub(crate) fn over(
+        mut stream: TcpStream,
+        node: &Node,
+        key: &secp256k1::SecretKey,
+        offers: &[Protocol],
+    ) -> Self {
         stream.set_read_timeout(Some(PATIENCE)).unwrap();
         let initiator = Initiator::new(key, &node.contact().key);
         stream.write_all(initiator.auth()).unwrap();
@@ -143,6 +157,14 @@ impl Client {
         assert_eq!(frame.id, rlpx::DISCONNECT);
         rlpx::DisconnectReason::decode(&frame.payload)
     }
+}
+
+/// A TCP connection to `node` from another loopback address than the usual one.
+pub(crate) fn socket_from(ip: [u8; 4], node: &Node) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from((ip, 0)).into()).unwrap();
+    socket.connect(&node.contact().addr.into()).unwrap();
+    socket.into()
 }
 
 fn read(stream: &mut TcpStream, count: usize) -> io::Result<Vec<u8>> {

@@ -15,12 +15,12 @@ const BACKLOG_SHARE: u64 = 6;
 /// The share of it that is the store's cache.
 const CACHE_SHARE: u64 = 24;
 
-/// The share of it for messages that are still arriving. It is above the backlog's, which bounds
-/// the replies that we await.
-const INTAKE_SHARE: u64 = 4;
+/// The share of it for all peers' messages, in either direction. It is above the backlog's, which
+/// bounds the replies that we await.
+const MESSAGES_SHARE: u64 = 4;
 
-/// The share of it for answers that peers have not read yet. By default that shortens no answer
-/// until there are 64 peers.
+/// Answers are shortened so that those which peers have not read yet stay within this share, which is
+/// part of that for messages. By default that shortens no answer until there are 64 peers.
 const UNREAD_SHARE: u64 = 8;
 
 pub(super) fn store(network: &Network, settings: &Settings, key: &SecretKey) -> Options {
@@ -57,7 +57,8 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         static_peers: [&network.static_peers[..], &settings.peers].concat(),
         download_rate: settings.download_rate,
         upload_rate: settings.serving_rate,
-        intake_bytes: (settings.memory_bytes / INTAKE_SHARE) as usize,
+        memory_bytes: (settings.memory_bytes / MESSAGES_SHARE) as usize,
+        max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
         eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
     }

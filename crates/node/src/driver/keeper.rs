@@ -15,7 +15,7 @@ use larkspur_sync::{Event, Resume, TICK};
 use tracing::{info, warn};
 
 use super::folder::Folder;
-use super::pump::{Input, Lines};
+use super::inbox::{Input, Lines};
 use super::shared::{DiskState, Job, Shared};
 use super::vital::Vital;
 
@@ -83,7 +83,7 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
         ready: Arc::clone(&ready),
         ..DiskState::default()
     };
-    shared.send(Input::Opened(Resume::of(&store), Lines { writes, checkpoints, ready }));
+    shared.inbox.send(Input::Opened(Resume::of(&store), Lines { writes, checkpoints, ready }));
     thread::scope(|scope| {
         if checked {
             shared.tell(Event::FilesChecked);

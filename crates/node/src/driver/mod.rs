@@ -12,6 +12,7 @@
 mod calls;
 mod config;
 mod folder;
+mod inbox;
 mod keeper;
 mod known_peers;
 mod liars;
@@ -28,12 +29,11 @@ use std::thread::{self, JoinHandle};
 
 use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
-use larkspur_sync::{Connection, Engine, Event, Freshness, Subnet};
+use larkspur_sync::{Engine, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
 use self::folder::Folder;
-use self::pump::Input;
 use self::server::Server;
 use self::shared::Shared;
 use self::vital::Vital;
@@ -84,8 +84,7 @@ impl Node {
 
         let config = config::engine(&network, &settings);
         let (freshness, engine) = (Freshness(config.max_age()), Engine::new(config));
-        let (inputs, input_queue) = crossbeam_channel::unbounded();
-        let shared = Arc::new(Shared::new(inputs, freshness, network.root_interval));
+        let shared = Arc::new(Shared::new(freshness, network.root_interval));
         let unread_bytes = config::unread_bytes(&settings);
         let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log, unread_bytes));
         let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());
@@ -99,12 +98,12 @@ impl Node {
         let node =
             Self { network: Arc::new(network), net, shared, server, threads: Mutex::default() };
         node.spawn("keeper", move |shared, _| keeper::run(&shared, &folder, opened))?;
-        node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine, &input_queue))?;
+        node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine))?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| known_peers::keep(&peers, &shared, &net))?;
-        for desk in server::threads() {
+        for service in server::threads() {
             let server = node.server.clone();
-            node.spawn("server", move |_, net| server.run(desk, &net))?;
+            node.spawn("server", move |_, net| server.run(service, &net))?;
         }
         if let Some(url) = settings.root_source {
             root_source::start(url, &node.network, node.shared.clone(), node.net.clone())?;
@@ -148,18 +147,16 @@ impl Drop for Node {
 fn router(shared: Arc<Shared>, server: Arc<Server>) -> impl Fn(larkspur_net::Event) + Send + Sync {
     move |event| match event {
         larkspur_net::Event::Connected { peer, info } => {
-            server.welcome(peer, info.node);
-            let subnet = Subnet::of(info.addr.ip());
-            let connection = Connection { lark: info.lark, subnet, dialled: !info.inbound };
-            shared.tell(Event::Connected(peer, connection));
+            server.on_connected(peer, &info);
+            shared.inbox.on_connected(peer, &info);
         }
         larkspur_net::Event::Disconnected { peer } => {
-            server.forget(peer);
-            shared.tell(Event::Disconnected(peer));
+            server.on_disconnected(peer);
+            shared.inbox.on_disconnected(peer);
         }
         larkspur_net::Event::Message { peer, raw, permit } => match raw.class() {
-            Ok(Class::Request) => server.enqueue(peer, raw),
-            _ => shared.send(Input::Message(peer, raw, permit)),
+            Ok(Class::Request) => server.enqueue(peer, raw, permit),
+            _ => shared.inbox.on_message(peer, raw, permit),
         },
     }
 }

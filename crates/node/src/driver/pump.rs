@@ -1,43 +1,21 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use crossbeam_channel::{Receiver, Sender};
-use larkspur_net::{Network, PeerId, Permit};
-use larkspur_sync::{
-    Action, Checkpoint, Engine, Event, Job, Now, Ready, Reputation, Resume, TICK, Verify, Write,
-};
-use larkspur_wire::Raw;
+use larkspur_net::{Network, PeerId};
+use larkspur_sync::{Action, Engine, Event, Job, Now, Reputation, TICK, Verify};
 
+use super::inbox::{Input, Lines};
 use super::shared::Shared;
 
-/// The most inputs taken before the engine is polled, so that a flood cannot put that off.
-const MAX_INPUTS: usize = 256;
-
-/// What wakes the pump. The queue is bounded by what feeds it: peers' permits, and our own actions.
-pub(super) enum Input {
-    Event(Event),
-    Message(PeerId, Raw, Permit),
-    Opened(Resume, Lines),
-}
-
-/// The way to one opening of the store. What is sent after it has failed goes nowhere.
-pub(super) struct Lines {
-    pub writes: Sender<Write>,
-    pub checkpoints: Sender<Checkpoint>,
-    pub ready: Arc<OnceLock<Ready>>,
-}
-
 /// Runs the engine until the node stops.
-pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine, inputs: &Receiver<Input>) {
+pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine) {
     let started = Instant::now();
     let mut pump = Pump { shared, net, engine, lines: None, reported: started, first_head: None };
     while !shared.is_stopping() {
-        let first = inputs.recv_timeout(TICK / 2);
-        let inputs = first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS));
-        let events: Vec<_> = inputs.map(|input| pump.take(input)).collect();
+        let events = shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut pump.lines));
         for action in pump.engine.step(Now::since(started), events) {
             pump.act(action);
         }
@@ -58,25 +36,27 @@ struct Pump<'a> {
     first_head: Option<(u64, Instant)>,
 }
 
-impl Pump<'_> {
-    fn take(&mut self, input: Input) -> Event {
-        match input {
-            Input::Event(Event::Closed) => {
-                self.lines = None;
-                Event::Closed
-            }
-            Input::Event(event) => event,
-            Input::Message(peer, raw, _permit) => Event::Message(peer, raw),
-            Input::Opened(resume, lines) => {
-                self.lines = Some(lines);
-                Event::Opened(resume)
-            }
+/// The engine's event for `input`. Notes on the way whether the store is open.
+fn to_event(input: Input, lines: &mut Option<Lines>) -> Event {
+    match input {
+        Input::Event(Event::Closed) => {
+            *lines = None;
+            Event::Closed
+        }
+        Input::Event(event) => event,
+        Input::Opened(resume, opened) => {
+            *lines = Some(opened);
+            Event::Opened(resume)
         }
     }
+}
 
+impl Pump<'_> {
     fn report(&mut self) {
         self.reported = Instant::now();
-        *self.shared.report.lock() = self.engine.report();
+        let report = self.engine.report();
+        self.net.report_rates(report.peers.iter().filter_map(|it| Some((it.id, it.rate? as u64))));
+        *self.shared.report.lock() = report;
         if let Some(head) = self.engine.head() {
             let (number, at) = *self.first_head.get_or_insert((head.number, self.reported));
             let moves = head.number > number && at.elapsed() > self.shared.root_interval;

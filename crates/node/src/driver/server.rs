@@ -1,17 +1,17 @@
-//! The threads that answer other nodes, in the fair queue's order.
+//! The threads that answer other nodes' requests, in the fair queue's order.
 //!
-//! Blocks have a queue and a thread of their own. A root crosses several nodes on its way, and each
-//! is asked for the block just when it is busiest, applying it.
+//! Blocks have a queue and a thread of their own. A block crosses several nodes on its way, and each
+//! is asked for it just when it is busiest, applying it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use larkspur_net::{Network, NodeId, PeerId, Reputation};
-use larkspur_serve::{Queue, RequestLog, answer_within, cost};
+use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
+use larkspur_serve::{Queue, RequestLog, Turn, answer_within, cost};
 use larkspur_sync::Blocks;
-use larkspur_wire::{Encoding, Raw, Request, Response};
+use larkspur_wire::{Encoding, Host, Raw, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
 use super::shared::Shared;
@@ -34,21 +34,21 @@ const NICENESS: i32 = 10;
 
 /// What a thread serves.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Desk {
+pub(super) enum Service {
     Blocks,
     State,
 }
 
-/// The desk of each thread.
-pub(super) fn threads() -> impl Iterator<Item = Desk> {
+/// The service of each thread.
+pub(super) fn threads() -> impl Iterator<Item = Service> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    std::iter::repeat_n(Desk::State, cores.min(MAX_THREADS)).chain([Desk::Blocks])
+    std::iter::repeat_n(Service::State, cores.min(MAX_THREADS)).chain([Service::Blocks])
 }
 
-/// The requests that wait at one desk.
-#[derive(Default)]
-struct Line {
-    queue: Mutex<Queue<Raw>>,
+/// The requests that wait for one service.
+struct Pending {
+    /// A request's permit keeps it charged to its sender while it waits.
+    queue: Mutex<Queue<(Raw, Permit)>>,
     wake: Condvar,
 }
 
@@ -58,8 +58,8 @@ pub(super) struct Server {
     log: Option<RequestLog>,
     /// The memory for answers that have not been read. Each peer has an equal share.
     unread_bytes: u64,
-    /// By [`Desk`].
-    lines: [Line; 2],
+    /// By [`Service`].
+    pending: [Pending; 2],
     nodes: Mutex<HashMap<PeerId, NodeId>>,
     served_bytes: AtomicU64,
 }
@@ -76,28 +76,32 @@ impl Server {
             blocks,
             log,
             unread_bytes,
-            lines: Default::default(),
+            pending: [(); 2]
+                .map(|()| Pending { queue: Mutex::new(Queue::bounded()), wake: Condvar::new() }),
             nodes: Mutex::default(),
             served_bytes: AtomicU64::new(0),
         }
     }
 
-    pub(super) fn welcome(&self, peer: PeerId, node: NodeId) {
-        self.nodes.lock().insert(peer, node);
+    pub(super) fn on_connected(&self, peer: PeerId, info: &PeerInfo) {
+        self.nodes.lock().insert(peer, info.node);
+        self.pending
+            .iter()
+            .for_each(|pending| pending.queue.lock().add(peer, Host::of(info.addr.ip())));
     }
 
-    pub(super) fn forget(&self, peer: PeerId) {
+    pub(super) fn on_disconnected(&self, peer: PeerId) {
         self.nodes.lock().remove(&peer);
-        self.lines.iter().for_each(|line| line.queue.lock().remove(peer));
+        self.pending.iter().for_each(|pending| pending.queue.lock().remove(peer));
     }
 
     /// A request beyond the peer's share of the queue is dropped. A refusal would say that we lack
     /// the root.
-    pub(super) fn enqueue(&self, peer: PeerId, request: Raw) {
-        let desk = if request.asks_for_blocks() { Desk::Blocks } else { Desk::State };
-        let line = &self.lines[desk as usize];
-        if line.queue.lock().push(peer, request.payload.len(), request).is_ok() {
-            line.wake.notify_one();
+    pub(super) fn enqueue(&self, peer: PeerId, request: Raw, permit: Permit) {
+        let service = if request.asks_for_blocks() { Service::Blocks } else { Service::State };
+        let pending = &self.pending[service as usize];
+        if pending.queue.lock().push(peer, request.payload.len(), (request, permit)).is_ok() {
+            pending.wake.notify_one();
         }
     }
 
@@ -106,21 +110,21 @@ impl Server {
     }
 
     pub(super) fn wake_all(&self) {
-        for line in &self.lines {
-            let _nobody_is_about_to_wait = line.queue.lock();
-            line.wake.notify_all();
+        for pending in &self.pending {
+            let _nobody_is_about_to_wait = pending.queue.lock();
+            pending.wake.notify_all();
         }
     }
 
-    pub(super) fn run(&self, desk: Desk, net: &Network) {
+    pub(super) fn run(&self, service: Service, net: &Network) {
         // On Linux this applies to the calling thread alone.
         #[cfg(target_os = "linux")]
-        if desk == Desk::State {
+        if service == Service::State {
             rustix::process::nice(NICENESS).ok();
         }
-        let line = &self.lines[desk as usize];
-        while let Some((peer, raw)) = self.next(line, net) {
-            let mut charge = 0;
+        let pending = &self.pending[service as usize];
+        while let Some((turn, (raw, _permit))) = self.next(pending, net) {
+            let (peer, mut charge) = (turn.peer(), 0);
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
                     request.limit(self.unread_bytes / self.nodes.lock().len().max(1) as u64);
@@ -131,18 +135,18 @@ impl Server {
                 }
                 Err(_) => net.report_peer(peer, Reputation::Liar),
             }
-            line.queue.lock().charge(peer, charge);
+            pending.queue.lock().charge(turn, charge);
         }
     }
 
-    fn next(&self, line: &Line, net: &Network) -> Option<(PeerId, Raw)> {
-        let mut queue = line.queue.lock();
+    fn next(&self, pending: &Pending, net: &Network) -> Option<(Turn, (Raw, Permit))> {
+        let mut queue = pending.queue.lock();
         while !self.shared.is_stopping() {
             match queue.pop(|peer| net.unsent(peer) < UNSENT_BYTES) {
                 Some(next) => return Some(next),
-                None if queue.is_empty() => line.wake.wait(&mut queue),
+                None if queue.is_empty() => pending.wake.wait(&mut queue),
                 None => {
-                    line.wake.wait_for(&mut queue, RECHECK);
+                    pending.wake.wait_for(&mut queue, RECHECK);
                 }
             }
         }

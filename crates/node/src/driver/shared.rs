@@ -4,17 +4,16 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Sender;
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::{Error, Reader, View};
 use larkspur_sync::{Event, Freshness, Now, Ready, Report};
 use parking_lot::{Mutex, RwLock};
 
+use super::inbox::{Inbox, Input};
 use super::liars::Liars;
-use super::pump::Input;
 
 pub(super) struct Shared {
-    inputs: Sender<Input>,
+    pub inbox: Inbox,
     freshness: Freshness,
     pub root_interval: Duration,
     pub disk: RwLock<DiskState>,
@@ -61,13 +60,9 @@ impl DiskState {
 }
 
 impl Shared {
-    pub(super) fn new(
-        inputs: Sender<Input>,
-        freshness: Freshness,
-        root_interval: Duration,
-    ) -> Self {
+    pub(super) fn new(freshness: Freshness, root_interval: Duration) -> Self {
         Self {
-            inputs,
+            inbox: Inbox::new(),
             freshness,
             root_interval,
             disk: RwLock::default(),
@@ -79,13 +74,8 @@ impl Shared {
         }
     }
 
-    pub(super) fn send(&self, input: Input) {
-        // The pump is gone only when the node is stopping.
-        self.inputs.send(input).ok();
-    }
-
     pub(super) fn tell(&self, event: Event) {
-        self.send(Input::Event(event));
+        self.inbox.send(Input::Event(event));
     }
 
     pub(super) fn reader(&self) -> Option<Reader> {

@@ -29,12 +29,12 @@ impl Throttle {
     }
 
     /// The most bytes to move before paying.
-    pub(super) fn turn_bytes(&self) -> usize {
+    pub(crate) fn turn_bytes(&self) -> usize {
         self.rate.map_or(usize::MAX, |rate| ((rate / TURNS_A_SECOND) as usize).max(SMALL_BYTES))
     }
 
     /// Pays for `bytes` that have been moved, by waiting.
-    pub(super) async fn pay(&self, bytes: usize) {
+    pub(crate) async fn pay(&self, bytes: usize) {
         let Some(rate) = self.rate else { return };
         let now = Instant::now();
         let paid_until = {

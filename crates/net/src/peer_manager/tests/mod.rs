@@ -1,102 +1,21 @@
-//! The peer manager in a small world of its own, where time is a number and dials take one step.
+//! The peer manager's promises, in virtual time. Here all nodes but a few share one subnet.
+
+mod subnets;
+mod world;
 
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
 
 use proptest::prelude::*;
-use secp256k1::SecretKey;
 
+use self::world::{STEP, World, contact, discovered};
 use super::Reputation::{Liar, Unknown, Useful, Useless};
+use super::table::MAX_NODES;
 use super::*;
 
-const STEP: Duration = Duration::from_millis(250);
-
-/// Node `n`, at an address of its own.
-fn contact(n: u32) -> Contact {
-    let key = SecretKey::from_secret_bytes(alloy_primitives::keccak256(n.to_be_bytes()).0);
-    Contact::new(key.unwrap().public_key(), SocketAddr::new(Ipv4Addr::from(n).into(), 1))
-}
-
-fn sighting(n: u32) -> Discovered {
-    Discovered { record: n.to_string(), contact: contact(n), sequence: 1, holds_state: true }
-}
-
-fn number(contact: &Contact) -> u32 {
-    let IpAddr::V4(ip) = contact.addr.ip() else { unreachable!() };
-    ip.into()
-}
-
-struct World {
-    manager: PeerManager,
-    now: Duration,
-    peers: BTreeMap<PeerId, u32>,
-    next_peer: PeerId,
-    /// Every dial so far.
-    dials: Vec<u32>,
-}
-
-impl World {
-    fn new(max_peers: usize, needs_peers: bool) -> Self {
-        let manager = PeerManager::new(contact(u32::MAX).id(), max_peers, needs_peers);
-        Self { manager, now: Duration::ZERO, peers: BTreeMap::new(), next_peer: 0, dials: vec![] }
-    }
-
-    fn hear(&mut self, nodes: impl IntoIterator<Item = u32>, holds_state: bool) {
-        for n in nodes {
-            let sequence = 1 + u64::from(holds_state);
-            self.manager
-                .on_discovered(self.now, Discovered { sequence, holds_state, ..sighting(n) });
-        }
-    }
-
-    fn arrive(&mut self, n: u32, from: u32, inbound: bool) -> Result<PeerId, DisconnectReason> {
-        self.next_peer += 1;
-        let (peer, node, ip) = (self.next_peer, contact(n).id(), Ipv4Addr::from(from).into());
-        self.manager.admit(self.now, Arrival { peer, node, ip, inbound })?;
-        self.peers.insert(peer, n);
-        Ok(peer)
-    }
-
-    fn guest(&mut self, n: u32) -> Result<PeerId, DisconnectReason> {
-        self.arrive(n, n, true)
-    }
-
-    /// Lets time pass. `nature` gives the verdict on each node, or `None` if it is down.
-    fn run(&mut self, seconds: u32, nature: impl Fn(u32) -> Option<Reputation>) {
-        for _ in 0..4 * seconds {
-            for (peer, n) in self.peers.clone() {
-                match nature(n) {
-                    Some(standing) => self.manager.report_peer(self.now, peer, standing),
-                    None => self.manager.closed(self.now, peer),
-                }
-            }
-            for action in self.manager.poll(self.now) {
-                if let Action::Dial(contact) = action {
-                    let n = number(&contact);
-                    self.dials.push(n);
-                    let _ = nature(n).map(|_| self.arrive(n, n, false));
-                    self.manager.dial_ended(self.now, contact.id());
-                }
-            }
-            self.peers.retain(|peer, _| self.manager.seated.contains_key(peer));
-            self.now += STEP;
-        }
-    }
-
-    fn connected(&self) -> BTreeSet<u32> {
-        let seated = self.manager.seated.keys();
-        seated.map(|peer| self.peers[peer]).collect()
-    }
-
-    fn dials_of(&self, n: u32) -> usize {
-        self.dials.iter().filter(|&&dialled| dialled == n).count()
-    }
-}
-
 #[test]
-fn a_hungry_node_dials_for_every_slot_at_once() {
+fn a_joiner_dials_for_every_slot_at_once() {
     let mut world = World::new(50, true);
-    world.hear(0..80, true);
+    world.discover(0..80, true);
     assert_eq!(world.manager.poll(world.now).len(), 50);
     assert_eq!(world.manager.poll(world.now), []);
 }
@@ -104,9 +23,9 @@ fn a_hungry_node_dials_for_every_slot_at_once() {
 #[test]
 fn the_nodes_nearest_to_us_are_dialled_and_not_those_that_we_heard_of_first() {
     let mut world = World::new(10, true);
-    world.hear(0..100, true);
+    world.discover(0..100, true);
     world.now += STEP;
-    world.hear(100..200, true);
+    world.discover(100..200, true);
     world.run(1, |_| Some(Useful));
     let mut all: Vec<u32> = (0..200).collect();
     all.sort_by_cached_key(|n| contact(*n).id() ^ world.manager.local);
@@ -116,17 +35,17 @@ fn the_nodes_nearest_to_us_are_dialled_and_not_those_that_we_heard_of_first() {
 #[test]
 fn a_node_that_filled_its_slots_while_the_chain_stalled_soon_has_room_again() {
     let mut world = World::new(100, true);
-    world.hear(0..100, true);
+    world.discover(0..100, true);
     world.run(2, |_| Some(Useful));
     world.manager.set_needs_peers(world.now, false);
     world.run(1, |_| Some(Useful));
-    assert!((100..140).all(|n| world.guest(n).is_ok()));
+    assert!((100..140).all(|n| world.inbound(n).is_ok()));
 }
 
 #[test]
 fn dials_that_hang_do_not_keep_their_slots_and_are_bounded() {
     let mut world = World::new(10, true);
-    world.hear(0..500, true);
+    world.discover(0..500, true);
     let dials: Vec<_> = (0..9).map(|s| world.manager.poll(Duration::from_secs(s)).len()).collect();
     assert_eq!(dials, [10, 10, 10, 10, 10, 10, 4, 0, 0]);
 }
@@ -135,11 +54,12 @@ fn dials_that_hang_do_not_keep_their_slots_and_are_bounded() {
 fn the_one_honest_node_among_48_bad_ones_is_found_and_kept_in_ten_slots() {
     for honest in 0..49 {
         let mut world = World::new(10, true);
-        world.hear(0..49, true);
-        let nature = |n| Some(if n == honest { Useful } else { [Useless, Liar][n as usize % 2] });
-        world.run(6, nature);
+        world.discover(0..49, true);
+        let behaviour =
+            |n| Some(if n == honest { Useful } else { [Useless, Liar][n as usize % 2] });
+        world.run(6, behaviour);
         assert!(world.connected().contains(&honest));
-        world.run(60, nature);
+        world.run(60, behaviour);
         assert_eq!(world.dials_of(honest), 1);
     }
 }
@@ -147,9 +67,9 @@ fn the_one_honest_node_among_48_bad_ones_is_found_and_kept_in_ten_slots() {
 #[test]
 fn peers_that_never_show_their_worth_give_way_in_the_end() {
     let mut world = World::new(5, true);
-    world.hear(0..5, true);
+    world.discover(0..5, true);
     world.run(1, |_| Some(Unknown));
-    world.hear([5], true);
+    world.discover([5], true);
     world.run(21, |n| Some(if n == 5 { Useful } else { Unknown }));
     assert!(world.connected().contains(&5));
 }
@@ -157,10 +77,10 @@ fn peers_that_never_show_their_worth_give_way_in_the_end() {
 #[test]
 fn an_endless_stream_of_promising_strangers_does_not_keep_a_misjudged_node_out() {
     let mut world = World::new(4, true);
-    world.hear([0], false);
+    world.discover([0], false);
     world.run(1, |_| Some(Liar));
     for second in 1..20 {
-        world.hear(second * 20..second * 20 + 20, true);
+        world.discover(second * 20..second * 20 + 20, true);
         world.run(1, |n| Some(if n == 0 { Useful } else { Useless }));
     }
     assert!(world.connected().contains(&0));
@@ -170,12 +90,12 @@ fn an_endless_stream_of_promising_strangers_does_not_keep_a_misjudged_node_out()
 fn a_joiner_in_a_crowd_of_joiners_ends_up_with_all_the_servers() {
     for other_joiners in [Unknown, Useless] {
         let mut world = World::new(50, true);
-        let nature = |n| Some(if n < 30 { Useful } else { other_joiners });
-        world.hear(100..200, false);
-        world.hear([0], true);
-        world.run(1, nature);
-        world.hear(1..30, true);
-        world.run(1, nature);
+        let behaviour = |n| Some(if n < 30 { Useful } else { other_joiners });
+        world.discover(100..200, false);
+        world.discover([0], true);
+        world.run(1, behaviour);
+        world.discover(1..30, true);
+        world.run(1, behaviour);
         assert!((0..30).all(|server| world.connected().contains(&server)));
     }
 }
@@ -183,8 +103,8 @@ fn a_joiner_in_a_crowd_of_joiners_ends_up_with_all_the_servers() {
 #[test]
 fn a_busy_server_is_swapped_for_a_joiner_only_when_no_peer_is_useful() {
     let mut world = World::new(4, true);
-    world.hear(0..3, true);
-    world.hear(100..120, false);
+    world.discover(0..3, true);
+    world.discover(100..120, false);
     world.run(60, |n| Some(if n == 0 { Useful } else { Useless }));
     assert_eq!([0, 1, 2].map(|server| world.dials_of(server)), [1; 3]);
     world.run(60, |_| Some(Useless));
@@ -195,7 +115,7 @@ fn a_busy_server_is_swapped_for_a_joiner_only_when_no_peer_is_useful() {
 fn the_only_peer_is_tried_again_within_seconds_however_often_it_has_lied_or_been_down() {
     for past in [Some(Liar), None] {
         let mut world = World::new(10, true);
-        world.hear([0], true);
+        world.discover([0], true);
         world.run(3600, |_| past);
         world.run(5, |_| Some(Useful));
         assert_eq!(world.connected(), [0].into());
@@ -205,95 +125,95 @@ fn the_only_peer_is_tried_again_within_seconds_however_often_it_has_lied_or_been
 #[test]
 fn beside_a_useful_peer_a_liar_is_tried_ever_more_rarely_but_not_never() {
     let mut world = World::new(10, true);
-    world.hear(0..2, true);
-    let nature = |n| Some(if n == 0 { Useful } else { Liar });
-    world.run(300, nature);
+    world.discover(0..2, true);
+    let behaviour = |n| Some(if n == 0 { Useful } else { Liar });
+    world.run(300, behaviour);
     assert_eq!(world.dials_of(1), 8);
-    world.run(1200, nature);
+    world.run(1200, behaviour);
     assert_eq!(world.dials_of(1), 18);
 }
 
 #[test]
 fn a_liar_cannot_dial_its_way_around_its_back_off() {
     let mut world = World::new(10, false);
-    let peer = world.guest(0).unwrap();
+    let peer = world.inbound(0).unwrap();
     world.manager.report_peer(world.now, peer, Liar);
     assert_eq!(
         world.manager.poll(world.now),
-        [Action::Drop(peer, DisconnectReason::PROTOCOL_BREACH)]
+        [Action::Disconnect(peer, DisconnectReason::PROTOCOL_BREACH)]
     );
-    assert_eq!(world.guest(0), Err(DisconnectReason::USELESS_PEER));
+    assert_eq!(world.inbound(0), Err(DisconnectReason::USELESS_PEER));
     world.run(2, |_| None);
-    assert!(world.guest(0).is_ok());
+    assert!(world.inbound(0).is_ok());
 }
 
 #[test]
 fn a_useful_peer_that_was_lost_is_back_within_two_seconds_of_its_return() {
     let mut world = World::new(3, true);
-    world.hear(0..3, true);
+    world.discover(0..3, true);
     world.run(2, |_| Some(Useful));
-    world.hear(3..20, true);
-    let nature = |n| Some(if n < 3 { Useful } else { Unknown });
-    world.run(40, |n| nature(n).filter(|_| n != 0));
-    world.run(2, nature);
+    world.discover(3..20, true);
+    let behaviour = |n| Some(if n < 3 { Useful } else { Unknown });
+    world.run(40, |n| behaviour(n).filter(|_| n != 0));
+    world.run(2, behaviour);
     assert_eq!(world.connected(), [0, 1, 2].into());
 }
 
 #[test]
-fn guests_cannot_take_the_slots_that_a_joiner_dials_for() {
+fn inbound_peers_cannot_take_the_slots_that_a_joiner_dials_for() {
     let mut world = World::new(10, true);
-    assert_eq!((100..200).filter(|&n| world.guest(n).is_ok()).count(), 5);
-    world.hear(0..10, true);
+    assert_eq!((100..200).filter(|&n| world.inbound(n).is_ok()).count(), 5);
+    world.discover(0..10, true);
     world.run(1, |_| Some(Unknown));
     assert_eq!(world.connected(), (0..10).collect());
 }
 
 #[test]
-fn one_address_may_fill_the_guests_slots_but_not_keep_another_out() {
+fn one_address_may_fill_the_inbound_slots_but_not_keep_another_out() {
     let mut world = World::new(30, false);
     assert_eq!((0..40).filter(|&n| world.arrive(n, 7, true).is_ok()).count(), 20);
-    assert_eq!((100..140).filter(|&n| world.guest(n).is_ok()).count(), 5);
+    assert_eq!((100..140).filter(|&n| world.inbound(n).is_ok()).count(), 19);
 }
 
 #[test]
 fn a_full_node_makes_room_for_a_newcomer_now_and_then() {
     let mut world = World::new(6, false);
-    assert_eq!((0..10).filter(|&n| world.guest(n).is_ok()).count(), 4);
+    assert_eq!((0..10).filter(|&n| world.inbound(n).is_ok()).count(), 4);
     world.run(10, |n| Some(if n == 0 { Useful } else { Unknown }));
-    assert_eq!((10..20).filter(|&n| world.guest(n).is_ok()).count(), 1);
+    assert_eq!((10..20).filter(|&n| world.inbound(n).is_ok()).count(), 1);
     world.run(2, |n| Some(if n == 0 { Useful } else { Unknown }));
-    assert!(world.guest(20).is_ok());
+    assert!(world.inbound(20).is_ok());
     assert_eq!(world.connected(), [0, 3, 10, 20].into());
     world.run(10, |_| Some(Useful));
-    assert!(world.guest(30).is_ok());
+    assert!(world.inbound(30).is_ok());
 }
 
 #[test]
 fn a_node_that_has_synced_keeps_its_best_dozen_and_stops_looking() {
     let mut world = World::new(50, true);
-    world.hear(0..50, true);
-    let nature = |n| Some(if n < 12 { Useful } else { Unknown });
-    world.run(1, nature);
+    world.discover(0..50, true);
+    let behaviour = |n| Some(if n < 12 { Useful } else { Unknown });
+    world.run(1, behaviour);
     world.manager.set_needs_peers(world.now, false);
-    world.run(100, nature);
+    world.run(100, behaviour);
     assert_eq!(world.connected(), (0..12).collect());
     assert_eq!((world.dials.len(), world.manager.wanted_nodes()), (50, 0));
 }
 
 #[test]
-fn a_fed_node_with_peers_enough_dials_only_nodes_that_hold_state() {
+fn a_synced_node_with_peers_enough_dials_only_nodes_that_hold_state() {
     let mut world = World::new(50, false);
-    assert!((100..120).all(|n| world.guest(n).is_ok()));
-    world.hear(0..5, false);
-    world.hear(5..8, true);
+    assert!((100..120).all(|n| world.inbound(n).is_ok()));
+    world.discover(0..5, false);
+    world.discover(5..8, true);
     world.run(1, |_| Some(Unknown));
     assert_eq!(world.dials.iter().copied().collect::<BTreeSet<_>>(), (5..8).collect());
 }
 
 #[test]
-fn static_and_invited_peers_get_a_place_even_when_there_is_none() {
+fn static_and_invited_peers_get_a_slot_even_when_there_is_none() {
     let mut world = World::new(0, false);
-    world.manager.pin(contact(0));
+    world.manager.add_static(contact(0));
     world.manager.invite(world.now, contact(1));
     world.run(20, |_| Some(Useless));
     assert_eq!(world.connected(), [0, 1].into());
@@ -310,10 +230,11 @@ fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
             let mut manager = PeerManager::new(contact(local).id(), 10, true);
             let remote = contact(1 - local);
             for peer in [first, 1 - first] {
-                let (node, ip, inbound) = (remote.id(), remote.addr.ip(), peer != local.into());
-                let _ = manager.admit(Duration::ZERO, Arrival { peer, node, ip, inbound });
+                let (node, host, inbound) =
+                    (remote.id(), Host::of(remote.addr.ip()), peer != local.into());
+                let _ = manager.admit(Duration::ZERO, Arrival { peer, node, host, inbound });
             }
-            manager.seated.into_keys().collect::<Vec<_>>()
+            manager.table.connections().map(|(_, it)| it.peer).collect::<Vec<_>>()
         };
         assert_eq!(kept(0, first_at_0).len(), 1);
         assert_eq!(kept(0, first_at_0), kept(1, first_at_1));
@@ -323,7 +244,7 @@ fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
 #[test]
 fn the_next_run_is_told_of_useful_nodes_first_and_of_no_bad_ones() {
     let mut world = World::new(10, true);
-    world.hear(0..5, true);
+    world.discover(0..5, true);
     world.run(1, |n| [None, Some(Liar), Some(Useless), Some(Unknown), Some(Useful)][n as usize]);
     assert_eq!(world.manager.known_peers(), ["4", "3"]);
 }
@@ -331,28 +252,28 @@ fn the_next_run_is_told_of_useful_nodes_first_and_of_no_bad_ones() {
 #[test]
 fn an_old_record_does_not_move_a_node() {
     let mut world = World::new(10, true);
-    world.hear([0], true);
+    world.discover([0], true);
     let elsewhere = Contact { addr: contact(9).addr, ..contact(0) };
-    world.manager.on_discovered(world.now, Discovered { contact: elsewhere, ..sighting(0) });
+    world.manager.on_discovered(world.now, Discovered { contact: elsewhere, ..discovered(0) });
     assert_eq!(world.manager.poll(world.now), [Action::Dial(contact(0))]);
 }
 
 #[test]
 fn a_flood_of_strangers_is_bounded_and_does_not_make_us_forget_a_useful_node() {
     let mut world = World::new(1, true);
-    world.hear([0], true);
+    world.discover([0], true);
     world.run(2, |_| Some(Useful));
     world.run(1, |_| None);
-    world.hear(1..2 * MAX_KNOWN as u32, true);
-    assert_eq!(world.manager.nodes.len(), MAX_KNOWN);
-    assert!(world.manager.nodes.contains_key(&contact(0).id()));
+    world.discover(1..2 * MAX_NODES as u32, true);
+    assert_eq!(world.manager.table.nodes().count(), MAX_NODES);
+    assert!(world.manager.table.nodes().any(|(id, _)| id == contact(0).id()));
 }
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn whatever_happens_the_slots_are_not_exceeded_and_a_hungry_node_keeps_its_useful_peers(
+    fn whatever_happens_the_slots_are_not_exceeded_and_a_joiner_keeps_its_useful_peers(
         max_peers in 1..8usize,
         steps in prop::collection::vec((0..5u8, 0..16u32, any::<u64>()), 0..60),
     ) {
@@ -360,20 +281,20 @@ proptest! {
         for (kind, n, dice) in steps {
             let useful: Vec<_> = world.connected().into_iter().filter(|&n| n < 4).collect();
             let others = [None, Some(Unknown), Some(Useless), Some(Liar)];
-            let nature = |n| if n < 4 { Some(Useful) } else { others[(dice >> (2 * n)) as usize % 4] };
+            let behaviour = |n| if n < 4 { Some(Useful) } else { others[(dice >> (2 * n)) as usize % 4] };
             match kind {
-                0 => world.hear([n], dice % 2 == 0),
+                0 => world.discover([n], dice % 2 == 0),
                 1 if n >= 4 => _ = world.arrive(n, n % 2, true),
                 2 => world.manager.set_needs_peers(world.now, dice % 4 != 0),
-                _ => world.run(n + 1, nature),
+                _ => world.run(n + 1, behaviour),
             }
             // A step that ends with a dial leaves that peer unjudged.
             for (peer, _) in world.peers.iter().filter(|(_, n)| **n < 4) {
                 world.manager.report_peer(world.now, *peer, Useful);
             }
             prop_assert!(world.connected().len() <= max_peers);
-            prop_assert_eq!(world.connected().len(), world.manager.seats().count());
-            prop_assert!(!world.manager.needs_peers || useful.iter().all(|n| world.connected().contains(n)));
+            prop_assert_eq!(world.connected().len(), world.manager.table.nodes().filter_map(|(_, it)| it.connection()).count());
+            prop_assert!(!world.manager.demand.needs_peers || useful.iter().all(|n| world.connected().contains(n)));
         }
     }
 }

@@ -1,0 +1,249 @@
+//! One connection's account with the node's budgets, and the prices that it is charged.
+
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use larkspur_wire::Host;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::cpu::{CpuBudget, REPAYMENT_INTERVAL};
+use super::memory::{Charge, MemoryAccount, MemoryBudget};
+
+/// The price of a handshake: five curve operations, and a decision about slots.
+const HANDSHAKE_COST: Duration = Duration::from_millis(1);
+
+/// The fine for a lie or a breach of the protocol. It is far more than finding one out costs, so that
+/// all liars together get a new connection only every two seconds.
+const LIE_COST: Duration = Duration::from_millis(500);
+
+/// The price of reading a message and handing it to another thread.
+const MESSAGE_COST: Duration = Duration::from_micros(5);
+
+/// The price of a request's byte: what it takes to read, authenticate and decrypt it.
+const REQUEST_BYTE_COST: Duration = Duration::from_nanos(2);
+
+/// The price of any other byte that we did not ask for. Honest gossip is a few kilobytes a root, and
+/// this keeps all such bytes together under 5 MB/s.
+const GOSSIP_BYTE_COST: Duration = Duration::from_nanos(50);
+
+/// While its address is overdrawn, a connection pauses this many times as long as it has cost us.
+/// Even if every slot floods, that keeps them all within the budget. An honest peer on the same
+/// address is delayed by only milliseconds, because its messages cost microseconds.
+const OVERDRAWN_SLOWDOWN: u32 = 1000;
+
+/// How much of one connection's messages may wait for the network's owner: two of the largest replies
+/// that snap/1 servers send. A larger message takes the whole window.
+const WINDOW_BYTES: usize = 4 << 20;
+
+/// What gossip costs is known only once it has been handled, so few such messages may wait.
+const MAX_WAITING_GOSSIP: usize = 32;
+
+/// The budgets that all connections share.
+pub(crate) struct Budgets {
+    memory: Arc<MemoryBudget>,
+    cpu: Mutex<CpuBudget>,
+    started: Instant,
+}
+
+impl Budgets {
+    pub(crate) fn new(memory_bytes: usize) -> Arc<Self> {
+        let memory = MemoryBudget::new(memory_bytes);
+        Arc::new(Self { memory, cpu: Mutex::default(), started: Instant::now() })
+    }
+
+    /// Opens the account of a new connection with `host`.
+    pub(crate) fn open(self: &Arc<Self>, host: Host) -> Arc<Account> {
+        Arc::new(Account {
+            budgets: self.clone(),
+            host,
+            memory: self.memory.open(host),
+            window: Arc::new(Semaphore::new(WINDOW_BYTES)),
+            awaited_replies: AtomicUsize::new(0),
+            recent_cost: Mutex::default(),
+        })
+    }
+}
+
+/// What decides the price of a message that has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum MessageKind {
+    /// A reply while one is awaited. It costs no processor time, since we asked for it.
+    AwaitedReply,
+    Request,
+    /// Gossip, pings, and all else that nobody asked for.
+    Gossip,
+}
+
+pub(crate) struct Account {
+    budgets: Arc<Budgets>,
+    host: Host,
+    memory: Arc<MemoryAccount>,
+    window: Arc<Semaphore>,
+    /// How many requests we have sent on this connection, less the replies that have come.
+    awaited_replies: AtomicUsize,
+    /// The processor time that this connection has cost since it was last [paced](Self::pace).
+    recent_cost: Mutex<Duration>,
+}
+
+impl Account {
+    pub(crate) fn host(&self) -> Host {
+        self.host
+    }
+
+    /// Charges the memory of a message, which may get this or another connection evicted.
+    pub(crate) fn charge_memory(&self, payload_bytes: usize) -> Charge {
+        self.memory.charge(payload_bytes)
+    }
+
+    /// Waits until the memory that is charged is within the limit, and so may be allocated.
+    pub(crate) async fn memory_within_limit(&self) {
+        self.memory.within_limit().await;
+    }
+
+    /// Returns once the connection must end, and drop all that it holds, to free memory.
+    pub(crate) async fn evicted(&self) {
+        self.memory.evicted().await;
+    }
+
+    pub(crate) fn expect_reply(&self) {
+        self.awaited_replies.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn awaits_reply(&self) -> bool {
+        self.awaited_replies.load(Relaxed) > 0
+    }
+
+    /// Counts a reply that has come, and says whether it was awaited.
+    pub(crate) fn take_reply(&self) -> bool {
+        self.awaited_replies.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+    }
+
+    /// Waits until the address can afford a handshake, and charges it. Waiting rather than refusing
+    /// lets an honest node that shares its address with an attacker in along with it.
+    pub(crate) async fn pay_for_handshake(&self) {
+        while self.is_overdrawn() {
+            sleep(REPAYMENT_INTERVAL).await;
+        }
+        self.charge_address(HANDSHAKE_COST);
+    }
+
+    pub(crate) fn charge_lie(&self) {
+        self.charge_address(LIE_COST);
+    }
+
+    /// Charges the processor time of a message of `bytes` that has been read.
+    pub(crate) fn charge_message(&self, kind: MessageKind, bytes: usize) {
+        let byte_cost = match kind {
+            MessageKind::AwaitedReply => return,
+            MessageKind::Request => REQUEST_BYTE_COST,
+            MessageKind::Gossip => GOSSIP_BYTE_COST,
+        };
+        self.charge_time(MESSAGE_COST + byte_cost * bytes as u32);
+    }
+
+    /// Pauses before the next message is read, if the address is overdrawn.
+    pub(crate) async fn pace(&self) {
+        let cost = std::mem::take(&mut *self.recent_cost.lock());
+        let until = Instant::now() + cost * OVERDRAWN_SLOWDOWN;
+        while !cost.is_zero() && Instant::now() < until && self.is_overdrawn() {
+            sleep_until(until.min(Instant::now() + REPAYMENT_INTERVAL)).await;
+        }
+    }
+
+    /// Waits until the connection's window has room for a message that is charged as `memory`.
+    pub(crate) async fn permit(self: &Arc<Self>, kind: MessageKind, memory: Charge) -> Permit {
+        let least = if kind == MessageKind::Gossip { WINDOW_BYTES / MAX_WAITING_GOSSIP } else { 0 };
+        let bytes = memory.bytes().clamp(least, WINDOW_BYTES) as u32;
+        let window = self.window.clone().acquire_many_owned(bytes).await;
+        let _window = window.expect("the window is never closed");
+        Permit { account: self.clone(), kind, _memory: memory, _window }
+    }
+
+    fn charge_time(&self, cost: Duration) {
+        *self.recent_cost.lock() += cost;
+        self.charge_address(cost);
+    }
+
+    fn charge_address(&self, cost: Duration) {
+        self.budgets.cpu.lock().charge(self.budgets.started.elapsed(), self.host, cost);
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        self.budgets.cpu.lock().is_overdrawn(self.budgets.started.elapsed(), self.host)
+    }
+}
+
+/// Keeps a message charged to its sender. Hold it for as long as the message waits in a queue.
+///
+/// A connection is not read while a few megabytes of its messages hold permits, and all permits count
+/// toward [`Config::memory_bytes`](crate::Config::memory_bytes). So drop those of a peer that has
+/// disconnected, with its messages.
+pub struct Permit {
+    account: Arc<Account>,
+    kind: MessageKind,
+    _memory: Charge,
+    _window: OwnedSemaphorePermit,
+}
+
+impl Permit {
+    /// Ends the permit, and charges the sender's address for the time that its message `took` to
+    /// handle, such as that of checking signatures. A reply that we asked for is free.
+    pub fn handled(self, took: Duration) {
+        if self.kind != MessageKind::AwaitedReply {
+            self.account.charge_time(took);
+        }
+    }
+}
+
+impl fmt::Debug for Permit {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Permit").field("kind", &self.kind).finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn open(budgets: &Arc<Budgets>, subnet: u8) -> Arc<Account> {
+        budgets.open(Host::of([10, 0, subnet, 1].into()))
+    }
+
+    async fn time_of(work: impl Future<Output = ()>) -> Duration {
+        let start = Instant::now();
+        work.await;
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_liar_waits_for_its_next_handshakes_and_no_other_address_does() {
+        let budgets = Budgets::new(usize::MAX);
+        let ten_lies = async {
+            for account in (0..10).map(|_| open(&budgets, 1)) {
+                account.pay_for_handshake().await;
+                account.charge_lie();
+            }
+        };
+        assert!(time_of(ten_lies).await > Duration::from_secs(15));
+        assert_eq!(time_of(open(&budgets, 2).pay_for_handshake()).await, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn costly_gossip_is_slowed_while_replies_and_cheap_gossip_from_its_address_are_hardly() {
+        let budgets = Budgets::new(usize::MAX);
+        let handle = async |kind, took| {
+            let account = open(&budgets, 1);
+            account.permit(kind, account.charge_memory(100)).await.handled(took);
+            time_of(account.pace()).await
+        };
+        let second = Duration::from_secs(1);
+        assert_eq!(handle(MessageKind::AwaitedReply, second).await, Duration::ZERO);
+        assert!(handle(MessageKind::Gossip, second).await >= 3 * second);
+        open(&budgets, 1).charge_lie();
+        assert!(handle(MessageKind::Gossip, MESSAGE_COST).await < second / 100);
+    }
+}

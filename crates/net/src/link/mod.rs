@@ -1,0 +1,50 @@
+//! The part of a connection that other threads see: who the peer is, and a way to send to it.
+
+mod outbox;
+mod traffic;
+
+use std::sync::Arc;
+
+use larkspur_wire::{Class, Raw};
+
+use self::outbox::Priority;
+pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
+pub(crate) use self::traffic::Traffic;
+use crate::event::PeerInfo;
+use crate::limits::Account;
+use crate::rlpx::{Frame, Layout};
+
+pub(crate) struct Link {
+    pub(crate) info: PeerInfo,
+    pub(crate) layout: Layout,
+    pub(crate) outbox: Outbox,
+    pub(crate) traffic: Arc<Traffic>,
+    pub(crate) account: Arc<Account>,
+}
+
+impl Link {
+    pub(crate) fn new(
+        info: PeerInfo,
+        layout: Layout,
+        traffic: Arc<Traffic>,
+        account: Arc<Account>,
+    ) -> Self {
+        Self { info, layout, outbox: Outbox::new(account.clone()), traffic, account }
+    }
+
+    /// Queues `raw`, unless the peer does not speak its protocol.
+    pub(crate) fn send(&self, raw: Raw) {
+        let class = raw.class();
+        let Some(frame) = self.frame(raw) else { return };
+        if class == Ok(Class::Request) {
+            self.account.expect_reply();
+        }
+        let is_reply = matches!(class, Ok(Class::Response { .. }));
+        self.outbox.push(if is_reply { Priority::Bulk } else { Priority::Urgent }, frame);
+    }
+
+    /// The frame that carries `raw` on this connection, if the peer speaks its protocol.
+    pub(crate) fn frame(&self, raw: Raw) -> Option<Frame> {
+        Some(Frame { id: self.layout.id(&raw)?, payload: raw.payload.0 })
+    }
+}

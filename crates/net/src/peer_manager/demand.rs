@@ -1,0 +1,29 @@
+//! How many peers we want, and how the slots are divided between dialled and inbound peers.
+
+use std::time::Duration;
+
+/// How many peers a synced node dials. With a third of the network bad, all of them are bad for one
+/// node in half a million. That node falls behind, needs peers again, and dials more.
+const SYNCED_DIALS: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Demand {
+    pub(super) max_peers: usize,
+    /// Whether we are syncing or have fallen behind, and so want every slot for servers.
+    pub(super) needs_peers: bool,
+    /// When `needs_peers` last changed.
+    pub(super) since: Duration,
+}
+
+impl Demand {
+    /// How many peers we dial, if that many answer.
+    pub(super) fn dials(self) -> usize {
+        if self.needs_peers { self.max_peers } else { SYNCED_DIALS.min(self.max_peers.div_ceil(3)) }
+    }
+
+    /// How many slots inbound peers may have. Anyone can dial us, so the rest are kept for peers
+    /// that we chose.
+    pub(super) fn max_inbound(self) -> usize {
+        self.max_peers - if self.needs_peers { self.max_peers / 2 } else { self.dials() }
+    }
+}

@@ -1,0 +1,295 @@
+//! Who gets a slot, and who is disconnected to free one.
+//!
+//! A free slot goes to anyone, so a network on one address loses nothing. When none is free, a peer
+//! gives way for one of these reasons:
+//!
+//! - Its subnet has at least two slots more than the newcomer's, or within one subnet its host has.
+//!   So however many identities a subnet has, it keeps only an equal share against others who want
+//!   one. The fastest peers that we dialled are exempt, as some are in Bitcoin Core, or else anyone
+//!   with enough subnets could displace honest servers that happen to share one.
+//! - It is useless or slow, or the newcomer is more promising than it was when it came.
+//! - It dialled us, and has had its turn.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use larkspur_wire::{Host, PeerId, Reputation};
+
+use super::demand::Demand;
+use super::node::{Connection, Node, Rank};
+use super::table::Table;
+use crate::census::{Census, Share};
+
+/// How long even a useless peer stays, which paces the swapping.
+const MIN_STAY: Duration = Duration::from_secs(5);
+
+/// The same while no peer is useful: a few round trips, in which a good one can deliver something.
+const STARVING_MIN_STAY: Duration = Duration::from_secs(1);
+
+/// While we need peers, one that has delivered nothing in this time ranks as useless.
+const PROBATION: Duration = Duration::from_secs(20);
+
+/// An inbound peer has had a fair turn after this, when others wait for its slot.
+const INBOUND_TURN: Duration = Duration::from_secs(10);
+
+/// The slowest peers that together deliver less than one part in this many are swapped. That is the
+/// most that swapping them can cost, and with 50 equal peers it is hardly ever anyone.
+const SLOW_SHARE: u64 = 50;
+
+/// A peer that delivers fewer bytes a second than this is swapped even if all are so slow. Fifty of
+/// them would not fill 4 Mbit/s.
+const MIN_RATE: u64 = 8_000;
+
+/// A node that wants a slot.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Newcomer {
+    pub(super) host: Host,
+    pub(super) rank: Rank,
+    pub(super) holds_state: bool,
+}
+
+impl Newcomer {
+    pub(super) fn new(node: &Node, host: Host) -> Self {
+        Self { host, rank: node.expected_rank(), holds_state: node.holds_state() }
+    }
+}
+
+/// An occupied slot.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Slot {
+    pub(super) connection: Connection,
+    pub(super) rank: Rank,
+    /// Its rank before any report on it. A newcomer that ranks higher need not wait for a report.
+    pub(super) initial_rank: Rank,
+    /// Whether it has stayed long enough to be dropped for being useless or slow.
+    is_settled: bool,
+    /// Whether it is static, or one of the fastest peers that we dialled.
+    is_protected: bool,
+    /// How many slots its subnet and its host have.
+    share: Share,
+}
+
+impl Slot {
+    fn is_outranked_by(&self, newcomer: Newcomer) -> bool {
+        match self.rank {
+            Rank::Useful | Rank::Static => false,
+            Rank::Useless | Rank::Liar if self.is_settled => true,
+            _ => newcomer.rank > self.initial_rank,
+        }
+    }
+
+    /// Whether its subnet has `margin` slots more than the `share` of `host`. If the subnet is the
+    /// same, the hosts are compared.
+    fn has_more_than(&self, host: Host, share: Share, margin: u64) -> bool {
+        if self.connection.host.subnet() == host.subnet() {
+            self.share.host >= share.host + margin
+        } else {
+            self.share.subnet >= share.subnet + margin
+        }
+    }
+
+    fn holds_state(&self) -> bool {
+        self.rank.max(self.initial_rank) >= Rank::Server
+    }
+}
+
+/// Where a newcomer can go.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Room {
+    Free,
+    /// This peer must be disconnected first.
+    Displace(Slot),
+}
+
+/// The slots at one moment. Changing it changes no connection, so dials can be planned on it.
+pub(super) struct Slots {
+    now: Duration,
+    demand: Demand,
+    /// From the first to be given up to the last.
+    occupied: Vec<Slot>,
+    /// The hosts of the dials for which a slot has been [reserved](Self::reserve).
+    reserved: Vec<Host>,
+    census: Census,
+}
+
+impl Slots {
+    pub(super) fn new(now: Duration, demand: Demand, table: &Table, starving: bool) -> Self {
+        let min_stay = if starving { STARVING_MIN_STAY } else { MIN_STAY };
+        let slot = |(node, connection): (&Node, Connection)| {
+            let is_overdue = connection.reputation == Reputation::Unknown
+                && now >= connection.since.max(demand.since) + PROBATION;
+            let is_useless = demand.needs_peers && (is_overdue || connection.is_slow);
+            let rank =
+                node.rank(if is_useless { Reputation::Useless } else { connection.reputation });
+            Slot {
+                connection,
+                rank,
+                initial_rank: node.rank(Reputation::Unknown),
+                is_settled: now >= connection.since + min_stay,
+                is_protected: rank == Rank::Static,
+                share: Share::default(),
+            }
+        };
+        let occupied = table.connections().map(slot).collect();
+        let mut slots = Self { now, demand, occupied, reserved: vec![], census: Census::default() };
+        slots.protect_the_fastest();
+        slots.recount();
+        slots.occupied.sort_by_key(|slot| {
+            let Connection { rate, since, .. } = slot.connection;
+            (slot.rank, slot.initial_rank, Reverse(slot.share), rate, since)
+        });
+        slots
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.occupied.len() + self.reserved.len() >= self.demand.max_peers
+    }
+
+    /// How many peers hold state and have not disappointed us.
+    pub(super) fn servers(&self) -> usize {
+        self.occupied.iter().filter(|slot| slot.rank >= Rank::Server).count()
+    }
+
+    /// The room for a node that we dial. Only a peer for which `may_swap` holds is displaced.
+    pub(super) fn for_dialled(
+        &self,
+        newcomer: Newcomer,
+        may_swap: impl Fn(&Slot) -> bool,
+    ) -> Option<Room> {
+        let has_all_dials = !self.demand.needs_peers && self.dialled() >= self.demand.dials();
+        if newcomer.rank == Rank::Static || !(has_all_dials || self.is_full()) {
+            return Some(Room::Free);
+        }
+        // A synced node that has dialled enough only replaces a dialled peer, and only a bad one.
+        let eligible = |slot: &Slot| may_swap(slot) && !(has_all_dials && slot.connection.inbound);
+        let is_outranked = |slot: &Slot| {
+            slot.is_outranked_by(newcomer) && (!has_all_dials || slot.rank <= Rank::Useless)
+        };
+        let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
+        let is_excess = |slot: &Slot| has_excess && slot.connection.inbound && !slot.is_protected;
+        (self.first(|slot| eligible(slot) && is_outranked(slot)))
+            .or_else(|| self.most_crowded(newcomer, eligible))
+            .or_else(|| self.first(|slot| eligible(slot) && is_excess(slot)))
+    }
+
+    /// The room that a node which dialled us is entitled to at once.
+    pub(super) fn for_inbound(&self, newcomer: Newcomer) -> Option<Room> {
+        let has_all_inbound = self.inbound() >= self.demand.max_inbound();
+        if newcomer.rank == Rank::Static || !(has_all_inbound || self.is_full()) {
+            return Some(Room::Free);
+        }
+        self.most_crowded(newcomer, |slot| slot.connection.inbound || !has_all_inbound)
+    }
+
+    /// The room that a node which dialled us may have when slots are next rotated. It never comes
+    /// from a subnet that has no more slots than the newcomer's own.
+    pub(super) fn for_rotation(&self, newcomer: Newcomer) -> Option<Room> {
+        let has_all_inbound = self.inbound() >= self.demand.max_inbound();
+        let share = self.census.share(newcomer.host);
+        // A synced node needs none of its inbound peers, and in time all have been useful to it.
+        let kept = if self.demand.needs_peers { Rank::Useful } else { Rank::Static };
+        self.first(|slot| {
+            let Connection { host, inbound, since, .. } = slot.connection;
+            let had_its_turn = inbound && self.now >= since + INBOUND_TURN;
+            slot.rank < kept
+                && (inbound || !has_all_inbound)
+                && (host == newcomer.host || slot.has_more_than(newcomer.host, share, 1))
+                && (had_its_turn || slot.is_outranked_by(newcomer))
+        })
+    }
+
+    /// Counts `room` as taken by a dial to `host`.
+    pub(super) fn reserve(&mut self, host: Host, room: Room) {
+        if let Room::Displace(displaced) = room {
+            self.occupied.retain(|slot| slot.connection.peer != displaced.connection.peer);
+        }
+        self.reserved.push(host);
+        self.recount();
+    }
+
+    /// The dialled peers that we have too many of, the first to be dropped first. Bad peers go
+    /// first, then those that share a subnet with a better one.
+    pub(super) fn surplus(&self) -> Vec<Slot> {
+        let dialled = |slot: &&Slot| !slot.connection.inbound && slot.rank != Rank::Static;
+        let mut better = Census::default();
+        let mut surplus: Vec<_> = (self.occupied.iter().rev().filter(dialled))
+            .map(|&slot| {
+                better.add(slot.connection.host, 1);
+                (slot, better.share(slot.connection.host))
+            })
+            .collect();
+        surplus.reverse();
+        surplus.sort_by_key(|&(slot, nth)| {
+            (slot.rank > Rank::Useless, slot.is_protected, Reverse(nth))
+        });
+        surplus.truncate(surplus.len().saturating_sub(self.demand.dials()));
+        surplus.into_iter().map(|(slot, _)| slot).collect()
+    }
+
+    /// The useful peers that are slow enough to be swapped, and at least the `at_least` slowest.
+    pub(super) fn slow(&self, at_least: usize) -> Vec<PeerId> {
+        let useful = |slot: &&Slot| slot.connection.reputation == Reputation::Useful;
+        let mut measured: Vec<_> = (self.occupied.iter().filter(useful))
+            .filter_map(|slot| Some((slot.connection.rate?, slot)))
+            .collect();
+        let total: u64 = measured.iter().map(|(rate, _)| rate).sum();
+        measured.retain(|(_, slot)| slot.is_settled && !slot.is_protected);
+        measured.sort_by_key(|(rate, _)| *rate);
+        let (mut slow, mut lost) = (Vec::new(), 0);
+        for (rate, slot) in measured {
+            lost += rate;
+            if slow.len() < at_least || rate < MIN_RATE || lost < total / SLOW_SHARE {
+                slow.push(slot.connection.peer);
+            }
+        }
+        slow
+    }
+
+    fn inbound(&self) -> usize {
+        self.occupied.iter().filter(|slot| slot.connection.inbound).count()
+    }
+
+    fn dialled(&self) -> usize {
+        self.occupied.len() - self.inbound() + self.reserved.len()
+    }
+
+    fn first(&self, gives_way: impl Fn(&Slot) -> bool) -> Option<Room> {
+        self.occupied.iter().copied().find(gives_way).map(Room::Displace)
+    }
+
+    /// The worst peer of the most crowded subnet, if `newcomer` makes the shares more even.
+    fn most_crowded(&self, newcomer: Newcomer, eligible: impl Fn(&Slot) -> bool) -> Option<Room> {
+        let share = self.census.share(newcomer.host);
+        let gives_way = |slot: &&Slot| {
+            // A peer that we may need state from is not exchanged for one that has none.
+            let is_needed = self.demand.needs_peers || !slot.connection.inbound;
+            slot.has_more_than(newcomer.host, share, 2)
+                && !slot.is_protected
+                && newcomer.rank > Rank::Liar
+                && (newcomer.holds_state || !(is_needed && slot.holds_state()))
+                && eligible(slot)
+        };
+        let slot = self.occupied.iter().filter(gives_way).min_by_key(|slot| Reverse(slot.share))?;
+        Some(Room::Displace(*slot))
+    }
+
+    /// Protects half as many useful peers as we dial.
+    fn protect_the_fastest(&mut self) {
+        let mut dialled: Vec<_> = (self.occupied.iter_mut())
+            .filter(|slot| !slot.connection.inbound)
+            .filter(|slot| slot.connection.reputation == Reputation::Useful)
+            .collect();
+        dialled.sort_by_key(|slot| (Reverse(slot.connection.rate), slot.connection.since));
+        for slot in dialled.into_iter().take(self.demand.dials() / 2) {
+            slot.is_protected = true;
+        }
+    }
+
+    fn recount(&mut self) {
+        let connected = self.occupied.iter().map(|slot| slot.connection.host);
+        self.census = Census::count(connected.chain(self.reserved.iter().copied()));
+        for slot in &mut self.occupied {
+            slot.share = self.census.share(slot.connection.host);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The nodes that we know of, and which of them are connected.
+//!
+//! The table is bounded. When it is full it forgets a node of the subnet that has the most entries,
+//! so any number of identities on a few addresses push out only each other.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_wire::PeerId;
+
+use super::node::{Connection, Node, Rank};
+use crate::census::Census;
+use crate::identity::{Contact, NodeId};
+
+/// Many times the slots of any node, and few enough to look through at every decision.
+pub(super) const MAX_NODES: usize = 1024;
+
+/// How many records are saved for the next run. After a long stop most of those nodes are gone, and
+/// dialling them must not use up all the dials that we make at once.
+const MAX_KNOWN_PEERS: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Table {
+    nodes: BTreeMap<NodeId, Node>,
+    /// Exactly the nodes that have a connection.
+    connected: BTreeMap<PeerId, NodeId>,
+}
+
+impl Table {
+    pub(super) fn add_static(&mut self, contact: Contact) {
+        self.entry(Duration::ZERO, contact.id()).set_static(contact);
+    }
+
+    /// The entry of `id`, which is made if there is none.
+    pub(super) fn entry(&mut self, now: Duration, id: NodeId) -> &mut Node {
+        if self.nodes.len() >= MAX_NODES && !self.nodes.contains_key(&id) {
+            self.forget_one();
+        }
+        self.nodes.entry(id).or_insert_with(|| Node::new(now))
+    }
+
+    pub(super) fn nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().map(|(id, node)| (*id, node))
+    }
+
+    pub(super) fn connections(&self) -> impl Iterator<Item = (&Node, Connection)> {
+        self.connected.values().map(|id| {
+            let node = &self.nodes[id];
+            (node, node.connection().expect("it is listed as connected"))
+        })
+    }
+
+    pub(super) fn connection(&self, peer: PeerId) -> Option<Connection> {
+        self.nodes.get(self.connected.get(&peer)?)?.connection()
+    }
+
+    pub(super) fn node_of(&mut self, peer: PeerId) -> Option<&mut Node> {
+        self.nodes.get_mut(self.connected.get(&peer)?)
+    }
+
+    /// Records `connection` as that of node `id`, in place of any that the node had.
+    pub(super) fn connect(&mut self, id: NodeId, connection: Connection) {
+        let node = self.entry(connection.since, id);
+        let replaced = node.connection();
+        node.connect(connection);
+        if let Some(replaced) = replaced {
+            self.connected.remove(&replaced.peer);
+        }
+        self.connected.insert(connection.peer, id);
+    }
+
+    pub(super) fn disconnect(&mut self, now: Duration, peer: PeerId) {
+        if let Some(node) = self.node_of(peer) {
+            node.disconnect(now);
+        }
+        self.connected.remove(&peer);
+    }
+
+    /// The records of nodes that have been useful, and of peers that hold state. The best of every
+    /// subnet comes before the second best of any, so that one subnet cannot own our next start.
+    pub(super) fn known_peers(&self) -> Vec<String> {
+        let is_good = |node: &&Node| match node.expected_rank() {
+            Rank::Useful => true,
+            rank => rank == Rank::Server && node.connection().is_some(),
+        };
+        let mut good: Vec<_> = self.nodes.values().filter(is_good).collect();
+        good.sort_by_key(|node| {
+            let rate = node.connection().map(|connection| connection.rate);
+            Reverse((node.expected_rank(), rate))
+        });
+        let mut census = Census::default();
+        let mut records: Vec<_> = (good.into_iter())
+            .filter_map(|node| {
+                let (record, host) = (node.record()?, node.host()?);
+                census.add(host, 1);
+                Some((census.share(host), record))
+            })
+            .collect();
+        records.sort_by_key(|(turn, _)| *turn);
+        records.into_iter().take(MAX_KNOWN_PEERS).map(|(_, record)| record.to_owned()).collect()
+    }
+
+    /// Forgets an idle node: one that we could not dial anyway, or else the least promising of the
+    /// most crowded subnet.
+    fn forget_one(&mut self) {
+        let is_spare =
+            |(_, node): &(NodeId, &Node)| node.is_idle() && node.expected_rank() != Rank::Static;
+        let spare: Vec<_> = self.nodes().filter(is_spare).collect();
+        let census = Census::count(spare.iter().filter_map(|(_, node)| node.host()));
+        let least = spare.into_iter().min_by_key(|(_, node)| {
+            let share = node.host().map(|host| Reverse(census.share(host)));
+            (share, node.expected_rank(), Reverse(node.idle_since()))
+        });
+        if let Some((id, _)) = least {
+            self.nodes.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What many identities on few addresses cannot do, and that honest nodes may share an address.
+
+use std::ops::Range;
+
+use larkspur_wire::Reputation::{Unknown, Useful};
+
+use super::world::World;
+
+const HONEST: Range<u32> = 0..100;
+const SYBILS: Range<u32> = 1000..1400;
+
+/// Honest nodes have a subnet each, and the sybils share `SUBNETS`, each on a host of its own.
+fn sybils_in<const SUBNETS: u32>(n: u32) -> u32 {
+    if HONEST.contains(&n) { n << 8 } else { ((1000 + n % SUBNETS) << 8) + n / SUBNETS % 256 }
+}
+
+/// The honest nodes share one address, and every other node has a subnet of its own.
+fn honest_on_one_address(n: u32) -> u32 {
+    if HONEST.contains(&n) { 1 } else { n << 8 }
+}
+
+fn world(max_peers: usize, needs_peers: bool, address: fn(u32) -> u32) -> World {
+    let mut world = World::new(max_peers, needs_peers);
+    world.address = address;
+    world
+}
+
+fn honest_peers(world: &World) -> usize {
+    world.connected().range(HONEST).count()
+}
+
+#[test]
+fn joiners_get_into_a_server_that_sybils_have_filled_and_are_not_rotated_out_by_them() {
+    for address in [sybils_in::<3>, sybils_in::<48>] {
+        let mut world = world(150, false, address);
+        let knock = |world: &mut World| {
+            let connected = world.connected();
+            SYBILS.filter(|n| !connected.contains(n)).for_each(|n| _ = world.inbound(n));
+            world.run(1, |n| Some(if HONEST.contains(&n) { Unknown } else { Useful }));
+        };
+        knock(&mut world);
+        assert_eq!(world.connected().len(), 138);
+        assert!((0..20).all(|n| world.inbound(n).is_ok()));
+        (0..30).for_each(|_| knock(&mut world));
+        assert_eq!(honest_peers(&world), 20);
+    }
+}
+
+#[test]
+fn a_joiner_that_useful_sybils_have_filled_takes_on_every_honest_server_that_it_learns_of() {
+    for address in [sybils_in::<1>, sybils_in::<24>] {
+        let mut world = world(50, true, address);
+        world.discover(0..12, true);
+        world.discover(SYBILS, true);
+        world.run(20, |n| Some(Useful).filter(|_| SYBILS.contains(&n)));
+        assert_eq!((world.connected().len(), honest_peers(&world)), (50, 0));
+        world.run(20, |_| Some(Useful));
+        assert_eq!(honest_peers(&world), 12);
+    }
+}
+
+#[test]
+fn the_first_dials_go_to_as_many_subnets_as_there_are() {
+    for (max_peers, needs_peers, honest) in [(50, true, 12), (150, false, 8)] {
+        let mut world = world(max_peers, needs_peers, sybils_in::<3>);
+        world.discover(SYBILS.chain(0..honest), true);
+        world.run(1, |_| Some(Useful));
+        let first = &world.dials[..world.manager.demand.dials()];
+        assert!((0..honest).all(|n| first.contains(&n)));
+    }
+}
+
+#[test]
+fn a_synced_node_that_has_dialled_only_sybils_replaces_half_of_them() {
+    let mut world = world(150, false, sybils_in::<1>);
+    world.discover(SYBILS, true);
+    world.run(20, |_| Some(Useful));
+    world.discover(0..12, true);
+    world.run(20, |_| Some(Useful));
+    assert_eq!((world.connected().len(), honest_peers(&world)), (12, 6));
+}
+
+#[test]
+fn a_node_that_falls_behind_takes_back_half_of_its_slots_from_useful_inbound_peers() {
+    let mut world = world(30, false, sybils_in::<400>);
+    assert_eq!(SYBILS.filter(|&n| world.inbound(n).is_ok()).count(), 20);
+    world.run(1, |_| Some(Useful));
+    world.manager.set_needs_peers(world.now, true);
+    world.discover(HONEST, true);
+    world.run(2, |_| Some(Useful));
+    assert_eq!(honest_peers(&world), 15);
+}
+
+#[test]
+fn peers_that_trickle_are_swapped_for_fast_ones_even_if_each_has_a_subnet() {
+    let mut world = world(50, true, sybils_in::<400>);
+    world.rate = |n| Some(if HONEST.contains(&n) { 500_000 } else { 1000 });
+    world.discover(SYBILS, true);
+    world.run(1, |_| Some(Useful));
+    world.discover(0..12, true);
+    world.run(180, |_| Some(Useful));
+    assert_eq!(honest_peers(&world), 12);
+}
+
+#[test]
+fn of_equally_good_peers_one_is_swapped_now_and_then() {
+    let mut world = world(10, true, sybils_in::<1>);
+    world.rate = |n| Some(500_000 + u64::from(n));
+    world.discover(HONEST, true);
+    world.run(300, |_| Some(Useful));
+    assert_eq!(world.dials.len(), 10 + 10);
+}
+
+#[test]
+fn a_network_on_one_address_fills_every_slot_and_stays_connected() {
+    let mut world = world(50, true, honest_on_one_address);
+    world.discover(HONEST, true);
+    world.run(60, |_| Some(Useful));
+    assert_eq!((world.connected().len(), world.dials.len()), (50, 50));
+}
+
+#[test]
+fn servers_on_one_address_yield_to_no_joiner_and_the_fastest_half_to_nobody() {
+    let mut world = world(50, true, honest_on_one_address);
+    world.rate = |n| Some(if HONEST.contains(&n) { 500_000 + u64::from(n) } else { 100_000 });
+    world.discover(0..50, true);
+    world.run(1, |_| Some(Useful));
+    assert!(SYBILS.clone().all(|n| world.inbound(n).is_err()));
+    world.discover(SYBILS, true);
+    world.run(60, |_| Some(Useful));
+    assert!((25..50).all(|n| world.connected().contains(&n) && world.dials_of(n) == 1));
+}
+
+#[test]
+fn a_flood_of_records_from_few_subnets_does_not_make_us_forget_a_stranger() {
+    let mut world = world(50, true, sybils_in::<24>);
+    world.discover(0..12, true);
+    world.now += super::STEP;
+    world.discover(1000..4000, true);
+    world.run(1, |_| Some(Useful));
+    assert_eq!(honest_peers(&world), 12);
+}
+
+#[test]
+fn the_peers_saved_for_the_next_run_are_of_as_many_subnets_as_possible() {
+    let mut world = world(150, true, sybils_in::<3>);
+    world.discover(SYBILS.chain(0..12), true);
+    world.run(2, |n| Some(if HONEST.contains(&n) { Unknown } else { Useful }));
+    let saved = world.manager.known_peers();
+    assert!((0..12).all(|n| saved.contains(&n.to_string())));
+}

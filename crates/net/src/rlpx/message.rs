@@ -1,0 +1,40 @@
+//! A message as RLPx carries it, and the ids that every connection has.
+
+use alloy_rlp::Encodable;
+use bytes::Bytes;
+
+/// The id of a [`Hello`](super::Hello).
+pub const HELLO: u8 = 0;
+/// The id of a Disconnect, which carries a [`DisconnectReason`](super::DisconnectReason).
+pub const DISCONNECT: u8 = 1;
+/// The id of a message that asks for a [`PONG`].
+pub const PING: u8 = 2;
+/// The id of the answer to a [`PING`].
+pub const PONG: u8 = 3;
+
+/// How messages travel after the Hellos.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    /// As the Hellos did. It is for peers older than version 5 of the base protocol.
+    Plain,
+    /// Compressed.
+    Snappy,
+    /// In the frames of lark/1, uncompressed.
+    Gcm,
+}
+
+/// A message, by its id on this connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    /// See [`Layout`](super::Layout).
+    pub id: u8,
+    /// Uncompressed.
+    pub payload: Bytes,
+}
+
+/// Encodes `fields` as one RLP list.
+pub(super) fn list(fields: &[&dyn Encodable]) -> Vec<u8> {
+    let mut out = Vec::new();
+    alloy_rlp::encode_list::<_, dyn Encodable>(fields, &mut out);
+    out
+}

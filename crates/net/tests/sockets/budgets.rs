@@ -1,0 +1,103 @@
+//! What many connections from few addresses cannot take from the others. These tests use several
+//! loopback subnets, which only Linux has without setting them up.
+
+use std::io::Read;
+use std::net::IpAddr;
+use std::thread;
+use std::time::Duration;
+
+use larkspur_net::rlpx::DisconnectReason;
+use larkspur_net::{Config, Event, Reputation, random_key};
+use larkspur_wire::{Encoding, Protocol, Raw, Request, Response};
+
+use crate::support::{Client, Node, config, reply, socket_from, until};
+
+const MIB: usize = 1 << 20;
+
+/// A reply of about `bytes` that compresses to a twentieth.
+fn bomb(bytes: usize) -> Raw {
+    Response::ByteCodes(vec![vec![0; bytes].into()]).encode(1, Encoding::Snap)
+}
+
+#[test]
+fn a_liar_that_reconnects_is_charged_for_what_its_last_connection_left_in_our_queues() {
+    let node = Node::start(Config { memory_bytes: 5 * MIB, ..config() });
+    let mut first = Client::in_subnet(1, &node);
+    let (peer, _) = node.connected();
+    first.send_raw(&bomb(3 * MIB));
+    let still_queued = node.message();
+    node.network.report_peer(peer, Reputation::Liar);
+    assert_eq!(node.disconnected(), peer);
+
+    let mut second = Client::in_subnet(1, &node);
+    node.connected();
+    let raw = reply(1, 3 * MIB);
+    thread::spawn(move || second.send(second.layout.id(&raw).unwrap(), &raw.payload));
+    let next = node.events.recv_timeout(Duration::from_secs(2));
+    assert!(!matches!(next, Ok(Event::Message { .. })), "six megabytes are held");
+
+    drop(still_queued);
+    let mut honest = Client::in_subnet(2, &node);
+    honest.send_raw(&bomb(MIB));
+    until("a message is let in again", || {
+        matches!(node.events.try_recv(), Ok(Event::Message { .. }))
+    });
+}
+
+#[test]
+fn peers_that_do_not_read_share_one_budget_and_do_not_cost_another_subnet_its_reply() {
+    let node = Node::start(Config { memory_bytes: 32 * MIB, ..config() });
+    let mut honest = Client::in_subnet(1, &node);
+    let (honest_peer, _) = node.connected();
+    let deaf: Vec<_> = (0..20).map(|_| (Client::in_subnet(2, &node), node.connected().0)).collect();
+
+    let (large, smaller) = (reply(1, 9 * MIB), reply(1, 8 * MIB));
+    node.network.send(honest_peer, large.clone());
+    deaf.iter().for_each(|(_, peer)| node.network.send(*peer, smaller.clone()));
+    for _ in 0..17 {
+        assert_ne!(node.disconnected(), honest_peer);
+    }
+    assert!(honest.raw() == large);
+}
+
+#[test]
+fn a_large_message_is_let_in_only_while_a_reply_is_awaited() {
+    let node = Node::start(Config { max_unrequested_bytes: MIB, ..config() });
+    for (subnet, large) in [(1, bomb(2 * MIB)), (2, reply(1, 2 * MIB))] {
+        let mut client = Client::in_subnet(subnet, &node);
+        let (peer, _) = node.connected();
+        let request = Request::GetByteCodes { hashes: Vec::new(), bytes: 1 };
+        node.network.send(peer, request.encode(1, Encoding::Snap));
+        client.raw();
+        client.send_raw(&large);
+        assert!(node.message().0 == large);
+
+        // The connection may be reset before all of it is written.
+        client.send(client.layout.id(&large).unwrap(), &large.payload).ok();
+        assert_eq!(node.disconnected(), peer);
+    }
+}
+
+#[test]
+fn open_handshakes_from_every_address_of_a_subnet_push_out_only_each_other() {
+    let node = Node::start(config());
+    let slow = socket_from([127, 0, 1, 1], &node);
+    let mut open: Vec<_> = (1..=200).map(|host| socket_from([127, 0, 2, host], &node)).collect();
+    assert_eq!(open[0].read(&mut [0]).unwrap(), 0);
+    Client::over(slow, &node, &random_key(), &[Protocol::Snap]);
+    node.connected();
+}
+
+#[test]
+fn a_newcomer_from_another_subnet_displaces_a_peer_of_the_most_crowded() {
+    let node = Node::start(Config { max_peers: 9, needs_peers: false, ..config() });
+    let mut sybils: Vec<_> = [1, 2, 2, 2, 3, 3]
+        .map(|subnet| (Client::in_subnet(subnet, &node), node.connected()))
+        .into();
+    let _newcomer = Client::in_subnet(4, &node);
+    assert_eq!(sybils[1].0.disconnect_reason(), DisconnectReason::TOO_MANY_PEERS);
+    let is_newcomer = |ip: IpAddr| ip == IpAddr::from([127, 0, 4, 1]);
+    until("the newcomer has a slot", || {
+        node.network.peers().iter().any(|(_, info)| is_newcomer(info.addr.ip()))
+    });
+}

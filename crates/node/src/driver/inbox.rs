@@ -1,0 +1,131 @@
+//! What waits for the engine's thread.
+//!
+//! Our own events go first. Peers' messages follow in the order of a fair queue, in which each subnet
+//! is charged the time that its messages took to handle, signature checks included. So a header or a
+//! block waits for at most one message of each subnet that floods us. That time is also charged to
+//! the network's budget for the sender's address, which then stops reading from it. When a peer
+//! disconnects, what it had waiting is dropped.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Sender;
+use larkspur_net::{PeerInfo, Permit};
+use larkspur_serve::{Queue, Turn};
+use larkspur_sync::{Checkpoint, Connection, Event, Ready, Resume, Write};
+use larkspur_wire::{Host, PeerId, Raw};
+use parking_lot::{Condvar, Mutex};
+
+/// The engine acts only between batches, so a batch ends after this long however much waits.
+const BATCH_TIME: Duration = Duration::from_millis(5);
+
+/// Something for the engine's thread.
+pub(super) enum Input {
+    Event(Event),
+    Opened(Resume, Lines),
+}
+
+/// The way to one opening of the store. What is sent after it has failed goes nowhere.
+pub(super) struct Lines {
+    pub writes: Sender<Write>,
+    pub checkpoints: Sender<Checkpoint>,
+    pub ready: Arc<OnceLock<Ready>>,
+}
+
+pub(super) struct Inbox {
+    waiting: Mutex<Waiting>,
+    filled: Condvar,
+}
+
+struct Waiting {
+    /// Bounded by the jobs that the engine hands out, and by the budget for handshakes.
+    own: VecDeque<Input>,
+    /// Bounded by their permits.
+    messages: Queue<(Raw, Permit)>,
+}
+
+impl Inbox {
+    pub(super) fn new() -> Self {
+        let waiting = Waiting { own: VecDeque::new(), messages: Queue::unbounded() };
+        Self { waiting: Mutex::new(waiting), filled: Condvar::new() }
+    }
+
+    pub(super) fn send(&self, input: Input) {
+        self.waiting.lock().own.push_back(input);
+        self.filled.notify_one();
+    }
+
+    pub(super) fn on_connected(&self, peer: PeerId, info: &PeerInfo) {
+        let host = Host::of(info.addr.ip());
+        self.waiting.lock().messages.add(peer, host);
+        let connection =
+            Connection { lark: info.lark, subnet: host.subnet(), dialled: !info.inbound };
+        self.send(Input::Event(Event::Connected(peer, connection)));
+    }
+
+    pub(super) fn on_disconnected(&self, peer: PeerId) {
+        self.waiting.lock().messages.remove(peer);
+        self.send(Input::Event(Event::Disconnected(peer)));
+    }
+
+    pub(super) fn on_message(&self, peer: PeerId, raw: Raw, permit: Permit) {
+        if self.waiting.lock().messages.push(peer, raw.payload.len(), (raw, permit)).is_ok() {
+            self.filled.notify_one();
+        }
+    }
+
+    /// Waits up to `timeout` for input, and returns the next batch. Each item must be handled before
+    /// the next is taken, because the time in between is what its sender is charged.
+    pub(super) fn batch(&self, timeout: Duration) -> Batch<'_> {
+        let is_empty =
+            |waiting: &mut Waiting| waiting.own.is_empty() && waiting.messages.is_empty();
+        self.filled.wait_while_for(&mut self.waiting.lock(), is_empty, timeout);
+        Batch { inbox: self, deadline: None, in_hand: None }
+    }
+}
+
+/// The inputs of one step of the engine.
+pub(super) struct Batch<'a> {
+    inbox: &'a Inbox,
+    /// Set when the first input is taken, so that every batch has one if any waits.
+    deadline: Option<Instant>,
+    /// The message that is being handled, and since when.
+    in_hand: Option<(Turn, Permit, Instant)>,
+}
+
+impl Batch<'_> {
+    fn charge_message_in_hand(&mut self) {
+        if let Some((turn, permit, since)) = self.in_hand.take() {
+            let took = since.elapsed();
+            permit.handled(took);
+            self.inbox.waiting.lock().messages.charge(turn, took.as_nanos() as u64);
+        }
+    }
+}
+
+impl Iterator for Batch<'_> {
+    type Item = Input;
+
+    fn next(&mut self) -> Option<Input> {
+        self.charge_message_in_hand();
+        let now = Instant::now();
+        if now > *self.deadline.get_or_insert(now + BATCH_TIME) {
+            return None;
+        }
+        let mut waiting = self.inbox.waiting.lock();
+        if let Some(input) = waiting.own.pop_front() {
+            return Some(input);
+        }
+        let (turn, (raw, permit)) = waiting.messages.pop(|_| true)?;
+        let event = Event::Message(turn.peer(), raw);
+        self.in_hand = Some((turn, permit, Instant::now()));
+        Some(Input::Event(event))
+    }
+}
+
+impl Drop for Batch<'_> {
+    fn drop(&mut self) {
+        self.charge_message_in_hand();
+    }
+}
