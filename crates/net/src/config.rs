@@ -15,13 +15,14 @@ pub struct Config {
     pub network: u64,
     /// Where we listen, for TCP and UDP. Port 0 picks a free one. We dial from this IP address.
     pub listen: SocketAddr,
-    /// Where others reach us, if that is not `listen`. With neither, peers' reports decide.
+    /// Where others reach us, if that is not `listen`. If neither has an IP address, it is learned from
+    /// the network interfaces and from what other nodes report.
     pub advertise: Option<SocketAddr>,
     /// How many peers we keep at most. Static peers are kept even beyond it.
     pub max_peers: usize,
-    /// The ENRs from which discovery starts.
+    /// The nodes from which discovery starts, each a [`NodeUrl`](crate::NodeUrl).
     pub bootnodes: Vec<String>,
-    /// The enode URLs of peers that we always want.
+    /// The peers that we always want, in the same form.
     pub static_peers: Vec<String>,
     /// What [`Network::known_peers`](crate::Network::known_peers) gave in the last run. One
     /// that cannot be parsed is skipped.
@@ -75,12 +76,15 @@ impl Config {
 /// Why a network did not start. What peers do is never an error.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// A static peer cannot be parsed.
-    #[error("`{0}` is not an enode URL of the form enode://PUBLIC_KEY@IP:PORT")]
+    /// An enode URL cannot be parsed.
+    #[error("`{0}` is not an enode URL of the form enode://PUBLIC_KEY@HOST:PORT")]
     Enode(String),
-    /// A bootnode cannot be parsed.
+    /// A record cannot be parsed.
     #[error("`{0}` is not a signed node record of the form enr:...")]
     Record(String),
+    /// A record does not say where its node is.
+    #[error("the record `{0}` has no IP address or no port")]
+    RecordWithoutAddress(String),
     /// The port is in use, or the address is not ours.
     #[error("cannot listen for peers on {addr}")]
     Listen {

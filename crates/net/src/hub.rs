@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
-use crate::config::{Config, Error};
+use crate::config::Config;
 use crate::event::{Event, PeerInfo};
 use crate::identity::node_id;
 use crate::limits::{Budgets, Throttle};
@@ -42,16 +42,10 @@ pub(crate) struct Hub {
 }
 
 impl Hub {
-    pub(crate) fn new(
-        config: Config,
-        on_event: Box<dyn Fn(Event) + Send + Sync>,
-    ) -> Result<Self, Error> {
+    pub(crate) fn new(config: Config, on_event: Box<dyn Fn(Event) + Send + Sync>) -> Self {
         let local = node_id(&config.key.public_key());
-        let mut manager = PeerManager::new(local, config.max_peers, config.needs_peers);
-        for url in &config.static_peers {
-            manager.add_static(url.parse()?);
-        }
-        Ok(Self {
+        let manager = PeerManager::new(local, config.max_peers, config.needs_peers);
+        Self {
             eth: Mutex::new(config.eth),
             download: Throttle::new(config.download_rate),
             upload: Throttle::new(config.upload_rate),
@@ -64,7 +58,7 @@ impl Hub {
             lingering: Semaphore::new(MAX_LINGERING),
             next_peer: AtomicU64::new(0),
             started: Instant::now(),
-        })
+        }
     }
 
     /// Tells the network's owner of `event`.

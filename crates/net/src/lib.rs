@@ -26,6 +26,7 @@ mod limits;
 mod link;
 mod listener;
 mod network;
+mod node_url;
 mod peer_manager;
 pub mod rlpx;
 
@@ -37,3 +38,4 @@ pub use identity::{Contact, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};
 pub use limits::Permit;
 pub use network::Network;
+pub use node_url::{Enode, NodeUrl};

@@ -1,6 +1,6 @@
 //! The handle through which the rest of the node uses the network.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -30,7 +30,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Network {
     hub: Arc<Hub>,
-    discovery: Arc<Discovery>,
+    discovery: Discovery,
     threads: Arc<Threads>,
 }
 
@@ -52,9 +52,9 @@ impl Network {
         let _inside = handle.enter();
 
         let addr = config.listen;
-        let (tcp, udp) = bind::bind(addr).map_err(|source| Error::Listen { addr, source })?;
+        let (tcp, udp) = bind::listen(addr).map_err(|source| Error::Listen { addr, source })?;
         config.listen = tcp.local_addr()?;
-        let hub = Arc::new(Hub::new(config, Box::new(on_event))?);
+        let hub = Arc::new(Hub::new(config, Box::new(on_event)));
         let discovery = Discovery::start(&hub, udp)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
@@ -148,16 +148,19 @@ impl Network {
         self.hub.config.listen
     }
 
-    /// Our enode URL. It names the loopback address for as long as we know no better one.
+    /// Our enode URL. Unless it was configured, the address in it is our best guess so far.
     pub fn enode(&self) -> String {
-        let loopback = (Ipv4Addr::LOCALHOST, self.local_addr().port()).into();
-        let addr = self.discovery.addr().unwrap_or(loopback);
-        Contact::new(self.hub.config.key.public_key(), addr).to_string()
+        self.discovery.local_node().contact.to_string()
     }
 
     /// Our current record, as text.
     pub fn enr(&self) -> String {
-        self.discovery.record().to_base64()
+        self.discovery.local_node().record.to_base64()
+    }
+
+    /// Whether other nodes can connect to the address in our record, once we can tell.
+    pub fn is_reachable(&self) -> Option<bool> {
+        self.discovery.local_node().reachable
     }
 }
 

@@ -79,7 +79,7 @@ impl Reason {
         Some(match self {
             Self::NoPeers => {
                 "Check that the network file's bootnodes can be reached by TCP and UDP, or name a \
-                 node with --peer. Behind NAT, set --advertise."
+                 node with --peer."
             }
             Self::NoFreshRoot { .. } => {
                 "Check that the network is making roots, that the network file names its current \

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{ArgAction, Parser, value_parser};
-use larkspur_net::Contact;
+use larkspur_net::NodeUrl;
 use larkspur_sync::RollForward;
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
@@ -20,18 +20,19 @@ use crate::units;
 #[derive(Clone, Debug, Parser)]
 #[command(next_help_heading = "Node")]
 pub struct Settings {
-    /// Where peers reach us: one port for TCP and UDP
+    /// Where peers reach us: one port for TCP and UDP; `[::]:30303` serves IPv4 and IPv6
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:30303")]
     #[arg(value_parser = units::parse_address)]
     pub listen: SocketAddr,
 
-    /// The address that peers are told, if it is not the one listened on (behind NAT)
+    /// The address that peers are told [default: learned from the machine and from other nodes]
     #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address)]
     pub advertise: Option<SocketAddr>,
 
-    /// A node to stay connected to, besides those that discovery finds; may be repeated
+    /// A node to stay connected to, besides those that discovery finds: enode://KEY@HOST:PORT or
+    /// a record; may be repeated
     #[arg(long = "peer", value_name = "ENODE", value_delimiter = ',')]
-    #[arg(value_parser = |url: &str| url.parse::<Contact>().map(|_| url.to_owned()))]
+    #[arg(value_parser = |url: &str| url.parse::<NodeUrl>().map(|_| url.to_owned()))]
     pub peers: Vec<String>,
 
     /// One Ethereum JSON-RPC endpoint, http or https, to trust for roots in place of signed headers

@@ -39,6 +39,8 @@ pub struct Status {
     pub enode: String,
     /// Its discovery record.
     pub enr: String,
+    /// Whether other nodes can connect to it, once it can tell.
+    pub reachable: Option<bool>,
     /// How far its join has come.
     #[serde(flatten)]
     pub progress: Progress,

@@ -4,7 +4,6 @@
 //! bytes are copied once, by the kernel. That buffer is charged to the peer before it is allocated.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use larkspur_wire::MAX_MESSAGE_BYTES;
@@ -14,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use super::end::End;
-use crate::bind::socket_for;
+use crate::bind;
 use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::limits::{Account, Charge};
@@ -41,11 +40,8 @@ pub(super) async fn dial(
     account: &Arc<Account>,
     contact: Contact,
 ) -> Result<(Reader, Writer), End> {
-    let (socket, source) = (socket_for(contact.addr)?, hub.config.listen.ip());
-    if !source.is_unspecified() && source.is_ipv4() == contact.addr.is_ipv4() {
-        socket.bind(SocketAddr::new(source, 0))?;
-    }
-    let (mut source, mut sink) = split(hub, socket.connect(contact.addr).await?)?;
+    let stream = bind::connect(hub.config.listen, contact.addr).await?;
+    let (mut source, mut sink) = split(hub, stream)?;
     let initiator = Initiator::new(&hub.config.key, &contact.key);
     sink.write(initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;

@@ -1,187 +1,291 @@
-//! Whom discovery asks for nodes, and what it asks them. It has no I/O and no clock.
+//! Which nodes discovery queries, and for which buckets of their tables. It has no I/O and no clock.
 //!
-//! A lookup finds the sixteen nodes nearest to one id, a few at a time. We want fifty of any id,
-//! at once. So each node that we hear of is asked for the parts of its table in which we know
-//! nobody. Every node that we lack lies in such a part for the known node nearest to it, so a small
+//! A Kademlia lookup finds the sixteen nodes nearest to one id, a few at a time. We want fifty nodes
+//! of any id, at once. So each node that we hear of is asked for the buckets in which we know
+//! nobody. Every node that we lack lies in such a bucket of the known node nearest to it, so a small
 //! network is found whole in a few rounds, and with few records that we have already.
+//!
+//! Places in the list and turns to be queried are shared out by subnet, so that many identities on
+//! a few addresses cannot become all that we know.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use alloy_primitives::U256;
-use discv5::Enr;
 use enr::NodeId;
 use rand::seq::IteratorRandom;
+
+use super::record::Queryable;
+use crate::census::Census;
 
 /// The nodes that we remember as starting points. The peer manager keeps its own list for dialling.
 const MAX_NODES: usize = 256;
 
-/// A node is forgotten when it has not answered this many requests in a row.
-const MAX_FAILURES: u32 = 4;
+/// A node is forgotten when it has failed to answer this many times in a row.
+const MAX_FAILURES: u32 = 3;
 
-/// One idle visit in this many goes to a bootnode, so that nodes which recommend only each other
-/// cannot become all that we know.
+/// Timeouts this close together are one failure. One lost handshake fails all the requests that were
+/// waiting for it.
+const SAME_FAILURE: Duration = Duration::from_secs(1);
+
+/// One random query in this many goes to a bootnode, so that nodes which list only each other cannot
+/// become all that we know.
 const BOOTNODE_TURN: u32 = 3;
 
-/// The nodes nearest to us that we keep in touch with.
+/// How many of the nodes nearest to us we keep in touch with.
 const NEIGHBOURS: usize = 4;
 
 /// Distances are logarithms. Among 40,000 nodes, hardly any two are nearer than this.
 const NEAREST: usize = 236;
 const FARTHEST: usize = 256;
 
-/// The parts of a table that cover a half, a quarter and an eighth of all ids.
+/// The buckets that cover a half, a quarter and an eighth of all ids.
 const WIDEST: [u64; 3] = [256, 255, 254];
 
-/// A part in which we know fewer nodes than this is asked for too: they may all be dead or lying.
-const WITNESSES: usize = 3;
+/// A bucket in which we know fewer nodes than this is asked for too: they may all be dead or lying.
+const ENOUGH_KNOWN: usize = 3;
 
-/// The requests for one node. Each is a list of distances from it.
-pub(super) struct Visit {
-    pub(super) record: Enr,
-    pub(super) questions: Vec<Vec<u64>>,
+/// The FINDNODE requests for one node. Each is a list of distances from it.
+pub(super) struct Query {
+    pub(super) node: Queryable,
+    pub(super) requests: Vec<Vec<u64>>,
 }
 
 struct Entry {
-    record: Enr,
+    node: Queryable,
     is_bootnode: bool,
-    visited: bool,
+    is_queried: bool,
     failures: u32,
+    last_failure: Option<Duration>,
 }
 
 pub(super) struct Crawl {
     local: NodeId,
-    nodes: HashMap<NodeId, Entry>,
-    idle_visits: u32,
+    bootnodes: HashSet<NodeId>,
+    entries: HashMap<NodeId, Entry>,
+    random_queries: u32,
 }
 
 impl Crawl {
-    pub(super) fn new(local: NodeId, bootnodes: Vec<Enr>) -> Self {
-        let entry = |record: Enr| {
-            (record.node_id(), Entry { record, is_bootnode: true, visited: false, failures: 0 })
-        };
-        let others = bootnodes.into_iter().filter(|record| record.node_id() != local);
-        Self { local, nodes: others.map(entry).collect(), idle_visits: 0 }
+    /// The nodes with the ids `bootnodes` are never forgotten once they have been inserted.
+    pub(super) fn new(local: NodeId, bootnodes: HashSet<NodeId>) -> Self {
+        Self { local, bootnodes, entries: HashMap::new(), random_queries: 0 }
     }
 
-    /// Takes note of a record, and says whether the node is new to us.
-    pub(super) fn learn(&mut self, record: Enr) -> bool {
-        let id = record.node_id();
-        if let Some(entry) = self.nodes.get_mut(&id) {
-            if record.seq() > entry.record.seq() {
-                entry.record = record;
+    pub(super) fn nodes(&self) -> impl Iterator<Item = &Queryable> {
+        self.entries.values().map(|entry| &entry.node)
+    }
+
+    pub(super) fn is_bootnode(&self, id: NodeId) -> bool {
+        self.bootnodes.contains(&id)
+    }
+
+    /// Whether we have the node's record, and it does not count as dead.
+    pub(super) fn is_alive(&self, id: NodeId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| entry.failures < MAX_FAILURES)
+    }
+
+    /// Takes note of a node, and says whether it is new to us.
+    pub(super) fn insert(&mut self, node: Queryable) -> bool {
+        let id = node.id();
+        if let Some(entry) = self.entries.get_mut(&id) {
+            if node.sequence() > entry.node.sequence() {
+                entry.node = node;
             }
             return false;
         }
-        if id == self.local || !record.is_udp_reachable() {
+        if id == self.local {
             return false;
         }
-        if self.nodes.len() >= MAX_NODES
-            && let Some(forgotten) = self.random(|entry| !entry.is_bootnode)
-        {
-            self.nodes.remove(&forgotten);
+        if self.entries.len() >= MAX_NODES {
+            self.forget_one();
         }
-        self.nodes.insert(id, Entry { record, is_bootnode: false, visited: false, failures: 0 });
+        let is_bootnode = self.is_bootnode(id);
+        self.entries.insert(
+            id,
+            Entry { node, is_bootnode, is_queried: false, failures: 0, last_failure: None },
+        );
         true
     }
 
-    /// Takes note of whether a request was answered, and says whether the node is given up.
-    pub(super) fn visited(&mut self, id: NodeId, answered: bool) -> bool {
-        let Some(entry) = self.nodes.get_mut(&id) else { return !answered };
-        entry.failures = if answered { 0 } else { entry.failures + 1 };
-        let given_up = entry.failures >= MAX_FAILURES;
-        if given_up && !entry.is_bootnode {
-            self.nodes.remove(&id);
+    /// Forgets a random node of the subnet and host that have the most.
+    fn forget_one(&mut self) {
+        let census = self.census(|_| true);
+        let candidates = self.entries.values().filter(|entry| !entry.is_bootnode);
+        let by_share = |entry: &&Entry| (census.share(entry.node.host()), rand::random::<u32>());
+        if let Some(id) = candidates.max_by_key(by_share).map(|entry| entry.node.id()) {
+            self.entries.remove(&id);
         }
-        given_up
     }
 
-    /// Has the nodes nearest to us explored again, and says how many visits that may take.
-    pub(super) fn revisit_neighbours(&mut self) -> usize {
-        let mut nodes: Vec<_> = self.nodes.iter_mut().collect();
-        nodes.sort_by_key(|(id, _)| distance(&self.local, id));
-        nodes.into_iter().take(NEIGHBOURS).for_each(|(_, entry)| entry.visited = false);
-        // They may tell of nearer ones.
+    pub(super) fn on_answer(&mut self, id: NodeId) {
+        self.entries.entry(id).and_modify(|entry| entry.failures = 0);
+    }
+
+    /// Takes note of a request that got no answer, and says whether the node counts as dead.
+    pub(super) fn on_timeout(&mut self, now: Duration, id: NodeId) -> bool {
+        let Some(entry) = self.entries.get_mut(&id) else { return true };
+        if entry.last_failure.is_none_or(|last| now >= last + SAME_FAILURE) {
+            (entry.failures, entry.last_failure) = (entry.failures + 1, Some(now));
+        }
+        let is_dead = entry.failures >= MAX_FAILURES;
+        if is_dead && !entry.is_bootnode {
+            self.entries.remove(&id);
+        }
+        is_dead
+    }
+
+    /// Has all nodes queried again, as if they were new.
+    pub(super) fn restart(&mut self) {
+        self.entries.values_mut().for_each(|entry| entry.is_queried = false);
+    }
+
+    /// Has the nodes nearest to us queried again, and says how many queries that may take.
+    pub(super) fn refresh_neighbours(&mut self) -> usize {
+        let mut entries: Vec<_> = self.entries.iter_mut().collect();
+        entries.sort_by_key(|(id, _)| distance(&self.local, id));
+        // An id near ours takes only a search to make, so the nearest must differ in subnet if any do.
+        let mut counted = Census::default();
+        entries.sort_by_cached_key(|(_, entry)| {
+            counted.add(entry.node.host(), 1);
+            counted.share(entry.node.host())
+        });
+        entries.into_iter().take(NEIGHBOURS).for_each(|(_, entry)| entry.is_queried = false);
+        // They may list nearer ones.
         2 * NEIGHBOURS
     }
 
-    /// A visit to a node that has had none: a bootnode, or else the nearest to us.
-    pub(super) fn explore(&mut self) -> Option<Visit> {
-        let fresh = self.nodes.iter().filter(|(_, entry)| !entry.visited);
-        let (&id, _) =
-            fresh.min_by_key(|(id, entry)| (!entry.is_bootnode, distance(&self.local, id)))?;
-        self.visit(id)
+    /// A query of a node that has had none: a bootnode, or else the nearest to us from the subnets
+    /// that have had the fewest.
+    pub(super) fn next_query(&mut self) -> Option<Query> {
+        let queried = self.census(|entry| entry.is_queried);
+        let (&id, _) = (self.entries.iter().filter(|(_, entry)| !entry.is_queried)).min_by_key(
+            |(id, entry)| {
+                (!entry.is_bootnode, queried.share(entry.node.host()), distance(&self.local, id))
+            },
+        )?;
+        self.query(id)
     }
 
-    /// A visit to any node, in case it has news.
-    pub(super) fn wander(&mut self) -> Option<Visit> {
-        self.idle_visits += 1;
-        let preferred = match self.idle_visits % BOOTNODE_TURN {
+    /// A query of any node, in case it has news.
+    pub(super) fn random_query(&mut self) -> Option<Query> {
+        self.random_queries += 1;
+        let preferred = match self.random_queries % BOOTNODE_TURN {
             1 => self.random(|entry| entry.is_bootnode),
-            _ => self.random(|entry| !entry.visited),
+            2 => self.random(|entry| !entry.is_queried),
+            _ => None,
         };
-        self.visit(preferred.or_else(|| self.random(|_| true))?)
+        self.query(preferred.or_else(|| self.random(|_| true))?)
     }
 
-    fn visit(&mut self, id: NodeId) -> Option<Visit> {
-        let mut known = [0; FARTHEST + 1];
-        self.nodes.keys().for_each(|other| known[distance(&id, other).bit_len()] += 1);
-        let with = |count: Range<usize>| {
+    fn query(&mut self, id: NodeId) -> Option<Query> {
+        let known = self.known_by_distance_from(id);
+        let buckets_with = |count: Range<usize>| {
             (NEAREST..=FARTHEST).filter(move |&at| count.contains(&known[at])).map(|at| at as u64)
         };
         // Distance 0 is the node's own latest record.
-        let mut questions = vec![with(0..1).chain([0]).collect::<Vec<_>>()];
-        let entry = self.nodes.get_mut(&id)?;
-        if std::mem::replace(&mut entry.visited, true) || entry.is_bootnode {
-            // A bootnode is all that we have at first, and a second visit is for what the first
-            // missed. The widest parts would each fill an answer, so they are asked for singly.
-            questions[0].retain(|at| !WIDEST.contains(at));
-            questions.extend(WIDEST.map(|at| vec![at]));
+        let mut requests = vec![buckets_with(0..1).chain([0]).collect::<Vec<_>>()];
+        let entry = self.entries.get_mut(&id)?;
+        if std::mem::replace(&mut entry.is_queried, true) || entry.is_bootnode {
+            // A bootnode is all that we have at first, and a second query is for what the first
+            // missed. The widest buckets would each fill an answer, so they are asked for singly.
+            requests[0].retain(|at| !WIDEST.contains(at));
+            requests.extend(WIDEST.map(|at| vec![at]));
         } else {
-            // The part that we are in ourselves leads to our neighbours.
-            questions.push(with(1..WITNESSES).collect());
+            requests.push(buckets_with(1..ENOUGH_KNOWN).collect());
+            // The bucket that we are in ourselves leads to our neighbours.
             let toward_us = distance(&id, &self.local).bit_len();
-            questions.extend((known[toward_us] >= WITNESSES).then(|| vec![toward_us as u64]));
+            requests.extend((known[toward_us] >= ENOUGH_KNOWN).then(|| vec![toward_us as u64]));
         }
-        questions.retain(|question| !question.is_empty());
-        Some(Visit { record: entry.record.clone(), questions })
+        requests.retain(|distances| !distances.is_empty());
+        Some(Query { node: entry.node.clone(), requests })
     }
 
+    /// How many nodes we know in each bucket of node `id`. No subnet counts with more nodes than the
+    /// median subnet has, or a few addresses could make every bucket look known.
+    fn known_by_distance_from(&self, id: NodeId) -> [usize; FARTHEST + 1] {
+        let mut subnets = HashMap::<_, Vec<NodeId>>::new();
+        for node in self.nodes() {
+            subnets.entry(node.host().subnet()).or_default().push(node.id());
+        }
+        let mut sizes: Vec<_> = subnets.values().map(Vec::len).collect();
+        sizes.sort_unstable();
+        let median = sizes.get(sizes.len() / 2).copied().unwrap_or(0);
+        let mut known = [0; FARTHEST + 1];
+        for other in subnets.values().flat_map(|ids| ids.iter().take(median)) {
+            known[distance(&id, other).bit_len()] += 1;
+        }
+        known
+    }
+
+    /// One of the `wanted` nodes, with the same chance for every subnet.
     fn random(&self, wanted: impl Fn(&Entry) -> bool) -> Option<NodeId> {
-        let ids = self.nodes.iter().filter(|(_, entry)| wanted(entry)).map(|(id, _)| *id);
-        ids.choose(&mut rand::rng())
+        let nodes = || self.entries.values().filter(|entry| wanted(entry)).map(|entry| &entry.node);
+        let subnets: HashSet<_> = nodes().map(|node| node.host().subnet()).collect();
+        let subnet = subnets.into_iter().choose(&mut rand::rng())?;
+        nodes()
+            .filter(|node| node.host().subnet() == subnet)
+            .map(|node| node.id())
+            .choose(&mut rand::rng())
+    }
+
+    fn census(&self, counts: impl Fn(&Entry) -> bool) -> Census {
+        Census::count(
+            self.entries.values().filter(|entry| counts(entry)).map(|entry| entry.node.host()),
+        )
     }
 }
 
-fn distance(a: &NodeId, b: &NodeId) -> U256 {
+/// Kademlia's distance. Its length in bits is the number of a bucket.
+pub(super) fn distance(a: &NodeId, b: &NodeId) -> U256 {
     U256::from_be_bytes(a.raw()) ^ U256::from_be_bytes(b.raw())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{random_key, record};
-
-    fn stranger() -> Enr {
-        record(&random_key(), "127.0.0.1:1".parse().unwrap())
-    }
+    use crate::discovery::record::tests::node_at;
 
     #[test]
     fn a_flood_of_records_neither_grows_the_list_nor_keeps_us_from_the_bootnode() {
-        let bootnode = stranger();
-        let mut crawl = Crawl::new(NodeId::random(), vec![bootnode.clone()]);
-        (0..2 * MAX_NODES).for_each(|_| assert!(crawl.learn(stranger())));
-        (0..MAX_FAILURES).for_each(|_| _ = crawl.visited(bootnode.node_id(), false));
-        assert_eq!(crawl.nodes.len(), MAX_NODES);
-        assert!((0..BOOTNODE_TURN).any(|_| crawl.wander().unwrap().record == bootnode));
+        let bootnode = node_at("127.0.0.1");
+        let mut crawl = Crawl::new(NodeId::random(), [bootnode.id()].into());
+        crawl.insert(bootnode.clone());
+        (0..2 * MAX_NODES).for_each(|_| assert!(crawl.insert(node_at("127.0.0.1"))));
+        (0..MAX_FAILURES).for_each(|n| _ = crawl.on_timeout(n * SAME_FAILURE, bootnode.id()));
+        assert_eq!(crawl.entries.len(), MAX_NODES);
+        assert!(
+            (0..BOOTNODE_TURN).any(|_| crawl.random_query().unwrap().node.id() == bootnode.id())
+        );
     }
 
     #[test]
-    fn each_node_is_explored_once_from_the_nearest_outward() {
-        let mut crawl = Crawl::new(NodeId::random(), Vec::new());
-        (0..20).for_each(|_| assert!(crawl.learn(stranger())));
-        let visits: Vec<_> = std::iter::from_fn(|| crawl.explore()).collect();
-        assert_eq!(visits.len(), 20);
-        assert!(visits.is_sorted_by_key(|visit| distance(&crawl.local, &visit.record.node_id())));
+    fn requests_that_time_out_together_do_not_make_a_node_dead() {
+        let (mut crawl, node) = (Crawl::new(NodeId::random(), HashSet::new()), node_at("10.0.0.1"));
+        crawl.insert(node.clone());
+        assert!((0..10).all(|_| !crawl.on_timeout(Duration::ZERO, node.id())));
+        assert!((1..MAX_FAILURES).any(|n| crawl.on_timeout(n * SAME_FAILURE, node.id())));
+    }
+
+    #[test]
+    fn each_node_is_queried_once_from_the_nearest_outward() {
+        let mut crawl = Crawl::new(NodeId::random(), HashSet::new());
+        (0..20).for_each(|_| assert!(crawl.insert(node_at("127.0.0.1"))));
+        let queries: Vec<_> = std::iter::from_fn(|| crawl.next_query()).collect();
+        assert_eq!(queries.len(), 20);
+        assert!(queries.is_sorted_by_key(|query| distance(&crawl.local, &query.node.id())));
+    }
+
+    #[test]
+    fn many_identities_on_three_addresses_push_out_nobody_else_and_take_three_turns() {
+        let mut crawl = Crawl::new(NodeId::random(), HashSet::new());
+        let honest: Vec<_> = (0..20).map(|subnet| node_at(&format!("10.0.{subnet}.1"))).collect();
+        honest.iter().for_each(|node| _ = crawl.insert(node.clone()));
+        (0..1_000).for_each(|n| _ = crawl.insert(node_at(&format!("10.1.{}.1", n % 3))));
+
+        assert_eq!(crawl.known_by_distance_from(crawl.local).iter().sum::<usize>(), 23);
+        let queried: Vec<_> = (0..23).map(|_| crawl.next_query().unwrap().node.id()).collect();
+        assert!(honest.iter().all(|node| queried.contains(&node.id())));
     }
 }

@@ -1,118 +1,289 @@
-//! Node records (ENRs): making ours, and reading those of others.
+//! Node records (ENRs): signing ours, and deciding which addresses in those of others we may use.
+//!
+//! Anyone can sign a record that names any address. So a record's addresses are used only through
+//! [`Node`], which can be made only by saying where the record came from.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
-use discv5::Enr;
-use enr::{CombinedKey, EnrPublicKey};
+use alloy_rlp::{RlpDecodable, RlpEncodable};
+use discv5::{Enr, IpMode};
+use enr::{CombinedKey, EnrPublicKey, NodeId};
+use larkspur_wire::{Host, eth};
 use secp256k1::{PublicKey, SecretKey};
 
+use super::scope::{Scope, may_relay};
+use crate::identity::Contact;
 use crate::peer_manager::Discovered;
-use crate::{Contact, Error};
 
-/// The entry by which a node says that it holds state. It is a hint for whom to dial first.
-pub(super) const HOLDS_STATE: &str = "lark";
+/// Every Larkspur node has this entry. It is 1 if the node holds state, and otherwise 0.
+const LARK_ENTRY: &str = "lark";
+
+/// The entries by which Ethereum clients name their chain, and say that they serve snap/1.
+const ETH_ENTRY: &str = "eth";
+const SNAP_ENTRY: &str = "snap";
+
+/// Identifies an Ethereum chain and the forks that it has passed (EIP-2124).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub(super) struct ForkId {
+    hash: [u8; 4],
+    next: u64,
+}
+
+impl From<eth::Status> for ForkId {
+    fn from(status: eth::Status) -> Self {
+        Self { hash: status.fork_hash, next: status.fork_next }
+    }
+}
+
+/// Where a node is, in one address family.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Endpoint {
+    pub(super) udp: SocketAddr,
+    pub(super) tcp_port: u16,
+}
+
+impl Endpoint {
+    pub(super) fn at(addr: SocketAddr) -> Self {
+        Self { udp: addr, tcp_port: addr.port() }
+    }
+
+    pub(super) fn tcp(&self) -> SocketAddr {
+        SocketAddr::new(self.udp.ip(), self.tcp_port)
+    }
+}
+
+/// What our own record says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Content {
+    /// At most one for each address family.
+    pub(super) endpoints: Vec<Endpoint>,
+    pub(super) holds_state: bool,
+    pub(super) fork_id: Option<ForkId>,
+}
+
+impl Content {
+    pub(super) fn sign(&self, key: &SecretKey, sequence: u64) -> Enr {
+        let mut builder = Enr::builder();
+        builder.seq(sequence).add_value(LARK_ENTRY, &self.holds_state);
+        for &Endpoint { udp, tcp_port } in &self.endpoints {
+            match udp {
+                SocketAddr::V4(udp) => builder.ip4(*udp.ip()).udp4(udp.port()).tcp4(tcp_port),
+                SocketAddr::V6(udp) => builder.ip6(*udp.ip()).udp6(udp.port()).tcp6(tcp_port),
+            };
+        }
+        if let Some(fork_id) = self.fork_id {
+            builder.add_value(ETH_ENTRY, &vec![fork_id]);
+        }
+        builder.build(&signing_key(key)).expect("the record is two thirds of the size allowed")
+    }
+}
 
 /// The first record of the node with `key`, which others reach at `addr` by both TCP and UDP.
 pub fn record(key: &SecretKey, addr: SocketAddr) -> Enr {
-    build(key, addr, 1, false)
-}
-
-/// A record that names no IP address if `addr` has none.
-pub(super) fn build(key: &SecretKey, addr: SocketAddr, sequence: u64, holds_state: bool) -> Enr {
-    let mut builder = Enr::builder();
-    builder.seq(sequence);
-    match addr {
-        SocketAddr::V4(_) => builder.tcp4(addr.port()).udp4(addr.port()),
-        SocketAddr::V6(_) => builder.tcp6(addr.port()).udp6(addr.port()),
-    };
-    if !addr.ip().is_unspecified() {
-        builder.ip(addr.ip());
-    }
-    if holds_state {
-        builder.add_value(HOLDS_STATE, &true);
-    }
-    builder.build(&signing_key(key)).expect("the record is half the size allowed")
+    Content { endpoints: vec![Endpoint::at(addr)], holds_state: false, fork_id: None }.sign(key, 1)
 }
 
 pub(super) fn signing_key(key: &SecretKey) -> CombinedKey {
     CombinedKey::secp256k1_from_bytes(&mut key.to_secret_bytes()).expect("it is a valid key")
 }
 
-pub(super) fn parse_all(texts: &[String]) -> Result<Vec<Enr>, Error> {
-    texts.iter().map(|text| text.parse().map_err(|_| Error::Record(text.clone()))).collect()
+/// How a record reached us.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Source {
+    /// The operator gave it.
+    Operator,
+    /// We saved it in an earlier run, because one of its addresses led to a good peer.
+    Saved,
+    /// The node at this address listed it in an answer.
+    Relayed(IpAddr),
+    /// Its owner sent it from this address.
+    Owner(IpAddr),
 }
 
-/// What the peer manager wants to know of a node, if it can be dialled.
-pub(super) fn sighting(record: &Enr) -> Option<Discovered> {
-    let key = PublicKey::from_slice(&record.public_key().encode()).ok()?;
-    let addr = record.tcp4_socket().map(SocketAddr::V4);
-    let addr = addr.or_else(|| record.tcp6_socket().map(SocketAddr::V6))?;
-    let holds_state = record.get_decodable(HOLDS_STATE) == Some(Ok(true));
-    let (contact, sequence) = (Contact::new(key, addr), record.seq());
-    Some(Discovered { record: record.to_base64(), contact, sequence, holds_state })
+/// Another node's record, with those of its addresses that we may send to.
+#[derive(Clone, Debug)]
+pub(super) struct Node {
+    record: Enr,
+    /// Where the `discv5` crate would send its requests, if that is allowed.
+    udp: Option<SocketAddr>,
+    tcp: Option<SocketAddr>,
 }
 
-/// Whether a node at `teller` may send us to the node of `record`. A far node must not aim us at
-/// our own machine or our private network.
-pub(super) fn may_relay(teller: &Enr, record: &Enr) -> bool {
-    reach(record) >= reach(teller)
+impl Node {
+    pub(super) fn new(record: Enr, source: Source, families: IpMode) -> Self {
+        let ipv4 = (record.ip4().map(IpAddr::V4), record.udp4(), record.tcp4());
+        let ipv6 = (record.ip6().map(IpAddr::V6), record.udp6(), record.tcp6());
+        let entries = match (families, source) {
+            (IpMode::Ip6, Source::Operator) => vec![ipv6, ipv4],
+            (IpMode::DualStack, _) | (_, Source::Operator) => vec![ipv4, ipv6],
+            (IpMode::Ip4, _) => vec![ipv4],
+            (IpMode::Ip6, _) => vec![ipv6],
+        };
+        let widest = entries.iter().filter_map(|(ip, ..)| ip.map(Scope::of)).max();
+        let allows = |ip: IpAddr| match source {
+            Source::Operator => true,
+            // We do not know who told us then, but anyone may have told us the widest address.
+            Source::Saved => Some(Scope::of(ip)) == widest && widest > Some(Scope::Invalid),
+            Source::Owner(sender) if sender.is_ipv4() == ip.is_ipv4() => ip == sender,
+            Source::Owner(sender) | Source::Relayed(sender) => may_relay(sender, ip),
+        };
+        let tcp = entries.iter().find_map(|&(ip, udp_port, tcp_port)| {
+            // Without a UDP port a node takes no part in discovery, and nobody has seen it there.
+            let is_complete = udp_port.is_some() || matches!(source, Source::Operator);
+            Some(SocketAddr::new(ip.filter(|&ip| is_complete && allows(ip))?, tcp_port?))
+        });
+        let udp = families.get_contactable_addr(&record).filter(|addr| allows(addr.ip()));
+        Self { record, udp, tcp }
+    }
+
+    pub(super) fn id(&self) -> NodeId {
+        self.record.node_id()
+    }
+
+    pub(super) fn sequence(&self) -> u64 {
+        self.record.seq()
+    }
+
+    /// The node as one that discovery can send requests to.
+    pub(super) fn queryable(&self) -> Option<Queryable> {
+        Some(Queryable { node: self.clone(), addr: self.udp? })
+    }
+
+    pub(super) fn contact(&self) -> Option<Contact> {
+        let key = PublicKey::from_slice(&self.record.public_key().encode()).ok()?;
+        Some(Contact::new(key, self.tcp?))
+    }
+
+    /// What the peer manager needs to dial it.
+    pub(super) fn discovered(&self) -> Option<Discovered> {
+        let holds_state = self.record.get_decodable(LARK_ENTRY) == Some(Ok(true))
+            || self.record.get_raw_rlp(SNAP_ENTRY).is_some();
+        let (record, sequence) = (self.record.to_base64(), self.sequence());
+        Some(Discovered { record, contact: self.contact()?, sequence, holds_state })
+    }
+
+    pub(super) fn is_larkspur(&self) -> bool {
+        self.record.get_raw_rlp(LARK_ENTRY).is_some()
+    }
+
+    /// Whether it may be a peer on the Ethereum chain `ours`. Only the hash is compared: a node that
+    /// has not passed the same forks does not have the state of our roots.
+    pub(super) fn may_be_on(&self, ours: ForkId) -> bool {
+        let Some(mut entry) = self.record.get_raw_rlp(ETH_ENTRY) else {
+            // Its root source may not have answered yet.
+            return self.is_larkspur();
+        };
+        // Later versions may add to the list.
+        let fields = alloy_rlp::Header::decode_bytes(&mut entry, true);
+        let theirs = fields.and_then(|mut fields| alloy_rlp::Decodable::decode(&mut fields));
+        theirs.is_ok_and(|theirs: ForkId| theirs.hash == ours.hash)
+    }
 }
 
-/// From how far an address can be reached.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Reach {
-    Machine,
-    Site,
-    World,
+/// A [`Node`] with a UDP address that we may send to.
+#[derive(Clone, Debug)]
+pub(super) struct Queryable {
+    node: Node,
+    addr: SocketAddr,
 }
 
-fn reach(record: &Enr) -> Reach {
-    let of = |machine, site| match (machine, site) {
-        (true, _) => Reach::Machine,
-        (_, true) => Reach::Site,
-        _ => Reach::World,
-    };
-    let v4 = record.ip4().map(|ip| {
-        of(ip.is_loopback() || ip.is_unspecified(), ip.is_private() || ip.is_link_local())
-    });
-    let v6 = record.ip6().map(|ip| {
-        let machine = ip.is_loopback() || ip.is_unspecified() || ip.to_ipv4_mapped().is_some();
-        of(machine, ip.is_unique_local() || ip.is_unicast_link_local())
-    });
-    v4.into_iter().chain(v6).min().unwrap_or(Reach::World)
+impl Queryable {
+    pub(super) fn record(&self) -> &Enr {
+        &self.node.record
+    }
+
+    pub(super) fn addr(&self) -> SocketAddr {
+        self.addr
+    }
+
+    pub(super) fn host(&self) -> Host {
+        Host::of(self.addr.ip())
+    }
+}
+
+impl std::ops::Deref for Queryable {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        &self.node
+    }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
-    use crate::random_key;
+    use crate::identity::random_key;
 
-    fn at(addr: &str) -> Enr {
-        record(&random_key(), addr.parse().unwrap())
+    const PUBLIC: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
+
+    /// A node with a new key.
+    pub(in crate::discovery) fn node_at(ip: &str) -> Queryable {
+        let record = record(&random_key(), SocketAddr::new(ip.parse().unwrap(), 1));
+        Node::new(record, Source::Operator, IpMode::Ip4).queryable().unwrap()
+    }
+
+    fn signed(addresses: &[&str], fork_id: Option<ForkId>) -> Enr {
+        let endpoints = addresses.iter().map(|it| Endpoint::at(it.parse().unwrap())).collect();
+        Content { endpoints, holds_state: true, fork_id }.sign(&random_key(), 5)
+    }
+
+    /// The TCP and the UDP address that a dual-stack node would use.
+    fn used(record: &Enr, source: Source) -> [Option<String>; 2] {
+        let node = Node::new(record.clone(), source, IpMode::DualStack);
+        [node.tcp, node.udp].map(|addr| addr.map(|addr| addr.to_string()))
     }
 
     #[test]
     fn a_record_gives_the_contact_and_the_hint_under_the_same_id() {
-        let (key, addr) = (random_key(), "127.0.0.9:7".parse().unwrap());
-        let text = build(&key, addr, 5, true).to_base64();
-        let record = parse_all(&[text]).unwrap().remove(0);
-        let Discovered { contact, sequence, holds_state, .. } = sighting(&record).unwrap();
-        assert_eq!(
-            (contact, sequence, holds_state),
-            (Contact::new(key.public_key(), addr), 5, true)
-        );
+        let record = signed(&["192.0.2.1:7"], None);
+        let node = Node::new(record.clone(), Source::Owner(PUBLIC), IpMode::Ip4);
+        let Discovered { contact, sequence, holds_state, .. } = node.discovered().unwrap();
+        assert_eq!((contact.addr, sequence, holds_state), ((PUBLIC, 7).into(), 5, true));
         assert_eq!(contact.id(), record.node_id().raw());
     }
 
     #[test]
-    fn a_node_that_does_not_know_its_address_cannot_be_dialled() {
-        assert!(sighting(&at("0.0.0.0:7")).is_none());
+    fn a_record_without_a_udp_port_is_dialled_only_if_the_operator_gave_it() {
+        let record = Enr::builder().ip(PUBLIC).tcp4(22).build(&signing_key(&random_key())).unwrap();
+        for source in [Source::Owner(PUBLIC), Source::Relayed(PUBLIC), Source::Saved] {
+            assert_eq!(used(&record, source), [None, None]);
+        }
+        assert_eq!(used(&record, Source::Operator), [Some("192.0.2.1:22".into()), None]);
     }
 
     #[test]
-    fn a_far_node_cannot_send_us_to_a_near_address() {
-        let [machine, site, world] = ["127.0.0.1:1", "10.0.0.1:1", "192.0.2.1:1"].map(at);
-        assert!(may_relay(&machine, &machine) && may_relay(&site, &world));
-        assert!(!may_relay(&world, &site) && !may_relay(&site, &machine));
+    fn a_public_address_in_one_family_does_not_vouch_for_a_private_one_in_the_other() {
+        let sender = "2001:db8::1".parse().unwrap();
+        let (ipv6, ipv4) = (Some("[2001:db8::1]:7".to_owned()), Some("192.0.2.1:7".to_owned()));
+        for source in [Source::Owner(sender), Source::Relayed(sender), Source::Saved] {
+            let record = signed(&["10.0.0.1:7", "[2001:db8::1]:7"], None);
+            assert_eq!(used(&record, source), [ipv6.clone(), ipv6.clone()]);
+        }
+        for source in [Source::Owner(PUBLIC), Source::Relayed(PUBLIC), Source::Saved] {
+            let record = signed(&["192.0.2.1:7", "[::1]:7"], None);
+            assert_eq!(used(&record, source), [ipv4.clone(), None]);
+        }
+    }
+
+    #[test]
+    fn a_node_cannot_claim_an_address_other_than_the_one_that_it_sends_from() {
+        assert_eq!(used(&signed(&["192.0.2.2:7"], None), Source::Owner(PUBLIC)), [None, None]);
+    }
+
+    #[test]
+    fn nodes_of_other_chains_and_of_other_protocols_are_told_apart_from_ours() {
+        let ours = ForkId { hash: [1; 4], next: 0 };
+        let key = signing_key(&random_key());
+        let with_more_fields = Enr::builder().add_value(ETH_ENTRY, &vec![ours; 2]).build(&key);
+        for (record, expected) in [
+            (signed(&[], Some(ForkId { next: 9, ..ours })), true),
+            (with_more_fields.unwrap(), true),
+            (signed(&[], None), true),
+            (signed(&[], Some(ForkId { hash: [2; 4], ..ours })), false),
+            (Enr::builder().add_value(ETH_ENTRY, &7u8).build(&key).unwrap(), false),
+            (Enr::builder().add_value("eth2", &7u8).build(&key).unwrap(), false),
+        ] {
+            assert_eq!(Node::new(record, Source::Saved, IpMode::Ip4).may_be_on(ours), expected);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Whole networks on loopback sockets.
 
+mod address;
 #[cfg(target_os = "linux")]
 mod budgets;
 mod discovery;

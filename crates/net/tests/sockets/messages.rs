@@ -133,8 +133,8 @@ fn a_port_in_use_and_a_broken_peer_list_are_errors() {
     let (node, start) = (Node::start(config()), |config| Network::start(config, drop).err());
     let taken = Config { listen: node.network.local_addr(), ..config() };
     assert!(matches!(start(taken), Some(Error::Listen { .. })));
-    let broken = vec!["enr:nonsense".to_owned()];
-    let bootnodes = Config { bootnodes: broken.clone(), ..config() };
+    let broken = vec!["enode://nonsense".to_owned()];
+    let bootnodes = Config { bootnodes: vec!["enr:nonsense".to_owned()], ..config() };
     assert!(matches!(start(bootnodes), Some(Error::Record(_))));
     assert!(matches!(start(Config { static_peers: broken, ..config() }), Some(Error::Enode(_))));
 }

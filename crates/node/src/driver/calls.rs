@@ -55,6 +55,7 @@ impl Backend for Node {
             listen: Some(self.net.local_addr()),
             enode: self.net.enode(),
             enr: self.net.enr(),
+            reachable: self.net.is_reachable(),
             peers: peers.collect(),
             liars,
             undurable_bytes: report.undurable_bytes,

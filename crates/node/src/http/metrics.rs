@@ -48,6 +48,7 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
     [
         ("synced", "1 if the node answers reads.", flag(report.state == State::Synced)),
         ("stuck", "1 if the node cannot go on as things are.", flag(report.advice.is_some())),
+        ("reachable", "1 if other nodes can connect to it.", status.reachable.and_then(flag)),
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
         ("root_number", "The newest root held whole.", status.number.and_then(count)),

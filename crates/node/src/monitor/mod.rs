@@ -170,6 +170,14 @@ fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>
                 .to_owned(),
         );
     }
+    if status.reachable == Some(false) {
+        let address = status.enode.rsplit('@').next().unwrap_or_default();
+        warnings.push(format!(
+            "Other nodes cannot connect to this one at {address}. It still syncs, but nobody can join \
+             from it unless it dials them. Open or forward that port for TCP and UDP, or set \
+             --advertise if the address is wrong."
+        ));
+    }
     warnings
 }
 

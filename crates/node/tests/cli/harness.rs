@@ -5,11 +5,13 @@ use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use alloy_primitives::Bytes;
 use larkspur_chain::SignedHeader;
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -82,28 +84,44 @@ impl Place {
             let entry: Value = serde_json::from_str(&line).expect(&line);
             entry["message"].as_str()?.split_once("http://")?.1.trim_end_matches('/').parse().ok()
         });
-        thread::spawn(move || log.for_each(|line| eprintln!("{line}")));
-        Running { child, http: http.expect("the node ended before it served") }
+        let logged = Arc::<Mutex<String>>::default();
+        let copy = logged.clone();
+        let keep = move |line: String| {
+            eprintln!("{line}");
+            copy.lock().push_str(&line);
+        };
+        thread::spawn(move || log.for_each(keep));
+        Running { child, logged, http: http.expect("the node ended before it served") }
     }
 }
 
 /// A node, which is killed when this is dropped.
 pub(crate) struct Running {
     child: Child,
+    logged: Arc<Mutex<String>>,
     pub http: SocketAddr,
 }
 
 impl Running {
     /// Its `/status`, once that has this `reason_code`.
     pub(crate) fn wait_for(&self, reason: &str) -> Value {
+        self.wait_until(reason, |status| status["reason_code"] == reason)
+    }
+
+    pub(crate) fn wait_for_log(&self, words: &str) {
+        self.wait_until(words, |_| self.logged.lock().contains(words));
+    }
+
+    /// Its `/status`, once that `holds`.
+    pub(crate) fn wait_until(&self, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + PATIENCE;
         loop {
             let mut response = agent().get(format!("http://{}/status", self.http)).call().unwrap();
             let status: Value = response.body_mut().read_json().unwrap();
-            if status["reason_code"] == reason {
+            if holds(&status) {
                 return status;
             }
-            assert!(Instant::now() < deadline, "it still says: {}", status["reason"]);
+            assert!(Instant::now() < deadline, "never saw: {what}\n{status}");
             thread::sleep(Duration::from_millis(20));
         }
     }

@@ -6,6 +6,8 @@ mod common;
 mod damage;
 mod habits;
 mod harness;
+mod mesh;
+mod namespaces;
 
 /// A node on ports that the system chooses. Flags after these replace them.
 const RUN: &str =

@@ -6,12 +6,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use larkspur::driver::Node;
 use larkspur::http::{Access, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
 use larkspur_chain::Network;
-use larkspur_net::{Contact, Enr};
+use larkspur_net::NodeUrl;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::{task, time};
 use tracing::{info, warn};
@@ -112,11 +112,11 @@ async fn run(args: Args) -> Result<()> {
 pub(crate) fn read_network(path: &Path) -> Result<Network> {
     let read = || -> Result<Network> {
         let network = Network::parse(&fs::read_to_string(path)?)?;
-        for record in &network.bootnodes {
-            record.parse::<Enr>().map_err(|why| anyhow!("`bootnodes`: {record}: {why}"))?;
+        for url in &network.bootnodes {
+            url.parse::<NodeUrl>().context("`bootnodes`")?;
         }
         for url in &network.static_peers {
-            url.parse::<Contact>().context("`static_peers`")?;
+            url.parse::<NodeUrl>().context("`static_peers`")?;
         }
         Ok(network)
     };

@@ -1,0 +1,120 @@
+//! What we tell others about ourselves, and what we have learned about how they see us.
+
+use std::net::SocketAddr;
+use std::time::{Duration, SystemTime};
+
+use discv5::Enr;
+use larkspur_wire::Host;
+use tracing::info;
+
+use super::own_address::OwnAddress;
+use super::reachability::Reachability;
+use super::record::{Content, ForkId, Queryable};
+use super::scope::{Scope, may_relay};
+use crate::hub::Hub;
+use crate::identity::Contact;
+
+/// Our own node, as others see it.
+#[derive(Clone, Debug)]
+pub(crate) struct Snapshot {
+    pub(crate) record: Enr,
+    pub(crate) contact: Contact,
+    /// Whether they can connect to us, once we can tell.
+    pub(crate) reachable: Option<bool>,
+}
+
+/// Which parts of our record are new.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Changes {
+    pub(super) record: bool,
+    pub(super) address: bool,
+    pub(super) chain: bool,
+}
+
+pub(super) struct LocalNode {
+    address: OwnAddress,
+    reachability: Reachability,
+    content: Content,
+    snapshot: Snapshot,
+}
+
+impl LocalNode {
+    pub(super) fn new(hub: &Hub, address: OwnAddress) -> Self {
+        let content = content(hub, &address);
+        let snapshot = sign(hub, &content, 0);
+        Self { address, reachability: Reachability::new(Duration::ZERO), content, snapshot }
+    }
+
+    pub(super) fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    /// The Ethereum chain that we follow, if any.
+    pub(super) fn fork_id(&self) -> Option<ForkId> {
+        self.content.fork_id
+    }
+
+    /// Brings the record and the verdict on our reachability up to date.
+    pub(super) fn update(&mut self, now: Duration, hub: &Hub) -> Changes {
+        let mut changes = Changes { address: self.address.update(now), ..Changes::default() };
+        let content = content(hub, &self.address);
+        if content != self.content {
+            (changes.record, changes.chain) = (true, content.fork_id != self.content.fork_id);
+            self.snapshot = sign(hub, &content, self.snapshot.record.seq());
+            self.content = content;
+        }
+        if changes.address {
+            info!("other nodes see this one as {}", self.snapshot.contact);
+            self.reachability = Reachability::new(now);
+        }
+        // A neighbour behind the same NAT says nothing about our public address.
+        let ours = self.snapshot.contact.addr.ip();
+        if hub.peers().iter().any(|(_, peer)| peer.inbound && may_relay(ours, peer.addr.ip())) {
+            self.reachability.on_inbound_peer(now);
+        }
+        self.snapshot.reachable =
+            self.reachability.verdict(now, Scope::of(ours) == Scope::Loopback);
+        changes
+    }
+
+    /// `node` has answered a ping, and says that it came from `seen`.
+    pub(super) fn on_pong(&mut self, now: Duration, node: &Queryable, seen: SocketAddr) {
+        self.address.on_report(now, node.addr().ip(), seen);
+    }
+
+    /// If it is time to have our address tried: the node that `choose` picks for it, and the address.
+    pub(super) fn take_dial_back(
+        &mut self,
+        now: Duration,
+        choose: impl FnOnce() -> Option<Queryable>,
+    ) -> Option<(Queryable, Contact)> {
+        let helper = self.reachability.is_request_due(now).then(choose)??;
+        let addr = self.address.toward(helper.addr().ip())?.tcp();
+        self.reachability.on_request(now);
+        may_relay(addr.ip(), helper.addr().ip())
+            .then_some((helper, Contact { addr, ..self.snapshot.contact }))
+    }
+
+    pub(super) fn on_dial_back(&mut self, now: Duration, helper: Host, connected: bool) {
+        self.reachability.on_report(now, helper, connected);
+    }
+}
+
+fn content(hub: &Hub, address: &OwnAddress) -> Content {
+    Content {
+        endpoints: address.endpoints().to_vec(),
+        holds_state: hub.inspect(|manager| manager.has_synced()),
+        fork_id: hub.eth.lock().map(ForkId::from),
+    }
+}
+
+fn sign(hub: &Hub, content: &Content, last_sequence: u64) -> Snapshot {
+    // The time makes each run's records newer than the last run's, without a disk.
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+    let key = &hub.config.key;
+    Snapshot {
+        record: content.sign(key, time_ms.max(last_sequence + 1)),
+        contact: Contact::new(key.public_key(), content.endpoints[0].tcp()),
+        reachable: None,
+    }
+}

@@ -1,0 +1,173 @@
+//! The address that we tell others.
+//!
+//! If the operator has named one, that is final. Otherwise we start with the address of our own
+//! network interface, which is right unless we are behind NAT, and then follow what other nodes say
+//! that they see. One report is enough to follow, so one bootnode is enough; and reports keep
+//! coming, so a wrong one lasts only until it is outvoted.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use larkspur_wire::Host;
+
+use super::record::Endpoint;
+use super::scope::{Scope, may_relay};
+use super::votes::Votes;
+
+/// Each change costs a new handshake with every node in the routing table.
+const MIN_TIME_BETWEEN_CHANGES: Duration = Duration::from_secs(5);
+
+/// Addresses that are reserved for documentation, and so lie along the default route.
+const DISTANT_IPV4: Ipv4Addr = Ipv4Addr::new(198, 51, 100, 1);
+const DISTANT_IPV6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
+
+pub(super) struct OwnAddress {
+    /// At most one for each address family, IPv4 first.
+    endpoints: Vec<Endpoint>,
+    tcp_port: u16,
+    /// `None` if the operator has named the address.
+    reports: Option<Votes<SocketAddr>>,
+    next_change: Duration,
+}
+
+impl OwnAddress {
+    /// `addr` is the one that we advertise, or else the one that we listen on.
+    pub(super) fn new(addr: SocketAddr, bootnodes: &[IpAddr]) -> Self {
+        let is_known = !addr.ip().is_unspecified();
+        let ips = if is_known {
+            vec![addr.ip()]
+        } else {
+            let ipv4 = interface_address(DISTANT_IPV4.into(), bootnodes);
+            let ipv6 = addr.is_ipv6().then(|| interface_address(DISTANT_IPV6.into(), bootnodes));
+            let loopback =
+                (ipv4.is_none() && ipv6.flatten().is_none()).then_some(Ipv4Addr::LOCALHOST.into());
+            ipv4.or(loopback).into_iter().chain(ipv6.flatten()).collect()
+        };
+        Self {
+            endpoints: ips.into_iter().map(|ip| Endpoint::at((ip, addr.port()).into())).collect(),
+            tcp_port: addr.port(),
+            reports: (!is_known).then(Votes::new),
+            next_change: Duration::ZERO,
+        }
+    }
+
+    /// Never empty.
+    pub(super) fn endpoints(&self) -> &[Endpoint] {
+        &self.endpoints
+    }
+
+    /// Our endpoint in the address family of `remote`.
+    pub(super) fn toward(&self, remote: IpAddr) -> Option<Endpoint> {
+        self.endpoints.iter().copied().find(|ours| ours.udp.is_ipv4() == remote.is_ipv4())
+    }
+
+    /// The node at `reporter` has answered our ping, and says that it came from `seen`.
+    pub(super) fn on_report(&mut self, now: Duration, reporter: IpAddr, seen: SocketAddr) {
+        let seen = SocketAddr::new(seen.ip().to_canonical(), seen.port());
+        if let Some(reports) = &mut self.reports
+            && seen.is_ipv4() == reporter.is_ipv4()
+            && may_relay(reporter, seen.ip())
+        {
+            reports.cast(now, Host::of(reporter), seen);
+        }
+    }
+
+    /// Follows the reports, and says whether that has changed an endpoint.
+    pub(super) fn update(&mut self, now: Duration) -> bool {
+        if now < self.next_change {
+            return false;
+        }
+        let families = [Ipv4Addr::UNSPECIFIED.into(), Ipv6Addr::UNSPECIFIED.into()];
+        let elect = |family| self.elect(now, family).or(self.toward(family));
+        let endpoints: Vec<_> = families.into_iter().filter_map(elect).collect();
+        let has_changed = endpoints != self.endpoints;
+        if has_changed {
+            (self.endpoints, self.next_change) = (endpoints, now + MIN_TIME_BETWEEN_CHANGES);
+        }
+        has_changed
+    }
+
+    /// The IP address is settled first, because some NATs show every node another port.
+    fn elect(&self, now: Duration, family: IpAddr) -> Option<Endpoint> {
+        let reports = self.reports.as_ref()?;
+        let current = self.toward(family).map_or((family, self.tcp_port).into(), |ours| ours.udp);
+        let in_family =
+            |seen: SocketAddr| (seen.is_ipv4() == family.is_ipv4()).then_some(seen.ip());
+        let ip = reports.winner(now, current.ip(), in_family)?;
+        let port =
+            reports.winner(now, current.port(), |seen| (seen.ip() == ip).then_some(seen.port()))?;
+        Some(Endpoint { udp: (ip, port).into(), tcp_port: self.tcp_port })
+    }
+}
+
+/// Our address in the family of `distant`: the one from which we would send to a bootnode, or else
+/// along the default route, or else that of any interface that other machines could reach.
+fn interface_address(distant: IpAddr, bootnodes: &[IpAddr]) -> Option<IpAddr> {
+    let in_family = |ip: &IpAddr| ip.is_ipv4() == distant.is_ipv4();
+    let routed =
+        bootnodes.iter().copied().filter(in_family).chain([distant]).find_map(source_toward);
+    routed.or_else(|| {
+        let ips = if_addrs::get_if_addrs().ok()?.into_iter().map(|interface| interface.ip());
+        ips.filter(in_family).find(|&ip| Scope::of(ip) > Scope::Loopback)
+    })
+}
+
+/// Connecting a UDP socket asks the kernel for a route, and sends nothing.
+fn source_toward(remote: IpAddr) -> Option<IpAddr> {
+    let any: IpAddr =
+        if remote.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).ok()?;
+    socket.connect((remote, 1)).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A node that has a bootnode on its own machine, and so starts at 127.0.0.1.
+    fn listening_on(addr: &str) -> OwnAddress {
+        OwnAddress::new(addr.parse().unwrap(), &[Ipv4Addr::LOCALHOST.into()])
+    }
+
+    /// Has the node in subnet `reporter` report `seen`, and returns our UDP and TCP addresses.
+    fn report(own: &mut OwnAddress, reporter: u8, seen: &str) -> String {
+        let now = own.next_change;
+        own.on_report(now, [198, 18, reporter, 1].into(), seen.parse().unwrap());
+        own.update(now);
+        format!("{} {}", own.endpoints[0].udp, own.endpoints[0].tcp())
+    }
+
+    #[test]
+    fn one_report_is_followed_until_it_is_outvoted() {
+        let own = &mut listening_on("0.0.0.0:7");
+        assert_eq!(report(own, 1, "192.0.2.66:66"), "192.0.2.66:66 192.0.2.66:7");
+        assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.66:66 192.0.2.66:7");
+        assert_eq!(report(own, 3, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7");
+    }
+
+    #[test]
+    fn nodes_that_each_see_another_port_still_agree_on_the_ip_address() {
+        let own = &mut listening_on("0.0.0.0:7");
+        (1..3).for_each(|liar| _ = report(own, liar, "192.0.2.66:7"));
+        let ends = (3..6).map(|node| report(own, node, &format!("192.0.2.1:{node}00")));
+        assert!(ends.fold(String::new(), |_, last| last).ends_with(" 192.0.2.1:7"));
+    }
+
+    #[test]
+    fn a_distant_node_cannot_give_us_a_private_or_impossible_address() {
+        let own = &mut listening_on("0.0.0.0:7");
+        for seen in ["10.0.0.1:7", "127.0.0.2:7", "224.0.0.1:7", "0.0.0.0:7", "[2001:db8::1]:7"] {
+            assert_eq!(report(own, 1, seen), "127.0.0.1:7 127.0.0.1:7");
+        }
+        assert_eq!(own.endpoints.len(), 1);
+    }
+
+    #[test]
+    fn an_address_that_the_operator_has_named_is_final() {
+        assert_eq!(
+            report(&mut listening_on("10.0.0.1:7"), 1, "192.0.2.1:8"),
+            "10.0.0.1:7 10.0.0.1:7"
+        );
+    }
+}

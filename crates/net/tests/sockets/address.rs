@@ -1,0 +1,98 @@
+//! What a node learns about its own address.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
+use std::thread;
+
+use larkspur_net::{Config, Contact, Enr};
+
+use crate::support::{Node, PATIENCE, config, until};
+
+/// A node that tells whoever pings it that they are at 127.66.0.1. It is an honest node behind a
+/// relay that sends from there.
+fn liar(subnet: u8) -> Node {
+    let front = UdpSocket::bind((Ipv4Addr::new(127, 66, subnet, 2), 0)).unwrap();
+    let back = UdpSocket::bind("127.66.0.1:0").unwrap();
+    let advertise = Some(front.local_addr().unwrap());
+    let node = Node::start(Config { advertise, recommend_only: Some(Vec::new()), ..config() });
+    back.connect(node.network.local_addr()).unwrap();
+    thread::spawn(move || {
+        // The first to write is the one that it lies to.
+        front.connect(front.peek_from(&mut [0]).unwrap().1).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| relay(&front, &back));
+            relay(&back, &front);
+        });
+    });
+    node
+}
+
+fn relay(from: &UdpSocket, to: &UdpSocket) {
+    from.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut packet = [0; 1500];
+    while let Ok(length) = from.recv(&mut packet) {
+        to.send(&packet[..length]).ok();
+    }
+}
+
+#[test]
+fn liars_who_were_first_to_tell_a_node_its_address_are_outvoted_by_honest_nodes() {
+    let liars: Vec<_> = (1..=3).map(liar).collect();
+    let bootnodes = liars.iter().map(|liar| liar.network.enr()).collect();
+    let node =
+        Node::start(Config { listen: (Ipv4Addr::UNSPECIFIED, 0).into(), bootnodes, ..config() });
+    until("it believes the liars", || node.contact().addr.ip() == Ipv4Addr::new(127, 66, 0, 1));
+
+    let truth = SocketAddr::from((Ipv4Addr::LOCALHOST, node.network.local_addr().port()));
+    let url = node.network.enode().replace("127.66.0.1", "127.0.0.1");
+    let honest = |subnet| {
+        let listen = ([127, 7, subnet, 1], 0).into();
+        Node::start(Config { listen, bootnodes: vec![url.clone()], ..config() })
+    };
+    let honest: Vec<_> = (0..4).map(honest).collect();
+    until("it knows better", || {
+        let record: Enr = node.network.enr().parse().unwrap();
+        record.udp4_socket().map(SocketAddr::V4) == Some(truth)
+    });
+    until("it leads them to each other", || honest[1..].iter().all(|it| has_peer(&honest[0], it)));
+}
+
+fn has_peer(node: &Node, peer: &Node) -> bool {
+    node.network.peers().iter().any(|(_, info)| info.node == peer.contact().id())
+}
+
+#[test]
+fn a_node_that_has_no_inbound_peer_finds_out_whether_it_could_have_one() {
+    // It dials nobody.
+    let bootnode = Node::start(Config { max_peers: 0, ..config() });
+    let bootnodes = vec![bootnode.network.enr()];
+    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let another_nodes = bootnode.network.local_addr();
+    let nodes = [None, Some(closed), Some(another_nodes)].map(|advertise| {
+        let only_dials_back = Config { max_peers: 0, bootnodes: bootnodes.clone(), ..config() };
+        (Node::start(Config { advertise, ..only_dials_back }), advertise.is_none())
+    });
+    for (node, expected) in &nodes {
+        until("it can tell", || node.network.is_reachable().is_some());
+        assert_eq!(node.network.is_reachable(), Some(*expected));
+    }
+}
+
+#[test]
+fn a_node_that_listens_on_the_ipv6_wildcard_serves_both_families() {
+    if UdpSocket::bind("[::1]:0").is_err() {
+        return eprintln!("skipped: this machine has no IPv6");
+    }
+    let on = |ip: std::net::IpAddr| Node::start(Config { listen: (ip, 0).into(), ..config() });
+    let (ipv4, ipv6) = (on(Ipv4Addr::LOCALHOST.into()), on(Ipv6Addr::LOCALHOST.into()));
+    let bootnodes = vec![ipv4.network.enr(), ipv6.network.enr()];
+    let both =
+        Node::start(Config { listen: (Ipv6Addr::UNSPECIFIED, 0).into(), bootnodes, ..config() });
+
+    // Each newcomer must connect to it, and hear from it of the other node in its family.
+    for (other, ip) in [(&ipv4, Ipv4Addr::LOCALHOST.into()), (&ipv6, Ipv6Addr::LOCALHOST.into())] {
+        let addr = SocketAddr::new(ip, both.network.local_addr().port());
+        let bootnodes = vec![Contact { addr, ..both.contact() }.to_string()];
+        let newcomer = Node::start(Config { listen: (ip, 0).into(), bootnodes, ..config() });
+        until("it has both", || has_peer(&newcomer, &both) && has_peer(&newcomer, other));
+    }
+}

@@ -1,0 +1,118 @@
+//! Nodes on separate machines form a network from one bootnode, with no flag about addresses.
+
+use std::io::{self, Write};
+
+use larkspur_chain::Network;
+use serde_json::Value;
+
+use crate::common;
+use crate::harness::{Place, Running};
+use crate::namespaces::{Bridge, Machine};
+
+/// The hosts on the bridge. Those that are not named here are ordinary.
+const BOOTNODE: usize = 1;
+const BEHIND_FORWARDED_PORT: usize = 2;
+const BEHIND_NAT: usize = 3;
+const DUAL_STACK: usize = 4;
+const HOSTS: usize = 20;
+
+/// Fewer than the twelve that a synced node dials.
+const ENOUGH_PEERS: usize = 8;
+
+struct Host {
+    number: usize,
+    node: Running,
+    machine: Machine,
+}
+
+impl Host {
+    fn start(place: &Place, number: usize, machine: Machine) -> Self {
+        let flags = if number == DUAL_STACK { "--listen [::]:30303" } else { "" };
+        let line = format!("run --network network.toml --datadir data{number} {flags}");
+        Self { number, node: machine.enter(|| place.start(&line)), machine }
+    }
+
+    /// Starts it again, with only the peers that it remembers.
+    fn restart(self, place: &Place) -> Self {
+        drop(self.node);
+        Self::start(place, self.number, self.machine)
+    }
+
+    fn wait_until(&self, what: &str, holds: impl Fn(&Value) -> bool + Send + Sync) -> Value {
+        let what = format!("host {} {what}", self.number);
+        self.machine.enter(|| self.node.wait_until(&what, holds))
+    }
+
+    fn wait_until_meshed_at(&self, block: u64) {
+        self.wait_until("is synced, with enough peers", |status| {
+            let peers = status["peers"].as_array().unwrap().len();
+            status["state"] == "synced" && status["number"] == block && peers >= ENOUGH_PEERS
+        });
+    }
+
+    fn wait_until_it_knows_its_address(&self) {
+        let address = format!("@{}:30303", Bridge::ip(self.number));
+        let status = self.wait_until("knows its address and whether it is reachable", |status| {
+            status["enode"].as_str().unwrap().ends_with(&address)
+                && status["reachable"] == (self.number != BEHIND_NAT)
+        });
+        let is_warned = status["warnings"].to_string().contains(UNREACHABLE);
+        assert_eq!(is_warned, self.number == BEHIND_NAT, "{status}");
+    }
+}
+
+const UNREACHABLE: &str = "Other nodes cannot connect to this one";
+
+#[test]
+fn default_nodes_form_a_mesh_from_one_bootnode_and_outlive_it() {
+    let Some(mut bridge) = Bridge::new() else {
+        // The test runner hides what `eprintln!` prints.
+        let notice = "SKIPPED: the test of a mesh in network namespaces needs root";
+        return writeln!(io::stderr(), "{notice}").unwrap();
+    };
+    let place = Place::new();
+    place.write("network.toml", &common::network().to_toml());
+    common::genesis(&place.path(&format!("data{BOOTNODE}/state")));
+    let mut validator = common::genesis(&place.path("validator"));
+    let mut submit_block_to = |host: &Host| {
+        let (header, block) = common::advance(&mut validator);
+        host.machine.enter(|| host.node.submit(header.signed(), &block.encode()));
+    };
+
+    let bootnode = Host::start(&place, BOOTNODE, bridge.machine(BOOTNODE));
+    bootnode.wait_until("has opened its store", |status| status["number"] == 0);
+    submit_block_to(&bootnode);
+    let status = bootnode.wait_until("is synced", |status| status["state"] == "synced");
+    let bootnodes = vec![status["enr"].as_str().unwrap().to_owned()];
+    place.write("network.toml", &Network { bootnodes, ..common::network() }.to_toml());
+
+    let mut join = |number| {
+        let machine = match number {
+            BEHIND_NAT => bridge.machine_behind_nat(number, None),
+            BEHIND_FORWARDED_PORT => bridge.machine_behind_nat(number, Some(30303)),
+            _ => bridge.machine(number),
+        };
+        Host::start(&place, number, machine)
+    };
+    // The first has only the bootnode to learn its public address from.
+    let mut hosts = vec![join(BEHIND_FORWARDED_PORT)];
+    hosts[0].wait_until_it_knows_its_address();
+    hosts.extend((BEHIND_FORWARDED_PORT + 1..=HOSTS).map(join));
+    hosts.iter().for_each(|host| host.wait_until_meshed_at(1));
+    hosts.iter().chain([&bootnode]).for_each(Host::wait_until_it_knows_its_address);
+    let host = |number| hosts.iter().find(|host| host.number == number).unwrap();
+    host(BEHIND_NAT).machine.enter(|| host(BEHIND_NAT).node.wait_for_log(UNREACHABLE));
+    for number in [BEHIND_FORWARDED_PORT, DUAL_STACK] {
+        host(number).wait_until("has been found and dialled over IPv4", |status| {
+            let addresses = status["peers"].as_array().unwrap().iter().map(|peer| &peer["addr"]);
+            let mut addresses = addresses.map(|addr| addr.as_str().unwrap());
+            addresses.any(|addr| addr.starts_with("203.") && !addr.ends_with(":30303"))
+        });
+    }
+
+    drop(bootnode);
+    let last = hosts.pop().unwrap().restart(&place);
+    last.wait_until_meshed_at(1);
+    submit_block_to(&last);
+    hosts.iter().for_each(|host| host.wait_until_meshed_at(2));
+}
