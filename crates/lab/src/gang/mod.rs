@@ -20,6 +20,7 @@ use crate::Dice;
 use crate::lies::{Act, Asked, Replica};
 pub use strategy::Strategy;
 use strategy::{Answer, Between, Cue, Kind, Mark, Rule, When};
+pub(crate) use work::first_item;
 use work::{resized, same_work};
 
 /// How many requests are remembered, to notice work that is asked for again. It is a few for each
@@ -46,13 +47,21 @@ struct Held {
     until: Option<Cue>,
 }
 
+/// A member's present connection to the victim.
+#[derive(Clone, Debug, Default)]
+struct Connection {
+    requests: u32,
+    /// The number of the newest header that it has sent, and its last claim.
+    told_header: Option<u64>,
+    told_claim: Option<Gossip>,
+}
+
 /// A gang's dealings with one victim.
 #[derive(Debug)]
 pub(crate) struct Gang {
     strategy: Strategy,
     dice: Dice,
-    /// How many requests each member has had on its present connection.
-    requests: Vec<u32>,
+    connections: Vec<Connection>,
     held: Vec<Held>,
     recent: VecDeque<Request>,
     last_request_at: Duration,
@@ -67,7 +76,7 @@ impl Gang {
         Self {
             strategy,
             dice: Dice::seed_from_u64(seed),
-            requests: vec![0; members],
+            connections: vec![Connection::default(); members],
             held: Vec::new(),
             recent: VecDeque::new(),
             last_request_at: Duration::ZERO,
@@ -94,7 +103,7 @@ impl Gang {
 
     /// Forgets a member's connection.
     pub(crate) fn on_disconnect(&mut self, member: Member) {
-        self.requests[member] = 0;
+        self.connections[member] = Connection::default();
         self.held.retain(|held| held.member != member);
     }
 
@@ -133,7 +142,7 @@ impl Gang {
     pub(crate) fn ask(&mut self, member: Member, asked: &Asked, replica: &Replica, now: Duration) {
         let request = &asked.request;
         let Rule { answer, wait_ms, rate, until, .. } = self.rule_for(member, request, now);
-        self.requests[member] += 1;
+        self.connections[member].requests += 1;
         self.overhear(request, Asking::Gang, replica, now);
 
         let truth = |request| replica.answer(request, asked.encoding);
@@ -167,13 +176,34 @@ impl Gang {
         due.map(|held| (held.member, held.request, held.act)).collect()
     }
 
-    /// What a member announces now, when an honest peer would hold `window`.
-    pub(crate) fn claim(
-        &self,
+    /// What a member has yet to tell the victim, when an honest peer would hold `window`.
+    pub(crate) fn announce(
+        &mut self,
         member: Member,
         window: &RangeInclusive<u64>,
+        replica: &Replica,
         now: Duration,
-    ) -> Gossip {
+    ) -> Vec<Gossip> {
+        let (claim, newest) = (self.claim(member, window, now), *window.end());
+        let Connection { told_header, told_claim, .. } = &mut self.connections[member];
+        let header = |number| Some(Gossip::Headers(vec![replica.header(number)?.clone()]));
+        let mut news = Vec::new();
+        if told_header.replace(newest) != Some(newest) {
+            news.extend(header(newest));
+        }
+        if told_claim.as_ref() != Some(&claim) {
+            // A victim can aim only at a root whose header it has.
+            if let Gossip::Holding { roots: Some(roots), .. } = &claim
+                && *roots.end() < newest
+            {
+                news.extend(header(*roots.end()));
+            }
+            news.push(told_claim.insert(claim).clone());
+        }
+        news
+    }
+
+    fn claim(&self, member: Member, window: &RangeInclusive<u64>, now: Duration) -> Gossip {
         let mut claims = self.strategy.claims.iter();
         let claim = claims.find(|claim| self.holds(&claim.when, member, now));
         let number = |mark| {
@@ -195,7 +225,7 @@ impl Gang {
     }
 
     fn position(&self, member: Member) -> u32 {
-        (member * 100 / self.requests.len()) as u32
+        (member * 100 / self.connections.len()) as u32
     }
 
     fn holds(&self, when: &When, member: Member, now: Duration) -> bool {
@@ -205,7 +235,7 @@ impl Gang {
         Between::admits(when.members, self.position(member))
             && Between::admits(when.progress, self.progress)
             && when.following.is_none_or(|following| following == self.following)
-            && Between::admits(when.requests, self.requests[member])
+            && Between::admits(when.requests, self.connections[member].requests)
             && when.cycle_ms.is_none_or(is_on)
     }
 

@@ -130,6 +130,11 @@ pub(crate) enum Cue {
 }
 
 impl Strategy {
+    /// What the lab's gangs do unless a scenario says otherwise.
+    pub(crate) fn of_the_lab() -> Self {
+        include_str!("strategies/lab.toml").parse().expect("a test reads it")
+    }
+
     /// Keeps the gang honest for as long as its victim is joining.
     pub(crate) fn wait_until_following(&mut self) {
         self.claims.retain_mut(|claim| *claim.when.following.get_or_insert(true));

@@ -25,6 +25,19 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
     }
 }
 
+/// A request that is short, and still asks for the [`same_work`].
+pub(crate) fn first_item(request: &Request) -> Request {
+    let mut short = request.clone();
+    match &mut short {
+        Request::GetStorageRanges { accounts: list, .. }
+        | Request::GetByteCodes { hashes: list, .. } => list.truncate(1),
+        Request::GetTrieNodes { paths, .. } => paths.truncate(1),
+        Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),
+        Request::GetAccountRange { .. } | Request::GetBlocks { .. } => {}
+    }
+    short
+}
+
 fn share_a_first<T: PartialEq>(a: &[T], b: &[T]) -> bool {
     a.first().is_some_and(|first| b.contains(first))
         || b.first().is_some_and(|first| a.contains(first))

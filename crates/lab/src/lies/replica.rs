@@ -36,6 +36,17 @@ impl Replica {
         self.reader.held().iter().rfind(|header| header.root == *root).map(|header| header.number)
     }
 
+    /// The roots that an honest node with its state would hold.
+    pub fn window(&self) -> Option<RangeInclusive<u64>> {
+        let newest = self.number()?;
+        Some((newest + 1).saturating_sub(self.retained as u64)..=newest)
+    }
+
+    /// The header of one of the blocks that it has.
+    pub fn header(&self, number: u64) -> Option<&SignedHeader> {
+        self.recent.iter().map(|(signed, _)| signed).rfind(|signed| signed.header.number == number)
+    }
+
     /// The newest real header that it has heard of, whether or not it has followed.
     pub fn newest(&self) -> Option<&TrustedHeader> {
         self.newest.as_ref()

@@ -11,6 +11,7 @@ mod acts;
 mod connection;
 mod flood;
 mod follower;
+mod gang;
 mod records;
 mod rogue;
 mod sybil;
@@ -34,6 +35,7 @@ use crate::scenario::Behaviour;
 use crate::state::{Model, clone_store};
 use flood::Flood;
 use follower::Follower;
+use gang::GangMember;
 use records::Records;
 use rogue::{Character, Rogue};
 pub(crate) use sybil::Identity;
@@ -84,6 +86,12 @@ pub struct Args {
     /// For a sybil group, a file with each identity that this process plays, one a line.
     #[arg(long, required_if_eq("behaviour", "sybil"))]
     identities: Option<PathBuf>,
+    /// For a gang, a file with the record of each member, one a line.
+    #[arg(long, required_if_eq("behaviour", "gang"), requires = "strategy")]
+    members: Option<PathBuf>,
+    /// For a gang, the file of its strategy.
+    #[arg(long)]
+    strategy: Option<PathBuf>,
     /// Where it keeps the count of what it has done, as JSON.
     #[arg(long)]
     tally: PathBuf,
@@ -166,11 +174,25 @@ fn run_rogue(
         Ok::<_, Error>(Flood::new(config.listen.ip(), chain, victims)?)
     });
     let flood = flood.transpose()?;
+    let gang = join_gang(args, node_id(&config.key.public_key()), &character)?;
     let (events, heard) = channel();
     let network = Network::start(config, move |event| {
         events.send(event).ok();
     })?;
-    Rogue::new(character, network, follower, records, flood).run(&heard)
+    Rogue::new(character, network, follower, records, flood, gang).run(&heard)
+}
+
+/// Its part in its gang, if it has one.
+fn join_gang(args: &Args, own: NodeId, character: &Character) -> Result<Option<GangMember>, Error> {
+    let (Some(members), Some(strategy)) = (&args.members, &args.strategy) else { return Ok(None) };
+    let strategy = fs::read_to_string(strategy)?.parse().map_err(io::Error::other)?;
+    let contacts = |file| {
+        Ok::<Vec<_>, Error>(read_records(file)?.iter().filter_map(connection::contact).collect())
+    };
+    let (honest, joiners): (Vec<_>, Vec<_>) = contacts(&args.victims)?
+        .into_iter()
+        .partition(|node| character.honest.contains(&node.id()));
+    Ok(GangMember::new(strategy, &contacts(members)?, own, [&joiners, &honest], character.seed))
 }
 
 /// The threads of an attacker with many identities.

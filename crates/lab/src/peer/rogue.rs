@@ -15,6 +15,7 @@ use super::TICK;
 use super::acts::perform;
 use super::flood::Flood;
 use super::follower::Follower;
+use super::gang::GangMember;
 use super::records::Records;
 use crate::actor::Error;
 use crate::lies::{Arsenal, Asked, Liar, Plan, Victim};
@@ -69,6 +70,7 @@ pub(super) struct Rogue {
     liar: Liar,
     arsenal: Option<Arsenal>,
     flood: Option<Flood>,
+    gang: Option<GangMember>,
     peers: BTreeMap<PeerId, Peer>,
     waiting: Queue<Asked>,
     pending: Vec<(Instant, Pending)>,
@@ -81,6 +83,7 @@ impl Rogue {
         follower: Follower,
         records: Records,
         flood: Option<Flood>,
+        gang: Option<GangMember>,
     ) -> Self {
         let arsenal = (character.behaviour == Behaviour::Leech)
             .then(|| Arsenal::gather(follower.replica(), MAX_ITEMS / 4, character.seed));
@@ -92,6 +95,7 @@ impl Rogue {
             records,
             arsenal,
             flood,
+            gang,
             peers: BTreeMap::new(),
             waiting: Queue::bounded(),
             pending: Vec::new(),
@@ -108,6 +112,7 @@ impl Rogue {
             let next_tick = Instant::now() + TICK;
             while Instant::now() < next_tick {
                 let wait = if self.serve_one() { Duration::ZERO } else { POLL };
+                self.poll_gang();
                 self.act_due()?;
                 match events.recv_timeout(wait) {
                     Ok(event) => self.hear(event)?,
@@ -124,12 +129,14 @@ impl Rogue {
             Event::Connected { peer, info } => {
                 let is_ally = self.character.allies.contains(&info.node);
                 self.waiting.add(peer, Host::of(info.addr.ip()));
+                self.gang.iter_mut().for_each(|gang| gang.on_connected(peer, info.node, is_ally));
                 self.peers.insert(peer, Peer { info, is_ally, heals: false, owes: 0 });
                 self.announce(peer);
             }
             Event::Message { peer, raw, .. } => self.read(peer, &raw)?,
             Event::Disconnected { peer } => {
                 self.peers.remove(&peer);
+                self.gang.iter_mut().for_each(|gang| gang.on_disconnected(peer));
                 self.waiting.remove(peer);
                 self.pending.retain(|(_, pending)| pending.peer != peer);
             }
@@ -144,7 +151,11 @@ impl Rogue {
             headers.sort_by_key(|signed| signed.header.number);
             return headers.into_iter().try_for_each(|signed| self.follow(signed));
         }
-        if let Ok((number, encoding, request)) = Request::decode(raw) {
+        if let Some(gang) = self.gang.as_mut().filter(|_| self.liar.behaviour() == Behaviour::Gang)
+            && gang.read(id, raw, self.follower.replica(), &self.network)
+        {
+            self.liar.count(if peer.is_ally { "requests shared" } else { "requests taken" });
+        } else if let Ok((number, encoding, request)) = Request::decode(raw) {
             peer.heals |=
                 matches!(request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
             let _ =
@@ -175,9 +186,20 @@ impl Rogue {
         let newest = self.follower.replica().newest().map(|newest| newest.signed().clone());
         let gossip = match self.peers[&peer].is_ally {
             true => vec![Gossip::Headers(newest.into_iter().collect())],
+            false if self.liar.behaviour() == Behaviour::Gang => Vec::new(),
             false => self.liar.announce(self.follower.replica()),
         };
         gossip.iter().for_each(|gossip| self.network.send(peer, gossip.encode()));
+    }
+
+    /// Plays its part in its gang, once that has turned bad.
+    fn poll_gang(&mut self) {
+        let gang = self.gang.as_mut().filter(|_| self.liar.behaviour() == Behaviour::Gang);
+        let due = gang.map(|gang| gang.poll(self.follower.replica(), &self.records, &self.network));
+        for (peer, request, act) in due.into_iter().flatten() {
+            let plan = Plan { truthful: true, ..vec![act].into() };
+            self.schedule(Pending { peer, plan, request: Some(request) });
+        }
     }
 
     /// Does what nobody asked for.

@@ -12,9 +12,10 @@ use larkspur_net::Contact;
 use super::Result;
 use super::cast::{Member, Role};
 use super::folder::{Folder, publish};
+use crate::gang::Strategy;
 use crate::link::Addresses;
 use crate::peer::Identity;
-use crate::scenario::{Peers, Scenario};
+use crate::scenario::{Behaviour, Peers, Scenario};
 
 /// The ending of a request log's name.
 pub(super) const REQUEST_LOG: &str = "requests";
@@ -85,6 +86,11 @@ impl Launcher {
         self.folder.own(&format!("{}.identities", player.name))
     }
 
+    /// One of the files that a gang's members read.
+    fn gang_file(&self, group: &Peers, ending: &str) -> PathBuf {
+        self.folder.own(&format!("{}.{ending}", group.name))
+    }
+
     /// The network file. Its bootnodes are honest and bad peers by turns.
     pub(super) fn network(&self, cast: &[Member]) -> Network {
         let mut honest = cast.iter().filter(|member| member.is_honest_peer());
@@ -110,6 +116,13 @@ impl Launcher {
             let played = cast.iter().filter(|member| member.played_by == player.place);
             let lines = played.map(|member| format!("{}\n", self.identity(member)));
             publish(&self.identities(player), &lines.collect::<String>())?;
+        }
+        for group in self.scenario.peers.iter().filter(|group| group.behaviour == Behaviour::Gang) {
+            let members = cast.iter().filter(|member| member.group() == group.name);
+            let lines = members.map(|member| self.record(member) + "\n");
+            publish(&self.gang_file(group, "members"), &lines.collect::<String>())?;
+            let strategy = group.strategy.clone().unwrap_or_else(Strategy::of_the_lab);
+            publish(&self.gang_file(group, "strategy"), &strategy.to_string())?;
         }
         publish(&self.folder.own("network.toml"), &self.network(cast).to_toml())
     }
@@ -151,6 +164,7 @@ impl Launcher {
     }
 
     fn bad_peer(&self, member: &Member, group: &Peers) -> Line {
+        let of_gang = |it| (group.behaviour == Behaviour::Gang).then(|| self.gang_file(group, it));
         self.serving(Line::new(&self.lab, "peer"), group)
             .flag("--scenario", self.folder.scenario())
             .flag("--behaviour", group.behaviour.to_string())
@@ -160,6 +174,8 @@ impl Launcher {
             .flag("--honest", self.folder.own("honest"))
             .flag("--victims", self.folder.own("victims"))
             .maybe("--identities", member.is_sybil().then(|| self.identities(member)))
+            .maybe("--members", of_gang("members"))
+            .maybe("--strategy", of_gang("strategy"))
             .flag("--tally", self.tally(member))
             .flag("--progress", self.progress())
             .maybe("--request-log", self.request_log(member))

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use super::{Addressing, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
+use super::{Addressing, Behaviour, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
 use crate::link::Addresses;
 
 /// Leaves are numbered in 32 bits, and a quarter of the numbers is left for those that blocks add.
@@ -39,6 +39,8 @@ impl Scenario {
         for (index, group) in self.peers.iter().enumerate() {
             claim(&mut names, &group.name, &format!("peers[{index}].name"))?;
             not_zero(group.retained_roots, &format!("peers[{index}].retained_roots"))?;
+            let fits = group.strategy.is_none() || group.behaviour == Behaviour::Gang;
+            require(fits, &format!("peers[{index}].strategy"), "only a gang has a strategy")?;
             let key = format!("peers[{index}].addresses");
             not_zero(group.addresses, &key)?;
             let sharers = group.addresses.map_or(1, |addresses| group.count.div_ceil(addresses));

@@ -8,6 +8,7 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
 use super::units::{self, Moment, Rate};
+use crate::gang::Strategy;
 
 /// The target by which a fault names the chain process. No group may have this name.
 pub const CHAIN: &str = "chain";
@@ -48,6 +49,8 @@ pub struct Peers {
     pub retained_roots: Option<u32>,
     /// How many IP addresses the group shares, if fewer than one each.
     pub addresses: Option<u32>,
+    /// What a `gang` does, if not what the lab's gangs usually do.
+    pub strategy: Option<Strategy>,
     /// More flags for `larkspur run`.
     pub args: Vec<String>,
 }
@@ -63,6 +66,7 @@ impl Default for Peers {
             rtt: Duration::ZERO,
             retained_roots: None,
             addresses: None,
+            strategy: None,
             args: Vec::new(),
         }
     }

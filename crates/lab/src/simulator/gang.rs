@@ -11,7 +11,7 @@ use super::links::End;
 use super::setup::Setup;
 use super::world::{Happening, World};
 use crate::gang::{Asking, Gang, Member};
-use crate::lies::Asked;
+use crate::lies::{Act, Asked};
 use crate::scenario::Behaviour;
 
 /// How often members think again about what to announce, besides at each block.
@@ -29,8 +29,8 @@ pub(super) struct Gangs {
 
 struct Victim {
     gang: Gang,
-    /// Each connected member's link, and what it last announced there.
-    links: BTreeMap<Member, (PeerId, Option<Gossip>)>,
+    /// Each connected member's link.
+    links: BTreeMap<Member, PeerId>,
     /// The members that have lost a connection to it, and so dial it from now on.
     returning: Vec<bool>,
     /// When the gang is next to act.
@@ -70,12 +70,10 @@ impl World {
         self.gangs.dials(joiner, end).then_some(handshake)
     }
 
-    /// Has a member tell a joiner the newest header, as a new connection or a new block calls for.
+    /// Has a member announce itself, as a new connection or a new block calls for.
     pub(super) fn gang_announce(&mut self, member: Member, link: PeerId) {
-        let (joiner, end) = self.links[&link].ends;
-        self.gangs.victims[joiner].links.entry(member).or_insert((link, None));
-        let newest = Gossip::Headers(vec![self.chain.head().signed().clone()]);
-        self.send(link, end, newest.encode());
+        let (joiner, _) = self.links[&link].ends;
+        self.gangs.victims[joiner].links.insert(member, link);
         self.wake_gang(joiner, self.now);
     }
 
@@ -124,7 +122,7 @@ impl World {
         victim.gang.on_progress(stored as f64 / self.chain.first_bytes.max(1) as f64);
         self.update_claims(joiner);
         for (member, _, act) in self.gangs.victims[joiner].gang.due(self.now) {
-            if let Some((link, _)) = self.gangs.victims[joiner].links.get(&member) {
+            if let Some(link) = self.gangs.victims[joiner].links.get(&member) {
                 self.perform(*link, vec![act]);
             }
         }
@@ -136,23 +134,12 @@ impl World {
         let newest = self.chain.head().number;
         let window = (newest + 1).saturating_sub(self.setup.store.retained_roots.into())..=newest;
         let Victim { gang, links, .. } = &mut self.gangs.victims[joiner];
-        let mut changed = Vec::new();
-        for (member, (link, told)) in links {
-            let claim = gang.claim(*member, &window, self.now);
-            if told.replace(claim.clone()).as_ref() != Some(&claim) {
-                changed.push((*link, End::Peer(self.gangs.peers[*member]), claim));
-            }
+        let (replica, mut news) = (self.chain.replica(Behaviour::Gang), Vec::new());
+        for (member, link) in links {
+            let gossip = gang.announce(*member, &window, replica, self.now);
+            news.extend(gossip.iter().map(|gossip| (*link, Act::Send(gossip.encode()))));
         }
-        for (link, end, claim) in changed {
-            // A joiner can aim only at a root whose header it has.
-            if let Gossip::Holding { roots: Some(roots), .. } = &claim
-                && *roots.end() < newest
-            {
-                let header = self.chain.headers[*roots.end() as usize].signed().clone();
-                self.send(link, end, Gossip::Headers(vec![header]).encode());
-            }
-            self.send(link, end, claim.encode());
-        }
+        news.into_iter().for_each(|(link, act)| self.perform(link, vec![act]));
     }
 
     fn wake_gang(&mut self, joiner: usize, at: Duration) {
