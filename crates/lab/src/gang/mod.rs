@@ -20,7 +20,7 @@ use crate::Dice;
 use crate::lies::{Act, Asked, Replica};
 pub use strategy::Strategy;
 use strategy::{Answer, Between, Cue, Kind, Mark, Rule, When};
-pub(crate) use work::first_item;
+pub(crate) use work::{budget, first_item};
 use work::{resized, same_work};
 
 /// How many requests are remembered, to notice work that is asked for again. It is a few for each
@@ -30,20 +30,23 @@ const REMEMBERED_REQUESTS: usize = 200;
 /// A member's index in its gang.
 pub(crate) type Member = usize;
 
-/// Whom the victim asked.
+/// Whom else the victim asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Asking {
-    Gang,
+    /// A member that is played elsewhere, and the index of the rule that it applies. An index
+    /// past the last rule stands for an honest answer.
+    Partner(usize),
     Honest,
 }
 
 /// An answer that is being kept back.
 #[derive(Debug)]
 struct Held {
-    member: Member,
     request: Request,
-    act: Act,
+    /// Who is to do what, unless that is a member that is played elsewhere.
+    act: Option<(Member, Act)>,
     deadline: Duration,
+    /// If this is a number of repeats, it counts down.
     until: Option<Cue>,
 }
 
@@ -104,7 +107,7 @@ impl Gang {
     /// Forgets a member's connection.
     pub(crate) fn on_disconnect(&mut self, member: Member) {
         self.connections[member] = Connection::default();
-        self.held.retain(|held| held.member != member);
+        self.held.retain(|held| held.act.as_ref().is_none_or(|(by, _)| *by != member));
     }
 
     /// Notes a request that somebody else is to answer.
@@ -115,54 +118,44 @@ impl Gang {
         replica: &Replica,
         now: Duration,
     ) {
-        let waiting = self.held.iter_mut().filter(|held| held.until.is_some());
-        for held in waiting.filter(|held| same_work(&held.request, request)) {
-            match &mut held.until {
-                Some(Cue::Repeats(0 | 1)) => held.deadline = now,
-                Some(Cue::Repeats(left)) => *left -= 1,
-                Some(Cue::EscapedMs(delay)) if asking == Asking::Honest => {
-                    held.deadline = held.deadline.min(now + millis(*delay));
-                }
-                _ => {}
-            }
-        }
-        if let Some(root) = request.root()
-            && self.pivot.is_none_or(|(_, known)| known != root)
+        if let Asking::Partner(rule) = asking
+            && let Some(rule) = self.strategy.rules.get(rule)
         {
-            self.pivot = replica.number_of(&root).map(|number| (number, root));
+            let held = self.hold(request, rule, None, now);
+            self.note(request, false, replica, now);
+            self.held.extend(held);
+        } else {
+            self.note(request, asking == Asking::Honest, replica, now);
         }
-        if self.recent.len() == REMEMBERED_REQUESTS {
-            self.recent.pop_front();
-        }
-        self.recent.push_back(request.clone());
-        self.last_request_at = now;
     }
 
-    /// Decides what a member does about a request. [`Self::due`] returns it when its time comes.
-    pub(crate) fn ask(&mut self, member: Member, asked: &Asked, replica: &Replica, now: Duration) {
-        let request = &asked.request;
-        let Rule { answer, wait_ms, rate, until, .. } = self.rule_for(member, request, now);
-        self.connections[member].requests += 1;
-        self.overhear(request, Asking::Gang, replica, now);
-
-        let truth = |request| replica.answer(request, asked.encoding);
-        let act = match answer {
-            Answer::Whole => asked.reply(&truth(request)),
+    /// Decides what a member does about a request, which [`Self::due`] returns when its time comes.
+    /// Returns the index of the rule that applied.
+    pub(crate) fn ask(
+        &mut self,
+        member: Member,
+        asked: &Asked,
+        replica: &Replica,
+        now: Duration,
+    ) -> Option<usize> {
+        let (request, honesty) = (&asked.request, Rule::default());
+        let index = self.rule_for(member, request, now);
+        let rule = index.map_or(&honesty, |index| &self.strategy.rules[index]);
+        let truth = |request: &Request| replica.answer(request, asked.encoding);
+        let act = match rule.answer {
+            Answer::Whole => Some(asked.reply(&truth(request))),
             Answer::Percent(percent) => {
-                asked.reply(&truth(&resized(request, truth(request).bytes(), percent)))
+                Some(asked.reply(&truth(&resized(request, truth(request).bytes(), percent))))
             }
-            Answer::Refuse => asked.reply(&Response::refusal(request)),
-            Answer::Ignore => return,
-            Answer::Leave => Act::HangUp,
+            Answer::Refuse => Some(asked.reply(&Response::refusal(request))),
+            Answer::Ignore => None,
+            Answer::Leave => Some(Act::HangUp),
         };
-        let sending = match (&act, rate) {
-            (Act::Send(raw), Some(rate)) => {
-                Duration::from_secs(raw.payload.len() as u64) / rate.max(1)
-            }
-            _ => Duration::ZERO,
-        };
-        let deadline = now + millis(wait_ms) + sending;
-        self.held.push(Held { member, request: request.clone(), act, deadline, until });
+        let held = self.hold(request, rule, act.map(|act| (member, act)), now);
+        self.connections[member].requests += 1;
+        self.note(request, false, replica, now);
+        self.held.extend(held);
+        index
     }
 
     /// When the next answer is due, unless the victim does something first.
@@ -173,7 +166,7 @@ impl Gang {
     /// Takes what members are to do now, each with the request that it is about.
     pub(crate) fn due(&mut self, now: Duration) -> Vec<(Member, Request, Act)> {
         let due = self.held.extract_if(.., |held| held.due_at(self.last_request_at) <= now);
-        due.map(|held| (held.member, held.request, held.act)).collect()
+        due.filter_map(|held| held.act.map(|(member, act)| (member, held.request, act))).collect()
     }
 
     /// What a member has yet to tell the victim, when an honest peer would hold `window`.
@@ -224,6 +217,59 @@ impl Gang {
         }
     }
 
+    /// How `rule` keeps a request waiting, if it is ever to be answered.
+    fn hold(
+        &self,
+        request: &Request,
+        rule: &Rule,
+        act: Option<(Member, Act)>,
+        now: Duration,
+    ) -> Option<Held> {
+        let sending = match (&act, rule.rate) {
+            (Some((_, Act::Send(raw))), Some(rate)) => {
+                Duration::from_secs(raw.payload.len() as u64) / rate.max(1)
+            }
+            _ => Duration::ZERO,
+        };
+        let until = match rule.until {
+            Some(Cue::Repeats(all)) => {
+                Some(Cue::Repeats(all.saturating_sub(self.repeats(request))))
+            }
+            other => other,
+        };
+        let deadline = now + millis(rule.wait_ms) + sending;
+        (rule.answer != Answer::Ignore).then(|| Held {
+            request: request.clone(),
+            act,
+            deadline,
+            until,
+        })
+    }
+
+    /// Remembers a request, and gives their cues to those who hold the same work.
+    fn note(&mut self, request: &Request, to_honest: bool, replica: &Replica, now: Duration) {
+        let waiting = self.held.iter_mut().filter(|held| held.until.is_some());
+        for held in waiting.filter(|held| same_work(&held.request, request)) {
+            match &mut held.until {
+                Some(Cue::Repeats(left)) => *left = left.saturating_sub(1),
+                Some(Cue::EscapedMs(delay)) if to_honest => {
+                    held.deadline = held.deadline.min(now + millis(*delay));
+                }
+                _ => {}
+            }
+        }
+        if let Some(root) = request.root()
+            && self.pivot.is_none_or(|(_, known)| known != root)
+        {
+            self.pivot = replica.number_of(&root).map(|number| (number, root));
+        }
+        if self.recent.len() == REMEMBERED_REQUESTS {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(request.clone());
+        self.last_request_at = now;
+    }
+
     fn position(&self, member: Member) -> u32 {
         (member * 100 / self.connections.len()) as u32
     }
@@ -239,19 +285,28 @@ impl Gang {
             && when.cycle_ms.is_none_or(is_on)
     }
 
-    /// The first rule that matches, or else the default, which is to answer honestly.
-    fn rule_for(&mut self, member: Member, request: &Request, now: Duration) -> Rule {
+    fn repeats(&self, request: &Request) -> u32 {
+        self.recent.iter().filter(|old| same_work(old, request)).count() as u32
+    }
+
+    /// The index of the first rule that matches.
+    fn rule_for(&mut self, member: Member, request: &Request, now: Duration) -> Option<usize> {
         let (kind, items) = Kind::of(request);
         let roll = self.dice.random_range(0..100);
-        let repeats = || self.recent.iter().filter(|old| same_work(old, request)).count() as u32;
-        let matches = |rule: &&Rule| {
+        let is_other = |held: &&Held| {
+            (Kind::of(&held.request).0, held.request.root()) == (kind, request.root())
+                && held.deadline > now
+                && !same_work(&held.request, request)
+        };
+        let holding = || self.held.iter().filter(is_other).count() as u32;
+        self.strategy.rules.iter().position(|rule| {
             self.holds(&rule.when, member, now)
                 && rule.kinds.as_ref().is_none_or(|kinds| kinds.contains(&kind))
                 && Between::admits(rule.items, items)
                 && rule.chance.is_none_or(|chance| roll < chance)
-                && (rule.repeats.is_none() || Between::admits(rule.repeats, repeats()))
-        };
-        self.strategy.rules.iter().find(matches).cloned().unwrap_or_default()
+                && (rule.repeats.is_none() || Between::admits(rule.repeats, self.repeats(request)))
+                && (rule.holding.is_none() || Between::admits(rule.holding, holding()))
+        })
     }
 }
 
@@ -259,6 +314,7 @@ impl Held {
     fn due_at(&self, last_request_at: Duration) -> Duration {
         match self.until {
             Some(Cue::QuietMs(quiet)) => self.deadline.min(last_request_at + millis(quiet)),
+            Some(Cue::Repeats(0)) => self.deadline.min(last_request_at),
             _ => self.deadline,
         }
     }

@@ -76,6 +76,8 @@ pub(crate) struct Rule {
     pub(crate) items: Option<Between>,
     /// How many recent requests have asked for the same work.
     pub(crate) repeats: Option<Between>,
+    /// How many requests of its kind and root, but for other work, the gang is keeping waiting.
+    pub(crate) holding: Option<Between>,
     /// The percentage of such requests that the rule is for, drawn at random.
     pub(crate) chance: Option<u32>,
 
@@ -123,7 +125,7 @@ pub(crate) enum Answer {
 pub(crate) enum Cue {
     /// It has made no request for this many milliseconds, so all else may be waiting for this one.
     QuietMs(u32),
-    /// It has asked for the same work this many more times.
+    /// It has repeated its request for this work so often. All who hold the work let go at once.
     Repeats(u32),
     /// It has asked an honest peer for the same work, and this many milliseconds have passed.
     EscapedMs(u32),

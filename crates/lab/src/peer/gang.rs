@@ -2,7 +2,8 @@
 //!
 //! The members of a cell stay connected to each other, and each relays every request that it gets
 //! to the rest. So all see what the victim asks of any of them, and each runs its own [`Gang`] on
-//! that. A relayed request is cut down to its first item, and its id names the victim.
+//! that. A relayed request is cut down to its first item, its id names the victim, and in
+//! place of its budget it has the index of the rule that was applied.
 
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use larkspur_net::{Contact, Network, NodeId, PeerId};
 use larkspur_wire::{Gossip, Raw, Request};
 
 use super::records::Records;
-use crate::gang::{Asking, Gang, Member, Strategy, first_item};
+use crate::gang::{Asking, Gang, Member, Strategy, budget, first_item};
 use crate::lies::{Act, Asked, Replica};
 
 /// The most members that are all connected to each other. A larger group is split into cells.
@@ -100,12 +101,14 @@ impl GangMember {
             return false;
         };
         if let Some((node, gang)) = self.victims.get_mut(&peer) {
-            let relayed = first_item(&request).encode(short_id(node), encoding);
+            let mut relayed = first_item(&request);
+            let rule = gang.ask(self.own, &Asked { id, encoding, request }, replica, now);
+            *budget(&mut relayed) = rule.map_or(u64::MAX, |index| index as u64);
+            let relayed = relayed.encode(short_id(node), encoding);
             self.partners.keys().for_each(|partner| network.send(*partner, relayed.clone()));
-            gang.ask(self.own, &Asked { id, encoding, request }, replica, now);
         } else if self.partners.contains_key(&peer) {
             for (_, gang) in self.victims.values_mut().filter(|(node, _)| short_id(node) == id) {
-                gang.overhear(&request, Asking::Gang, replica, now);
+                gang.overhear(&request, Asking::Partner(request.bytes() as usize), replica, now);
             }
         }
         true

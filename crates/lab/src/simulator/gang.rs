@@ -102,7 +102,7 @@ impl World {
         let (member, replica) = (self.gangs.member(end), self.chain.replica(Behaviour::Gang));
         let gang = &mut self.gangs.victims[joiner].gang;
         match member {
-            Some(member) => gang.ask(member, asked, replica, self.now),
+            Some(member) => drop(gang.ask(member, asked, replica, self.now)),
             None => gang.overhear(&asked.request, Asking::Honest, replica, self.now),
         }
         if let Some(due) = gang.next_due() {

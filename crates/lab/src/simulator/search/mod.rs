@@ -31,6 +31,9 @@ const REPORT_SEEDS: Range<u64> = 0..8;
 /// A new strategy is run this many times before it is kept, if it goes on looking good.
 const RUNS_TO_ENTER: usize = 3;
 
+/// Simplifying the finds may take one part in this many of the time that the search took.
+const SIMPLIFYING_SHARE: u32 = 4;
+
 /// A part of a find counts as idle if the find keeps this share of its time without it.
 const KEPT_WHEN_SIMPLER: f64 = 0.99;
 
@@ -81,7 +84,7 @@ struct Courses {
 pub struct Search {
     #[command(flatten)]
     courses: Courses,
-    /// How long to search. Simplifying and timing the finds comes after it.
+    /// How long to search. Simplifying and timing the finds takes about a quarter as long again.
     #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
     time: Duration,
     /// Decides the mutations. Give each machine its own.
@@ -149,7 +152,9 @@ pub fn search(args: &Search) -> Result<bool, Error> {
     searched.into_iter().collect::<Result<(), Error>>()?;
     eprintln!("{} strategies tried in {:.0?}", tried.into_inner(), start.elapsed());
 
-    let finds = threads.install(|| arenas.par_iter().map(Arena::finish).collect::<Vec<_>>());
+    let deadline = Instant::now() + args.time / SIMPLIFYING_SHARE;
+    let finds =
+        threads.install(|| arenas.par_iter().map(|it| it.finish(deadline)).collect::<Vec<_>>());
     let mut within = true;
     for (Arena { course, .. }, finds) in arenas.iter().zip(finds) {
         for find in finds? {
@@ -208,7 +213,7 @@ impl Arena {
         let focus = own.as_ref().and_then(|find| find.strategy.focus());
         let mut strategy = match (dice.random_range(0..10), own) {
             (0, Some(mut find)) => {
-                run(&self.course, &mut find, dice.random(), false)?;
+                find.times.push(run(&self.course, &find.strategy, dice.random(), false)?);
                 self.pool.lock().insert(find);
                 return Ok(());
             }
@@ -226,7 +231,7 @@ impl Arena {
         }
         let mut find = Find { strategy, times: Vec::new() };
         for _ in 0..RUNS_TO_ENTER {
-            run(&self.course, &mut find, dice.random(), false)?;
+            find.times.push(run(&self.course, &find.strategy, dice.random(), false)?);
             if !self.pool.lock().would_keep(&find) {
                 return Ok(());
             }
@@ -242,13 +247,17 @@ impl Arena {
 
     /// The best find for each kind of request, timed anew. Those over the allowance are simplified,
     /// and of the others only the best is kept.
-    fn finish(&self) -> Result<Vec<Find>, Error> {
+    fn finish(&self, deadline: Instant) -> Result<Vec<Find>, Error> {
         let mut best: Vec<_> = self.pool.lock().best().cloned().collect();
         let longest = best.iter().map(Find::mean).max();
         best.retain(|find| Some(find.mean()) == longest || !is_within(&self.course, find));
         let finish = |Find { strategy, .. }| {
             let find = measure(&self.course, &strategy, REPORT_SEEDS, false)?;
-            if is_within(&self.course, &find) { Ok(find) } else { simplify(&self.course, find) }
+            if is_within(&self.course, &find) {
+                Ok(find)
+            } else {
+                simplify(&self.course, find, deadline)
+            }
         };
         let mut finds = best.into_par_iter().map(finish).collect::<Result<Vec<_>, _>>()?;
         finds.sort_by_key(|find| std::cmp::Reverse(find.mean()));
@@ -257,9 +266,11 @@ impl Arena {
 }
 
 /// Takes from a find, one by one, the parts without which it does as much harm.
-fn simplify(course: &Course, mut find: Find) -> Result<Find, Error> {
+fn simplify(course: &Course, mut find: Find, deadline: Instant) -> Result<Find, Error> {
     let (needed, mut next) = (find.mean().mul_f64(KEPT_WHEN_SIMPLER), 0);
-    while let Some(strategy) = find.strategy.simpler().get(next) {
+    while let Some(strategy) =
+        find.strategy.simpler().get(next).filter(|_| Instant::now() < deadline)
+    {
         match measure(course, strategy, REPORT_SEEDS, false)? {
             simpler if simpler.mean() >= needed => find = simpler,
             _ => next += 1,
@@ -275,20 +286,16 @@ fn measure(
     seeds: Range<u64>,
     tracing: bool,
 ) -> Result<Find, Error> {
-    let mut find = Find { strategy: strategy.clone(), times: Vec::new() };
-    seeds.into_iter().try_for_each(|seed| run(course, &mut find, seed, tracing))?;
-    Ok(find)
+    let times = seeds.into_par_iter().map(|seed| run(course, strategy, seed, tracing));
+    Ok(Find { strategy: strategy.clone(), times: times.collect::<Result<_, _>>()? })
 }
 
-/// Adds one run to a find.
-fn run(course: &Course, find: &mut Find, seed: u64, tracing: bool) -> Result<(), Error> {
-    let time = || course.time(Some(&find.strategy), seed, tracing).map_err(|why| why.to_string());
+fn run(course: &Course, strategy: &Strategy, seed: u64, tracing: bool) -> Result<Duration, Error> {
+    let time = || course.time(Some(strategy), seed, tracing).map_err(|why| why.to_string());
     let outcome = catch_unwind(AssertUnwindSafe(time)).unwrap_or(Err("it panicked".into()));
     let broken =
-        |why| Error::Broken { course: course.name(), seed, why, strategy: find.strategy.clone() };
-    let time = outcome.map_err(broken)?;
-    find.times.push(time);
-    Ok(())
+        |why| Error::Broken { course: course.name(), seed, why, strategy: strategy.clone() };
+    outcome.map_err(broken)
 }
 
 /// Whether even the worst of a find's runs is within the allowance.
