@@ -21,7 +21,7 @@ use crate::lies::{Act, Asked, Replica};
 pub use strategy::Strategy;
 use strategy::{Answer, Between, Cue, Kind, Mark, Rule, When};
 pub(crate) use work::{budget, first_item};
-use work::{resized, same_work};
+use work::{resized, same_work, start};
 
 /// How many requests are remembered, to notice work that is asked for again. It is a few for each
 /// of a node's 50 peers.
@@ -303,6 +303,8 @@ impl Gang {
             self.holds(&rule.when, member, now)
                 && rule.kinds.as_ref().is_none_or(|kinds| kinds.contains(&kind))
                 && Between::admits(rule.items, items)
+                && (rule.keys.is_none()
+                    || start(request).is_some_and(|at| Between::admits(rule.keys, at)))
                 && rule.chance.is_none_or(|chance| roll < chance)
                 && (rule.repeats.is_none() || Between::admits(rule.repeats, self.repeats(request)))
                 && (rule.holding.is_none() || Between::admits(rule.holding, holding()))

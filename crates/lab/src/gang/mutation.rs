@@ -138,7 +138,7 @@ impl Entry for Rule {
     }
 
     fn mutate(&mut self, dice: &mut Dice) {
-        match dice.random_range(0..16) {
+        match dice.random_range(0..17) {
             0..3 => self.when.mutate(dice),
             3 | 4 => vary(&mut self.kinds, dice, kinds),
             5 => vary(&mut self.items, dice, |old, dice| counts(old, 1_000, dice)),
@@ -148,6 +148,7 @@ impl Entry for Rule {
             10..13 => self.wait_ms = number(Some(self.wait_ms), WAITS_MS, dice),
             13 => vary(&mut self.rate, dice, |old, dice| number(old, RATES, dice)),
             14 => vary(&mut self.holding, dice, |old, dice| counts(old, 8, dice)),
+            15 => vary(&mut self.keys, dice, percentages),
             _ => vary(&mut self.until, dice, cue),
         }
     }
@@ -158,6 +159,7 @@ impl Entry for Rule {
             Self { items: None, ..self.clone() },
             Self { repeats: None, ..self.clone() },
             Self { holding: None, ..self.clone() },
+            Self { keys: None, ..self.clone() },
             Self { chance: None, ..self.clone() },
             Self { answer: Answer::Whole, ..self.clone() },
             Self { wait_ms: 0, ..self.clone() },

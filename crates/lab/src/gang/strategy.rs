@@ -74,6 +74,8 @@ pub(crate) struct Rule {
     pub(crate) kinds: Option<Vec<Kind>>,
     /// How many storage trees, codes, nodes or blocks it names. A range of accounts counts as one.
     pub(crate) items: Option<Between>,
+    /// Where among the accounts it starts, from 0 to 99. Only ranges match.
+    pub(crate) keys: Option<Between>,
     /// How many recent requests have asked for the same work.
     pub(crate) repeats: Option<Between>,
     /// How many requests of its kind and root, but for other work, the gang is keeping waiting.

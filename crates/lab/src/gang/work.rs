@@ -25,6 +25,16 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
     }
 }
 
+/// Where among the accounts a request for a range starts, from 0 to 99.
+pub(super) fn start(request: &Request) -> Option<u32> {
+    let account = match request {
+        Request::GetAccountRange { span, .. } => &span.first,
+        Request::GetStorageRanges { accounts, .. } => accounts.first()?,
+        _ => return None,
+    };
+    Some(u32::from(account[0]) * 100 / 256)
+}
+
 /// A request that is short, and still asks for the [`same_work`].
 pub(crate) fn first_item(request: &Request) -> Request {
     let mut short = request.clone();
