@@ -6,6 +6,8 @@
 
 mod mutation;
 pub(crate) mod strategy;
+#[cfg(test)]
+mod tests;
 mod work;
 
 use std::collections::VecDeque;

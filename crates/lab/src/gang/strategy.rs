@@ -136,7 +136,7 @@ pub(crate) enum Cue {
 impl Strategy {
     /// What the lab's gangs do unless a scenario says otherwise.
     pub(crate) fn of_the_lab() -> Self {
-        include_str!("strategies/lab.toml").parse().expect("a test reads it")
+        include_str!("../../strategies/lab.toml").parse().expect("a test reads it")
     }
 
     /// Keeps the gang honest for as long as its victim is joining.

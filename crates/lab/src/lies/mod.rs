@@ -12,7 +12,7 @@ mod garbage;
 mod leech;
 mod replica;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -12,7 +12,7 @@ use crate::simulator::setup::Setup;
 const FAR_FROM_DONE: Victim = Victim { nearly_done: false, patience: Duration::from_secs(20) };
 
 /// A chain of five blocks, with a store for a forger.
-fn chain() -> Chain {
+pub(crate) fn chain() -> Chain {
     let mut setup = Setup::draw(0);
     (setup.shape.accounts, setup.shape.contracts, setup.shape.changes) = (200, 0.5, 30);
     (setup.shape.giants, setup.shape.giant_slots) = (1, 500);
@@ -24,7 +24,7 @@ fn chain() -> Chain {
 }
 
 /// A request of every kind at the newest root, in both encodings.
-fn questions(chain: &Chain) -> Vec<Asked> {
+pub(crate) fn questions(chain: &Chain) -> Vec<Asked> {
     let (root, state, bytes) = (chain.head().root, &chain.states[5].0, 3000);
     let contracts = state.iter().filter(|(_, holder)| !holder.slots.is_empty());
     let codes = state.values().filter(|holder| !holder.code.is_empty());
