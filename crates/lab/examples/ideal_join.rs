@@ -94,8 +94,12 @@ fn main() -> Result<()> {
     let validators = Validators::new(scenario.seed, &scenario.chain);
     let options = Options { retained_roots: scenario.chain.retained_roots, ..Options::default() };
     let Settings { plain_snap, roll_forward, .. } = args.settings;
-    let config =
-        Config { packed: !plain_snap, roll_forward, ..Config::new(validators.network().clone()) };
+    let config = Config {
+        packed: !plain_snap,
+        roll_forward,
+        seed: scenario.seed,
+        ..Config::new(validators.network().clone())
+    };
     let replica = Replica::new(Store::open(served, options.clone())?, options.retained_roots);
     let mut world = World::new(
         &scenario,
@@ -307,7 +311,10 @@ impl World {
                 self.index_of(id).into_iter().for_each(|index| self.hang_up(index));
                 return Ok(());
             }
-            Action::ReportPeer(..) | Action::NeedPeers(_) | Action::Ready(_) => return Ok(()),
+            Action::ReportPeer(..)
+            | Action::Blame(..)
+            | Action::NeedPeers(_)
+            | Action::Ready(_) => return Ok(()),
         };
         self.later(STEP, None, Due::Event(done));
         Ok(())

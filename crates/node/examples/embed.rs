@@ -45,7 +45,7 @@ fn main() -> Result<()> {
                     ready = Some(permission);
                     continue;
                 }
-                Action::ReportPeer(..) | Action::NeedPeers(_) => continue,
+                Action::ReportPeer(..) | Action::Blame(..) | Action::NeedPeers(_) => continue,
             });
         }
     }

@@ -58,6 +58,8 @@ pub struct Status {
     pub peers: Vec<Peer>,
     /// The latest nodes to be caught lying, connected or not.
     pub liars: Vec<Liar>,
+    /// The peers that have held up work in the last minute, the worst first.
+    pub held_up_by: Vec<Staller>,
 }
 
 impl Status {
@@ -103,4 +105,17 @@ pub struct Liar {
     pub addr: SocketAddr,
     /// How often it was caught.
     pub lies: u64,
+}
+
+/// A peer that kept requests, without answering them, while other peers were idle.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Staller {
+    /// Its node id.
+    pub id: B256,
+    /// Where it was then.
+    pub addr: SocketAddr,
+    /// How many of its requests had to be asked of others.
+    pub requests: u64,
+    /// How long it had kept them, in all.
+    pub seconds: f64,
 }

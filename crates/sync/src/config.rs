@@ -27,10 +27,12 @@ pub struct Config {
     pub packed: bool,
     /// When blocks are applied to a download that is not complete yet.
     pub roll_forward: RollForward,
+    /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
+    pub seed: u64,
 }
 
 impl Config {
-    /// The default settings.
+    /// The default settings, with a random seed.
     pub fn new(network: Network) -> Self {
         Self {
             network: Arc::new(network),
@@ -40,6 +42,7 @@ impl Config {
             max_request_bytes: usize::MAX,
             packed: true,
             roll_forward: RollForward::default(),
+            seed: rand::random(),
         }
     }
 

@@ -9,7 +9,7 @@ use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 use crate::chain::{Announcer, Blocks, Chain};
 use crate::clock::{Clock, Now};
 use crate::config::Config;
-use crate::event::{Action, Event, Job};
+use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Checkpoint, Verdict, Verified};
 use crate::peers::{Connection, Peers};
 use crate::phase::{Surroundings, Syncer};
@@ -119,8 +119,8 @@ impl Engine {
 
     /// Writes that were meant for this opening go with it: the next has lost those before them.
     fn on_closed(&mut self) {
-        if let Some(mut syncer) = self.syncer.take() {
-            self.requests.abandon_all(&mut self.peers, &mut syncer, self.clock.now());
+        if let Some(syncer) = self.syncer.take() {
+            self.requests.on_closed(&mut self.peers, self.clock.now());
             self.recorder.on_closed(syncer.snap());
         }
     }
@@ -134,9 +134,7 @@ impl Engine {
     }
 
     fn on_disconnected(&mut self, peer: PeerId) {
-        if let Some(syncer) = &mut self.syncer {
-            self.requests.on_disconnected(peer, &mut self.peers, syncer, self.clock.now());
-        }
+        self.requests.on_disconnected(peer);
         self.peers.remove(peer);
         self.announcer.remove_peer(peer);
         self.on_offers_changed();
@@ -146,8 +144,7 @@ impl Engine {
         let now = self.clock.now();
         match (raw.class(), self.peers.get_mut(from)) {
             (Ok(Class::Response { id }), Some(peer)) => {
-                let tasks = self.syncer.as_mut();
-                if let Err(lie) = self.requests.on_reply((from, peer), id, raw, tasks, now) {
+                if let Err(lie) = self.requests.on_reply((from, peer), id, raw, now) {
                     self.on_lie(from, &lie);
                 }
             }
@@ -202,9 +199,6 @@ impl Engine {
             self.recorder.on_served(now);
         }
         self.accept(&reply, verdict);
-        if let Some(syncer) = &mut self.syncer {
-            self.requests.finish(reply, syncer);
-        }
     }
 
     /// Passes on what a reply has proven.
@@ -236,10 +230,10 @@ impl Engine {
     }
 
     fn on_lie(&mut self, liar: PeerId, lie: &dyn Display) {
-        tracing::debug!(peer = liar, %lie, "a peer lied");
         self.recorder.on_lie();
         if let Some(peer) = self.peers.get_mut(liar) {
-            peer.lied(self.clock.now());
+            peer.on_lie(self.clock.now());
+            self.actions.push(Action::Blame(liar, Offence::Lie(lie.to_string())));
             self.actions.push(Action::ReportPeer(liar, Reputation::Liar));
         }
     }
@@ -247,12 +241,12 @@ impl Engine {
     /// Takes the store as far as it can go without another reply.
     fn advance_store(&mut self) {
         let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
-        self.requests.expire(&mut self.peers, syncer, now);
+        self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
-        syncer.advance(Surroundings { chain, peers, requests, now });
+        let unix_ms = self.clock.unix_ms();
+        syncer.advance(Surroundings { chain, peers, requests, now, unix_ms });
         self.actions.extend(syncer.take_writes().into_iter().map(Job::Write).map(Action::Run));
-        self.actions
-            .extend(syncer.update_readiness(chain, self.clock.unix_ms()).map(Action::Ready));
+        self.actions.extend(syncer.update_readiness(chain, unix_ms).map(Action::Ready));
     }
 
     fn announce(&mut self) {
@@ -270,13 +264,15 @@ impl Engine {
         while let Some(verify) = self.requests.next_to_verify(backlog) {
             self.actions.push(Action::Run(Job::Verify(verify)));
         }
-        let no_room = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
-        let requests = self.requests.take_messages();
-        self.actions.extend(requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
+        let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
+        self.actions
+            .extend(dispatched.requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
+        let stalls = dispatched.stalls.into_iter();
+        self.actions.extend(stalls.map(|(peer, held)| Action::Blame(peer, Offence::Stall(held))));
 
         let replies_wait = self.requests.replies_wait();
         let behind = backlog.plus(self.requests.verifying_bytes()).is_behind();
-        self.recorder.set_held_back(replies_wait || (no_room && behind));
+        self.recorder.set_held_back(replies_wait || (dispatched.out_of_room && behind));
         if syncer.begin_checkpoint(now, replies_wait) {
             self.actions.push(Action::Run(Job::Checkpoint(Checkpoint(()))));
         }

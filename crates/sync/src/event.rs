@@ -1,5 +1,7 @@
 //! What the engine is told, and what it asks for.
 
+use std::time::Duration;
+
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Result, Store};
@@ -45,11 +47,23 @@ pub enum Action {
     Run(Job),
     /// Our opinion of a peer has changed. A liar should be disconnected.
     ReportPeer(PeerId, Reputation),
+    /// A peer has done harm that an operator would want to know of.
+    Blame(PeerId, Offence),
     /// Whether more and better peers should be looked for.
     NeedPeers(bool),
     /// From now until the store is closed, answer peers' requests from it, and answer reads while
     /// [`Ready::synced`] gives a root. Until now, refuse both.
     Ready(Ready),
+}
+
+/// The harm that a peer has done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Offence {
+    /// It sent something false or malformed, as described.
+    Lie(String),
+    /// It kept a task for this long without advancing it, while other peers were idle. The task has
+    /// been given to them. An honest peer that is slow or behind does this too.
+    Stall(Duration),
 }
 
 /// Work for the processor or the disk. If a job fails, the store must be closed and opened again.

@@ -43,7 +43,7 @@ pub use chain::Blocks;
 pub use clock::{Now, TICK};
 pub use config::{Config, RollForward};
 pub use engine::Engine;
-pub use event::{Action, Event, Job};
+pub use event::{Action, Event, Job, Offence};
 pub use jobs::{Checkpoint, Verified, Verify, Write, Written};
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;

@@ -7,6 +7,11 @@ use larkspur_chain::TrustedHeader;
 use larkspur_trie::{NodeRef, Path, Span, Tree};
 use larkspur_wire::Request;
 
+/// A reply may be at most this many times as large as expected, beyond a size that always passes.
+/// Deadlines and the cost of copies rest on the expected size, and a batch may hide a giant tree.
+const MAX_SURPRISE: usize = 4;
+const MIN_BUDGET_BYTES: usize = 64 << 10;
+
 /// A trusted root that state is asked for at.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Pivot {
@@ -65,6 +70,17 @@ impl Capacity {
     pub(crate) fn holds(&self, pivot: Pivot) -> bool {
         self.roots.as_ref().is_some_and(|roots| roots.contains(&pivot.number))
     }
+
+    /// Whether it says that it has what `task` needs, if that is asked for at `pivot`.
+    pub(crate) fn can_serve(&self, task: &Task, pivot: Option<Pivot>) -> bool {
+        match task {
+            Task::Blocks(numbers) => {
+                self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
+            }
+            Task::ByteCodes(_) => self.roots.is_some() && self.serves_code,
+            _ => pivot.is_some_and(|pivot| self.holds(pivot)),
+        }
+    }
 }
 
 /// Where the scheduler gets its work. A source knows nothing of who is asked.
@@ -78,6 +94,9 @@ pub(crate) trait TaskSource {
 
     /// Frees whatever is still open of `task`.
     fn release(&mut self, task: &Task);
+
+    /// The pivot at which state is now asked for.
+    fn pivot(&self) -> Option<Pivot>;
 
     /// About how many bytes have yet to be asked for, if that is known.
     fn free_bytes(&self) -> Option<f64>;
@@ -100,7 +119,7 @@ impl Assignment {
     /// An assignment for a peer that should be asked for about `size` bytes at a time.
     pub(crate) fn new(task: Task, pivot: Pivot, expected_bytes: usize, size: usize) -> Self {
         // With room to spare most answers are complete, and leave no crumbs to ask for.
-        let budget_bytes = size * 3 / 2;
+        let budget_bytes = (size * 3 / 2).min(expected_bytes * MAX_SURPRISE + MIN_BUDGET_BYTES);
         Self { task, pivot, expected_bytes: expected_bytes.min(budget_bytes), budget_bytes }
     }
 

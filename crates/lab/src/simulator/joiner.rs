@@ -74,6 +74,7 @@ impl Joiner {
             max_request_bytes: setup.max_request_bytes,
             packed: setup.packed,
             roll_forward: setup.roll_forward(),
+            seed: setup.seed,
             ..Config::new(network)
         };
         self.process = Some(Process {

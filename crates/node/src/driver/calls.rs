@@ -22,7 +22,7 @@ impl Backend for Node {
     fn status(&self) -> Status {
         let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
         let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
-        let liars = self.shared.liars.lock().to_vec();
+        let liars = self.shared.offenders.lock().liars();
         let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
             let seen = report.peers.iter().find(|peer| peer.id == id)?;
             Some(Peer {
@@ -58,6 +58,7 @@ impl Backend for Node {
             reachable: self.net.is_reachable(),
             peers: peers.collect(),
             liars,
+            held_up_by: self.shared.offenders.lock().stallers(Instant::now()),
             undurable_bytes: report.undurable_bytes,
             checkpoints: report.checkpoints,
             disk_wait_seconds: report.held_back.as_secs_f64(),

@@ -15,7 +15,7 @@ mod folder;
 mod inbox;
 mod keeper;
 mod known_peers;
-mod liars;
+mod offenders;
 mod pump;
 mod root_source;
 mod server;

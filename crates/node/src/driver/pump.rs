@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use larkspur_net::{Network, PeerId};
-use larkspur_sync::{Action, Engine, Event, Job, Now, Reputation, TICK, Verify};
+use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK, Verify};
 
 use super::inbox::{Input, Lines};
 use super::shared::Shared;
@@ -68,8 +68,9 @@ impl Pump<'_> {
         match (action, &self.lines) {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
             (Action::Run(Job::Verify(verify)), _) => spawn_verify(verify, self.shared.clone()),
-            (Action::NeedPeers(hungry), _) => self.net.set_needs_peers(hungry),
-            (Action::ReportPeer(peer, reputation), _) => self.judge(peer, reputation),
+            (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
+            (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),
+            (Action::Blame(peer, offence), _) => self.blame(peer, offence),
             (Action::Run(Job::Write(write)), Some(lines)) => {
                 lines.writes.send(write).ok();
             }
@@ -85,13 +86,10 @@ impl Pump<'_> {
         }
     }
 
-    fn judge(&self, peer: PeerId, reputation: Reputation) {
-        if reputation == Reputation::Liar
-            && let Some((_, info)) = self.net.peers().iter().find(|(id, _)| *id == peer)
-        {
-            self.shared.liars.lock().caught(info);
+    fn blame(&self, peer: PeerId, offence: Offence) {
+        if let Some((_, info)) = self.net.peers().iter().find(|(id, _)| *id == peer) {
+            self.shared.offenders.lock().record(info, offence, Instant::now());
         }
-        self.net.report_peer(peer, reputation);
     }
 }
 

@@ -10,7 +10,7 @@ use larkspur_sync::{Event, Freshness, Now, Ready, Report};
 use parking_lot::{Mutex, RwLock};
 
 use super::inbox::{Inbox, Input};
-use super::liars::Liars;
+use super::offenders::Offenders;
 
 pub(super) struct Shared {
     pub inbox: Inbox,
@@ -21,7 +21,7 @@ pub(super) struct Shared {
     pub report: Mutex<Report>,
     /// Whether new headers have been seen to keep coming.
     pub chain_moves: AtomicBool,
-    pub liars: Mutex<Liars>,
+    pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
     stopping: AtomicBool,
@@ -68,7 +68,7 @@ impl Shared {
             disk: RwLock::default(),
             report: Mutex::default(),
             chain_moves: AtomicBool::new(false),
-            liars: Mutex::default(),
+            offenders: Mutex::default(),
             source_trouble: Mutex::default(),
             stopping: AtomicBool::new(false),
         }

@@ -10,7 +10,7 @@ use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, Result};
-use larkspur_trie::{Forgery, Proven, ProvenNode, verify_accounts, verify_storage};
+use larkspur_trie::{Forgery, Proven, ProvenNode, Span, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Request, Response};
 
 use super::diff::{self, NodeDiff};
@@ -95,6 +95,7 @@ impl Verify {
                 let inline: Vec<_> =
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
                 let proven = verify_accounts(root, span, &accounts, &inline, slots, &proof)?;
+                refuse_overrun(&proven, span)?;
                 Ok(Verdict::Proven { proven, changed: None })
             }
             (
@@ -103,6 +104,7 @@ impl Verify {
                 Response::StorageRanges { slots, counts, proof },
             ) => {
                 let (proven, failed) = verify_storage(trees, span, slots, &counts, &proof)?;
+                refuse_overrun(&proven, span)?;
                 if *sure && !failed.is_empty() {
                     return Err(Forgery::Mismatch);
                 }
@@ -116,6 +118,16 @@ impl Verify {
             _ => Err(Forgery::Surplus),
         }
     }
+}
+
+/// A range must end with its first leaf at or past the end of `span`. Further leaves would be true,
+/// but another peer is sending them too, so they could be used to fill our link.
+fn refuse_overrun(proven: &Proven, span: Span) -> Result<(), Forgery> {
+    let overruns = proven.ranges().first().is_some_and(|range| {
+        let keys = &proven.leaves(range.tree).keys()[range.at.clone()];
+        keys.iter().nth_back(1).is_some_and(|key| *key > span.last)
+    });
+    if overruns { Err(Forgery::Surplus) } else { Ok(()) }
 }
 
 fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {

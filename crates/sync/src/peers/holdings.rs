@@ -20,12 +20,11 @@ impl Holdings {
         self.blocks.clone()
     }
 
-    pub(crate) fn is_sliding(&self) -> bool {
-        self.sliding
-    }
-
-    pub(crate) fn has_root(&self, number: u64) -> bool {
-        self.roots.as_ref().is_some_and(|roots| roots.contains(&number))
+    /// Its roots, less the `margin` oldest if its window is sliding and they will soon be gone.
+    pub(crate) fn lasting_roots(&self, margin: u64) -> Option<RangeInclusive<u64>> {
+        let (oldest, newest) = self.roots()?.into_inner();
+        let margin = if self.sliding { margin.min(newest.saturating_sub(oldest) / 2) } else { 0 };
+        Some(oldest + margin..=newest)
     }
 
     pub(crate) fn has_block(&self, number: u64) -> bool {

@@ -1,14 +1,17 @@
 //! The connected peers: what each holds, how fast it is, and how it has behaved.
 
+mod conduct;
 mod holdings;
+mod pace;
 mod peer;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Index, IndexMut, RangeInclusive};
 use std::time::Duration;
 
-use larkspur_wire::PeerId;
+use larkspur_wire::{PeerId, Subnet};
 
+pub(crate) use self::pace::Timing;
 pub use self::peer::Connection;
 pub(crate) use self::peer::Peer;
 
@@ -16,25 +19,28 @@ pub(crate) use self::peer::Peer;
 #[derive(Debug)]
 pub(crate) struct Peers {
     by_id: BTreeMap<PeerId, Peer>,
+    /// How many of them are in each subnet.
+    subnets: BTreeMap<Subnet, u32>,
     /// The cap that the settings put on a request.
     request_limit_bytes: usize,
 }
 
 impl Peers {
     pub(crate) fn new(request_limit_bytes: usize) -> Self {
-        Self { by_id: BTreeMap::new(), request_limit_bytes }
+        Self { by_id: BTreeMap::new(), subnets: BTreeMap::new(), request_limit_bytes }
     }
 
     pub(crate) fn add(&mut self, id: PeerId, connection: Connection, now: Duration) {
+        self.remove(id);
         self.by_id.insert(id, Peer::new(connection, self.request_limit_bytes, now));
+        *self.subnets.entry(connection.subnet).or_default() += 1;
     }
 
     pub(crate) fn remove(&mut self, id: PeerId) {
-        self.by_id.remove(&id);
-    }
-
-    pub(crate) fn get(&self, id: PeerId) -> Option<&Peer> {
-        self.by_id.get(&id)
+        if let Some(peer) = self.by_id.remove(&id) {
+            self.subnets.entry(peer.connection().subnet).and_modify(|count| *count -= 1);
+            self.subnets.retain(|_, count| *count > 0);
+        }
     }
 
     pub(crate) fn get_mut(&mut self, id: PeerId) -> Option<&mut Peer> {
@@ -53,13 +59,36 @@ impl Peers {
         self.by_id.values()
     }
 
+    /// What `peer` counts for in a vote or a draw. Each subnet counts for one, however many
+    /// identities it has.
+    pub(crate) fn weight(&self, peer: &Peer) -> f64 {
+        1.0 / f64::from(self.subnets[&peer.connection().subnet])
+    }
+
     /// The combined rate of the peers that are delivering, in bytes a second.
     pub(crate) fn total_rate(&self) -> f64 {
-        self.all().filter(|peer| peer.is_delivering()).map(Peer::rate).sum()
+        let delivering =
+            self.all().filter(|peer| !peer.pace().is_idle() && peer.conduct().is_good());
+        delivering.map(|peer| peer.pace().rate()).sum()
     }
 
     /// Takes every peer that cannot announce its roots to hold this `window`.
     pub(crate) fn assume_window(&mut self, window: &RangeInclusive<u64>) {
         self.by_id.values_mut().for_each(|peer| peer.assume_window(window.clone()));
+    }
+}
+
+/// For a peer that is known to be connected.
+impl Index<PeerId> for Peers {
+    type Output = Peer;
+
+    fn index(&self, id: PeerId) -> &Peer {
+        &self.by_id[&id]
+    }
+}
+
+impl IndexMut<PeerId> for Peers {
+    fn index_mut(&mut self, id: PeerId) -> &mut Peer {
+        self.get_mut(id).expect("the peer is connected")
     }
 }

@@ -1,166 +1,204 @@
 //! Choosing the root that new requests name.
 //!
-//! Every move of the pivot leaves something to heal, so it stays for as long as most of the
-//! capacity that could serve us still holds it, and then jumps as far ahead as it can. A download
-//! that fits in the window needs no healing at all.
+//! Every move of the pivot leaves something to heal. So it stays for as long as half of the peers
+//! hold it, and then jumps to the newest root that most of them hold. A download that fits in the
+//! window needs no healing at all.
+//!
+//! Peers vote by what they announce, with one vote for each subnet whatever its speed. A third of
+//! them can neither move the pivot nor keep it. Even a majority cannot choose a root that is about
+//! to expire, while anyone offers a young one.
 
 use std::time::Duration;
 
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{Network, TrustedHeader};
 
 use crate::chain::Headers;
 use crate::peers::{Peer, Peers};
-use crate::snap::SnapSync;
 use crate::task::Pivot;
 
-/// The pivot stays while it has this share of the capacity that the best root has.
-const ENOUGH: f64 = 0.85;
+/// A new pivot needs this share of the votes that the best-held root has. Two thirds of the peers
+/// can give it alone, with a few of them lagging.
+const QUORUM_TO_MOVE: f64 = 0.6;
 
-/// A root this near the old end of a window may be gone before a request arrives.
+/// The pivot stays while it has this share of the votes that any later root has.
+const QUORUM_TO_STAY: f64 = 0.5;
+
+/// A root is young for the first of this many equal parts of the window.
+const YOUNG_PARTS: u32 = 4;
+
+/// A root this near the old end of a peer's window may be gone before a request arrives.
 const MARGIN_ROOTS: u64 = 2;
 
-/// Each heal pass that a move has cut short makes the pivot stay on this share of the capacity
-/// that it needed before. So fast peers that keep few roots cannot restart healing for ever.
-const PERSISTENCE: f64 = 0.25;
-
-/// After this many lost passes any support at all is enough.
-const MAX_PASSES_COUNTED: u32 = 8;
-
-/// Peers that have yet to reach the pivot are mostly just a moment behind, so an older root's
-/// support counts only this much against it.
-const BACKWARD: f64 = 0.5;
-
-/// The first move costs a heal, and gains only on what is left. So until then the pivot stays on
-/// less support the further the download is, down to this share of [`ENOUGH`].
-const MIN_UNMIXED: f64 = 0.3;
-
-/// Decides when the pivot is reconsidered.
+/// The choice of the pivot.
 #[derive(Debug)]
 pub(super) struct PivotSelector {
-    root_interval: Duration,
+    /// The greatest age of a young root.
+    youth: Duration,
     /// Whether anything that the choice rests on has changed.
     in_doubt: bool,
-    /// Until when peers that have yet to reach the pivot are waited for.
-    new_until: Option<Duration>,
+    /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
+    provisional: bool,
+}
+
+/// All that a choice of the pivot depends on.
+#[derive(Clone, Copy)]
+pub(super) struct Situation<'a> {
+    pub pivot: Option<Pivot>,
+    /// The header that the store is complete at, which the pivot must be past.
+    pub head: Option<&'a TrustedHeader>,
+    /// How many heal passes have been cut short by a move.
+    pub passes_lost: u32,
+    pub headers: &'a Headers,
+    pub peers: &'a Peers,
+    pub now: Duration,
+    pub unix_ms: u64,
+}
+
+/// A root that could be the pivot.
+#[derive(Clone, Copy, Debug)]
+struct Candidate {
+    pivot: Pivot,
+    is_young: bool,
+    votes: f64,
 }
 
 impl PivotSelector {
-    pub(super) fn new(root_interval: Duration) -> Self {
-        Self { root_interval, in_doubt: true, new_until: None }
+    pub(super) fn new(network: &Network) -> Self {
+        let youth = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
+        Self { youth, in_doubt: true, provisional: false }
     }
 
-    /// Notes that the headers or the peers' holdings have changed.
+    /// Notes that the headers, the peers' holdings or their credibility have changed.
     pub(super) fn reconsider(&mut self) {
         self.in_doubt = true;
     }
 
-    /// The pivot for `snap` to use from now on. It is past `head`, if the store is complete at one.
-    pub(super) fn select(
-        &mut self,
-        snap: &SnapSync,
-        head: Option<&TrustedHeader>,
-        headers: &Headers,
-        peers: &Peers,
-        now: Duration,
-    ) -> Option<Pivot> {
-        let grew_old = self.new_until.take_if(|end| now >= *end).is_some();
-        if !(std::mem::take(&mut self.in_doubt) || grew_old || snap.pivot().is_none()) {
-            return snap.pivot();
+    /// The pivot to use from now on.
+    pub(super) fn select(&mut self, situation: Situation<'_>) -> Option<Pivot> {
+        if !std::mem::take(&mut self.in_doubt) && situation.pivot.is_some() {
+            return situation.pivot;
         }
-        let wanted = |header: &TrustedHeader| {
+        // What others merely say is heard only when no credible peer offers anything.
+        let mut candidates = self.count_votes(situation, |peer| peer.is_credible(situation.now));
+        if candidates.is_empty() {
+            candidates = self.count_votes(situation, |_| true);
+        }
+        self.choose(situation.pivot, situation.passes_lost, &candidates)
+    }
+
+    /// The roots that would be progress and that any of the `voters` holds, oldest first.
+    fn count_votes(
+        &self,
+        situation: Situation<'_>,
+        voters: impl Fn(&Peer) -> bool,
+    ) -> Vec<Candidate> {
+        let Situation { head, headers, peers, unix_ms, .. } = situation;
+        let is_progress = |header: &&TrustedHeader| {
             let is_source_head = !header.is_signed() && headers.newest() == Some(header);
             is_source_head || head.is_none_or(|head| header.number > head.number)
         };
-        let current = Current {
-            pivot: snap.pivot(),
-            is_new: self.new_until.is_some(),
-            passes_lost: snap.passes_lost(),
-            unmixed_left: snap.unmixed_left(),
-        };
-        let pivot = choose(current, headers, wanted, peers.all());
-        if pivot != snap.pivot() {
-            self.new_until = Some(now + self.root_interval);
-        }
-        pivot
-    }
-}
-
-/// The pivot that we have, and what speaks for keeping it.
-#[derive(Clone, Copy, Debug)]
-struct Current {
-    pivot: Option<Pivot>,
-    /// While it is new, peers that are one root short of it count as about to have it.
-    is_new: bool,
-    /// How many heal passes have been cut short by a move.
-    passes_lost: u32,
-    /// The share of the download that is left, if all so far is of this one pivot.
-    unmixed_left: Option<f64>,
-}
-
-/// A root that could be the pivot, and the capacity of the peers that would serve it.
-struct Candidate {
-    pivot: Pivot,
-    support: f64,
-}
-
-/// The pivot to use next. `wanted` says which headers would be progress.
-fn choose<'a>(
-    current: Current,
-    headers: &Headers,
-    wanted: impl Fn(&TrustedHeader) -> bool,
-    peers: impl Iterator<Item = &'a Peer> + Clone,
-) -> Option<Pivot> {
-    let candidates: Vec<_> = headers
-        .window()
-        .filter(|header| wanted(header))
-        .map(|header| Candidate {
-            pivot: Pivot::of(header),
-            support: support(peers.clone(), header.number, MARGIN_ROOTS, 0),
-        })
-        .collect();
-
-    if let Some(pivot) = current.pivot
-        && candidates.iter().any(|candidate| candidate.pivot == pivot)
-    {
-        let margin = if current.passes_lost == 0 { MARGIN_ROOTS } else { 0 };
-        let grace = u64::from(current.is_new);
-        if support(peers, pivot.number, margin, grace) >= current.needs(pivot, &candidates) {
-            return Some(pivot);
-        }
-    }
-    let best = candidates.iter().map(|candidate| candidate.support).fold(0.0, f64::max);
-    let newest_good =
-        candidates.iter().rfind(|candidate| best > 0.0 && candidate.support >= best * ENOUGH);
-    newest_good.map(|candidate| candidate.pivot)
-}
-
-impl Current {
-    /// The support that `pivot` needs in order to stay.
-    fn needs(&self, pivot: Pivot, candidates: &[Candidate]) -> f64 {
-        let against = candidates.iter().map(|other| {
-            if other.pivot.number < pivot.number { other.support * BACKWARD } else { other.support }
+        // A heal that has been cut short needs every moment of its pivot's life.
+        let margin = if situation.passes_lost == 0 { MARGIN_ROOTS } else { 0 };
+        let ballots: Vec<_> = (peers.all().filter(|peer| voters(peer)))
+            .filter_map(|peer| Some((peer.holdings().lasting_roots(margin)?, peers.weight(peer))))
+            .collect();
+        let candidates = headers.window().filter(is_progress).map(|header| {
+            let holders = ballots.iter().filter(|(roots, _)| roots.contains(&header.number));
+            Candidate {
+                pivot: Pivot::of(header),
+                is_young: Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms))
+                    <= self.youth,
+                votes: holders.map(|(_, weight)| weight).sum(),
+            }
         });
-        let persistence = PERSISTENCE.powi(self.passes_lost.min(MAX_PASSES_COUNTED) as i32);
-        let unmixed = self.unmixed_left.map_or(1.0, |left| left.sqrt().max(MIN_UNMIXED));
-        against.fold(0.0, f64::max) * ENOUGH * persistence * unmixed
+        candidates.filter(|candidate| candidate.votes > 0.0).collect()
+    }
+
+    fn choose(
+        &mut self,
+        current: Option<Pivot>,
+        passes_lost: u32,
+        candidates: &[Candidate],
+    ) -> Option<Pivot> {
+        let any_young = candidates.iter().any(|candidate| candidate.is_young);
+        if let Some(at) = candidates.iter().position(|candidate| Some(candidate.pivot) == current) {
+            // Each lost pass halves the quorum, so a majority cannot restart healing for ever.
+            let quorum = QUORUM_TO_STAY * 0.5f64.powi(passes_lost.min(32) as i32);
+            let is_held = candidates[at].votes >= quorum * most_votes(candidates[at..].iter());
+            if is_held && !(self.provisional && any_young) {
+                return current;
+            }
+        }
+        self.provisional = !any_young;
+        let mut eligible = candidates.iter().filter(|candidate| candidate.is_young || !any_young);
+        let needed = QUORUM_TO_MOVE * most_votes(eligible.clone());
+        eligible.rfind(|candidate| candidate.votes >= needed).map(|candidate| candidate.pivot)
     }
 }
 
-/// The capacity of the peers that will serve root `number`.
-fn support<'a>(peers: impl Iterator<Item = &'a Peer>, number: u64, margin: u64, grace: u64) -> f64 {
-    peers.filter(|peer| will_serve(peer, number, margin, grace)).map(Peer::weight).sum()
+fn most_votes<'a>(candidates: impl Iterator<Item = &'a Candidate>) -> f64 {
+    candidates.map(|candidate| candidate.votes).fold(0.0, f64::max)
 }
 
-/// Whether `number` is in the peer's window, less `margin` roots at its old end and with `grace`
-/// more at its new end.
-fn will_serve(peer: &Peer, number: u64, margin: u64, grace: u64) -> bool {
-    let Some((oldest, newest)) = peer.holdings().roots().map(|roots| roots.into_inner()) else {
-        return false;
-    };
-    let margin = if peer.holdings().is_sliding() {
-        margin.min(newest.saturating_sub(oldest) / 2)
-    } else {
-        0
-    };
-    (oldest + margin..=newest.saturating_add(grace)).contains(&number)
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+
+    use super::*;
+
+    /// The next pivot's number, when groups of so many peers hold these roots of the 16 up to 115.
+    /// The last four are young.
+    fn choice(
+        selector: &mut PivotSelector,
+        current: Option<u64>,
+        passes_lost: u32,
+        groups: &[(u32, RangeInclusive<u64>)],
+    ) -> Option<u64> {
+        let pivot = |number| Pivot { number, ..Pivot::default() };
+        let candidates = (100..=115).map(|number| {
+            let holders = groups.iter().filter(|(_, roots)| roots.contains(&number));
+            let votes = holders.map(|(count, _)| f64::from(*count)).sum();
+            Candidate { pivot: pivot(number), is_young: number > 111, votes }
+        });
+        let candidates: Vec<_> = candidates.filter(|candidate| candidate.votes > 0.0).collect();
+        selector.choose(current.map(pivot), passes_lost, &candidates).map(|pivot| pivot.number)
+    }
+
+    fn selector() -> PivotSelector {
+        PivotSelector { youth: Duration::ZERO, in_doubt: true, provisional: false }
+    }
+
+    #[test]
+    fn a_third_of_the_peers_can_neither_choose_the_pivot_nor_move_it_nor_keep_it() {
+        for (first, last) in
+            (100..=115).flat_map(|first| (first..=115).map(move |last| (first, last)))
+        {
+            let groups = [(34, 102..=114), (17, first..=last)];
+            assert_eq!(choice(&mut selector(), None, 0, &groups), Some(114));
+            assert_eq!(choice(&mut selector(), Some(102), 0, &groups), Some(102));
+            assert_eq!(choice(&mut selector(), Some(101), 0, &groups), Some(114));
+        }
+    }
+
+    #[test]
+    fn a_majority_cannot_choose_an_old_root_while_one_peer_offers_a_young_one() {
+        assert_eq!(choice(&mut selector(), None, 0, &[(1, 100..=115), (49, 100..=102)]), Some(115));
+    }
+
+    #[test]
+    fn an_old_root_that_was_all_that_the_first_peers_offered_is_left_for_a_young_one() {
+        let mut selector = selector();
+        assert_eq!(choice(&mut selector, None, 0, &[(16, 100..=102)]), Some(102));
+        assert_eq!(
+            choice(&mut selector, Some(102), 0, &[(16, 100..=102), (1, 100..=115)]),
+            Some(115)
+        );
+    }
+
+    #[test]
+    fn a_majority_that_keeps_moving_the_pivot_loses_its_say() {
+        let groups = [(1, 100..=115), (49, 115..=115)];
+        assert_eq!(choice(&mut selector(), Some(114), 0, &groups), Some(115));
+        assert_eq!(choice(&mut selector(), Some(114), 5, &groups), Some(114));
+    }
 }

@@ -10,7 +10,7 @@ use larkspur_store::{Debt, Gaps, Store};
 use larkspur_trie::Proven;
 
 use super::follower::{Follower, is_ahead};
-use super::pivot::PivotSelector;
+use super::pivot::{PivotSelector, Situation};
 use super::readiness::{Freshness, Readiness, Ready};
 use crate::chain::{BlockFetcher, Chain};
 use crate::config::Config;
@@ -18,7 +18,7 @@ use crate::jobs::{Backlog, Change, Held, NodeDiff, Outcome, Usage, Write, Writte
 use crate::peers::Peers;
 use crate::requests::Scheduler;
 use crate::snap::{NewWrite, Roll, Roller, SnapSync};
-use crate::task::{Assignment, Capacity, Task, TaskSource};
+use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 
 /// Healing, and fetching the blocks after the pivot, start this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
@@ -76,6 +76,7 @@ pub(crate) struct Surroundings<'a> {
     pub peers: &'a Peers,
     pub requests: &'a Scheduler,
     pub now: Duration,
+    pub unix_ms: u64,
 }
 
 /// The engine's side of one opening of the store.
@@ -100,7 +101,7 @@ impl Syncer {
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
-            pivot: PivotSelector::new(config.network.root_interval),
+            pivot: PivotSelector::new(&config.network),
             roller: Roller::new(config.roll_forward),
             blocks: BlockFetcher::new(chain.blocks().clone()),
             follower: Follower::new(config.network.root_interval),
@@ -243,7 +244,15 @@ impl Syncer {
     fn sync(&mut self, head: Option<&TrustedHeader>, around: Surroundings<'_>) {
         let Surroundings { chain, peers, now, .. } = around;
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
-        let pivot = self.pivot.select(&self.snap, head, chain.headers(), peers, now);
+        let pivot = self.pivot.select(Situation {
+            pivot: self.snap.pivot(),
+            head,
+            passes_lost: self.snap.passes_lost(),
+            headers: chain.headers(),
+            peers,
+            now,
+            unix_ms: around.unix_ms,
+        });
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write);
         }
@@ -265,15 +274,10 @@ impl Syncer {
     }
 
     /// Rolls the store toward the pivot. Returns whether healing should wait for that.
-    fn roll_forward(
-        &mut self,
-        Surroundings { chain, peers, requests, now }: Surroundings<'_>,
-    ) -> bool {
+    fn roll_forward(&mut self, Surroundings { chain, requests, .. }: Surroundings<'_>) -> bool {
         let Some(pivot) = self.snap.pivot() else { return false };
         let passes_lost = self.snap.passes_lost();
-        match self
-            .roller
-            .advance(pivot, passes_lost, chain.blocks(), |kind| requests.expects(kind, peers, now))
+        match self.roller.advance(pivot, passes_lost, chain.blocks(), |kind| requests.expects(kind))
         {
             Roll::Done => return false,
             Roll::Wait => {}
@@ -312,6 +316,10 @@ impl TaskSource for Syncer {
             Task::Blocks(numbers) => self.blocks.release(numbers),
             task => self.snap.release(task),
         }
+    }
+
+    fn pivot(&self) -> Option<Pivot> {
+        self.snap.pivot()
     }
 
     fn free_bytes(&self) -> Option<f64> {

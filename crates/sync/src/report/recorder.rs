@@ -134,8 +134,8 @@ impl Recorder {
         let peers = peers.iter().map(|(id, peer)| PeerReport {
             id,
             reputation: peer.reputation(),
-            rate: peer.measured_rate(),
-            round_trip: peer.round_trip(),
+            rate: peer.pace().measured_rate(),
+            round_trip: peer.pace().round_trip(),
         });
         Report {
             progress: match store {

@@ -1,5 +1,12 @@
-//! The requests in flight, and the rules for who is asked, for how long, and what a reply earns.
+//! The requests in flight, and the rules for who is asked and for how long.
+//!
+//! `docs/bound.md` has the argument that these rules bound the harm that any gang of peers can do.
 
+mod attempts;
+mod budget;
+mod choice;
+mod dispatch;
+mod link;
 mod scheduler;
 mod table;
 

@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use larkspur_wire::{PeerId, Raw};
 
+use super::attempts::AttemptId;
+use crate::peers::Timing;
 use crate::task::Assignment;
 
 /// The number that a request and its reply carry on the wire. None is used twice.
@@ -16,11 +18,11 @@ pub(super) type RequestId = u64;
 #[derive(Debug)]
 pub(super) struct Request {
     pub peer: PeerId,
+    pub attempt: AttemptId,
     pub assignment: Arc<Assignment>,
     pub sent: Duration,
-    pub due: Duration,
-    /// Whether its task has been freed already, for another peer to take.
-    pub released: bool,
+    /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
+    pub late_at: Duration,
 }
 
 /// A reply whose request is known.
@@ -30,8 +32,7 @@ pub(crate) struct Reply {
     pub(super) request: Request,
     /// What it counts for in the backlog.
     pub(super) bytes: usize,
-    /// How long the peer worked on it.
-    pub(super) took: Duration,
+    pub(super) timing: Timing,
 }
 
 impl Reply {
@@ -69,16 +70,12 @@ impl Table {
         self.unanswered.values()
     }
 
-    pub(super) fn unanswered_ids(&self, which: impl Fn(&Request) -> bool) -> Vec<RequestId> {
-        self.unanswered.iter().filter(|(_, request)| which(request)).map(|(id, _)| *id).collect()
-    }
-
-    pub(super) fn get_mut(&mut self, id: RequestId) -> Option<&mut Request> {
-        self.unanswered.get_mut(&id)
-    }
-
-    pub(super) fn remove(&mut self, id: RequestId) -> Option<Request> {
-        self.unanswered.remove(&id)
+    /// Takes out the unanswered requests that `which` picks.
+    pub(super) fn remove_where(&mut self, which: impl Fn(&Request) -> bool) -> Vec<Request> {
+        self.unanswered
+            .extract_if(.., |_, request| which(request))
+            .map(|(_, request)| request)
+            .collect()
     }
 
     /// Takes out request `id`, if it was sent to `peer`.
@@ -102,8 +99,12 @@ impl Table {
         !self.waiting.is_empty()
     }
 
-    pub(super) fn waiting_bytes(&self) -> usize {
-        self.waiting.iter().map(|(reply, _)| reply.bytes).sum()
+    /// The room in the backlog that is kept for replies: those that are here, and those that are
+    /// expected and not late.
+    pub(super) fn reserved_bytes(&self, now: Duration) -> usize {
+        let expected = self.unanswered().filter(|request| now <= request.late_at);
+        let expected = expected.map(|request| request.assignment.backlog_bytes());
+        self.replies().map(|reply| reply.bytes).chain(expected).sum()
     }
 
     pub(super) fn verifying_bytes(&self) -> usize {

@@ -52,8 +52,6 @@ pub(crate) struct SnapSync {
     heal: Heal,
     /// The heal passes that moves of the pivot have cut short since the store was last complete.
     passes_lost: u32,
-    /// Whether the store has leaves of another root than the pivot.
-    mixed: bool,
     /// Healed leaves that gather while the last ones are being written.
     healed: Vec<HealedSpan>,
     /// The numbers of the last writes of account ranges, and of healed leaves.
@@ -82,7 +80,6 @@ impl SnapSync {
             debts,
             heal: Heal::default(),
             passes_lost: 0,
-            mixed: stored_bytes > 0,
             healed: Vec::new(),
             last_accounts_write: 0,
             last_healed_write: 0,
@@ -127,12 +124,6 @@ impl SnapSync {
     /// The size of the healed leaves that wait in memory for their write.
     pub(crate) fn unwritten_bytes(&self) -> usize {
         self.healed.len() * HEALED_SPAN_BYTES
-    }
-
-    /// The share of the download that is left, if it can still end without healing.
-    pub(crate) fn unmixed_left(&self) -> Option<f64> {
-        let (left, done) = (self.free_bytes(), self.stored_bytes as f64);
-        (!self.mixed && done > 0.0).then(|| left / (left + done))
     }
 
     /// Whether any range is open.
@@ -263,7 +254,6 @@ impl SnapSync {
             return None;
         }
         self.pivot = pivot;
-        self.mixed |= self.stored_bytes > 0;
         if self.heal.pivot().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
         }

@@ -98,7 +98,7 @@ impl Joiner {
 
     pub(crate) fn with(chain: &Chain, peers: u64, configure: impl FnOnce(&mut Config)) -> Self {
         let mut config = Config::new(chain.network.clone());
-        config.max_request_bytes = REQUEST_BYTES;
+        (config.max_request_bytes, config.seed) = (REQUEST_BYTES, 0);
         configure(&mut config);
         let mut joiner = Self {
             engine: Engine::new(config.clone()),
@@ -310,7 +310,7 @@ impl Joiner {
             Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
                 self.asked.push((peer, raw))
             }
-            Action::Send(..) | Action::NeedPeers(_) | Action::Ready(_) => {}
+            Action::Send(..) | Action::Blame(..) | Action::NeedPeers(_) | Action::Ready(_) => {}
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Run(job) => {
                 let event = job.run(self.store.as_mut().unwrap()).unwrap();

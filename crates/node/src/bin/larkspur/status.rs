@@ -44,8 +44,17 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
     let useful = status.peers.iter().filter(|peer| peer.reputation == Reputation::Useful).count();
     let [verified, healed, served] =
         [progress.verified_bytes, progress.heal_bytes, status.served_bytes].map(units::size);
+    rows.push((
+        "peers",
+        format!("{}, {useful} useful; {} lies caught", status.peers.len(), status.lies),
+    ));
+    if let [worst, others @ ..] = &status.held_up_by[..] {
+        rows.push((
+            "held up by",
+            format!("{} for {:.1} s, and {} others", worst.addr, worst.seconds, others.len()),
+        ));
+    }
     rows.extend([
-        ("peers", format!("{}, {useful} useful; {} lies caught", status.peers.len(), status.lies)),
         ("running", units::time(Duration::from_secs(report.uptime_seconds as u64))),
         ("downloaded", verified),
         ("pivots", progress.pivots.to_string()),

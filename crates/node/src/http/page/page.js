@@ -128,7 +128,7 @@ function showThroughput(points) {
   show("peak", `peak ${size(peak)}/s`);
 }
 
-function showPeers({ peers, liars }) {
+function showPeers({ peers, liars, held_up_by }) {
   const total = peers.reduce((sum, peer) => sum + peer.bytes, 0) || 1;
   const most = Math.max(1, ...peers.map((peer) => peer.bytes));
   const cell = (kind, ...children) => element("td", { class: kind }, ...children);
@@ -136,6 +136,9 @@ function showPeers({ peers, liars }) {
   const worst = liars.toSorted((a, b) => b.lies - a.lies).slice(0, 5).map((liar) =>
     element("span", { class: "pill liar", title: liar.id }, `${liar.addr} × ${count(liar.lies)}`));
   show("liars", ...(worst.length ? [element("small", {}, "Caught lying"), ...worst] : []));
+  const stallers = held_up_by.slice(0, 5).map((peer) =>
+    element("span", { class: "pill", title: peer.id }, `${peer.addr}, ${peer.seconds.toFixed(1)} s`));
+  show("stallers", ...(stallers.length ? [element("small", {}, "Holding up work"), ...stallers] : []));
   show("peers", ...peers.toSorted((a, b) => b.bytes - a.bytes).map((peer) =>
     element("tr", { class: peer.reputation, title: peer.id },
       cell("", peer.addr),

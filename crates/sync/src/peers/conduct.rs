@@ -1,0 +1,124 @@
+//! How a peer's recent requests have ended.
+//!
+//! Nobody is benched for good. Each failure in a row doubles a rest, up to a few seconds, and one
+//! good reply ends it.
+
+use std::time::Duration;
+
+/// The rest after a first failure, and the longest.
+const FIRST_REST: Duration = Duration::from_millis(100);
+const LONGEST_REST: Duration = Duration::from_secs(8);
+
+/// A peer that keeps us waiting this long, for a reply or for a root, may as well be replaced.
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A peer that has failed this many times in a row is useless.
+const USELESS_FAILURES: u32 = 2;
+
+/// A lie counts as this many failures more than a refusal does.
+const LIE_FAILURES: u32 = 4;
+
+/// One peer's failures and lateness.
+#[derive(Debug, Default)]
+pub(crate) struct Conduct {
+    /// Refusals, timeouts and wasteful replies since its last good reply.
+    failures: u32,
+    failed_at: Duration,
+    rest_until: Duration,
+    /// Until when it is not asked for code, having lacked some.
+    code_rest_until: Duration,
+    /// Since when a request that it has not answered has been late, by its own usual speed.
+    late_since: Option<Duration>,
+    /// Requests that we stopped waiting for, and whose replies are therefore no offence.
+    abandoned: usize,
+}
+
+impl Conduct {
+    /// Whether its last request ended well and none is late.
+    pub(crate) fn is_good(&self) -> bool {
+        self.failures == 0 && self.late_since.is_none()
+    }
+
+    pub(super) fn is_useless(&self, now: Duration) -> bool {
+        self.failures >= USELESS_FAILURES
+            || self.late_since.is_some_and(|since| now > since + PATIENCE)
+    }
+
+    pub(super) fn is_resting(&self, now: Duration) -> bool {
+        now < self.rest_until
+    }
+
+    pub(super) fn serves_code(&self, now: Duration) -> bool {
+        now >= self.code_rest_until
+    }
+
+    pub(crate) fn set_late_since(&mut self, since: Option<Duration>) {
+        self.late_since = since;
+    }
+
+    pub(crate) fn on_success(&mut self) {
+        (self.failures, self.rest_until) = (0, Duration::ZERO);
+    }
+
+    /// Notes the failure of a request sent at `sent`. Requests that were on their way together fail
+    /// together, as when the peer drops our root, and count once.
+    pub(crate) fn on_failure(&mut self, sent: Duration, now: Duration) {
+        if self.failures == 0 || sent > self.failed_at {
+            self.rest(now);
+        }
+    }
+
+    pub(super) fn on_lie(&mut self, now: Duration) {
+        self.failures = self.failures.saturating_add(LIE_FAILURES);
+        self.rest(now);
+    }
+
+    /// Code that no live account names may be gone from every peer. That is no failure of theirs,
+    /// and must not keep them from the healing that will show it.
+    pub(crate) fn on_code_lacked(&mut self, now: Duration) {
+        self.code_rest_until = now + PATIENCE;
+    }
+
+    /// Notes that we have stopped waiting for a request, whose reply may still come.
+    pub(crate) fn on_abandoned(&mut self) {
+        self.abandoned += 1;
+    }
+
+    /// Whether a reply that matches no request can be put down to an abandoned one.
+    pub(crate) fn excuse_reply(&mut self) -> bool {
+        self.abandoned.checked_sub(1).map(|left| self.abandoned = left).is_some()
+    }
+
+    fn rest(&mut self, now: Duration) {
+        let rest = FIRST_REST.saturating_mul(2u32.saturating_pow(self.failures));
+        (self.failed_at, self.rest_until) = (now, now + rest.min(LONGEST_REST));
+        self.failures = self.failures.saturating_add(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rests_double_up_to_a_limit_and_one_good_reply_ends_them() {
+        let (mut conduct, mut now) = (Conduct::default(), Duration::ZERO);
+        let mut rests = Vec::new();
+        for _ in 0..100 {
+            conduct.on_failure(now, now);
+            rests.push(conduct.rest_until - now);
+            now = conduct.rest_until;
+        }
+        assert_eq!(rests[..3], [FIRST_REST, FIRST_REST * 2, FIRST_REST * 4]);
+        assert_eq!(rests[99], LONGEST_REST);
+        conduct.on_success();
+        assert!(conduct.is_good() && !conduct.is_resting(Duration::ZERO));
+    }
+
+    #[test]
+    fn requests_that_were_on_their_way_together_fail_once() {
+        let mut conduct = Conduct::default();
+        (0..5).for_each(|_| conduct.on_failure(Duration::ZERO, FIRST_REST));
+        assert!(!conduct.is_good() && !conduct.is_useless(FIRST_REST));
+    }
+}

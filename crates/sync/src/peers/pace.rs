@@ -1,0 +1,183 @@
+//! How fast one peer is, and so how much to ask of it and when.
+//!
+//! Only replies that have verified are measured. A refusal, however quick, says nothing here.
+
+use std::time::Duration;
+
+use crate::ewma::Ewma;
+
+/// What a peer is assumed to do until it has been measured. Its first request then has 64 KB.
+const FIRST_RATE: f64 = 32_000.0;
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// Rates are divided by, so none is taken to be less than this.
+const MIN_RATE: f64 = 1000.0;
+
+/// A first rate is taken only from a request of more than this share of the full size.
+const FIRST_SAMPLE_SHARE: f64 = 0.25;
+
+/// Replies that arrive together are taken to be this far apart, so that their rate is finite.
+const MIN_REPLY_SECONDS: f64 = 1e-4;
+
+/// A reply carries about 5 KB of proof, which is 1% of this. A request grows toward this size
+/// while it takes no longer than [`LONG_REQUEST`], and beyond it to take [`SHORT_REQUEST`].
+const EFFICIENT_BYTES: f64 = 512_000.0;
+const LONG_REQUEST: f64 = 2.0;
+const SHORT_REQUEST: f64 = 0.25;
+
+/// The least that is worth a request, and a little under the most that go-ethereum answers.
+const MIN_BYTES: f64 = 16_000.0;
+const MAX_BYTES: f64 = 1_300_000.0;
+
+/// The next request goes out this long, plus two round trips, before the last is due.
+const PIPELINE_SLACK: Duration = Duration::from_millis(100);
+
+/// Small requests count too, so that a peer's queue of them stays short.
+const MAX_REQUESTS: usize = 12;
+
+/// One peer's measured speed, and the requests that it is working on.
+#[derive(Debug, Default)]
+pub(crate) struct Pace {
+    /// The cap that the settings put on a request.
+    limit_bytes: usize,
+    /// Verified bytes a second.
+    rate: Ewma,
+    /// The least time that a verified reply has taken.
+    round_trip: Option<Duration>,
+    /// The requests that it has not answered, and the bytes expected of them.
+    requests: usize,
+    expected_bytes: usize,
+    /// When the last of them should be answered.
+    busy_until: Duration,
+    last_reply_at: Duration,
+}
+
+/// How long one reply took.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    /// From the request to the reply.
+    elapsed: Duration,
+    /// The part of that after the peer's previous reply, in which it worked on this one alone.
+    working: Duration,
+}
+
+impl Pace {
+    pub(super) fn new(limit_bytes: usize) -> Self {
+        Self { limit_bytes, ..Self::default() }
+    }
+
+    pub(crate) fn measured_rate(&self) -> Option<f64> {
+        self.rate.get()
+    }
+
+    pub(crate) fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    /// Its rate in bytes a second, or a low guess.
+    pub(super) fn rate(&self) -> f64 {
+        self.rate.get().unwrap_or(FIRST_RATE).max(MIN_RATE)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.requests == 0
+    }
+
+    /// How many bytes to ask of it at once, with `seconds_left` of the download to go. Requests
+    /// shrink toward the end, so that all peers finish together.
+    pub(super) fn request_bytes(&self, seconds_left: f64) -> usize {
+        let seconds = (EFFICIENT_BYTES / self.rate()).clamp(SHORT_REQUEST, LONG_REQUEST);
+        let seconds = seconds.min(seconds_left.max(SHORT_REQUEST));
+        ((self.rate() * seconds).clamp(MIN_BYTES, MAX_BYTES) as usize).min(self.limit_bytes)
+    }
+
+    /// A size for requests that others wait on, such as one level of a heal.
+    pub(crate) fn urgent_bytes(&self) -> usize {
+        self.request_bytes(0.0)
+    }
+
+    /// When it would have answered a request for `bytes` sent now.
+    pub(crate) fn due(&self, bytes: usize, now: Duration) -> Duration {
+        let start = self.busy_until.max(now + self.round_trip.unwrap_or(FIRST_ROUND_TRIP));
+        start + Duration::from_secs_f64(bytes as f64 / self.rate())
+    }
+
+    /// Whether another request is needed now to keep it busy. Until it has been measured, it gets
+    /// one at a time.
+    pub(super) fn has_room(&self, now: Duration) -> bool {
+        let (Some(round_trip), Some(rate)) = (self.round_trip, self.rate.get()) else {
+            return self.is_idle();
+        };
+        let ahead = round_trip * 2 + PIPELINE_SLACK;
+        let max_bytes = self.request_bytes(f64::MAX) as f64 + rate * ahead.as_secs_f64();
+        self.requests < MAX_REQUESTS
+            && self.busy_until < now + ahead
+            && (self.expected_bytes as f64) < max_bytes
+    }
+
+    /// Notes a request, and returns when its reply is due.
+    pub(crate) fn on_request(&mut self, expected_bytes: usize, now: Duration) -> Duration {
+        self.busy_until = self.due(expected_bytes, now);
+        self.requests += 1;
+        self.expected_bytes += expected_bytes;
+        self.busy_until
+    }
+
+    /// Notes that a request is no longer awaited.
+    pub(crate) fn on_request_ended(&mut self, expected_bytes: usize, now: Duration) {
+        self.requests -= 1;
+        self.expected_bytes -= expected_bytes;
+        self.busy_until = now + Duration::from_secs_f64(self.expected_bytes as f64 / self.rate());
+    }
+
+    /// Times a reply to a request sent at `sent`.
+    pub(crate) fn on_reply(&mut self, sent: Duration, now: Duration) -> Timing {
+        let began = sent.max(std::mem::replace(&mut self.last_reply_at, now));
+        Timing { elapsed: now - sent, working: now - began }
+    }
+
+    /// Credits it with `bytes` that verified, where `expected_bytes` were expected.
+    pub(crate) fn on_verified(&mut self, bytes: usize, expected_bytes: usize, timing: Timing) {
+        self.round_trip = Some(self.round_trip.unwrap_or(Duration::MAX).min(timing.elapsed));
+        // A small request says little about the rate: its time is mostly the round trip.
+        let full_size = self.request_bytes(f64::MAX) as f64;
+        let weight = (expected_bytes.max(bytes) as f64 / full_size).min(1.0);
+        if self.rate.get().is_some() || weight > FIRST_SAMPLE_SHARE {
+            let seconds = timing.working.as_secs_f64().max(MIN_REPLY_SECONDS);
+            self.rate.add_weighted(bytes as f64, seconds, weight * weight);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keeps a peer of this rate and a round trip of 100 ms busy for 20 requests, one at a time.
+    fn measured(rate: f64) -> (Pace, Duration) {
+        let (mut pace, mut now) = (Pace::new(usize::MAX), Duration::ZERO);
+        for _ in 0..20 {
+            let (bytes, sent) = (pace.request_bytes(f64::MAX), now);
+            pace.on_request(bytes, sent);
+            now += Duration::from_secs_f64(0.1 + bytes as f64 / rate);
+            pace.on_request_ended(bytes, now);
+            let timing = pace.on_reply(sent, now);
+            pace.on_verified(bytes, bytes, timing);
+        }
+        (pace, now)
+    }
+
+    #[test]
+    fn requests_grow_to_an_efficient_size_unless_that_would_take_seconds() {
+        assert_eq!(measured(1e6).0.request_bytes(f64::MAX), 512_000);
+        assert_eq!(measured(1e8).0.request_bytes(f64::MAX), 1_300_000);
+        assert!((90_000..100_000).contains(&measured(5e4).0.request_bytes(f64::MAX)));
+    }
+
+    #[test]
+    fn the_next_request_goes_out_shortly_before_the_last_is_due() {
+        let (mut pace, now) = measured(2e5);
+        let due = pace.on_request(pace.request_bytes(f64::MAX), now);
+        assert!(!pace.has_room(now) && pace.has_room(due - Duration::from_millis(200)));
+    }
+}

@@ -1,0 +1,181 @@
+//! Tasks that have been taken from their source, and who has had each.
+//!
+//! An *attempt* is one task, sent to one peer or to several at once. It ends when its task is given
+//! back to the source. If the task is then still open, the next attempt inherits the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_wire::PeerId;
+
+use crate::task::Assignment;
+
+pub(super) type AttemptId = u64;
+
+/// What earlier attempts at the same work have shown.
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    /// Every peer that has had it.
+    pub tried: BTreeSet<PeerId>,
+    /// How many requests for it have come to nothing since it last advanced. The next attempt goes
+    /// to one peer more than this, so each round is twice as wide as the last.
+    pub failures: usize,
+}
+
+/// How one peer's request ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// It proved all of the task.
+    Complete,
+    /// It proved a fair part of the task.
+    Partial,
+    /// It refused, lied, barely advanced the task, left or timed out.
+    Failed,
+}
+
+/// One task, with the peers that have it now.
+#[derive(Debug)]
+pub(super) struct Attempt {
+    assignment: Arc<Assignment>,
+    earlier: History,
+    started: Duration,
+    /// When it is late. No holder can put this off.
+    deadline: Duration,
+    holders: BTreeMap<PeerId, Holder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Holder {
+    Asked,
+    /// Its reply has arrived, and is not verified yet.
+    Replied,
+    Ended(Ending),
+}
+
+/// Where an attempt stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Status {
+    /// A reply is due, or is being verified.
+    Waiting,
+    /// No reply has come by the deadline.
+    Late,
+    /// Nothing more is expected of it, and part of the task may be open.
+    Unfinished,
+    Complete,
+}
+
+impl Attempt {
+    pub(super) fn assignment(&self) -> &Arc<Assignment> {
+        &self.assignment
+    }
+
+    pub(super) fn earlier_failures(&self) -> usize {
+        self.earlier.failures
+    }
+
+    pub(super) fn started(&self) -> Duration {
+        self.started
+    }
+
+    pub(super) fn holders(&self) -> impl ExactSizeIterator<Item = PeerId> {
+        self.holders.keys().copied()
+    }
+
+    pub(super) fn status(&self, now: Duration) -> Status {
+        let any = |state| self.holders.values().any(|holder| *holder == state);
+        if any(Holder::Ended(Ending::Complete)) {
+            Status::Complete
+        } else if self.has_reply() {
+            Status::Waiting
+        } else if self.has_advanced() || !any(Holder::Asked) {
+            Status::Unfinished
+        } else if now > self.deadline {
+            Status::Late
+        } else {
+            Status::Waiting
+        }
+    }
+
+    /// Whether a reply is being verified.
+    pub(super) fn has_reply(&self) -> bool {
+        self.holders.values().any(|holder| *holder == Holder::Replied)
+    }
+
+    pub(super) fn has_advanced(&self) -> bool {
+        self.holders.values().any(|holder| *holder == Holder::Ended(Ending::Partial))
+    }
+
+    /// The history for the next attempt at whatever this one leaves open.
+    pub(super) fn history(&self) -> History {
+        if self.has_advanced() {
+            return History { tried: self.holders().collect(), failures: 0 };
+        }
+        let tried = self.earlier.tried.iter().copied().chain(self.holders()).collect();
+        History { tried, failures: self.earlier.failures + self.holders.len() }
+    }
+}
+
+/// Every attempt that has not ended, oldest first.
+#[derive(Debug, Default)]
+pub(super) struct Attempts {
+    by_id: BTreeMap<AttemptId, Attempt>,
+    last_id: AttemptId,
+}
+
+impl Attempts {
+    /// Begins an attempt, to which the caller must add a holder.
+    pub(super) fn begin(
+        &mut self,
+        assignment: Assignment,
+        earlier: History,
+        now: Duration,
+        deadline: Duration,
+    ) -> AttemptId {
+        let (assignment, holders) = (Arc::new(assignment), BTreeMap::new());
+        self.last_id += 1;
+        self.by_id
+            .insert(self.last_id, Attempt { assignment, earlier, started: now, deadline, holders });
+        self.last_id
+    }
+
+    pub(super) fn end(&mut self, id: AttemptId) -> Attempt {
+        self.by_id.remove(&id).expect("an attempt is ended once")
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.by_id.clear();
+    }
+
+    pub(super) fn get(&self, id: AttemptId) -> &Attempt {
+        &self.by_id[&id]
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = &Attempt> {
+        self.by_id.values()
+    }
+
+    /// The attempts whose status `which` picks.
+    pub(super) fn ids(&self, now: Duration, which: impl Fn(Status) -> bool) -> Vec<AttemptId> {
+        self.by_id.iter().filter(|(_, it)| which(it.status(now))).map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn on_asked(&mut self, id: AttemptId, peer: PeerId) {
+        self.set(id, peer, Holder::Asked);
+    }
+
+    pub(super) fn on_replied(&mut self, id: AttemptId, peer: PeerId) {
+        self.set(id, peer, Holder::Replied);
+    }
+
+    pub(super) fn on_ended(&mut self, id: AttemptId, peer: PeerId, ending: Ending) {
+        self.set(id, peer, Holder::Ended(ending));
+    }
+
+    /// A request may outlive its attempt, and then has nothing to update.
+    fn set(&mut self, id: AttemptId, peer: PeerId, state: Holder) {
+        if let Some(attempt) = self.by_id.get_mut(&id) {
+            attempt.holders.insert(peer, state);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The three ways in which peers are compared: by rank, by lot, and for a deadline.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_wire::PeerId;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::peers::{Peer, Peers};
+
+/// Peers are ranked by when they would deliver one part in this many of an urgent request, so that
+/// both their round trip and their rate count.
+const RANKING_SHARE: usize = 4;
+
+/// A peer that has not been measured is hoped to be an ordinary one, across an ocean on a home
+/// line. A low guess would let the only measured peers be as slow as they liked.
+const HOPED_ROUND_TRIP: Duration = Duration::from_millis(200);
+const HOPED_RATE: f64 = 2e6;
+
+/// The share of the peers, by subnet, that is assumed to be capable of colluding.
+const GANG_SHARE: f64 = 1.0 / 3.0;
+
+/// A peer's place in the queue for new work: the least goes first. Only verified replies improve it.
+pub(super) fn rank(peer: &Peer, now: Duration) -> (bool, Duration) {
+    let proven = peer.has_delivered() && peer.conduct().is_good();
+    (!proven, peer.pace().due(peer.pace().urgent_bytes() / RANKING_SHARE, now))
+}
+
+/// Draws one of `candidates` at random, giving each subnet the same chance. Rank plays no part,
+/// because a gang can earn it.
+///
+/// Peers that have been `tried` come last, and before them those that are failing. The `first` draw
+/// of a round is among the peers that we dialled, since anyone can fill our other places.
+pub(super) fn draw(
+    candidates: impl Iterator<Item = PeerId>,
+    tried: &BTreeSet<PeerId>,
+    first: bool,
+    peers: &Peers,
+    rng: &mut impl Rng,
+) -> Option<PeerId> {
+    let handicap = |id: &PeerId| {
+        let peer = &peers[*id];
+        (tried.contains(id), first && !peer.connection().dialled, !peer.conduct().is_good())
+    };
+    let mut lots: Vec<_> = candidates.collect();
+    let least = lots.iter().map(handicap).min()?;
+    lots.retain(|id| handicap(id) == least);
+    lots.choose_weighted(rng, |id| peers.weight(&peers[*id])).ok().copied()
+}
+
+/// How long a good peer would take to send `bytes`: the fastest of those that are `able`, once the
+/// fastest third is left out. A gang of a third can move this only within the range of the honest
+/// peers' own times, whether it is fast or slow.
+pub(super) fn reference_time(
+    bytes: usize,
+    able: impl Fn(&Peer) -> bool,
+    peers: &Peers,
+) -> Duration {
+    let time = |peer: &Peer| {
+        let rate = peer.pace().measured_rate().unwrap_or(HOPED_RATE).max(1.0);
+        peer.pace().round_trip().unwrap_or(HOPED_ROUND_TRIP)
+            + Duration::from_secs_f64(bytes as f64 / rate)
+    };
+    let mut times: Vec<_> = peers
+        .all()
+        .filter(|peer| able(peer))
+        .map(|peer| (time(peer), peers.weight(peer)))
+        .collect();
+    times.sort_by_key(|(time, _)| *time);
+    let mut to_skip =
+        times.iter().map(|(_, weight)| weight).sum::<f64>() * GANG_SHARE + f64::EPSILON.sqrt();
+    let reference = times.iter().find(|(_, weight)| {
+        to_skip -= weight;
+        to_skip < 0.0
+    });
+    reference.map_or(Duration::MAX, |(time, _)| *time)
+}

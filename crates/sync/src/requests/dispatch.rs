@@ -1,0 +1,202 @@
+//! Giving work to peers, and taking it back from those who hold it up.
+//!
+//! Every kind of request, in joining and in following, goes by the same four rules:
+//!
+//! 1. **New work goes by rank**, to the peer that would deliver it first, until every peer is busy.
+//!    While there is enough for all, a peer that sits on a task delays nobody else.
+//! 2. **A task that is late or has failed goes by lot** to idle peers that have not had it, twice
+//!    as many each time, and is cut again to their size. Duplicates wait while our link is full.
+//! 3. **No holder can lengthen a deadline.** It follows from the time that the holder or the
+//!    reference peer would need, whichever is less.
+//! 4. **A small task goes to three peers from the start** if peers are idle, because then all else
+//!    is waiting for it. These copies are paid from a budget.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::time::Duration;
+
+use larkspur_wire::{Encoding, PeerId, Raw};
+use rand_chacha::ChaCha8Rng;
+
+use super::attempts::{AttemptId, Attempts, History, Status};
+use super::budget::Budget;
+use super::choice::{draw, rank, reference_time};
+use super::table::{Request, Table};
+use crate::jobs::Usage;
+use crate::peers::{Peer, Peers};
+use crate::task::{Assignment, Capacity, TaskSource};
+
+/// A request is late after twice its expected time and this much more.
+const LATE_SLACK: Duration = Duration::from_millis(150);
+
+/// How many peers get a small task at once. If a third are bad, the two that are drawn are both
+/// bad once in nine times.
+const SMALL_TASK_COPIES: usize = 3;
+
+/// What one dispatch decided.
+#[derive(Debug, Default)]
+pub(crate) struct Dispatched {
+    pub requests: Vec<(PeerId, Raw)>,
+    /// The peers whose tasks had to be given to idle ones, and for how long each had held its task.
+    pub stalls: Vec<(PeerId, Duration)>,
+    /// Whether the backlog's limit held a request back.
+    pub out_of_room: bool,
+}
+
+/// One application of the rules, at one moment.
+pub(super) struct Dispatch<'a> {
+    pub attempts: &'a mut Attempts,
+    pub table: &'a mut Table,
+    pub budget: &'a mut Budget,
+    pub rng: &'a mut ChaCha8Rng,
+    pub peers: &'a mut Peers,
+    pub tasks: &'a mut dyn TaskSource,
+    /// The encoding that peers which speak lark/1 are asked for.
+    pub lark_encoding: Encoding,
+    /// The backlog, with room kept for every reply that is expected.
+    pub backlog: Usage,
+    pub link_is_full: bool,
+    pub now: Duration,
+    pub result: Dispatched,
+}
+
+/// The peers that owe us no reply and for which there is no new work, with what each can take on.
+type Idle = BTreeMap<PeerId, Capacity>;
+
+impl Dispatch<'_> {
+    pub(super) fn run(mut self) -> Dispatched {
+        let (now, link_is_full) = (self.now, self.link_is_full);
+        for id in self.attempts.ids(now, |status| status == Status::Complete) {
+            self.tasks.release(&self.attempts.end(id).assignment().task);
+        }
+        // New work goes first. If a peer is then idle, whatever a retry frees is all that is free,
+        // and so the retry's history follows exactly its own work.
+        let mut idle = self.assign_by_rank();
+        let needs_retry =
+            |status| status == Status::Unfinished || (status == Status::Late && !link_is_full);
+        for id in self.attempts.ids(now, needs_retry) {
+            self.retry_by_lot(id, &mut idle);
+        }
+        for id in self.attempts.ids(now, |status| status == Status::Waiting) {
+            while self.add_copy(id, &mut idle) {}
+        }
+        self.result
+    }
+
+    /// Rule 1.
+    fn assign_by_rank(&mut self) -> Idle {
+        let (now, total_rate) = (self.now, self.peers.total_rate().max(1.0));
+        let seconds_left = self.tasks.free_bytes().map_or(f64::MAX, |bytes| bytes / total_rate);
+        let entry =
+            |id: PeerId, peer: &Peer| peer.has_room(now).then(|| Reverse((rank(peer, now), id)));
+        let mut queue: BinaryHeap<_> =
+            self.peers.iter().filter_map(|(id, peer)| entry(id, peer)).collect();
+        let mut idle = Idle::new();
+        while let Some(Reverse((_, id))) = queue.pop() {
+            let capacity = self.peers[id].capacity(seconds_left, now);
+            if !self.has_room_for(capacity.bytes) {
+                break;
+            }
+            if let Some(assignment) = self.tasks.take(&capacity) {
+                self.begin(assignment, History::default(), id);
+                queue.extend(entry(id, &self.peers[id]));
+            } else if self.peers[id].pace().is_idle() {
+                idle.insert(id, capacity);
+            }
+        }
+        idle
+    }
+
+    /// Rule 2, for an attempt that is late or unfinished.
+    fn retry_by_lot(&mut self, id: AttemptId, idle: &mut Idle) {
+        let (attempt, pivot) = (self.attempts.get(id), self.tasks.pivot());
+        let (assignment, history) = (attempt.assignment().clone(), attempt.history());
+        let is_able = |peer: &Capacity| peer.can_serve(&assignment.task, pivot);
+        if attempt.status(self.now) == Status::Late && !idle.values().any(is_able) {
+            return;
+        }
+        let attempt = self.attempts.end(id);
+        self.tasks.release(&assignment.task);
+        let mut pieces = 0;
+        while let Some(peer) =
+            draw(able(idle, is_able), &history.tried, pieces == 0, self.peers, self.rng)
+            && self.has_room_for(idle[&peer].bytes)
+            && let Some(piece) = self.tasks.take(&idle[&peer])
+        {
+            self.begin(piece, history.clone(), peer);
+            idle.remove(&peer);
+            pieces += 1;
+        }
+        if pieces > 0 && !attempt.has_advanced() {
+            let held = self.now - attempt.started();
+            self.result.stalls.extend(attempt.holders().map(|peer| (peer, held)));
+        }
+    }
+
+    /// Sends an attempt to one more idle peer, if rule 2 or rule 4 calls for that. Returns whether
+    /// it did.
+    fn add_copy(&mut self, id: AttemptId, idle: &mut Idle) -> bool {
+        let attempt = self.attempts.get(id);
+        let (assignment, copies) = (attempt.assignment().clone(), attempt.holders().len());
+        let is_owed = copies <= attempt.earlier_failures() && !self.link_is_full;
+        let is_small = copies < SMALL_TASK_COPIES && self.budget.affords(assignment.expected_bytes);
+        if idle.is_empty() || attempt.has_reply() || !(is_owed || is_small) {
+            return false;
+        }
+        let tried = attempt.history().tried;
+        let is_able = |peer: &Capacity| peer.can_serve(&assignment.task, Some(assignment.pivot));
+        let untried = able(idle, is_able).filter(|peer| !tried.contains(peer));
+        let peer = draw(untried, &tried, copies == 1, self.peers, self.rng);
+        let Some(peer) = peer.filter(|_| self.has_room_for(assignment.backlog_bytes())) else {
+            return false;
+        };
+        if !is_owed {
+            self.budget.spend(assignment.expected_bytes);
+        }
+        self.send(id, peer);
+        idle.remove(&peer);
+        true
+    }
+
+    /// Begins an attempt with one holder, under rule 3's deadline.
+    fn begin(&mut self, assignment: Assignment, history: History, holder: PeerId) {
+        let now = self.now;
+        // A retry's copies all share our own link.
+        let bytes = assignment.expected_bytes * (1 + history.failures);
+        let is_able = |peer: &Peer| {
+            peer.capacity(0.0, now).can_serve(&assignment.task, Some(assignment.pivot))
+        };
+        let holders_time = self.peers[holder].pace().due(bytes, now) - now;
+        let deadline =
+            now + late_after(holders_time.min(reference_time(bytes, is_able, self.peers)));
+        let id = self.attempts.begin(assignment, history, now, deadline);
+        self.send(id, holder);
+    }
+
+    fn send(&mut self, attempt: AttemptId, to: PeerId) {
+        let (assignment, now) = (self.attempts.get(attempt).assignment().clone(), self.now);
+        let peer = &mut self.peers[to];
+        let encoding = if peer.connection().lark { self.lark_encoding } else { Encoding::Snap };
+        let late_at =
+            now + late_after(peer.pace_mut().on_request(assignment.expected_bytes, now) - now);
+        self.backlog = self.backlog.plus(assignment.backlog_bytes());
+        self.attempts.on_asked(attempt, to);
+        let message = assignment.request();
+        let id = self.table.insert(Request { peer: to, attempt, assignment, sent: now, late_at });
+        self.result.requests.push((to, message.encode(id, encoding)));
+    }
+
+    fn has_room_for(&mut self, bytes: usize) -> bool {
+        let has_room = self.backlog.may_request(bytes);
+        self.result.out_of_room |= !has_room;
+        has_room
+    }
+}
+
+fn able(idle: &Idle, is_able: impl Fn(&Capacity) -> bool) -> impl Iterator<Item = PeerId> {
+    idle.iter().filter(move |(_, capacity)| is_able(capacity)).map(|(id, _)| *id)
+}
+
+fn late_after(expected: Duration) -> Duration {
+    expected * 2 + LATE_SLACK
+}

@@ -1,0 +1,57 @@
+//! Whether our own link is full, as far as the replies show.
+//!
+//! On a full link every request is slow through no fault of its holder, and a duplicate would only
+//! take bandwidth from the original.
+
+use std::time::Duration;
+
+/// The link's present rate is averaged over about this long, and its best rate over this long,
+/// which evens out replies that arrive together.
+const RECENT: Duration = Duration::from_millis(250);
+const SUSTAINED: Duration = Duration::from_secs(1);
+
+/// The link counts as full from this share of its best rate.
+const FULL_SHARE: f64 = 0.5;
+
+/// The rate at which replies arrive.
+#[derive(Debug, Default)]
+pub(super) struct Link {
+    /// Bytes a second, averaged over [`RECENT`] and over [`SUSTAINED`], as of `updated_at`.
+    recent: f64,
+    sustained: f64,
+    best: f64,
+    updated_at: Duration,
+}
+
+impl Link {
+    pub(super) fn on_reply(&mut self, bytes: usize, now: Duration) {
+        let add = |rate, period: Duration| {
+            self.fade(rate, period, now) + bytes as f64 / period.as_secs_f64()
+        };
+        (self.recent, self.sustained) = (add(self.recent, RECENT), add(self.sustained, SUSTAINED));
+        (self.best, self.updated_at) = (self.best.max(self.sustained), now);
+    }
+
+    pub(super) fn is_full(&self, now: Duration) -> bool {
+        self.fade(self.recent, RECENT, now) > self.best * FULL_SHARE
+    }
+
+    fn fade(&self, rate: f64, period: Duration, now: Duration) -> f64 {
+        rate * libm::exp(-(now - self.updated_at).div_duration_f64(period))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_is_full_at_its_usual_rate_and_free_soon_after_that_falls_to_a_trickle() {
+        let (mut link, at) = (Link::default(), Duration::from_millis);
+        assert!(!link.is_full(at(0)));
+        (0..500).for_each(|tick| link.on_reply(100_000, at(tick * 10)));
+        assert!(link.is_full(at(5_100)));
+        (510..540).for_each(|tick| link.on_reply(10_000, at(tick * 10)));
+        assert!(!link.is_full(at(5_400)));
+    }
+}
