@@ -49,9 +49,10 @@ pub(super) async fn accept(
     let addr = SocketAddr::new(addr.ip().to_canonical(), addr.port());
     let account = hub.budgets.open(Host::of(addr.ip()));
     within_limits(hub, &account, async {
-        account.pay_for_handshake().await;
         let (remote, reader, writer) = socket::accept(hub, &account, stream).await?;
-        Handshake::new(hub, reader, writer, true).finish(remote, addr).await
+        let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;
+        account.refund_handshake();
+        Ok(established)
     })
     .await
 }

@@ -55,8 +55,9 @@ pub(super) async fn accept(
     stream: TcpStream,
 ) -> Result<(PublicKey, Reader, Writer), End> {
     let (mut source, mut sink) = split(hub, stream)?;
-    let rlpx::Accepted { remote, ack, sealer, opener } =
-        rlpx::accept(&hub.config.key, &source.packet().await?)?;
+    let auth = source.packet().await?;
+    account.pay_for_handshake().await;
+    let rlpx::Accepted { remote, ack, sealer, opener } = rlpx::accept(&hub.config.key, &auth)?;
     sink.write(&ack).await?;
     Ok((remote, Reader { source, opener, account: account.clone() }, Writer { sink, sealer }))
 }

@@ -16,6 +16,10 @@ use super::memory::{Charge, MemoryAccount, MemoryBudget};
 /// The price of a handshake: five curve operations, and a decision about slots.
 const HANDSHAKE_COST: Duration = Duration::from_millis(1);
 
+/// Paid with each handshake, and given back if it ends in a slot. A dialler that is refused may have
+/// sent a round trip's worth of bytes by then, so all of them together get only 25 tries a second.
+const HANDSHAKE_DEPOSIT: Duration = Duration::from_millis(9);
+
 /// The fine for a lie or a breach of the protocol. It is far more than finding one out costs, so that
 /// all liars together get a new connection only every two seconds.
 const LIE_COST: Duration = Duration::from_millis(500);
@@ -45,14 +49,17 @@ const MAX_WAITING_GOSSIP: usize = 32;
 /// The budgets that all connections share.
 pub(crate) struct Budgets {
     memory: Arc<MemoryBudget>,
-    cpu: Mutex<CpuBudget>,
+    /// For handshakes and lies. It is apart so that neither slows the peers that are connected.
+    handshakes: Mutex<CpuBudget>,
+    messages: Mutex<CpuBudget>,
     started: Instant,
 }
 
 impl Budgets {
     pub(crate) fn new(memory_bytes: usize) -> Arc<Self> {
         let memory = MemoryBudget::new(memory_bytes);
-        Arc::new(Self { memory, cpu: Mutex::default(), started: Instant::now() })
+        let (handshakes, messages) = Default::default();
+        Arc::new(Self { memory, handshakes, messages, started: Instant::now() })
     }
 
     /// Opens the account of a new connection with `host`.
@@ -125,14 +132,22 @@ impl Account {
     /// Waits until the address can afford a handshake, and charges it. Waiting rather than refusing
     /// lets an honest node that shares its address with an attacker in along with it.
     pub(crate) async fn pay_for_handshake(&self) {
-        while self.is_overdrawn() {
+        // Otherwise reconnecting would end the pause that its last message earned.
+        while self.is_overdrawn(&self.budgets.messages)
+            || self.is_overdrawn(&self.budgets.handshakes)
+        {
             sleep(REPAYMENT_INTERVAL).await;
         }
-        self.charge_address(HANDSHAKE_COST);
+        self.charge(&self.budgets.handshakes, HANDSHAKE_COST + HANDSHAKE_DEPOSIT);
+    }
+
+    /// Gives back the deposit of a handshake that has ended in a slot.
+    pub(crate) fn refund_handshake(&self) {
+        self.budgets.handshakes.lock().refund(self.host, HANDSHAKE_DEPOSIT);
     }
 
     pub(crate) fn charge_lie(&self) {
-        self.charge_address(LIE_COST);
+        self.charge(&self.budgets.handshakes, LIE_COST);
     }
 
     /// Charges the processor time of a message of `bytes` that has been read.
@@ -149,7 +164,8 @@ impl Account {
     pub(crate) async fn pace(&self) {
         let cost = std::mem::take(&mut *self.recent_cost.lock());
         let until = Instant::now() + cost * OVERDRAWN_SLOWDOWN;
-        while !cost.is_zero() && Instant::now() < until && self.is_overdrawn() {
+        while !cost.is_zero() && Instant::now() < until && self.is_overdrawn(&self.budgets.messages)
+        {
             sleep_until(until.min(Instant::now() + REPAYMENT_INTERVAL)).await;
         }
     }
@@ -165,15 +181,15 @@ impl Account {
 
     fn charge_time(&self, cost: Duration) {
         *self.recent_cost.lock() += cost;
-        self.charge_address(cost);
+        self.charge(&self.budgets.messages, cost);
     }
 
-    fn charge_address(&self, cost: Duration) {
-        self.budgets.cpu.lock().charge(self.budgets.started.elapsed(), self.host, cost);
+    fn charge(&self, budget: &Mutex<CpuBudget>, cost: Duration) {
+        budget.lock().charge(self.budgets.started.elapsed(), self.host, cost);
     }
 
-    fn is_overdrawn(&self) -> bool {
-        self.budgets.cpu.lock().is_overdrawn(self.budgets.started.elapsed(), self.host)
+    fn is_overdrawn(&self, budget: &Mutex<CpuBudget>) -> bool {
+        budget.lock().is_overdrawn(self.budgets.started.elapsed(), self.host)
     }
 }
 
@@ -233,6 +249,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn an_address_may_fill_every_slot_at_once_but_be_refused_only_so_often() {
+        let budgets = Budgets::new(usize::MAX);
+        let handshakes = async |subnet, are_admitted| {
+            for account in (0..150).map(|_| open(&budgets, subnet)) {
+                account.pay_for_handshake().await;
+                if are_admitted {
+                    account.refund_handshake();
+                }
+            }
+        };
+        assert_eq!(time_of(handshakes(1, true)).await, Duration::ZERO);
+        assert!(time_of(handshakes(2, false)).await > Duration::from_secs(4));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn costly_gossip_is_slowed_while_replies_and_cheap_gossip_from_its_address_are_hardly() {
         let budgets = Budgets::new(usize::MAX);
         let handle = async |kind, took| {
@@ -243,7 +274,7 @@ mod tests {
         let second = Duration::from_secs(1);
         assert_eq!(handle(MessageKind::AwaitedReply, second).await, Duration::ZERO);
         assert!(handle(MessageKind::Gossip, second).await >= 3 * second);
-        open(&budgets, 1).charge_lie();
+        open(&budgets, 1).charge_time(second);
         assert!(handle(MessageKind::Gossip, MESSAGE_COST).await < second / 100);
     }
 }

@@ -1,5 +1,5 @@
-//! A budget for the processor time that peers make us spend on what we did not ask for: handshakes,
-//! gossip, requests, signature checks and lies.
+//! A budget for the processor time that peers make us spend on what we did not ask for. A node
+//! has one for handshakes, and one for gossip, requests and signature checks.
 //!
 //! Such time is a debt of the peer's host and of its subnet, which outlasts the connection. All debts
 //! together are paid off at a fixed rate, in equal shares, and what one debtor does not need goes to
@@ -47,6 +47,15 @@ impl CpuBudget {
         *owed += cost;
         let owed = self.subnets.entry(host.subnet()).or_default();
         *owed = (*owed + cost).min(SUBNET_ALLOWANCE * 2);
+    }
+
+    /// Takes back part of a charge.
+    pub(super) fn refund(&mut self, host: Host, amount: Duration) {
+        for owed in
+            self.hosts.get_mut(&host).into_iter().chain(self.subnets.get_mut(&host.subnet()))
+        {
+            *owed = owed.saturating_sub(amount);
+        }
     }
 
     /// Whether `host`, or its subnet, owes more than its allowance.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::demand::Demand;
 use super::node::Rank;
-use super::slots::{Newcomer, Slot, Slots};
+use super::slots::{Newcomer, Room, Slot, Slots};
 use super::table::Table;
 use crate::census::{Census, Share};
 use crate::identity::{Contact, NodeId};
@@ -32,6 +32,10 @@ const DISCOVERY_PERIOD_SECONDS: u64 = 30;
 /// A joiner that has servers in a quarter of its slots dials a node that is not known to hold state
 /// only this often. In a crowd those are other joiners, and each try costs both sides a handshake.
 const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
+
+/// While some peer is useful, a peer is swapped for one of a suspect subnet only this often. Each new
+/// peer is given work before it is found out, and new identities would never run out.
+const SUSPECT_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A node whose back-off has ended.
 struct Candidate {
@@ -61,11 +65,12 @@ pub(super) struct DialScheduler {
     dials: u64,
     /// When a node that is not known to hold state may next be dialled, if we have servers enough.
     next_stranger: Duration,
+    next_suspect: Duration,
 }
 
 impl DialScheduler {
     pub(super) fn new(local: NodeId) -> Self {
-        Self { local, dials: 0, next_stranger: Duration::ZERO }
+        Self { local, dials: 0, next_stranger: Duration::ZERO, next_suspect: Duration::ZERO }
     }
 
     /// The nodes to dial now.
@@ -81,11 +86,16 @@ impl DialScheduler {
             if is_paced && now < self.next_stranger {
                 continue;
             }
-            let may_swap = |slot: &Slot| starving || is_worth_a_swap(newcomer, slot);
+            let is_suspect = round.slots.is_suspect(newcomer.host);
+            let is_time = !is_suspect || now >= self.next_suspect;
+            let may_swap = |slot: &Slot| starving || (is_time && is_worth_a_swap(newcomer, slot));
             let Some(room) = round.slots.for_dialled(newcomer, may_swap) else { continue };
             round.slots.reserve(newcomer.host, room);
             if is_paced {
                 self.next_stranger = now + STRANGER_INTERVAL;
+            }
+            if is_suspect && matches!(room, Room::Displace(_)) {
+                self.next_suspect = now + SUSPECT_INTERVAL;
             }
             self.dials += 1;
             chosen.push(contact);
@@ -113,8 +123,11 @@ impl DialScheduler {
             (it.newcomer.rank, it.is_untried, Reverse(it.due), Reverse(it.id ^ self.local))
         });
         // Failed dials are not counted, because anyone can sign a record that names any address.
-        let tried = round.table.nodes().filter(|(_, it)| !it.is_idle() || it.has_disappointed());
-        let mut census = Census::count(tried.filter_map(|(_, node)| node.host()));
+        let tried = round.table.nodes().filter_map(|(_, node)| match node.is_idle() {
+            true => node.proven_host().filter(|_| node.has_disappointed()),
+            false => node.host(),
+        });
+        let mut census = Census::count(tried);
         for candidate in candidates.iter_mut().rev() {
             candidate.turn = census.share(candidate.newcomer.host);
             census.add(candidate.newcomer.host, 1);

@@ -90,6 +90,8 @@ pub(super) struct Node {
     connection: Option<Connection>,
     /// A dial may still be under way when the node has connected to us.
     dialling_since: Option<Duration>,
+    /// Where its last connection came from or went to.
+    proven_host: Option<Host>,
     /// Unknown for a node that has only ever dialled us.
     contact: Option<Contact>,
     /// The record that `contact` and `holds_state` come from, and its sequence number.
@@ -127,6 +129,11 @@ impl Node {
     pub(super) fn host(&self) -> Option<Host> {
         let connected = self.connection().map(|connection| connection.host);
         connected.or_else(|| Some(Host::of(self.contact?.addr.ip())))
+    }
+
+    /// The host that answers for its reputation. A record will not do, since it can name any.
+    pub(super) fn proven_host(&self) -> Option<Host> {
+        self.proven_host
     }
 
     pub(super) fn record(&self) -> Option<&str> {
@@ -238,7 +245,7 @@ impl Node {
     }
 
     pub(super) fn connect(&mut self, connection: Connection) {
-        self.connection = Some(connection);
+        (self.connection, self.proven_host) = (Some(connection), Some(connection.host));
     }
 
     /// Takes in the sync engine's report on its connection.

@@ -7,13 +7,15 @@
 //!   So however many identities a subnet has, it keeps only an equal share against others who want
 //!   one. The fastest peers that we dialled are exempt, as some are in Bitcoin Core, or else anyone
 //!   with enough subnets could displace honest servers that happen to share one.
-//! - It is useless or slow, or the newcomer is more promising than it was when it came.
+//! - It is useless or slow, or the newcomer is more promising than it was when it came. A
+//!   subnet whose servers have nearly all been bad gains no slots from less crowded ones this way.
 //! - It dialled us, and has had its turn.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId, Reputation};
+use larkspur_wire::{Host, PeerId, Reputation, Subnet};
 
 use super::demand::Demand;
 use super::node::{Connection, Node, Rank};
@@ -88,6 +90,11 @@ impl Slot {
         }
     }
 
+    /// Whether giving it to `host`, which has `share`, would leave the shares no less even.
+    fn is_as_crowded_as(&self, host: Host, share: Share) -> bool {
+        self.connection.host == host || self.has_more_than(host, share, 1)
+    }
+
     fn holds_state(&self) -> bool {
         self.rank.max(self.initial_rank) >= Rank::Server
     }
@@ -110,6 +117,7 @@ pub(super) struct Slots {
     /// The hosts of the dials for which a slot has been [reserved](Self::reserve).
     reserved: Vec<Host>,
     census: Census,
+    suspect_subnets: BTreeSet<Subnet>,
 }
 
 impl Slots {
@@ -131,7 +139,9 @@ impl Slots {
             }
         };
         let occupied = table.connections().map(slot).collect();
-        let mut slots = Self { now, demand, occupied, reserved: vec![], census: Census::default() };
+        let (reserved, census) = Default::default();
+        let suspect_subnets = table.suspect_subnets();
+        let mut slots = Self { now, demand, occupied, reserved, census, suspect_subnets };
         slots.protect_the_fastest();
         slots.recount();
         slots.occupied.sort_by_key(|slot| {
@@ -143,6 +153,11 @@ impl Slots {
 
     pub(super) fn is_full(&self) -> bool {
         self.occupied.len() + self.reserved.len() >= self.demand.max_peers
+    }
+
+    /// Whether the servers that we have tried in the subnet of `host` were nearly all bad.
+    pub(super) fn is_suspect(&self, host: Host) -> bool {
+        self.suspect_subnets.contains(&host.subnet())
     }
 
     /// How many peers hold state and have not disappointed us.
@@ -162,8 +177,12 @@ impl Slots {
         }
         // A synced node that has dialled enough only replaces a dialled peer, and only a bad one.
         let eligible = |slot: &Slot| may_swap(slot) && !(has_all_dials && slot.connection.inbound);
+        let (is_suspect, share) =
+            (self.is_suspect(newcomer.host), self.census.share(newcomer.host));
         let is_outranked = |slot: &Slot| {
-            slot.is_outranked_by(newcomer) && (!has_all_dials || slot.rank <= Rank::Useless)
+            slot.is_outranked_by(newcomer)
+                && (!has_all_dials || slot.rank <= Rank::Useless)
+                && (!is_suspect || slot.is_as_crowded_as(newcomer.host, share))
         };
         let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
         let is_excess = |slot: &Slot| has_excess && slot.connection.inbound && !slot.is_protected;
@@ -189,11 +208,11 @@ impl Slots {
         // A synced node needs none of its inbound peers, and in time all have been useful to it.
         let kept = if self.demand.needs_peers { Rank::Useful } else { Rank::Static };
         self.first(|slot| {
-            let Connection { host, inbound, since, .. } = slot.connection;
+            let Connection { inbound, since, .. } = slot.connection;
             let had_its_turn = inbound && self.now >= since + INBOUND_TURN;
             slot.rank < kept
                 && (inbound || !has_all_inbound)
-                && (host == newcomer.host || slot.has_more_than(newcomer.host, share, 1))
+                && slot.is_as_crowded_as(newcomer.host, share)
                 && (had_its_turn || slot.is_outranked_by(newcomer))
         })
     }

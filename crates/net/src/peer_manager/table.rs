@@ -4,10 +4,10 @@
 //! so any number of identities on a few addresses push out only each other.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_wire::PeerId;
+use larkspur_wire::{PeerId, Subnet};
 
 use super::node::{Connection, Node, Rank};
 use crate::census::Census;
@@ -19,6 +19,10 @@ pub(super) const MAX_NODES: usize = 1024;
 /// How many records are saved for the next run. After a long stop most of those nodes are gone, and
 /// dialling them must not use up all the dials that we make at once.
 const MAX_KNOWN_PEERS: usize = 32;
+
+/// A subnet is suspect when it has had more than this many bad servers for each good one. That is six
+/// times as many as in a network of which a third is bad.
+const SUSPECT_RATIO: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -75,6 +79,20 @@ impl Table {
             node.disconnect(now);
         }
         self.connected.remove(&peer);
+    }
+
+    /// The subnets in which the servers that we have tried were nearly all useless or liars.
+    pub(super) fn suspect_subnets(&self) -> BTreeSet<Subnet> {
+        let mut records = BTreeMap::<Subnet, (usize, usize)>::new();
+        for node in self.nodes.values().filter(|node| node.holds_state()) {
+            let (is_bad, is_good) = (node.has_disappointed(), node.expected_rank() == Rank::Useful);
+            if let Some(host) = node.proven_host().filter(|_| is_bad || is_good) {
+                let (bad, good) = records.entry(host.subnet()).or_default();
+                (*bad, *good) = (*bad + usize::from(is_bad), *good + usize::from(is_good));
+            }
+        }
+        records.retain(|_, (bad, good)| *bad > SUSPECT_RATIO * (*good).max(1));
+        records.into_keys().collect()
     }
 
     /// The records of nodes that have been useful, and of peers that hold state. The best of every

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use larkspur_wire::Reputation::{Unknown, Useful};
+use larkspur_wire::Reputation::{Unknown, Useful, Useless};
+use larkspur_wire::Subnet;
 
 use super::world::World;
 
@@ -57,6 +58,29 @@ fn a_joiner_that_useful_sybils_have_filled_takes_on_every_honest_server_that_it_
         world.run(20, |_| Some(Useful));
         assert_eq!(honest_peers(&world), 12);
     }
+}
+
+#[test]
+fn a_subnet_of_useless_servers_is_seldom_tried_and_cannot_displace_a_busy_honest_one() {
+    let mut world = world(50, true, sybils_in::<3>);
+    world.discover(SYBILS.chain(0..12), true);
+    world.run(1, |n| Some(if n < 12 { Useful } else { Useless }));
+    world.run(60, |n| Some(if n < 6 { Useful } else { Useless }));
+    assert!((0..12).all(|n| world.dials_of(n) == 1));
+    assert!(world.dials.len() <= 50 + 12);
+}
+
+#[test]
+fn bad_peers_whose_records_name_another_subnet_do_not_make_that_one_suspect() {
+    let mut world = world(50, true, honest_on_one_address);
+    world.discover(0..10, true);
+    for n in 0..10 {
+        let peer = world.arrive(n, 7 << 8, true).unwrap();
+        world.manager.report_peer(world.now, peer, Useless);
+        world.manager.closed(world.now, peer);
+    }
+    let suspects: Vec<_> = world.manager.table.suspect_subnets().into_iter().collect();
+    assert_eq!(suspects, [Subnet::of([0, 0, 7, 0].into())]);
 }
 
 #[test]
