@@ -1,7 +1,7 @@
 # Each target installs the Debian packages that it needs, if they are missing.
 #
-# RocksDB takes minutes to compile, and Cargo compiles it again whenever the profile or any feature
-# below it changes. So every command uses one profile, names the whole workspace, and includes a
+# Cargo compiles a crate again whenever the profile or any feature below it
+# changes. So every command uses one profile, names the whole workspace, and includes a
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
@@ -78,7 +78,7 @@ doc: setup
 	RUSTDOCFLAGS="-D warnings" cargo doc $(ALL) --no-deps --lib --examples
 
 setup:
-	@scripts/need g++ libclang-dev
+	@scripts/need gcc
 
 setup-go:
 	@command -v go >/dev/null || scripts/need golang-go

@@ -207,11 +207,11 @@ func serveThroughDamage(c *chain, n *node) {
 	// No check of the files follows these two: the clients' reads are what meets the damage.
 	n.fault("rot with no unclean stop")
 	n.end(syscall.SIGTERM)
-	n.rot("*.blob")
+	n.rot("*.log")
 	n.start()
 	n.recovers(c, "rot while it was stopped")
 	for range 20 {
-		n.rot("*.blob")
+		n.rot("*.log")
 	}
 	sleep(5000)
 	n.recovers(c, "rot while it runs")
@@ -219,15 +219,15 @@ func serveThroughDamage(c *chain, n *node) {
 		what string
 		do   func()
 	}{
-		{"rotten pages", func() { n.rot("*.blob") }},
-		{"rotten tables", func() { n.rot("*.sst") }},
 		{"a rotten log", func() { n.rot("*.log") }},
-		{"half a log", each(halve, "*.log")},
-		{"half a manifest", each(halve, "MANIFEST-*")},
-		{"half of each page file", each(halve, "*.blob")},
-		{"lost page files", each(os.Remove, "*.blob")},
-		{"a lost CURRENT", each(os.Remove, "CURRENT")},
-		{"noise in the small files", each(scribble, "CURRENT", "OPTIONS-*", "IDENTITY", "../peers.txt", "../pace.json")},
+		{"a rotten index", func() { n.rot("index") }},
+		{"a rotten mark", func() { n.rot("mark") }},
+		{"half an index", each(halve, "index")},
+		{"a lost index", each(os.Remove, "index")},
+		{"half of each file of the log", each(halve, "*.log")},
+		{"a lost log", each(os.Remove, "*.log")},
+		{"a lost mark", each(os.Remove, "mark")},
+		{"noise in the small files", each(scribble, "mark", "index", "reserve", "../peers.txt", "../pace.json")},
 	} {
 		n.kill()
 		n.fault(harm.what)

@@ -185,16 +185,19 @@ func (l *loader) block(block larkspur.Block) error {
 	return err
 }
 
-// cloneDatabase copies a closed Pebble or RocksDB folder. The large files never change, so clones
+// cloneDatabase copies a closed Pebble or Larkspur folder. The large files never change, so clones
 // share them, on disk and in the page cache.
 func cloneDatabase(from, to string) error {
 	files, err := os.ReadDir(from)
 	if err := errors.Join(err, os.MkdirAll(to, 0o755)); err != nil {
 		return err
 	}
+	// A closed Larkspur store never writes to a file again: it replaces it, or starts the next.
+	_, err = os.Stat(filepath.Join(from, "mark"))
+	isLarkspur := err == nil
 	for _, file := range files {
 		source, target := filepath.Join(from, file.Name()), filepath.Join(to, file.Name())
-		if kind := filepath.Ext(source); kind == ".sst" || kind == ".blob" {
+		if kind := filepath.Ext(source); kind == ".sst" || kind == ".blob" || isLarkspur {
 			err = os.Link(source, target)
 		} else {
 			err = exec.Command("cp", "--recursive", source, target).Run()

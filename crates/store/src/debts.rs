@@ -5,16 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use alloy_primitives::map::B256Set;
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT};
+use larkspur_trie::EMPTY_ROOT;
 
-use crate::keys::take_hash;
-use crate::{Batch, Column, Gaps, Op, Result, Snapshot};
-
-/// The most hashes of code known to be stored that are remembered, in about 17 MB.
-const KNOWN_CODES: usize = 450_000;
+use crate::Gaps;
 
 /// What an account names and the store does not have.
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
@@ -31,10 +26,19 @@ pub struct Debt {
 }
 
 impl Debt {
-    /// What is owed for an account that has this storage locally, if anything is.
-    pub(crate) fn owed(storage_root: B256, local_root: B256, code: Option<B256>) -> Option<Self> {
-        let download = local_root == EMPTY_ROOT && storage_root != EMPTY_ROOT;
-        let gaps = if download { Gaps::all() } else { Gaps::default() };
+    /// What is owed for an account that has this storage locally, if anything is. A download that
+    /// the `earlier` debt had begun goes on where it was.
+    pub(crate) fn owed(
+        (storage_root, local_root): (B256, B256),
+        code: Option<B256>,
+        earlier: Option<&Self>,
+    ) -> Option<Self> {
+        let gaps = match earlier.filter(|debt| !debt.gaps.is_empty()) {
+            _ if storage_root == local_root => Gaps::default(),
+            Some(debt) => debt.gaps.clone(),
+            None if local_root == EMPTY_ROOT => Gaps::all(),
+            None => Gaps::default(),
+        };
         let debt = Self { storage_root, local_root, gaps, code };
         (debt.owes_storage() || code.is_some()).then_some(debt)
     }
@@ -45,37 +49,45 @@ impl Debt {
     }
 }
 
+/// An account's debt after a write.
+#[derive(Debug)]
+pub struct DebtChange {
+    /// The account's key.
+    pub account: B256,
+    /// What it owes now.
+    pub debt: Option<Debt>,
+    /// Whether the account itself was among the leaves written.
+    pub proven: bool,
+}
+
 /// All open debts. There are only as many as the sync engine lets accounts run ahead.
 #[derive(Debug, Default)]
 pub(crate) struct Debts {
-    pub open: BTreeMap<B256, Debt>,
+    open: BTreeMap<B256, Debt>,
     /// Each missing code, with each account that waits for it.
     waiting: BTreeSet<(B256, B256)>,
-    known_codes: B256Set,
 }
 
 impl Debts {
-    pub(crate) fn load(snapshot: &dyn Snapshot) -> Result<Self> {
-        let mut debts = Self::default();
-        snapshot.for_each(Column::Debts, |mut account, debt| {
-            debts.remember(take_hash(&mut account)?, Some(alloy_rlp::decode_exact(debt)?));
-            Ok(())
-        })?;
-        Ok(debts)
+    pub(crate) fn get(&self, account: &B256) -> Option<&Debt> {
+        self.open.get(account)
+    }
+
+    /// By ascending account.
+    pub(crate) fn iter(&self) -> impl ExactSizeIterator<Item = (&B256, &Debt)> {
+        self.open.iter()
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub(crate) fn owes_code(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Opens, changes or closes the debt of `account`.
-    pub(crate) fn set(&mut self, account: B256, debt: Option<Debt>, batch: &mut Batch) {
-        if self.open.get(&account) != debt.as_ref() {
-            batch.push(match &debt {
-                Some(debt) => Op::Put(Column::Debts, account.to_vec(), alloy_rlp::encode(debt)),
-                None => Op::Delete(Column::Debts, account.to_vec()),
-            });
-            self.remember(account, debt);
-        }
-    }
-
-    fn remember(&mut self, account: B256, debt: Option<Debt>) {
+    pub(crate) fn set(&mut self, account: B256, debt: Option<Debt>) {
         if let Some(code) = self.open.remove(&account).and_then(|old| old.code) {
             self.waiting.remove(&(code, account));
         }
@@ -86,36 +98,9 @@ impl Debts {
         self.open.insert(account, debt);
     }
 
-    /// The accounts whose debts name `code`.
-    pub(crate) fn waiting_for(&self, code: B256) -> impl Iterator<Item = B256> {
+    /// The accounts that wait for `code`, with their debts.
+    pub(crate) fn waiting_for(&self, code: B256) -> impl Iterator<Item = (B256, &Debt)> {
         let all = (code, B256::ZERO)..=(code, B256::repeat_byte(0xff));
-        self.waiting.range(all).map(|(_, account)| *account)
-    }
-
-    /// `code`, if `snapshot` lacks it.
-    pub(crate) fn missing(&mut self, code: B256, snapshot: &dyn Snapshot) -> Result<Option<B256>> {
-        if code == EMPTY_CODE || self.known_codes.contains(&code) {
-            return Ok(None);
-        }
-        if self.waiting_for(code).next().is_some() || snapshot.get(Column::Code, &code.0)?.is_none()
-        {
-            return Ok(Some(code));
-        }
-        self.know(code);
-        Ok(None)
-    }
-
-    /// Stores code that the store is not known to have.
-    pub(crate) fn add_code(&mut self, hash: B256, code: &Bytes, batch: &mut Batch) {
-        if self.know(hash) {
-            batch.push(Op::Put(Column::Code, hash.to_vec(), code.to_vec()));
-        }
-    }
-
-    fn know(&mut self, code: B256) -> bool {
-        if self.known_codes.len() >= KNOWN_CODES {
-            self.known_codes.clear();
-        }
-        self.known_codes.insert(code)
+        self.waiting.range(all).map(|(_, account)| (*account, &self.open[account]))
     }
 }

@@ -12,7 +12,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 /// was at its last checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// What was read is not what was written.
+    /// What was read is not what was written. [`Store::repair`](crate::Store::repair) mends that.
     #[error("the store is damaged: {0}")]
     Damaged(String),
     /// There is no room to write.
@@ -30,7 +30,10 @@ pub enum Error {
         expected: u64,
     },
     /// The store was made by an incompatible version.
-    #[error("the store has format {found}, and this version reads format {expected}")]
+    #[error(
+        "the store has format {found}, and this version reads format {expected}; it has not been \
+         touched. Use the version that made it, or delete the store's folder to join afresh"
+    )]
     OtherFormat {
         /// The store's format.
         found: u64,
@@ -43,6 +46,19 @@ pub enum Error {
     /// Any other failure of the disk.
     #[error("{0}")]
     Io(String),
+}
+
+impl Error {
+    /// A failed read of a record is damage if the file is too short, or if the device or a
+    /// checksumming file system says that the bytes are lost.
+    pub(crate) fn from_read(error: std::io::Error) -> Self {
+        let is_lost = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+        if is_lost || error.kind() == std::io::ErrorKind::UnexpectedEof {
+            Self::Damaged(format!("a record cannot be read: {error}"))
+        } else {
+            error.into()
+        }
+    }
 }
 
 impl From<Malformed> for Error {
@@ -63,5 +79,13 @@ impl From<std::io::Error> for Error {
             std::io::ErrorKind::StorageFull | std::io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Io(error.to_string()),
         }
+    }
+}
+
+/// Turns damage into `None`, and passes any other failure on.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Damaged(_)) => Ok(None),
+        result => result.map(Some),
     }
 }

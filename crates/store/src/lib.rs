@@ -1,62 +1,48 @@
-//! Pages, recent roots, debts and checkpoints.
+//! The state on disk: pages in append-only files, held roots, debts and checkpoints.
 //!
 //! **Every hash in the store is computed from the leaves in the store.** Whatever has been written,
 //! from however many pivots, the local tree is a whole trie of those leaves, and an account whose
 //! storage or code does not match it is a [`Debt`], committed with it. So the store is whole at a
 //! root exactly when [`Store::root`] is that root and no debt is open.
 //!
-//! A leaf is looked for in three places, newest first:
-//!
-//! 1. `recent`: changes in memory, by version, which is how held roots stay readable;
-//! 2. `deltas`: single changed leaves on disk;
-//! 3. `pages`: runs of packed leaves on disk, written once when they were downloaded.
-//!
-//! There is one writer, the [`Store`], and any number of [`Reader`]s, which never wait for it.
+//! The truth is the *log*: checksummed records that say where they belong and are never
+//! overwritten. Most are *pages*, each with all the leaves under one path of one tree. The *index*
+//! is the top of every tree, in memory, with the hash and the location of each page. There is one
+//! writer, the [`Store`], and any number of [`Reader`]s, which never wait for its disk.
 //!
 //! | to change | see |
 //! |---|---|
-//! | how ranges and healed leaves are written | `plan`, `ingest`, `debts`, `gaps` |
-//! | how blocks are | `blocks`, `changes`, `fold` |
-//! | how hashes are kept right | `rehash` |
-//! | how leaves, nodes and proofs are read | `reader`, `cursor`, `nodes` |
-//! | what is on disk | `keys`, `pages`, `rewrite`, `meta`, `disk`, `rocks` |
-//! | a whole state at once | `import`, `audit`, `salvage` |
+//! | the files, and how they become durable | `files` |
+//! | what a page holds | `pages` |
+//! | the top of the trie, and how old roots stay readable | `index` |
+//! | how leaves, nodes and proofs are read | `read` |
+//! | how ranges, healed leaves, blocks and imports are written | `write` |
+//! | cleaning, collecting code, and snapshots of the index | `maintenance` |
+//! | opening after a crash, auditing and repairing | `recovery` |
 
-mod audit;
-mod blocks;
-mod changes;
-mod cursor;
+mod codec;
 mod debts;
-mod deltas;
-mod disk;
 mod error;
-mod fold;
+mod files;
 mod gaps;
 mod import;
-mod ingest;
-mod keys;
+mod index;
+mod maintenance;
 mod meta;
-mod nodes;
+mod options;
 mod pages;
-mod plan;
-mod read_trie;
-mod reader;
-mod recent;
-mod rehash;
-mod rewrite;
-mod rocks;
-mod salvage;
+mod read;
+mod recovery;
+mod shared;
 mod store;
+mod write;
 
-pub use audit::Audit;
-pub use blocks::Prepared;
-pub use cursor::{Cursor, View};
-pub use debts::Debt;
-pub use disk::{Batch, Column, Disk, Iter, Op, Snapshot};
+pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result};
+pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem};
 pub use gaps::Gaps;
 pub use import::Import;
-pub use ingest::{DebtChange, Written};
-pub use reader::Reader;
-pub use rocks::Rocks;
-pub use store::{Options, Store};
+pub use options::Options;
+pub use read::{Cursor, Reader, Sizes, View};
+pub use recovery::{Audit, Repair};
+pub use store::{Prepared, Store, Written};

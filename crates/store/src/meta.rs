@@ -1,58 +1,73 @@
-//! The record that describes the store. It is in every batch, so it never runs ahead of the data.
+//! The commit record, which ends every write. It has the state of the store after that write, so
+//! progress never runs ahead of the data that it describes.
 
 use alloy_primitives::B256;
-use alloy_rlp::{Decodable, RlpDecodable, RlpEncodable};
+use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::EMPTY_ROOT;
 
-use crate::{Column, Error, Gaps, Op, Result, Snapshot};
+use crate::files::{RecordKind, Records};
+use crate::{Debt, Gaps};
 
-/// Goes up with every change to what is on disk that an older version would misread.
-const FORMAT: u64 = 1;
-
-const KEY: &[u8] = b"larkspur";
-
+/// What the store knows about itself, beside its leaves, code and debts.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
 pub(crate) struct Meta {
-    /// First in every format, so that any version can tell one that it does not know.
-    format: u64,
-    pub network: u64,
-    /// The root of the account leaves, with the log applied.
+    /// The root of the account leaves.
     pub root: B256,
     /// The accounts still to download.
     pub gaps: Gaps,
     /// About how many bytes of leaves and code have been downloaded or imported.
     pub stored_bytes: u64,
-    /// The last root declared, for as long as the disk can produce all of it.
-    pub head: Option<TrustedHeader>,
-    /// What [`Store::base`](crate::Store::base) returns, when that is not `head`.
+    /// At most this much code has lost its last account since code was last collected.
+    pub released_code_bytes: u64,
+    /// Accounts that were lost to damage while the pages of their storage were not, ascending. An
+    /// account that is fetched again takes its tree back. The rest go when a root is declared.
+    pub orphans: Vec<B256>,
+    /// Accounts that may lack code and have no debt for it yet. A repair leaves them here when too
+    /// many accounts name the code that was lost.
+    pub unlisted: Gaps,
+    /// Set in the commits of a repair, which count only once its snapshot is complete.
+    pub repairing: bool,
+    /// See [`Store::base`](crate::Store::base).
     pub base: Option<TrustedHeader>,
 }
 
-impl Meta {
-    pub(crate) fn empty(network: u64) -> Self {
-        let gaps = Gaps::all();
+impl Default for Meta {
+    fn default() -> Self {
         Self {
-            format: FORMAT,
-            network,
             root: EMPTY_ROOT,
-            gaps,
+            gaps: Gaps::all(),
             stored_bytes: 0,
-            head: None,
+            released_code_bytes: 0,
+            orphans: Vec::new(),
+            unlisted: Gaps::default(),
+            repairing: false,
             base: None,
         }
     }
+}
 
-    pub(crate) fn load(snapshot: &dyn Snapshot) -> Result<Option<Self>> {
-        let Some(record) = snapshot.get(Column::Meta, KEY)? else { return Ok(None) };
-        match u64::decode(&mut alloy_rlp::Header::decode_bytes(&mut &record[..], true)?)? {
-            FORMAT => Ok(Some(alloy_rlp::decode_exact(record)?)),
-            found => Err(Error::OtherFormat { found, expected: FORMAT }),
-        }
-    }
+/// The body of a commit record.
+#[derive(Debug, RlpEncodable, RlpDecodable)]
+pub(crate) struct Commit {
+    /// The debts that the write opened, changed or closed. In a snapshot, all that are open.
+    pub debts: Vec<AccountDebt>,
+    /// The code that the write collected.
+    pub dropped_codes: Vec<B256>,
+    pub meta: Meta,
+}
 
-    pub(crate) fn put(&self) -> Op {
-        Op::Put(Column::Meta, KEY.to_vec(), alloy_rlp::encode(self))
+/// What an account owes, if anything.
+#[derive(Debug, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
+pub(crate) struct AccountDebt {
+    pub account: B256,
+    pub debt: Option<Debt>,
+}
+
+impl Commit {
+    pub(crate) fn put(&self, records: &mut Records) {
+        records.push(RecordKind::Commit, |out| self.encode(out));
     }
 }

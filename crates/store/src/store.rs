@@ -1,128 +1,120 @@
-//! The writer, and its two ways of making a change last.
+//! The store: opening it, writing to it, and holding roots.
 //!
-//! While the store has no whole root, changes go *straight* into the pages, deltas and branches,
-//! and last from the next checkpoint. Once it has declared one, that root must stay readable and
-//! survive a power cut, so changes are *logged*: each is a durable record and a version in memory,
-//! and now and then they are folded into the disk together.
+//! While it holds no root, a write is durable from the next checkpoint on. While it holds any, each
+//! write is durable before it returns.
 
-use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
-use larkspur_chain::TrustedHeader;
-use larkspur_trie::Tree;
-use parking_lot::RwLock;
+use larkspur_chain::{Block, TrustedHeader};
+use larkspur_trie::{Proven, Tree};
 
-use crate::changes::Changes;
-use crate::debts::Debts;
+use crate::files::Folder;
+use crate::import::Import;
+use crate::index::Version;
+use crate::maintenance::Maintenance;
 use crate::meta::Meta;
-use crate::reader::Published;
-use crate::rehash::{Patch, rehash};
-use crate::{Batch, Column, Debt, Disk, Error, Gaps, Op, Reader, Result, Rocks, View};
+use crate::recovery::{self, Audit, Repair};
+use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, Writer, plan};
+use crate::{Debt, DebtChange, Error, FileSystem, Gaps, Options, OsFileSystem, Reader, Result};
 
-/// How a store behaves. None of it is fixed by what is on disk, except the network.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The id of the network. Zero accepts a store of any.
-    pub network: u64,
-    /// How many recent roots stay readable.
-    pub retained_roots: u32,
-    /// The size at which a page is ended.
-    pub page_bytes: usize,
-    /// How many logged changes gather before they are folded into the disk. More write hot leaves
-    /// less often, but take memory, and time to replay after a restart.
-    pub fold_after: u64,
-    /// The memory that logged changes may take before they are folded, however few they are.
-    /// A heal that needs more gives up the held roots.
-    pub fold_bytes: usize,
-    /// The size of the database's cache.
-    pub cache_bytes: usize,
+/// What a write did.
+#[derive(Debug)]
+pub struct Written {
+    /// The root of the accounts after it.
+    pub root: B256,
+    /// The debts that it opened, closed, changed, or whose accounts it proved again.
+    pub debts: Vec<DebtChange>,
+    /// See [`Store::stored_bytes`].
+    pub stored_bytes: u64,
+    /// Whether it is durable already, and needs no checkpoint.
+    pub durable: bool,
 }
 
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            network: 0,
-            retained_roots: 128,
-            // A record costs the database about 180 bytes: 2% of this, which reads in 3
-            // microseconds.
-            page_bytes: 8 << 10,
-            fold_after: 64,
-            fold_bytes: 96 << 20,
-            cache_bytes: 48 << 20,
-        }
+/// Blocks that have been worked out against the store as it is, and not yet made part of it.
+#[derive(Debug)]
+pub struct Prepared {
+    version: Version,
+    changes: Changes,
+    meta: Meta,
+}
+
+impl Prepared {
+    /// The root that the state has after the blocks.
+    pub fn root(&self) -> B256 {
+        self.meta.root
     }
 }
 
 /// The one writer of a store.
-#[derive(Debug)]
 pub struct Store {
-    pub(crate) options: Options,
-    pub(crate) reader: Reader,
-    /// The local tree with every change so far.
-    pub(crate) view: View,
-    pub(crate) meta: Meta,
-    pub(crate) debts: Debts,
-    pub(crate) log: Log,
+    writer: Writer,
+    maintenance: Maintenance,
+    reader: Reader,
+    /// The memory that it takes to undo the writes since the newest held root.
+    heal_bytes: usize,
+    torn_bytes: u64,
 }
 
-/// The changes that are logged and not yet folded.
-#[derive(Debug, Default)]
-pub(crate) struct Log {
-    pub records: u64,
-    pub memory_bytes: usize,
+impl std::fmt::Debug for Store {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Store").field("root", &self.root()).finish_non_exhaustive()
+    }
 }
 
 impl Store {
     /// Opens the store in `dir`, or makes an empty one.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
-        Self::on(Arc::new(Rocks::open(dir.as_ref(), options.cache_bytes)?), options)
+        Self::open_on(Arc::new(OsFileSystem), dir, options)
     }
 
-    /// Opens the store on any disk.
-    pub fn on(disk: Arc<dyn Disk>, options: Options) -> Result<Self> {
-        let view = View::of(disk.snapshot());
-        let meta = match Meta::load(&*view.snapshot)? {
-            Some(meta) => meta,
-            None => {
-                let meta = Meta::empty(options.network);
-                disk.write_durably(vec![meta.put()])?;
-                meta
-            }
-        };
-        if options.network != 0 && meta.network != options.network {
-            return Err(Error::OtherNetwork { found: meta.network, expected: options.network });
+    /// Like [`Self::open`], on any file system.
+    pub fn open_on(
+        fs: Arc<dyn FileSystem>,
+        dir: impl AsRef<Path>,
+        options: Options,
+    ) -> Result<Self> {
+        let (mut writer, maintenance, torn_bytes) =
+            recovery::open(&Folder::new(fs, dir.as_ref()), options)?;
+        if !writer.options().read_only {
+            recovery::list_unlisted_debts(&mut writer)?;
         }
-        let debts = Debts::load(&*view.snapshot)?;
-        let published = Published { held: VecDeque::new(), working: view.clone() };
-        let reader = Reader { disk, published: Arc::new(RwLock::new(published)) };
-        let mut store = Self { options, reader, view, meta, debts, log: Log::default() };
-        store.replay_log()?;
-        if let Some(head) = store.head() {
-            store.hold(head);
-        }
+        let reader = Reader::new(writer.shared().clone(), writer.view());
+        let mut store = Self { writer, maintenance, reader, heal_bytes: 0, torn_bytes };
+        store.head().inspect(|head| store.hold(head.clone()));
         Ok(store)
     }
 
-    /// Rebuilds the logged changes in memory, as one version.
-    fn replay_log(&mut self) -> Result<()> {
-        let mut changes = Changes::default();
-        self.view.snapshot.for_each(Column::Log, |_, record| {
-            self.log.records += 1;
-            Ok(changes.add_record(record)?)
-        })?;
-        let mut patches = changes.patches();
-        if patches.first().is_none_or(|first| first.tree != Tree::Accounts) {
-            patches.insert(0, Patch::new(Tree::Accounts));
+    /// Repairs the store in `dir`, which must not be open, so that it opens again with all that
+    /// can still be read. It reads the whole store, and writes little more than its index.
+    /// It gives up with an error as soon as `go_on` returns false, and can then be begun again.
+    pub fn repair(
+        dir: impl AsRef<Path>,
+        options: Options,
+        go_on: impl Fn() -> bool,
+    ) -> Result<Repair> {
+        Self::repair_on(Arc::new(OsFileSystem), dir, options, go_on)
+    }
+
+    /// Like [`Self::repair`], on any file system.
+    pub fn repair_on(
+        fs: Arc<dyn FileSystem>,
+        dir: impl AsRef<Path>,
+        options: Options,
+        go_on: impl Fn() -> bool,
+    ) -> Result<Repair> {
+        recovery::repair(&Folder::new(fs, dir.as_ref()), options, &go_on)
+    }
+
+    /// Makes everything durable, and leaves the store so that it opens quickly. Dropping it instead
+    /// is as safe as a crash.
+    pub fn close(mut self) -> Result<()> {
+        if self.writer.options().read_only {
+            Ok(())
+        } else {
+            self.maintenance.settle(&mut self.writer)
         }
-        if rehash(&self.view, &patches, &mut changes.branches)?[0] != self.meta.root {
-            return Err(Error::Damaged("its leaves do not have the root that it recorded".into()));
-        }
-        if self.log.records > 0 {
-            self.remember(&changes);
-        }
-        Ok(())
     }
 
     /// A handle for other threads.
@@ -132,43 +124,123 @@ impl Store {
 
     /// The id of the network that it belongs to.
     pub fn network(&self) -> u64 {
-        self.meta.network
+        self.writer.shared().log.network()
     }
 
     /// The root of the accounts that it has.
     pub fn root(&self) -> B256 {
-        self.meta.root
+        self.writer.meta().root
     }
 
     /// The last header declared, if the store is whole at its root now.
     pub fn head(&self) -> Option<TrustedHeader> {
-        self.meta.head.clone().filter(|head| self.is_whole_at(head.root))
+        self.base().filter(|base| self.is_whole_at(base.root))
     }
 
     /// The header after which blocks alone can make the store whole again: the last one declared,
     /// committed or replayed. Unlike [`Self::head`], it outlasts a heal that was never finished.
     pub fn base(&self) -> Option<TrustedHeader> {
-        self.meta.base.clone().or_else(|| self.meta.head.clone())
+        self.writer.meta().base.clone()
     }
 
     /// Whether every node and code under `root` is stored.
     pub fn is_whole_at(&self, root: B256) -> bool {
-        self.meta.root == root && self.debts.open.is_empty()
+        self.root() == root
+            && self.writer.debts().is_empty()
+            && self.writer.meta().unlisted.is_empty()
     }
 
     /// The open debts, by ascending account.
     pub fn debts(&self) -> impl ExactSizeIterator<Item = (&B256, &Debt)> {
-        self.debts.open.iter()
+        self.writer.debts().iter()
     }
 
     /// The accounts still to download.
     pub fn gaps(&self) -> &Gaps {
-        &self.meta.gaps
+        &self.writer.meta().gaps
     }
 
     /// About how many bytes of leaves and code have been downloaded or imported into it.
     pub fn stored_bytes(&self) -> u64 {
-        self.meta.stored_bytes
+        self.writer.meta().stored_bytes
+    }
+
+    /// How many bytes this opening left out at the end of the log, because they were no complete
+    /// write and nothing shows that they were ever synced.
+    pub fn torn_bytes(&self) -> u64 {
+        self.torn_bytes
+    }
+
+    /// Makes the local tree agree with `proven` wherever that speaks.
+    ///
+    /// Storage is written only where it is owed, so a late range cannot undo a finished tree, and
+    /// no slot outlives its account. A store that holds roots keeps them through a small heal.
+    pub fn write(&mut self, proven: &Proven) -> Result<Written> {
+        let (changes, mut meta) = plan(&self.writer, &WriteSet::of_proven(proven))?;
+        meta.stored_bytes = meta.stored_bytes.saturating_add_signed(changes.added_bytes);
+        self.write_unchecked(changes, meta, Durability::Later)
+    }
+
+    /// Applies blocks to whatever parts of the state are here, so that they need not be healed.
+    ///
+    /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
+    /// from the stored leaves, so whatever this leaves wrong, healing finds.
+    pub fn roll_forward(&mut self, blocks: &[Block]) -> Result<Written> {
+        let Prepared { changes, meta, .. } = self.prepare(blocks)?;
+        self.write_unchecked(changes, meta, Durability::Later)
+    }
+
+    /// Durably applies the blocks from [`Self::base`] up to `header` to a store that a heal left
+    /// unfinished, and makes `header` the base.
+    ///
+    /// A heal changes only leaves that later blocks change too, and blocks overwrite them. So the
+    /// store is whole at `header` once that is no older than any root that was healed to.
+    pub fn replay(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
+        let batch = Batch::of_blocks(blocks, self.gaps(), None);
+        let (changes, meta) = plan(&self.writer, &batch.write_set(StorageRoots::Computed))?;
+        self.write_unchecked(changes, Meta { base: Some(header), ..meta }, Durability::Now)
+    }
+
+    /// Makes a write that leads to no known root.
+    fn write_unchecked(
+        &mut self,
+        changes: Changes,
+        meta: Meta,
+        least: Durability,
+    ) -> Result<Written> {
+        let is_holding = self.reader.latest().is_some();
+        let durability = if is_holding { Durability::Now } else { least };
+        let mut debts = self.writer.apply(changes, meta, durability)?;
+        self.heal_bytes += self.writer.shared().index.read().newest_history_bytes();
+        if is_holding && self.heal_bytes > self.writer.options().heal_bytes {
+            self.reader.drop_held_roots();
+        }
+        debts.extend(recovery::list_unlisted_debts(&mut self.writer)?);
+        self.maintain()?;
+        let durable = durability == Durability::Now;
+        Ok(Written { root: self.root(), debts, stored_bytes: self.stored_bytes(), durable })
+    }
+
+    /// Works out consecutive blocks as one step, in which each touched node is hashed once.
+    /// Changes to parts of the state that have not been downloaded are left out.
+    pub fn prepare(&self, blocks: &[Block]) -> Result<Prepared> {
+        let batch = Batch::of_blocks(blocks, self.gaps(), Some(self.writer.debts()));
+        let (changes, meta) =
+            plan(&self.writer, &batch.write_set(StorageRoots::ComputedUnlessOwed))?;
+        Ok(Prepared { version: self.writer.version(), changes, meta })
+    }
+
+    /// Makes prepared blocks durable, and then holds their root as `header`'s.
+    ///
+    /// Fails with [`Error::NotWhole`], and changes nothing, if they do not give all of that root,
+    /// or if the store has been written to or maintained since they were prepared.
+    pub fn commit(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
+        let Prepared { version, changes, meta } = prepared;
+        let is_current = version == self.writer.version() && self.head().is_some();
+        if !is_current || meta.root != header.root || !changes.debts.is_empty() {
+            return Err(Error::NotWhole(header.root));
+        }
+        self.write_whole(changes, meta, header)
     }
 
     /// Makes the state durable, and then holds it as `header`'s. It must be whole at that root.
@@ -176,66 +248,51 @@ impl Store {
         if !self.is_whole_at(header.root) {
             return Err(Error::NotWhole(header.root));
         }
-        if !self.is_logging() {
-            self.reader.disk.checkpoint()?;
+        self.write_whole(Changes::default(), self.writer.meta().clone(), header)
+    }
+
+    /// Makes a write after which the store is whole at `header`, and holds that.
+    fn write_whole(
+        &mut self,
+        mut changes: Changes,
+        mut meta: Meta,
+        header: TrustedHeader,
+    ) -> Result<()> {
+        for account in meta.orphans.drain(..) {
+            changes.clear(Tree::Storage(account), larkspur_trie::Path::ROOT);
         }
-        (self.meta.head, self.meta.base) = (Some(header.clone()), None);
-        self.meta.gaps = Gaps::default();
-        self.reader.disk.write_durably(vec![self.meta.put()])?;
+        let meta = Meta { base: Some(header.clone()), gaps: Gaps::default(), ..meta };
+        self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);
-        self.fold_if_due()
+        self.maintain().map(drop)
     }
 
-    pub(crate) fn is_logging(&self) -> bool {
-        self.meta.head.is_some()
+    fn hold(&mut self, header: TrustedHeader) {
+        self.reader.publish(self.writer.view());
+        self.reader.hold(header, self.writer.options().retained_roots);
+        self.heal_bytes = 0;
     }
 
-    /// Makes `changes` durable as a record of the log, with the rest of `batch`.
-    pub(crate) fn write_logged(&mut self, changes: &Changes, mut batch: Batch) -> Result<()> {
-        batch.push(Op::Put(
-            Column::Log,
-            self.log.records.to_be_bytes().into(),
-            changes.to_record(),
-        ));
-        batch.push(self.meta.put());
-        self.reader.disk.write_durably(batch)?;
-        self.log.records += 1;
-        self.remember(changes);
-        Ok(())
+    /// Starts a bulk load. The store must be empty.
+    pub fn import(&mut self) -> Import<'_> {
+        Import::new(&mut self.writer, &mut self.maintenance, &self.reader)
     }
 
-    /// Applies `batch` straight to the disk, which must have every change before it.
-    pub(crate) fn write_straight(&mut self, mut batch: Batch) -> Result<()> {
-        batch.push(self.meta.put());
-        self.reader.disk.write(batch)?;
-        self.view = View::of(self.reader.disk.snapshot());
-        self.reader.published.write().working = self.view.clone();
-        Ok(())
+    /// Does a step of cleaning, of collecting code and of writing the index, as every write does.
+    /// Call it while there is nothing to write, for as long as it returns true.
+    pub fn maintain(&mut self) -> Result<bool> {
+        self.reader.publish(self.writer.view());
+        Ok(!self.writer.options().read_only && self.maintenance.step(&mut self.writer)?)
     }
 
-    fn remember(&mut self, changes: &Changes) {
-        self.view.version += 1;
-        self.log.memory_bytes += self.view.recent.add(self.view.version, changes);
-        self.reader.published.write().working = self.view.clone();
+    /// Frees all the room on disk that it can. It needs none to begin with, as it keeps a reserve.
+    pub fn reclaim(&mut self) -> Result<()> {
+        self.maintenance.reclaim(&mut self.writer)
     }
 
-    /// Makes the current view readable as `header`'s root.
-    pub(crate) fn hold(&mut self, header: TrustedHeader) {
-        let mut published = self.reader.published.write();
-        // Signed headers are final. A root source's may be reorganised away, so the roots before
-        // one of those are kept only if it is seen to build on them.
-        let is_final = header.is_signed();
-        let follows = published.held.back().is_some_and(|(last, _)| last.hash() == header.parent);
-        let oldest =
-            header.number.saturating_sub(u64::from(self.options.retained_roots).max(1) - 1);
-        let stays = |(old, _): &(TrustedHeader, View)| {
-            (is_final || follows) && (oldest..header.number).contains(&old.number)
-        };
-        let expired: VecDeque<_>;
-        (published.held, expired) = published.held.drain(..).partition(stays);
-        published.held.push_back((header, self.view.clone()));
-        // Freeing a view can take many milliseconds, which readers should not wait for.
-        drop(published);
-        drop(expired);
+    /// Checks everything under the head's root. `progress` is told the share done, from 0 to 1.
+    pub fn audit(&self, progress: impl Fn(f64)) -> Result<Audit> {
+        let header = self.head().ok_or(Error::NotWhole(self.root()))?;
+        recovery::audit(&self.writer, header, &progress)
     }
 }

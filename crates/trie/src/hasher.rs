@@ -12,7 +12,11 @@ use crate::account::Fields;
 use crate::keccak::keccak_each;
 use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
 use crate::path::{hex_prefix, nibble, precedes, shared_nibbles};
-use crate::{Branch, EMPTY_ROOT, Kind, Leaves, NodeRef, Path, SMALL_SUBTREE, Subtree};
+use crate::{EMPTY_ROOT, Kind, Leaves, NodeRef, Path};
+
+/// The most leaves of a *small subtree*, which is rehashed from its leaves whenever one of them
+/// changes. The store keeps the hash of each, which costs about 5 bytes a leaf.
+pub const SMALL_SUBTREE: usize = 32;
 
 /// About what a leaf and a subtree take in the arena, with their shares of the branches.
 const LEAF_BYTES: usize = 140;
@@ -23,6 +27,16 @@ pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
     let mut hasher = Hasher::default();
     hasher.add(Parts::of(kind, leaves), 0);
     hasher.finish().root(0)
+}
+
+/// A part of a tree known by its top node alone. That node depends on where it starts, so a subtree
+/// can only be hashed into a tree in which it has a sibling.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Subtree {
+    /// Where the node starts.
+    pub path: Path,
+    /// The node.
+    pub node: NodeRef,
 }
 
 /// What a tree is made of. Leaves must be well formed, both lists must ascend, and no part may lie
@@ -48,6 +62,11 @@ impl<'a> Parts<'a> {
     #[inline]
     fn keys(&self) -> &'a [B256] {
         &self.leaves.keys()[self.at.clone()]
+    }
+
+    #[inline]
+    fn is_small(&self) -> bool {
+        self.at.len() <= SMALL_SUBTREE && self.subtrees.is_empty()
     }
 
     #[inline]
@@ -103,14 +122,6 @@ impl Handle {
     }
 }
 
-/// A node, and the kept branch that it is or extends to.
-#[derive(Clone, Copy, Debug, Default)]
-struct Built {
-    node: Handle,
-    /// An index of [`Hasher::kept`].
-    kept: Option<u32>,
-}
-
 /// A node that is waiting to be hashed.
 #[derive(Clone, Copy, Debug)]
 struct Unhashed {
@@ -132,12 +143,10 @@ pub struct Hasher {
     /// The encodings of all nodes.
     arena: Vec<u8>,
     rounds: Vec<Round>,
-    /// Kept branches, both new and given.
-    kept: Vec<(Path, Handle)>,
-    /// The new ones, with the tree that each belongs to.
-    branches: Vec<(usize, Path, [Built; 16])>,
+    /// The largest subtrees that are small, each with the tree that it belongs to.
+    small: Vec<(usize, Path, Handle)>,
     /// The top node of each tree.
-    tops: Vec<Built>,
+    tops: Vec<Handle>,
     /// Every node, if it is tracing.
     nodes: Option<Vec<(Path, Handle)>>,
 }
@@ -176,17 +185,14 @@ impl Hasher {
     }
 
     #[inline(always)]
-    fn build(&mut self, parts: Parts<'_>, depth: usize) -> Built {
+    fn build(&mut self, parts: Parts<'_>, depth: usize) -> Handle {
         let ([key], []) = (parts.keys(), parts.subtrees) else { return self.inner(parts, depth) };
-        Built {
-            node: self.leaf(parts.kind, key, depth, parts.leaves.value(parts.at.start)),
-            kept: None,
-        }
+        self.leaf(parts.kind, key, depth, parts.leaves.value(parts.at.start))
     }
 
     /// Builds what is not a single leaf: a branch or a given subtree, and any extension to it.
-    fn inner(&mut self, parts: Parts<'_>, depth: usize) -> Built {
-        let Some(first) = parts.first_key() else { return Built::default() };
+    fn inner(&mut self, parts: Parts<'_>, depth: usize) -> Handle {
+        let Some(first) = parts.first_key() else { return Handle::default() };
         let (below, inner) = match (parts.at.len(), parts.subtrees) {
             (0, [subtree]) => (subtree.path.depth(), self.given(subtree)),
             _ => {
@@ -194,22 +200,13 @@ impl Hasher {
                 (below, self.branch(parts, first, below))
             }
         };
-        if below == depth {
-            return inner;
-        }
-        Built { node: self.extension(first, depth..below, inner.node), ..inner }
+        if below == depth { inner } else { self.extension(first, depth..below, inner) }
     }
 
-    fn given(&mut self, subtree: &Subtree) -> Built {
+    fn given(&mut self, subtree: &Subtree) -> Handle {
         let (at, bytes) = (self.arena.len() as u32, subtree.node.as_slice());
         self.arena.extend_from_slice(bytes);
-        let node = Handle { at, len: bytes.len() as u16, height: 0, index: 0 };
-        Built { node, kept: subtree.kept.then(|| self.keep(subtree.path, node)) }
-    }
-
-    fn keep(&mut self, path: Path, node: Handle) -> u32 {
-        self.kept.push((path, node));
-        self.kept.len() as u32 - 1
+        Handle { at, len: bytes.len() as u16, height: 0, index: 0 }
     }
 
     #[inline]
@@ -252,16 +249,20 @@ impl Hasher {
         self.seal(at, child.height, key, nibbles.start)
     }
 
-    fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Built {
-        let kept = parts.at.len() > SMALL_SUBTREE || !parts.subtrees.is_empty();
-        let (mut children, mut present) = ([Built::default(); 16], 0u16);
+    fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Handle {
+        let is_large = !parts.is_small();
+        let (mut children, mut present) = ([Handle::default(); 16], 0u16);
         // Each of the 16 slots, and the value that no branch here has, takes a byte while it is
         // empty.
         let (mut len, mut height) = (17, 0);
         while let Some((nibble, parts)) = parts.next_child(depth) {
+            let small = parts.keys().first().filter(|_| is_large && parts.is_small());
             let child = self.build(parts, depth + 1);
-            len += child.node.ref_len() - 1;
-            height = height.max(child.node.height);
+            if let Some(key) = small {
+                self.small.push((self.tops.len(), Path::new(key, depth + 1), child));
+            }
+            len += child.ref_len() - 1;
+            height = height.max(child.height);
             (children[nibble], present) = (child, present | 1 << nibble);
         }
         let at = self.arena.len();
@@ -271,17 +272,11 @@ impl Hasher {
         self.arena.resize(slot_zero + len, STRING);
         while present != 0 {
             let nibble = present.trailing_zeros() as usize;
-            self.refer(children[nibble].node, slot_zero + nibble);
-            slot_zero += children[nibble].node.ref_len() - 1;
+            self.refer(children[nibble], slot_zero + nibble);
+            slot_zero += children[nibble].ref_len() - 1;
             present &= present - 1;
         }
-        let node = self.seal(at, height, key, depth);
-        let kept = kept.then(|| {
-            let path = Path::new(key, depth);
-            self.branches.push((self.tops.len(), path, children));
-            self.keep(path, node)
-        });
-        Built { node, kept }
+        self.seal(at, height, key, depth)
     }
 
     #[inline]
@@ -348,7 +343,7 @@ pub struct Hashed(Hasher);
 impl Hashed {
     /// The top node of a tree, unless it is empty.
     pub fn top(&self, tree: usize) -> Option<NodeRef> {
-        self.node_ref(self.0.tops[tree].node)
+        self.node_ref(self.0.tops[tree])
     }
 
     /// The root of a tree.
@@ -356,29 +351,17 @@ impl Hashed {
         self.top(tree).map_or(EMPTY_ROOT, |top| top.hash())
     }
 
-    /// A tree that was added under `path`, as a part of a larger one.
-    pub fn subtree(&self, tree: usize, path: Path) -> Option<Subtree> {
-        self.as_subtree(self.0.tops[tree], path)
-    }
-
-    /// The new branches of a tree that are to be kept, children first.
-    pub fn branches(&self, tree: usize) -> impl Iterator<Item = Branch> {
-        let all = &self.0.branches;
+    /// The small subtrees of a tree whose parents are not small, in ascending order.
+    pub fn small_subtrees(&self, tree: usize) -> impl Iterator<Item = Subtree> {
+        let all = &self.0.small;
         let own = all[all.partition_point(|(of, ..)| *of < tree)..].iter();
-        own.take_while(move |(of, ..)| *of == tree).map(|(_, path, children)| {
-            let child = |at: usize| self.as_subtree(children[at], path.child(at as u8));
-            Branch { path: *path, children: Box::new(std::array::from_fn(child)) }
-        })
+        own.take_while(move |(of, ..)| *of == tree)
+            .filter_map(|&(_, path, node)| Some(Subtree { path, node: self.node_ref(node)? }))
     }
 
     /// Every node that a [`Hasher::tracing`] built, children first.
     pub fn nodes(&self) -> impl DoubleEndedIterator<Item = (&Path, &[u8])> {
         self.0.nodes.iter().flatten().map(|(path, node)| (path, node.bytes(&self.0.arena)))
-    }
-
-    fn as_subtree(&self, built: Built, path: Path) -> Option<Subtree> {
-        let (path, node) = built.kept.map_or((path, built.node), |at| self.0.kept[at as usize]);
-        Some(Subtree { path, node: self.node_ref(node)?, kept: built.kept.is_some() })
     }
 
     fn node_ref(&self, node: Handle) -> Option<NodeRef> {

@@ -8,7 +8,6 @@
 //! that the store accepts from the network.
 
 mod account;
-mod branch;
 mod diff;
 mod hasher;
 mod keccak;
@@ -20,14 +19,13 @@ mod proof;
 mod proven;
 
 pub use account::{Account, EMPTY_CODE, EMPTY_ROOT};
-pub use branch::{Branch, SMALL_SUBTREE, Subtree};
 pub use diff::{Diff, Entry, Fingerprints, ReadTrie, Sketch};
-pub use hasher::{Hashed, Hasher, Parts, root};
+pub use hasher::{Hashed, Hasher, Parts, SMALL_SUBTREE, Subtree, root};
 pub use keccak::keccak_all;
 pub use leaves::{Kind, Leaves, Tree};
-pub use node::{Node, NodeRef};
+pub use node::{Node, NodeRef, encode_branch, encode_extension};
 pub use packed::{Malformed, Packer, Unpacker};
-pub use path::{Path, Span, precedes};
+pub use path::{Path, Span, nibble, precedes, shared_nibbles};
 pub use proof::{Forgery, verify_key};
 pub use proven::{
     HealedSpan, NodeSet, Proven, ProvenDiff, ProvenNode, ProvenRange, Target, verify_accounts,

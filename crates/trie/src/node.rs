@@ -3,8 +3,9 @@
 use std::fmt;
 
 use alloy_primitives::{B256, keccak256};
-use alloy_rlp::{Header, PayloadView};
+use alloy_rlp::{Encodable, Header, PayloadView};
 
+use crate::path::hex_prefix;
 use crate::{Account, Kind, Malformed, Path};
 
 /// The first byte of an RLP string or list of up to 55 bytes, less its length.
@@ -34,16 +35,17 @@ impl NodeRef {
         if node.len() < 32 { Self::from_slice(node) } else { keccak256(node).into() }
     }
 
-    /// From a hash, or an encoding of fewer than 32 bytes.
+    /// From a hash, or an encoding of fewer than 32 bytes. Panics if `slice` is longer.
     #[inline]
-    pub(crate) fn from_slice(slice: &[u8]) -> Self {
+    pub fn from_slice(slice: &[u8]) -> Self {
         let mut bytes = [0; 32];
         bytes[..slice.len()].copy_from_slice(slice);
         Self { bytes, len: slice.len() as u8 }
     }
 
+    /// The hash, or the encoding.
     #[inline]
-    pub(crate) fn as_slice(&self) -> &[u8] {
+    pub fn as_slice(&self) -> &[u8] {
         &self.bytes[..self.len.into()]
     }
 
@@ -56,6 +58,21 @@ impl NodeRef {
     /// The node's hash.
     pub fn hash(&self) -> B256 {
         self.embedded().map_or(B256::from(self.bytes), keccak256)
+    }
+
+    /// Its length inside a parent's encoding.
+    fn encoded_len(&self) -> usize {
+        usize::from(self.len) + usize::from(self.len == 32)
+    }
+
+    #[inline]
+    fn encode(&self, out: &mut Vec<u8>) {
+        if let Some(node) = self.embedded() {
+            out.extend_from_slice(node);
+        } else {
+            out.push(HASH);
+            out.extend_from_slice(&self.bytes);
+        }
     }
 
     fn decode(item: &[u8]) -> Result<Option<Self>, Malformed> {
@@ -78,6 +95,28 @@ impl fmt::Debug for NodeRef {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&alloy_primitives::hex::encode(self.as_slice()))
     }
+}
+
+/// Appends the encoding of the branch that has these children.
+pub fn encode_branch(children: &[Option<NodeRef>; 16], out: &mut Vec<u8>) {
+    let len: usize = children.iter().map(|child| child.map_or(1, |it| it.encoded_len())).sum();
+    Header { list: true, payload_length: len + 1 }.encode(out);
+    for child in children {
+        match child {
+            Some(child) => child.encode(out),
+            None => out.push(STRING),
+        }
+    }
+    out.push(STRING);
+}
+
+/// Appends the encoding of the extension that leads from `depth` to the branch at `path`.
+pub fn encode_extension(depth: usize, path: &Path, branch: &NodeRef, out: &mut Vec<u8>) {
+    let mut nibbles = Vec::new();
+    hex_prefix(path.first_key(), depth, path.depth(), false, &mut nibbles);
+    Header { list: true, payload_length: nibbles[..].length() + branch.encoded_len() }.encode(out);
+    nibbles[..].encode(out);
+    branch.encode(out);
 }
 
 /// A decoded node.

@@ -27,13 +27,13 @@ static AFTER: [B256; 65] = {
 
 /// The nibble of `key` at `depth`.
 #[inline]
-pub(crate) fn nibble(key: &B256, depth: usize) -> u8 {
+pub fn nibble(key: &B256, depth: usize) -> u8 {
     (key[depth / 2] >> (4 - depth % 2 * 4)) & 0x0f
 }
 
 /// How many leading nibbles two keys share.
 #[inline]
-pub(crate) fn shared_nibbles(a: &B256, b: &B256) -> usize {
+pub fn shared_nibbles(a: &B256, b: &B256) -> usize {
     let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).enumerate();
     for (index, (a, b)) in words {
         let difference = u64::from_be_bytes(*a) ^ u64::from_be_bytes(*b);

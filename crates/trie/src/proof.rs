@@ -105,7 +105,7 @@ impl<'a> Proof<'a> {
             }
         }
         out.more |= keys.first > span.last;
-        out.subtrees.push(Subtree { path, node, kept: false });
+        out.subtrees.push(Subtree { path, node });
         Ok(())
     }
 

@@ -215,14 +215,3 @@ replace!([unlink rmdir](name: Text) -> c_int, path_at(AT_FDCWD, name),
 
 replace!([unlinkat](from: c_int, name: Text, flags: c_int) -> c_int, path_at(from, name),
 |drive, _, real| renaming(drive, || real(from, name, flags)));
-
-// RocksDB asks this to learn when a full disk has room. The fourth and fifth words of the answer
-// count the free blocks.
-replace!([statvfs statvfs64](name: Text, answer: *mut [u64; 5]) -> c_int, path_at(AT_FDCWD, name),
-|drive, _, real| {
-    let result = real(name, answer);
-    if result == 0 && drive.is_full() {
-        (&mut *answer)[3..].fill(0);
-    }
-    result
-});

@@ -48,7 +48,7 @@ impl Drive {
         path.starts_with(&self.data)
     }
 
-    pub(crate) fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.read(Word::Full) != 0
     }
 

@@ -26,11 +26,9 @@ pub struct Flip {
 
 /// Changes 16 different bytes, drawn evenly from all data under `folder`.
 pub fn rot(folder: &Path, seed: u64) -> io::Result<Vec<Flip>> {
-    // RocksDB never reads its diary, so a flip there would be wasted.
-    let is_diary =
-        |path: &Path| path.file_stem().is_some_and(|stem| stem == "LOG" || stem == "LOG.old");
+    // The store never reads its reserve, so a flip there would be wasted.
     let mut files = walk(folder)?;
-    files.retain(|(path, metadata)| metadata.is_file() && !is_diary(path));
+    files.retain(|(path, metadata)| metadata.is_file() && !path.ends_with("reserve"));
     let total = files.iter().map(|(_, metadata)| metadata.len() as usize).sum();
 
     let mut rng = ChaCha8Rng::seed_from_u64(seed);

@@ -22,8 +22,8 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub(super) fn new(cache: &Path, scenario: &Scenario) -> Self {
-        let recipe =
-            format!("{} {} {:?}", env!("CARGO_PKG_VERSION"), scenario.seed, scenario.state);
+        let version = (env!("CARGO_PKG_VERSION"), larkspur_store::FORMAT);
+        let recipe = format!("{version:?} {} {:?}", scenario.seed, scenario.state);
         let name = format!("{}-{}", scenario.state.leaves(), hex::encode(&keccak256(recipe)[..8]));
         Self { cache: cache.into(), name, scenario: scenario.clone() }
     }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
-use larkspur_store::{Options, Store};
+use larkspur_simfs::SimFs;
+use larkspur_store::Options;
 use rand::{Rng, SeedableRng};
 
 use super::Dice;
-use super::memory::{Image, Memory};
 use super::setup::Setup;
 use super::state::{Shape, State};
 use crate::chain::NETWORK_ID;
@@ -62,12 +62,12 @@ impl Chain {
         let first =
             Header { network: NETWORK_ID, root: state.root(), block_hash, ..Header::default() };
         let first = sign(first, &key, &network);
-        let (image, first_bytes) =
+        let (disk, first_bytes) =
             import(&state, &first, &setup.store).expect("a state can be imported");
         let replica = || {
             let retained_roots = network.retained_roots + LAG_ROOTS;
             let options = Options { retained_roots, ..setup.store.clone() };
-            let store = Store::on(Memory::new(image.clone()), options).expect("it opens");
+            let store = disk.copy().open_store(options).expect("it opens");
             Arc::new(Replica::new(store, retained_roots))
         };
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
@@ -188,9 +188,9 @@ fn import(
     state: &State,
     header: &TrustedHeader,
     options: &Options,
-) -> larkspur_store::Result<(Image, u64)> {
-    let disk = Memory::new(Image::default());
-    let mut store = Store::on(disk.clone(), options.clone())?;
+) -> larkspur_store::Result<(SimFs, u64)> {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options.clone())?;
     let mut import = store.import();
     for (key, holder) in &state.0 {
         holder.slots.iter().try_for_each(|(slot, value)| import.slot(*key, *slot, value))?;
@@ -201,5 +201,5 @@ fn import(
     }
     import.finish()?;
     store.declare(header.clone())?;
-    Ok((disk.survivors().remove(0), store.stored_bytes()))
+    Ok((disk, store.stored_bytes()))
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use larkspur_simfs::{SimFs, Survives};
 use rand::Rng;
 
+use super::disk;
 use super::joiner::Job;
 use super::links::End;
-use super::memory::Image;
 use super::promises::{Verdict, Violation};
-use super::setup::{Fault, Kind, Setup, Survives};
+use super::setup::{Fault, Kind, Setup};
 use super::world::{Happening, World};
 use crate::scenario::Behaviour;
 
@@ -20,7 +21,7 @@ pub(super) struct Troubles {
     honest: Vec<bool>,
     joiners: Vec<Ailments>,
     /// The disks that rollbacks will bring back, and whether each had rotted.
-    copies: BTreeMap<usize, (Image, bool)>,
+    copies: BTreeMap<usize, (SimFs, bool)>,
 }
 
 #[derive(Clone, Default)]
@@ -83,7 +84,7 @@ impl World {
         let fault = self.setup.faults[index];
         if fault.kind == Kind::Rollback {
             let joiner = &self.joiners[fault.joiner];
-            self.troubles.copies.insert(index, (joiner.disk.survivors().remove(0), joiner.rotten));
+            self.troubles.copies.insert(index, (disk::synced_copy(&joiner.disk), joiner.rotten));
         }
     }
 
@@ -121,16 +122,16 @@ impl World {
     fn harm_disk(&mut self, index: usize) {
         let Fault { joiner, kind, .. } = self.setup.faults[index];
         let joiner = &mut self.joiners[joiner];
-        let (mut image, mut rotten) = match kind {
-            Kind::Wipe => (Image::default(), false),
+        let (files, mut rotten) = match kind {
+            Kind::Wipe => (SimFs::default(), false),
             Kind::Rollback => self.troubles.copies.remove(&index).unwrap_or_default(),
-            _ => (joiner.disk.survivors().remove(0), joiner.rotten),
+            _ => (joiner.disk.copy(), joiner.rotten),
         };
         if kind == Kind::BitRot {
-            (0..self.dice.random_range(1..6)).for_each(|_| image.rot(&mut self.dice));
+            (0..self.dice.random_range(1..6)).for_each(|_| disk::rot(&files, &mut self.dice));
             rotten = true;
         }
-        joiner.disk.reset(image);
+        joiner.disk.restore(&files);
         joiner.rotten = rotten;
     }
 
@@ -139,7 +140,7 @@ impl World {
         ailments.stopped = ailments.stopped.max((self.now + lasts).min(self.setup.calm));
         self.tally.count_process(&self.joiners[joiner]);
         self.joiners[joiner].process = None;
-        self.joiners[joiner].lose_writes(survives, &mut self.dice);
+        self.joiners[joiner].disk.cut_power(survives, &mut self.dice);
         self.links_of(End::Joiner(joiner)).into_iter().for_each(|link| self.close(link));
     }
 
@@ -156,11 +157,10 @@ impl World {
         match self.troubles.joiners[joiner].doom.take_if(|_| dead) {
             Some(fault @ Fault { kind: Kind::CrashInWrite(_, survives), .. }) => {
                 self.tally.add("writes cut short", 1);
-                self.joiners[joiner].disk.die_after(u64::MAX);
                 self.crash(fault, survives);
                 Ok(())
             }
-            _ => self.joiners[joiner].recover(error, &self.setup, &mut self.dice),
+            _ => self.joiners[joiner].recover(error, &mut self.dice),
         }
     }
 }

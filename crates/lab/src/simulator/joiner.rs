@@ -3,10 +3,10 @@
 //! Whatever order the driver's threads could run in, a seed can choose.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_chain::Header;
+use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Error, Store};
 use larkspur_sync::{Action, Config, Engine, Event, Now, Ready, Resume};
 use larkspur_wire::{Encoding, Request, Response};
@@ -14,9 +14,9 @@ use rand::Rng;
 
 use super::Dice;
 use super::chain::Chain;
-use super::memory::{Image, Memory};
+use super::disk::is_durable;
 use super::promises::{self, Verdict, Violation, promise};
-use super::setup::{Setup, Survives};
+use super::setup::Setup;
 
 /// Work that the driver gives to another thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -31,6 +31,8 @@ pub(super) struct Process {
     pub(super) engine: Engine,
     /// Absent after a failure, until it has been opened again.
     pub(super) store: Option<Store>,
+    /// Whether the store was found damaged, and has not been repaired yet.
+    is_damaged: bool,
     pub(super) inbox: VecDeque<Event>,
     checks: Vec<larkspur_sync::Job>,
     writes: VecDeque<larkspur_sync::Job>,
@@ -43,11 +45,11 @@ pub(super) struct Process {
 
 /// A machine that joins.
 pub(super) struct Joiner {
-    pub(super) disk: Arc<Memory>,
+    pub(super) disk: SimFs,
     pub(super) process: Option<Process>,
     /// Whether its disk may have rotten records.
     pub(super) rotten: bool,
-    pub(super) salvages: u64,
+    pub(super) repairs: u64,
     /// How many roots it reached by ranges and healing, and how many in all.
     pub(super) declarations: u64,
     pub(super) roots_held: u64,
@@ -56,10 +58,10 @@ pub(super) struct Joiner {
 impl Joiner {
     pub(super) fn new() -> Self {
         Self {
-            disk: Memory::new(Image::default()),
+            disk: SimFs::default(),
             process: None,
             rotten: false,
-            salvages: 0,
+            repairs: 0,
             declarations: 0,
             roots_held: 0,
         }
@@ -80,6 +82,7 @@ impl Joiner {
         self.process = Some(Process {
             engine: Engine::new(config),
             store: None,
+            is_damaged: false,
             inbox: VecDeque::new(),
             checks: Vec::new(),
             writes: VecDeque::new(),
@@ -94,23 +97,17 @@ impl Joiner {
         self.process.as_ref()?.store.as_ref()
     }
 
-    /// Loses what the disk may lose.
-    pub(super) fn lose_writes(&mut self, survives: Survives, dice: &mut Dice) {
-        let mut images = self.disk.survivors();
-        let kept = match survives {
-            Survives::None => 0,
-            Survives::Some => dice.random_range(0..images.len()),
-            Survives::All => images.len() - 1,
-        };
-        self.disk.reset(images.swap_remove(kept));
-    }
-
-    /// Opens the store if it is closed.
+    /// Opens the store if it is closed, after repairing it if it is damaged.
     pub(super) fn open(&mut self, setup: &Setup, chain: &Chain) -> Verdict {
         let Some(process) = self.process.as_mut().filter(|it| it.store.is_none()) else {
             return Ok(());
         };
-        let store = Store::on(self.disk.clone(), setup.store.clone())?;
+        if process.is_damaged {
+            self.disk.repair_store(setup.store.clone())?;
+            (process.is_damaged, self.rotten) = (false, false);
+            self.repairs += 1;
+        }
+        let store = self.disk.open_store(setup.store.clone())?;
         if !self.rotten {
             promises::is_consistent(&store, chain)?;
             store
@@ -124,23 +121,16 @@ impl Joiner {
         Ok(())
     }
 
-    /// Does as the driver does when the store fails: closes it, and salvages it if it is damaged.
-    pub(super) fn recover(&mut self, error: Error, setup: &Setup, dice: &mut Dice) -> Verdict {
+    /// Does as the driver does when the store fails: closes it, to be opened again.
+    pub(super) fn recover(&mut self, error: Error, dice: &mut Dice) -> Verdict {
         let Some(process) = &mut self.process else { return Ok(()) };
         (process.store, process.checkpoint, process.ready) = (None, None, None);
         process.checks.clear();
         process.writes.clear();
         process.inbox.push_back(Event::Closed);
         match error {
-            Error::Full => self.lose_writes(Survives::Some, dice),
-            Error::Damaged(_) if self.rotten => {
-                self.lose_writes(Survives::Some, dice);
-                let fresh = Memory::new(Image::default());
-                Store::on(fresh.clone(), setup.store.clone())?.salvage(&*self.disk, || true)?;
-                self.disk.reset(fresh.survivors().remove(0));
-                self.rotten = false;
-                self.salvages += 1;
-            }
+            Error::Full => self.disk.cut_power(Survives::Some, dice),
+            Error::Damaged(_) if self.rotten => process.is_damaged = true,
             error => return Err(error.into()),
         }
         Ok(())
@@ -150,7 +140,7 @@ impl Joiner {
     pub(super) fn scrub(&mut self) -> Verdict {
         if let Some(store) = self.store() {
             store.reader().scrub(|| true)?;
-            self.rotten = self.disk.survivors().iter().any(Image::has_rotted);
+            self.rotten = false;
             self.process.iter_mut().for_each(|it| it.inbox.push_back(Event::FilesChecked));
         }
         Ok(())
@@ -183,7 +173,7 @@ impl Joiner {
         if setup.timed.is_some() {
             return Ok(());
         }
-        if self.disk.is_durable() {
+        if is_durable(&self.disk) {
             (process.durable_bytes, process.undurable_since) = (store.stored_bytes(), None);
         } else {
             process.undurable_since.get_or_insert(now);
@@ -194,7 +184,7 @@ impl Joiner {
         })?;
 
         let latest = reader.latest().map(|(header, _)| header);
-        promise(1, latest.is_none() || self.disk.is_durable(), || "a held root is at risk".into())?;
+        promise(1, latest.is_none() || is_durable(&self.disk), || "a held root is at risk".into())?;
         if job == Job::Write && !self.rotten && dice.random_ratio(1, 64) {
             promises::is_consistent(store, chain)?;
         }

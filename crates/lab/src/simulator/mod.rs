@@ -4,15 +4,15 @@
 //! the order in which a node's threads run. So a seed replays exactly. The promises are checked
 //! throughout. Each run ends with its faults lifted, and every joiner must then reach the head.
 //!
-//! Sockets, discovery, RocksDB and the driver's threads are not here; scenarios test those.
+//! Sockets, discovery and the driver's threads are not here; scenarios test those.
 
 pub(crate) mod chain;
+mod disk;
 mod downlink;
 mod faults;
 mod gang;
 mod joiner;
 mod links;
-mod memory;
 mod peer;
 mod promises;
 pub mod search;
@@ -78,8 +78,8 @@ impl Tally {
 
     fn count_joiner(&mut self, joiner: &Joiner) {
         self.count_process(joiner);
-        self.add("writes", joiner.disk.writes());
-        self.add("salvages", joiner.salvages);
+        self.add("writes", joiner.disk.changes());
+        self.add("repairs", joiner.repairs);
         self.add("roots reached by ranges and healing", joiner.declarations);
         self.add("roots reached by blocks", joiner.roots_held - joiner.declarations);
     }

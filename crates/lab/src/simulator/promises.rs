@@ -2,6 +2,7 @@
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::{AccountState, TrustedHeader};
+use larkspur_simfs::SimFs;
 use larkspur_store::{Options, Reader, Store, View};
 use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Sketch, Span, Tree};
 use larkspur_wire::{Encoding, Request};
@@ -10,7 +11,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::Dice;
 use super::chain::Chain;
-use super::memory::Memory;
+use super::disk::synced_copy;
 use super::state::State;
 use crate::scenario::Behaviour;
 
@@ -74,8 +75,8 @@ pub(super) fn reads_truly(reader: &Reader, header: &TrustedHeader, chain: &Chain
 }
 
 /// Promise 1: what is declared can be had from the disk alone after a power cut, hashes and all.
-pub(super) fn is_stored(disk: &Memory, options: &Options, root: B256, chain: &Chain) -> Verdict {
-    let store = Store::on(Memory::new(disk.survivors().remove(0)), options.clone())?;
+pub(super) fn is_stored(disk: &SimFs, options: &Options, root: B256, chain: &Chain) -> Verdict {
+    let store = synced_copy(disk).open_store(options.clone())?;
     let header = store.audit(|_| {})?.header;
     promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))?;
     reads_truly(&store.reader(), &header, chain)?;

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use larkspur_simfs::Survives;
 use larkspur_store::Options;
 use larkspur_sync::RollForward;
 use rand::{Rng, SeedableRng};
@@ -97,7 +98,7 @@ pub(crate) struct Fault {
 pub(crate) enum Kind {
     /// It stops between two writes. A kill is no different: the store keeps its batches in memory.
     PowerLoss,
-    /// It stops in the middle of a write, after this many more, and then the disk keeps this much.
+    /// It stops in the middle of a write or a sync, after this many more, and then the disk keeps this much.
     CrashInWrite(u64, Survives),
     Pause,
     Cut,
@@ -112,14 +113,6 @@ pub(crate) enum Kind {
     ChainPause,
     /// Every honest peer is out of reach.
     HonestDown,
-}
-
-/// How many of the batches since the last checkpoint outlast a crash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Survives {
-    None,
-    Some,
-    All,
 }
 
 impl Setup {
@@ -147,8 +140,8 @@ impl Setup {
                 network: NETWORK_ID,
                 retained_roots,
                 page_bytes: spread(150..9_000, dice) as usize,
-                fold_after: spread(1..20, dice).into(),
-                fold_bytes: spread(2_000..4_000_000, dice) as usize,
+                file_bytes: 2_000 * u64::from(spread(1..20, dice)),
+                heal_bytes: spread(2_000..4_000_000, dice) as usize,
                 ..Options::default()
             },
             checkpoint_bytes: spread(32_000..4_000_000, dice) as usize,

@@ -1,4 +1,6 @@
-use super::setup::{Fault, Kind, PeerSetup, Survives};
+use larkspur_simfs::Survives;
+
+use super::setup::{Fault, Kind, PeerSetup};
 use super::state::Shape;
 use super::*;
 use crate::scenario::Behaviour;
@@ -17,7 +19,7 @@ fn random_networks_keep_every_promise_and_converge() {
     let summary = sweep(seeds, None, run_seed);
     assert_passed(&summary);
     let work =
-        ["salvages", "writes cut short", "liars dropped", "heal passes", "altered trie nodes"];
+        ["repairs", "writes cut short", "liars dropped", "heal passes", "altered trie nodes"];
     for what in work.into_iter().chain(["roots reached by blocks", "requests hoarded"]) {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
     }
@@ -55,7 +57,7 @@ fn small_sync() -> Setup {
     setup.root_interval = Duration::from_secs(1);
     (setup.root_source, setup.reorganises) = (false, false);
     (setup.store.retained_roots, setup.store.page_bytes) = (5, 600);
-    (setup.store.fold_after, setup.store.fold_bytes) = (4, 1 << 20);
+    (setup.store.file_bytes, setup.store.heal_bytes) = (8_000, 1 << 20);
     (setup.checkpoint_bytes, setup.max_request_bytes) = (32_000, 1_000);
     setup.peers.truncate(1);
     let peer = &mut setup.peers[0];

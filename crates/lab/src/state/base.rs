@@ -1,6 +1,6 @@
 //! The first state in a store: the base that a scenario's peers share.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use alloy_primitives::B256;
@@ -37,16 +37,18 @@ pub fn generate(scenario: &Scenario, dir: &Path, progress: &dyn Fn(u64)) -> Resu
     Ok(base)
 }
 
-/// Copies the folder of a store that nobody is writing to, as a crash would leave it. The files
-/// that hold the data are never changed once written, so they are shared.
+/// Copies the folder of a store that nobody is writing to, as a crash would leave it. The snapshot
+/// of the index and every file of the log but the last never change, so they are shared.
 pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir_all(to)?;
-    for entry in from.read_dir()? {
-        let entry = entry?;
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if entry.file_type()?.is_dir() {
-            clone_store(&from, &to)?;
-        } else if from.extension().is_some_and(|ending| ending == "sst" || ending == "blob") {
+    let paths = from.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let is_log = |path: &&PathBuf| path.extension().is_some_and(|ending| ending == "log");
+    let last_log = paths.iter().filter(is_log).max();
+    for from in paths.iter().filter(|path| !path.ends_with("reserve")) {
+        let to = to.join(from.file_name().unwrap_or_default());
+        if from.is_dir() {
+            clone_store(from, &to)?;
+        } else if from.ends_with("index") || (is_log(&from) && Some(from) != last_log) {
             fs::hard_link(from, to)?;
         } else {
             fs::copy(from, to)?;

@@ -9,11 +9,8 @@ use super::root_source;
 use crate::Settings;
 
 /// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
-/// three times over: as a reply, as leaves, and in RocksDB's memtable.
+/// three times over: as a reply, as leaves, and as the store's pages.
 const BACKLOG_SHARE: u64 = 6;
-
-/// The share of it that is the store's cache.
-const CACHE_SHARE: u64 = 24;
 
 /// The share of it for all peers' messages, in either direction. It is above the backlog's, which
 /// bounds the replies that we await.
@@ -23,16 +20,12 @@ const MESSAGES_SHARE: u64 = 4;
 /// part of that for messages. By default that shortens no answer until there are 64 peers.
 const UNREAD_SHARE: u64 = 8;
 
-pub(super) fn store(network: &Network, settings: &Settings, key: &SecretKey) -> Options {
-    // It differs from node to node, so that they do not all stop to fold at the same block.
-    let lot = larkspur_net::node_id(&key.public_key())[0];
+pub(super) fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
     Options {
         network: network.id,
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
-        cache_bytes: (settings.memory_bytes / CACHE_SHARE) as usize,
-        fold_after: defaults.fold_after - u64::from(lot) % (defaults.fold_after / 4),
-        fold_bytes: defaults.fold_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
+        heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
         ..defaults
     }
 }

@@ -1,12 +1,9 @@
-//! The store's folder: knowing whether the last stop was clean, and replacing a damaged store.
-//!
-//! Each step is one rename followed by a sync, and opening finishes what a crash interrupted.
+//! The store's folder: opening and repairing the store, and knowing whether its last stop was clean.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use larkspur_store::{Error, Options, Result, Rocks, Store};
+use larkspur_store::{Error, Options, Result, Store};
 use tracing::{info, warn};
 
 use crate::DataDir;
@@ -21,19 +18,12 @@ const ROOM_BYTES: u64 = 128 << 20;
 pub(super) struct Folder {
     parent: DataDir,
     state: PathBuf,
-    /// Where a new store is filled from a damaged one.
-    salvaged: PathBuf,
-    /// Where the damaged one goes.
-    damaged: PathBuf,
     options: Options,
 }
 
 impl Folder {
     pub(super) fn new(datadir: &DataDir, options: Options) -> Self {
-        let state = datadir.state();
-        let [salvaged, damaged] =
-            ["salvaged", "damaged"].map(|suffix| state.with_extension(suffix));
-        Self { parent: datadir.clone(), state, salvaged, damaged, options }
+        Self { parent: datadir.clone(), state: datadir.state(), options }
     }
 
     /// The outer error is the operator's to put right. The inner one the node can get over.
@@ -45,25 +35,24 @@ impl Folder {
     }
 
     pub(super) fn open(&self) -> Result<Store> {
-        self.finish_repair()?;
         let store = Store::open(&self.state, self.options.clone())?;
-        remove(&self.salvaged)?;
-        File::open(self.parent.path())?.sync_all()?;
+        if store.torn_bytes() > 0 {
+            warn!(
+                "the last {} bytes of the store's log are no complete write, as after a crash, and are left out",
+                store.torn_bytes()
+            );
+        }
         Ok(store)
     }
 
-    /// Whether there is room for a checkpoint, and with `for_copy` for a second store as well.
-    pub(super) fn has_room(&self, for_copy: bool) -> bool {
-        let files = fs::read_dir(&self.state).into_iter().flatten().filter(|_| for_copy);
-        let copy: u64 = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum();
-        self.parent.free_bytes().is_none_or(|free| free >= ROOM_BYTES + copy)
+    /// Whether there is room for a checkpoint.
+    pub(super) fn has_room(&self) -> bool {
+        self.parent.free_bytes().is_none_or(|free| free >= ROOM_BYTES)
     }
 
-    /// Frees the room that earlier repairs take.
-    pub(super) fn clear_for_repair(&self) -> Result<()> {
-        self.finish_repair()?;
-        remove(&self.salvaged)?;
-        Ok(remove(&self.damaged)?)
+    /// Cleans the store, which must be closed, as far as it can be.
+    pub(super) fn reclaim(&self) -> Result<()> {
+        Store::open(&self.state, self.options.clone())?.reclaim()
     }
 
     /// Returns whether the last stop was clean.
@@ -78,46 +67,11 @@ impl Folder {
         Ok(fs::remove_file(self.state.join(RUNNING))?)
     }
 
-    /// Replaces a damaged store by one with every leaf that can still be read, or by none if it
-    /// cannot be opened at all. Call [`Self::clear_for_repair`] first.
+    /// Repairs the store, which must be closed, and says what was lost.
     pub(super) fn repair(&self, go_on: impl Fn() -> bool) -> Result<()> {
-        let old = match Rocks::open(&self.state, self.options.cache_bytes) {
-            Err(Error::Damaged(why)) => {
-                let aside = self.damaged.display();
-                warn!(
-                    "the store cannot be opened ({why}); it is set aside as {aside}, and the node starts afresh"
-                );
-                return self.rename(&self.state, &self.damaged);
-            }
-            old => old?,
-        };
-        info!("copying what is sound to a new store; what is lost will be fetched again");
-        if !Store::open(&self.salvaged, self.options.clone())?.salvage(&old, go_on)? {
-            return Err(Error::Io("the repair was interrupted".into()));
-        }
-        drop(old);
-        self.rename(&self.state, &self.damaged)?;
-        self.finish_repair()
-    }
-
-    /// A copy is complete only if the store that it was made from has been moved aside for it.
-    fn finish_repair(&self) -> Result<()> {
-        if !self.state.exists() && self.salvaged.exists() && self.damaged.exists() {
-            self.rename(&self.salvaged, &self.state)?;
-            remove(&self.damaged)?;
-        }
+        info!("reading the whole store, to drop what is damaged");
+        let repair = Store::repair(&self.state, self.options.clone(), go_on)?;
+        warn!("the store is repaired, and will fetch again what it lost: {repair}");
         Ok(())
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> Result<()> {
-        fs::rename(from, to)?;
-        Ok(File::open(self.parent.path())?.sync_all()?)
-    }
-}
-
-fn remove(dir: &Path) -> io::Result<()> {
-    match fs::remove_dir_all(dir) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-        removed => removed,
     }
 }

@@ -2,8 +2,8 @@
 //! fails.
 //!
 //! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the
-//! last checkpoint. A full disk is reopened when there is room, and a damaged one is salvaged
-//! first.
+//! last checkpoint. On a full disk the store is cleaned, and reopened when there is room. A damaged
+//! one is repaired first.
 
 use std::sync::Arc;
 use std::thread;
@@ -22,6 +22,12 @@ use super::vital::Vital;
 /// How often a disk that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(500);
 
+/// The pause of the background scrub after each megabyte or so. It gets through 180 GB in two days.
+const SCRUB_PAUSE: Duration = Duration::from_secs(1);
+
+/// The pause between its passes, so that it does not read a small store over and over.
+const SCRUB_REST: Duration = Duration::from_secs(30);
+
 /// Keeps the store, starting from its first opening, until the node stops.
 pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
     let (mut damaged, mut last_failure) = (false, None);
@@ -39,8 +45,8 @@ pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
             shared.disk.write().failure = Some(failure);
         }
         thread::sleep(RETRY);
-        if full && !damaged {
-            wait_for_room(shared, folder, false);
+        if full {
+            make_room(shared, folder);
         }
         if shared.is_stopping() {
             return;
@@ -51,22 +57,18 @@ pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
     }
 }
 
-fn wait_for_room(shared: &Shared, folder: &Folder, for_copy: bool) {
-    while !folder.has_room(for_copy) && !shared.is_stopping() {
+/// Cleans the store once, and waits until the disk has room.
+fn make_room(shared: &Shared, folder: &Folder) {
+    let mut is_cleaned = false;
+    while !folder.has_room() && !shared.is_stopping() {
+        if !is_cleaned {
+            is_cleaned = folder.reclaim() != Err(Error::Locked);
+        }
         thread::sleep(RETRY);
     }
 }
 
-/// A copy that does not fit would fill the disk and get nowhere, so room for it is waited for.
 fn repair(shared: &Shared, folder: &Folder) -> Result<()> {
-    folder.clear_for_repair()?;
-    if !folder.has_room(true) {
-        warn!(
-            "repairing the store needs room for a copy of it; make room, or delete it to start afresh"
-        );
-        shared.disk.write().failure = Some(Error::Full);
-        wait_for_room(shared, folder, true);
-    }
     shared.disk.write().failure = Some(Error::Damaged("it is being repaired".into()));
     folder.repair(|| !shared.is_stopping())
 }
@@ -87,16 +89,22 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
     thread::scope(|scope| {
         if checked {
             shared.tell(Event::FilesChecked);
-        } else {
-            scope.spawn(|| check_files(shared, &reader));
         }
         scope.spawn(|| {
+            let _vital = Vital;
+            check_files(shared, &reader, checked).unwrap_or_else(|error| shared.fail(error));
+        });
+        scope.spawn(|| {
             work_off(shared, Job::Checkpoint, checkpoint_queue, |checkpoint| {
-                checkpoint.run(&reader).map(|()| Event::Checkpointed)
+                let Some(checkpoint) = checkpoint else { return Ok(false) };
+                checkpoint.run(&reader).map(|()| shared.tell(Event::Checkpointed))?;
+                Ok(false)
             })
         });
         work_off(shared, Job::Write, write_queue, |write| {
-            write.run(&mut store).map(Event::Written)
+            let Some(write) = write else { return store.maintain() };
+            shared.tell(Event::Written(write.run(&mut store)?));
+            Ok(false)
         });
     });
     shared.tell(Event::Closed);
@@ -106,8 +114,8 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
         shared.disk.write().failure = Some(failure.clone());
         return Err(failure);
     }
-    reader.checkpoint()?;
-    drop((store, reader));
+    drop(reader);
+    store.close()?;
     if checked { folder.mark_stopped() } else { Ok(()) }
 }
 
@@ -115,23 +123,24 @@ fn goes_on(shared: &Shared) -> bool {
     !shared.is_stopping() && shared.disk.read().reader.is_some()
 }
 
-/// Runs each job in `queue`, all of one `kind`, and tells the engine.
+/// Runs each job in `queue`, all of one `kind`. While there is none, `run` is called without one.
+/// It returns whether it has more work of its own, and is then called again at once.
 fn work_off<T>(
     shared: &Shared,
     kind: Job,
     queue: Receiver<T>,
-    mut run: impl FnMut(T) -> Result<Event>,
+    mut run: impl FnMut(Option<T>) -> Result<bool>,
 ) {
-    let _vital = Vital;
+    let (_vital, mut wait) = (Vital, TICK * 2);
     while goes_on(shared) {
-        let job = match queue.recv_timeout(TICK * 2) {
-            Ok(job) => job,
-            Err(RecvTimeoutError::Timeout) => continue,
+        let job = match queue.recv_timeout(wait) {
+            Ok(job) => Some(job),
+            Err(RecvTimeoutError::Timeout) => None,
             Err(RecvTimeoutError::Disconnected) => return,
         };
         *shared.disk.write().busy_since(kind) = Some(Instant::now());
         match run(job) {
-            Ok(event) => shared.tell(event),
+            Ok(is_busy) => wait = if is_busy { Duration::ZERO } else { TICK * 2 },
             Err(error) => shared.fail(error),
         }
         *shared.disk.write().busy_since(kind) = None;
@@ -139,16 +148,23 @@ fn work_off<T>(
 }
 
 /// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
-/// read before anything is answered from them. The download goes on meanwhile.
-fn check_files(shared: &Shared, reader: &Reader) {
-    let _vital = Vital;
-    match reader.scrub(|| goes_on(shared)) {
-        Ok(false) => {}
-        Ok(true) => {
-            info!("the last stop was unclean; the files have been checked, and are sound");
-            shared.disk.write().checked = true;
-            shared.tell(Event::FilesChecked);
-        }
-        Err(error) => shared.fail(error),
+/// read before anything is answered from them. The download goes on meanwhile. From then on the
+/// files are read slowly, again and again, to find rot in data that nobody asks for.
+fn check_files(shared: &Shared, reader: &Reader, is_checked: bool) -> Result<()> {
+    if !is_checked && reader.scrub(|| goes_on(shared))? {
+        info!("the last stop was unclean; the files have been checked, and are sound");
+        shared.disk.write().checked = true;
+        shared.tell(Event::FilesChecked);
     }
+    while pause(shared, SCRUB_REST) && reader.scrub(|| pause(shared, SCRUB_PAUSE))? {}
+    Ok(())
+}
+
+/// Waits, unless the store is to be closed. Returns whether it stays open.
+fn pause(shared: &Shared, time: Duration) -> bool {
+    let end = Instant::now() + time;
+    while goes_on(shared) && Instant::now() < end {
+        thread::sleep(TICK * 2);
+    }
+    goes_on(shared)
 }

@@ -78,7 +78,7 @@ impl Node {
         let key = datadir.key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let folder = Folder::new(&datadir, config::store(&network, &settings, &key));
+        let folder = Folder::new(&datadir, config::store(&network, &settings));
         let opened =
             folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
 

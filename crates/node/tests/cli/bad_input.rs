@@ -2,8 +2,6 @@
 
 use std::net::{TcpListener, UdpSocket};
 
-use larkspur_store::{Column, Disk, Op, Rocks};
-
 use crate::RUN;
 use crate::harness::{Place, files};
 
@@ -94,14 +92,16 @@ fn a_data_folder_of_another_network_is_refused_and_still_serves_its_own() {
 }
 
 #[test]
-fn a_data_folder_of_another_format_is_refused_and_not_taken_for_damaged() {
+fn a_data_folder_of_the_first_format_is_refused_with_advice_and_not_touched() {
     let place = Place::new();
-    place.start(RUN).stop();
-    let record = Op::Put(Column::Meta, b"larkspur".into(), alloy_rlp::encode(vec![99u64]));
-    Rocks::open(&place.path("data/state"), 1 << 20).unwrap().write_durably(vec![record]).unwrap();
+    std::fs::create_dir_all(place.path("data/state")).unwrap();
+    place.write("data/state/CURRENT", "MANIFEST-000005\n");
+    place.write("data/state/000004.log", "a write-ahead log of RocksDB");
+    let before = files(&place.path("data/state"));
     for line in [RUN, "verify --datadir data", RUN] {
-        place.refuses(line, 1, &["data", "format 99"]);
+        place.refuses(line, 1, &["data", "format 1", "delete"]);
     }
+    assert_eq!(files(&place.path("data/state")), before);
 }
 
 #[test]

@@ -38,9 +38,9 @@ impl Place {
 
     /// Flips one bit in the largest file of pages under `name`.
     pub(crate) fn flip_a_bit(&self, name: &str) {
-        let mut blobs = files(&self.path(name));
-        blobs.retain(|path, _| path.extension() == Some("blob".as_ref()));
-        let (path, mut bytes) = blobs.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
+        let mut logs = files(&self.path(name));
+        logs.retain(|path, _| path.extension() == Some("log".as_ref()));
+        let (path, mut bytes) = logs.into_iter().max_by_key(|(_, bytes)| bytes.len()).unwrap();
         let middle = bytes.len() / 2;
         bytes[middle] ^= 1;
         fs::write(path, bytes).unwrap();

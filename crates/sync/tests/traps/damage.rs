@@ -1,37 +1,34 @@
 //! A byte on the disk changes under hashes that still match.
 
-use std::fs;
-use std::path::Path;
-
-use larkspur_store::{Error, Options, Result, Rocks, Store};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Result, Store};
 use larkspur_trie::Span;
 use larkspur_wire::{Encoding, Request};
 
 use crate::chain::{Chain, GIANT};
-use crate::joiner::{Joiner, open};
+use crate::joiner::{Joiner, options};
 
 const PLACES: usize = 24;
 
-/// Flips the byte at the `place`th of evenly spread places in the store's tables and blobs.
-fn rot(dir: &Path, place: usize) {
-    let mut files: Vec<_> = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect();
-    files.retain(|file| file.extension().is_some_and(|kind| kind == "sst" || kind == "blob"));
-    files.sort();
-    let size = |file| fs::metadata(file).unwrap().len() as usize;
-    let mut at = files.iter().map(size).sum::<usize>() * place / PLACES + 100;
+/// Flips the byte at the `place`th of evenly spread places in the store's log.
+fn rot(disk: &SimFs, place: usize) {
+    let mut files = disk.files();
+    files.retain(|file| file.extension().is_some_and(|kind| kind == "log"));
+    let mut at =
+        files.iter().map(|file| disk.read(file).len()).sum::<usize>() * place / PLACES + 100;
     for file in &files {
-        let mut bytes = fs::read(file).unwrap();
+        let mut bytes = disk.read(file);
         if let Some(byte) = bytes.get_mut(at) {
             *byte ^= 0x10;
-            return fs::write(file, bytes).unwrap();
+            return disk.replace(file, Some(bytes));
         }
         at -= bytes.len();
     }
 }
 
 /// Opens the store and checks its files. Meanwhile it serves the truth or nothing.
-fn check(dir: &Path, chain: &Chain) -> Result<Store> {
-    let store = open(dir)?;
+fn check(disk: &SimFs, chain: &Chain) -> Result<Store> {
+    let store = disk.open_store(options())?;
     let scrubbed = store.reader().scrub(|| true);
     let (root, span, bytes) = (chain.head().root, Span::ALL, u64::MAX);
     let giant = Request::GetStorageRanges { root, accounts: vec![GIANT], span, bytes };
@@ -46,15 +43,6 @@ fn check(dir: &Path, chain: &Chain) -> Result<Store> {
     scrubbed.map(|_| store)
 }
 
-fn salvage(dir: &Path) -> Store {
-    let mut store = open(&dir.join("salvaged")).unwrap();
-    match Rocks::open(dir, Options::default().cache_bytes) {
-        Ok(damaged) => assert!(store.salvage(&damaged, || true).unwrap()),
-        Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
-    }
-    store
-}
-
 #[test]
 fn damage_is_never_served_and_only_about_what_was_lost_is_fetched_again() {
     let chain = Chain::new();
@@ -62,17 +50,18 @@ fn damage_is_never_served_and_only_about_what_was_lost_is_fetched_again() {
     for place in 0..PLACES {
         let mut joiner = Joiner::synced(&chain, Encoding::Packed);
         let (whole, mut damaged) = (joiner.store().stored_bytes() as usize, false);
-        joiner.restart(|dir| {
-            rot(dir, place);
-            check(dir, &chain).unwrap_or_else(|error| {
+        joiner.restart(|disk| {
+            rot(disk, place);
+            check(disk, &chain).unwrap_or_else(|error| {
                 damaged = true;
                 assert!(matches!(error, Error::Damaged(_)), "{error}");
-                salvage(dir)
+                disk.repair_store(options()).unwrap();
+                disk.open_store(options()).unwrap()
             })
         });
         joiner.assert_invariant(&chain);
         joiner.finish(&chain);
-        cheap_repairs += usize::from(damaged && joiner.received() < whole / 2);
+        cheap_repairs += usize::from(damaged && joiner.received() < whole / 10);
     }
     assert!(cheap_repairs >= PLACES / 2, "{cheap_repairs}");
 }

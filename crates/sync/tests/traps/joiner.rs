@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Options, Store};
 use larkspur_sync::{
     Action, Config, Connection, Engine, Event, Job, Now, PeerId, Reputation, Resume, Subnet,
 };
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
-use tempfile::TempDir;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::chain::{Chain, leaves};
 
@@ -60,12 +61,10 @@ impl Exchange {
     }
 }
 
-/// Opens a store in which even this small state has many pages, and a heal can be too large to log.
-pub(crate) fn open(dir: &Path) -> larkspur_store::Result<Store> {
-    Store::open(
-        dir,
-        Options { network: 1, page_bytes: 1200, fold_bytes: 1 << 20, ..Options::default() },
-    )
+/// Those of a store in which even this small state has many pages, and a heal can be too large to
+/// keep the held roots.
+pub(crate) fn options() -> Options {
+    Options { network: 1, page_bytes: 1200, heal_bytes: 1 << 16, ..Options::default() }
 }
 
 pub(crate) struct Joiner {
@@ -87,7 +86,7 @@ pub(crate) struct Joiner {
     for_disk: VecDeque<Action>,
     config: Config,
     store: Option<Store>,
-    dir: TempDir,
+    disk: SimFs,
 }
 
 impl Joiner {
@@ -115,7 +114,7 @@ impl Joiner {
             for_disk: VecDeque::new(),
             config,
             store: None,
-            dir: tempfile::tempdir().unwrap(),
+            disk: SimFs::default(),
         };
         joiner.crash();
         joiner
@@ -133,16 +132,16 @@ impl Joiner {
         self.store.as_ref().unwrap()
     }
 
-    /// Starts again from the disk. RocksDB is set to flush nothing when it closes, so all that came
-    /// after the last checkpoint is lost.
+    /// Starts again from the disk, which has lost all that came after the last checkpoint.
     pub(crate) fn crash(&mut self) {
-        self.restart(|dir| open(dir).unwrap());
+        self.restart(|disk| disk.open_store(options()).unwrap());
     }
 
-    /// Closes the store, and starts again on the one that `reopen` makes of its folder.
-    pub(crate) fn restart(&mut self, reopen: impl FnOnce(&Path) -> Store) {
+    /// Cuts the power, and starts again on the store that `reopen` makes of the disk.
+    pub(crate) fn restart(&mut self, reopen: impl FnOnce(&SimFs) -> Store) {
         self.store = None;
-        self.store = Some(reopen(self.dir.path()));
+        self.disk.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
+        self.store = Some(reopen(&self.disk));
         self.engine = Engine::new(self.config.clone());
         (self.asked, self.events, self.for_disk) = Default::default();
         self.handle(Event::Opened(Resume::of(self.store())));

@@ -100,7 +100,7 @@ impl Sketch {
         if parts.len() < 2 {
             return self.part(path);
         }
-        let subtree = |&(path, node): &(Path, NodeRef)| Subtree { path, node, kept: false };
+        let subtree = |&(path, node): &(Path, NodeRef)| Subtree { path, node };
         let (subtrees, none) = (parts.iter().map(subtree).collect::<Vec<_>>(), Leaves::default());
         let mut hasher = Hasher::default();
         hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &none) }, path.depth());

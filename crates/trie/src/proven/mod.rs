@@ -14,7 +14,7 @@ use alloy_primitives::{B256, Bytes};
 pub use self::nodes::{HealedSpan, ProvenNode};
 pub use self::ranges::{verify_accounts, verify_range, verify_storage};
 pub use self::target::{NodeSet, ProvenDiff, Target};
-use crate::{Branch, Hashed, Leaves, Path, SMALL_SUBTREE, Span, Subtree, Tree, keccak_all};
+use crate::{Hashed, Leaves, SMALL_SUBTREE, Span, Subtree, Tree, keccak_all};
 
 /// Verified leaves and code. Its ranges ascend by tree and key, and do not overlap.
 #[derive(Debug, Default)]
@@ -37,11 +37,9 @@ pub struct ProvenRange {
     pub at: Range<usize>,
     /// The root that it was checked against. Healed leaves have none of their own.
     pub root: Option<B256>,
-    /// Subtrees wholly inside the span. They hold one unbroken run of the leaves, and never need
-    /// hashing again. The nodes on the span's edges are not complete, and are not here.
+    /// The small subtrees that lie wholly inside the span, in ascending order. They need not be
+    /// hashed again. The nodes on the span's edges are not complete, and are not here.
     pub subtrees: Vec<Subtree>,
-    /// The kept branches of those subtrees.
-    pub branches: Vec<Branch>,
 }
 
 impl Proven {
@@ -85,43 +83,17 @@ impl Proven {
 }
 
 impl ProvenRange {
-    /// Its leaves that lie under none of its subtrees. `leaves` is the list that it indexes.
-    pub fn unhashed<'a>(&self, leaves: &'a Leaves) -> impl Iterator<Item = (&'a B256, &'a [u8])> {
-        let keys = &leaves.keys()[self.at.clone()];
-        let hashed = self.subtrees.first().zip(self.subtrees.last());
-        let (from, to) = hashed.map_or((0, 0), |(first, last)| {
-            let (first, last) = (first.path.span().first, last.path.span().last);
-            (keys.partition_point(|key| *key < first), keys.partition_point(|key| *key <= last))
-        });
-        let Range { start, end } = self.at;
-        leaves.slice(start..start + from).chain(leaves.slice(start + to..end))
-    }
-
     fn new(tree: Tree, span: Span, at: Range<usize>) -> Self {
-        Self { tree, span, at, root: None, subtrees: Vec::new(), branches: Vec::new() }
+        Self { tree, span, at, root: None, subtrees: Vec::new() }
     }
 
     /// Takes from a checked tree the hashes that are complete.
-    fn hashed(mut self, keys: &[B256], hashed: &Hashed, index: usize) -> Self {
+    fn hashed(mut self, hashed: &Hashed, index: usize) -> Self {
         self.root = Some(hashed.root(index));
-        let keys = &keys[self.at.clone()];
-        if keys.len() <= SMALL_SUBTREE {
-            return self;
+        if self.at.len() > SMALL_SUBTREE {
+            let inside = |subtree: &Subtree| self.span.encloses(&subtree.path.span());
+            self.subtrees = hashed.small_subtrees(index).filter(inside).collect();
         }
-        let inside = |path: &Path| self.span.encloses(&path.span());
-        let top = hashed.subtree(index, Path::ROOT);
-        self.subtrees.extend(top.filter(|top| inside(&top.path)));
-        for branch in hashed.branches(index) {
-            let span = branch.path.span();
-            let from = keys.partition_point(|key| *key < span.first);
-            if inside(&branch.path) {
-                self.branches.push(branch);
-            } else if keys.get(from + SMALL_SUBTREE).is_some_and(|key| span.contains(key)) {
-                // With this many leaves here, the local tree is sure to branch here too.
-                self.subtrees.extend(branch.subtrees().filter(|child| inside(&child.path)));
-            }
-        }
-        self.subtrees.sort_by_key(|subtree| subtree.path);
         self
     }
 }

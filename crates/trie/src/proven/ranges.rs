@@ -53,7 +53,7 @@ pub fn verify_accounts(
         whole.push(*key, &Account { storage_root: hashed.root(tree), ..account }.slim());
         if span.contains(key) {
             let range = ProvenRange::new(Tree::Storage(*key), Span::ALL, at);
-            storage.push(range.hashed(slots.keys(), &hashed, tree));
+            storage.push(range.hashed(&hashed, tree));
         }
     }
     if pending.next().is_some() {
@@ -93,7 +93,7 @@ pub fn verify_storage(
             ranges.push(check_range(tree, root, span, &slots, at, &[])?);
         } else {
             let range = ProvenRange::new(tree, Span::ALL, at);
-            ranges.push(range.hashed(slots.keys(), &hashed, index));
+            ranges.push(range.hashed(&hashed, index));
         }
     }
     if let Some(at) = partial {
@@ -174,5 +174,5 @@ fn check_range(
     let last = if outside.more { claimed.last.min(asked.last) } else { asked.last };
     let span = Span { last, ..asked };
     let at = at.start..at.start + keys.partition_point(|key| *key <= span.last);
-    Ok(ProvenRange::new(tree, span, at).hashed(leaves.keys(), &hashed, 0))
+    Ok(ProvenRange::new(tree, span, at).hashed(&hashed, 0))
 }

@@ -84,7 +84,7 @@ impl Target {
                 Entry::Hash(hash) => (*hash).into(),
                 Entry::Same => self.local.part(&path).ok_or(Forgery::Surplus)?,
             };
-            subtrees.push(Subtree { path, node, kept: false });
+            subtrees.push(Subtree { path, node });
         }
         let mut hasher = Hasher::with_capacity(leaves.len());
         hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &leaves) }, self.path.depth());

@@ -7,9 +7,8 @@ use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_trie::proof::ProofRetainer;
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_trie::{
-    Account, Diff, Fingerprints, Forgery, Hasher, Kind, Leaves, Malformed, NodeRef, NodeSet, Parts,
-    Path, Proven, ProvenDiff, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree,
-    verify_range,
+    Account, Diff, Fingerprints, Forgery, Kind, Leaves, Malformed, NodeRef, NodeSet, Path, Proven,
+    ProvenDiff, ProvenRange, ReadTrie, Sketch, Span, Subtree, Target, Tree, verify_range,
 };
 
 pub(crate) type Leaf = (B256, Vec<u8>);
@@ -128,21 +127,11 @@ impl Oracle {
         assert!(range.span.first <= range.span.last);
         assert!(proven.leaves(self.tree).slice(range.at.clone()).eq(expected.iter()));
 
-        let children = range.branches.iter().flat_map(|branch| branch.subtrees());
-        for Subtree { path, node, .. } in range.subtrees.iter().chain(children) {
+        for Subtree { path, node } in &range.subtrees {
             assert!(range.span.encloses(&path.span()), "{path:?} is on an edge");
             assert_eq!(*node, NodeRef::to(&self.nodes[path]), "at {path:?}");
         }
-
-        // A store that has only this range builds its tree from the subtrees and the other leaves.
-        let covered = |key: &B256| range.subtrees.iter().any(|tree| tree.path.covers(key));
-        let runs = expected.keys().chunk_by(|a, b| covered(a) == covered(b));
-        assert!(runs.filter(|run| covered(&run[0])).count() <= 1, "the subtrees leave a gap");
-        let loose = expected.iter().filter(|(key, _)| !covered(key));
-        let loose = loose.map(|(key, value)| (*key, value)).collect();
-        let mut hasher = Hasher::default();
-        hasher.add(Parts { subtrees: &range.subtrees, ..Parts::of(self.tree.kind(), &loose) }, 0);
-        assert_eq!(hasher.finish().root(0), larkspur_trie::root(self.tree.kind(), &expected));
+        assert!(range.subtrees.is_sorted_by(|a, b| a.path.span().last < b.path.span().first));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use larkspur::units;
-use larkspur_store::{Column, Store};
+use larkspur_store::{Sizes, Store};
 
 use crate::store::Source;
 
@@ -13,11 +13,9 @@ pub(crate) enum Command {
 }
 
 pub(crate) fn main(Command::Stats(source): &Command) -> Result<()> {
-    crate::print(
-        source.with(|store| {
-            Ok(crate::table(&contents(store)) + "\n" + &crate::table(&sizes(store)))
-        })?,
-    )
+    crate::print(source.with(|store| {
+        Ok(crate::table(&contents(store)) + "\n" + &crate::table(&sizes(store.reader().sizes()?)))
+    })?)
 }
 
 fn contents(store: &Store) -> Vec<(&'static str, String)> {
@@ -37,17 +35,16 @@ fn contents(store: &Store) -> Vec<(&'static str, String)> {
     rows
 }
 
-fn sizes(store: &Store) -> Vec<(&'static str, String)> {
-    let sizes = store.reader().sizes();
-    let row = |name, bytes, what| (name, format!("{:>9}  {what}", units::size(bytes)));
-    let parts = sizes.iter().filter_map(|&(column, bytes)| match column {
-        Column::Pages => Some(row("pages", bytes, "leaves, packed")),
-        Column::Deltas => Some(row("deltas", bytes, "leaves changed since their page was written")),
-        Column::Branches => Some(row("branches", bytes, "the hashes above the pages")),
-        Column::Code => Some(row("code", bytes, "each contract's, once")),
-        Column::Debts => Some(row("debts", bytes, "accounts that lack storage or code")),
-        Column::Log => Some(row("log", bytes, "recent blocks")),
-        Column::Meta => None,
-    });
-    parts.chain([row("total", sizes.iter().map(|(_, bytes)| bytes).sum(), "on disk")]).collect()
+fn sizes(sizes: Sizes) -> Vec<(&'static str, String)> {
+    let Sizes { pages, deltas, code, garbage, index, reserve } = sizes;
+    let rows = [
+        ("pages", pages, "leaves, packed, and the hashes of small subtrees"),
+        ("deltas", deltas, "leaves changed since their page was written"),
+        ("code", code, "each contract's, once"),
+        ("garbage", garbage, "replaced records, until they are cleaned"),
+        ("index", index, "where the pages and code are"),
+        ("reserve", reserve, "room for cleaning a full disk"),
+        ("total", pages + deltas + code + garbage + index + reserve, "on disk"),
+    ];
+    rows.map(|(name, bytes, what)| (name, format!("{:>9}  {what}", units::size(bytes)))).into()
 }

@@ -35,11 +35,12 @@ impl Source {
         let (datadir, name) = (DataDir::from(&self.datadir), self.datadir.display());
         let state = fs::metadata(datadir.state());
         let owner = state.with_context(|| format!("found no store in {name}"))?.uid();
-        // Opening a store writes small files, which its node must be able to replace.
+        // Asking for a clone writes to the folder, and a backup must be its node's to open.
         ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
         remove_abandoned_clones(&datadir);
 
-        match Store::open(datadir.state(), Options::default()) {
+        let options = Options { read_only: true, ..Options::default() };
+        match Store::open(datadir.state(), options.clone()) {
             Err(Error::Locked) => {}
             store => return look(&store.with_context(|| format!("cannot open {name}"))?),
         }
@@ -49,7 +50,7 @@ impl Source {
         let outcome = node
             .and_then(|node| node.call("larkspur_clone", json!([process::id()])))
             .with_context(|| format!("{name} is in use, and its node gave no clone of it"))
-            .and_then(|_| look(&Store::open(&clone, Options::default())?));
+            .and_then(|_| look(&Store::open(&clone, options)?));
         fs::remove_file(wanted).ok();
         fs::remove_dir_all(clone).ok();
         outcome

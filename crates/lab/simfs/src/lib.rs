@@ -1,0 +1,13 @@
+//! A file system in memory that keeps no more than POSIX promises, for running the real store.
+//!
+//! Syncing a file makes its bytes durable, and syncing a folder makes its names durable. A power
+//! cut keeps any part of the rest: writes are torn and reordered, and creations, renames and
+//! removals are forgotten one by one. Any call can be made to fail, and the disk can fill up.
+
+mod contents;
+mod disk;
+mod faults;
+mod handles;
+
+pub use contents::Survives;
+pub use handles::SimFs;

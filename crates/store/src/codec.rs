@@ -1,0 +1,112 @@
+//! The small encodings that records are built from. Every `take_` reads off the front of its input.
+
+use std::num::NonZeroU32;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Malformed, NodeRef, Path, Tree};
+
+use crate::files::{Location, Position};
+
+#[inline]
+pub(crate) fn take<'a>(input: &mut &'a [u8], len: usize) -> Result<&'a [u8], Malformed> {
+    input.split_off(..len).ok_or(Malformed)
+}
+
+#[inline]
+pub(crate) fn take_byte(input: &mut &[u8]) -> Result<u8, Malformed> {
+    input.split_off_first().copied().ok_or(Malformed)
+}
+
+#[inline]
+pub(crate) fn take_hash(input: &mut &[u8]) -> Result<B256, Malformed> {
+    take(input, 32).map(B256::from_slice)
+}
+
+/// Seven bits a byte, lowest first.
+#[inline]
+pub(crate) fn put_number(mut number: usize, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline]
+pub(crate) fn take_number(input: &mut &[u8]) -> Result<u32, Malformed> {
+    let mut number = 0;
+    for shift in (0..32).step_by(7) {
+        let byte = take_byte(input)?;
+        number |= u32::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(number);
+        }
+    }
+    Err(Malformed)
+}
+
+/// Bytes after their length.
+#[inline]
+pub(crate) fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
+    put_number(bytes.len(), out);
+    out.extend_from_slice(bytes);
+}
+
+#[inline]
+pub(crate) fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let len = take_number(input)?;
+    take(input, len as usize)
+}
+
+pub(crate) fn put_tree(tree: Tree, out: &mut Vec<u8>) {
+    put_bytes(tree.account().as_ref().map_or(&[], |account| &account.0), out);
+}
+
+pub(crate) fn take_tree(input: &mut &[u8]) -> Result<Tree, Malformed> {
+    match take_bytes(input)? {
+        [] => Ok(Tree::Accounts),
+        account => B256::try_from(account).map(Tree::Storage).map_err(|_| Malformed),
+    }
+}
+
+/// A path without the whole bytes that it shares with `above`, which leads to it.
+#[inline]
+pub(crate) fn put_path(path: &Path, above: &Path, out: &mut Vec<u8>) {
+    out.push(path.depth() as u8);
+    out.extend_from_slice(&path.first_key()[above.depth() / 2..path.depth().div_ceil(2)]);
+}
+
+#[inline]
+pub(crate) fn take_path(input: &mut &[u8], above: &Path) -> Result<Path, Malformed> {
+    let (depth, mut key) = (usize::from(take_byte(input)?), *above.first_key());
+    let own = key.get_mut(above.depth() / 2..depth.div_ceil(2)).ok_or(Malformed)?;
+    own.copy_from_slice(take(input, own.len())?);
+    Some(Path::new(&key, depth)).filter(|path| above.leads_to(path)).ok_or(Malformed)
+}
+
+#[inline]
+pub(crate) fn put_node(node: &NodeRef, out: &mut Vec<u8>) {
+    put_bytes(node.as_slice(), out);
+}
+
+#[inline]
+pub(crate) fn take_node(input: &mut &[u8]) -> Result<NodeRef, Malformed> {
+    match take_bytes(input)? {
+        node if (1..=32).contains(&node.len()) => Ok(NodeRef::from_slice(node)),
+        _ => Err(Malformed),
+    }
+}
+
+/// A location, or a length of zero for none.
+pub(crate) fn put_location(location: Option<Location>, out: &mut Vec<u8>) {
+    let Some(Location { start, len }) = location else { return out.push(0) };
+    for number in [len.get(), start.file, start.offset] {
+        put_number(number as usize, out);
+    }
+}
+
+pub(crate) fn take_location(input: &mut &[u8]) -> Result<Option<Location>, Malformed> {
+    let Some(len) = NonZeroU32::new(take_number(input)?) else { return Ok(None) };
+    let start = Position { file: take_number(input)?, offset: take_number(input)? };
+    Ok(Some(Location { start, len }))
+}

@@ -1,0 +1,50 @@
+//! Cloning a store by hard links, while it is in use.
+
+use std::path::Path;
+
+use super::folder::{Folder, Name};
+use super::log::Log;
+use super::system::File;
+use crate::Result;
+
+/// How much is copied at a time.
+const COPY_BYTES: u64 = 1 << 20;
+
+impl Log {
+    /// Makes a durable store in the new folder `dir`, with every write that has returned.
+    ///
+    /// The last file may still grow, so it is copied. So is any file that cannot be linked.
+    pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
+        let _names = self.lock_names();
+        self.sync()?;
+        let (end, clone) = (self.durable(), self.folder().beside(dir));
+        clone.make()?;
+        // The mark goes first, so that a clone that was cut short says that it is damaged.
+        self.write_mark(&*clone.create(Name::Mark)?, end)?;
+        clone.sync()?;
+
+        let snapshot = self.folder().open(Name::Snapshot)?.map(|file| (Name::Snapshot, file));
+        let files = self.files();
+        let older =
+            files.range(..end.file).map(|(number, file)| (Name::Log(*number), file.clone()));
+        for (name, file) in older.chain(snapshot) {
+            if !self.folder().link(name, &clone) {
+                copy(&*file, file.size()?, &clone, name)?;
+            }
+        }
+        if let Some(last) = files.get(&end.file) {
+            copy(&**last, end.offset.into(), &clone, Name::Log(end.file))?;
+        }
+        clone.sync()
+    }
+}
+
+fn copy(file: &dyn File, len: u64, to: &Folder, name: Name) -> Result<()> {
+    let (copy, mut buffer) = (to.create(name)?, Vec::new());
+    for offset in (0..len).step_by(COPY_BYTES as usize) {
+        buffer.resize(COPY_BYTES.min(len - offset) as usize, 0);
+        file.read_at(&mut buffer, offset)?;
+        copy.write_at(&buffer, offset)?;
+    }
+    Ok(copy.sync()?)
+}

@@ -1,0 +1,119 @@
+//! The store's folder and the names in it.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::header::FORMAT;
+use super::system::{File, FileSystem, Lock};
+use crate::{Error, Result};
+
+/// A file that only the first format has, which was a RocksDB database.
+const FIRST_FORMAT_FILES: [&str; 2] = ["CURRENT", "IDENTITY"];
+
+/// A file of the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Name {
+    /// A part of the log. Numbers start at one.
+    Log(u32),
+    /// A snapshot of the index, which spares an opening most of the log.
+    Snapshot,
+    /// The next snapshot, until it is complete.
+    SnapshotDraft,
+    /// How far the log has been synced, which tells damage from a torn write.
+    Mark,
+    /// Room that is kept for cleaning a full disk.
+    Reserve,
+}
+
+/// A folder on some file system.
+#[derive(Clone)]
+pub(crate) struct Folder {
+    fs: Arc<dyn FileSystem>,
+    dir: PathBuf,
+}
+
+impl Folder {
+    pub(crate) fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Self {
+        Self { fs, dir: dir.into() }
+    }
+
+    /// Another folder on the same file system.
+    pub(crate) fn beside(&self, dir: &Path) -> Self {
+        Self::new(self.fs.clone(), dir)
+    }
+
+    fn path(&self, name: Name) -> PathBuf {
+        match name {
+            Name::Log(number) => self.dir.join(format!("{number:08}.log")),
+            Name::Snapshot => self.dir.join("index"),
+            Name::SnapshotDraft => self.dir.join("index.draft"),
+            Name::Mark => self.dir.join("mark"),
+            Name::Reserve => self.dir.join("reserve"),
+        }
+    }
+
+    /// Makes the folder if it is missing, and its own name durable.
+    pub(crate) fn make(&self) -> Result<()> {
+        self.fs.create_dir(&self.dir)?;
+        let parent = self.dir.parent().filter(|parent| !parent.as_os_str().is_empty());
+        Ok(self.fs.sync_dir(parent.unwrap_or(Path::new(".")))?)
+    }
+
+    pub(crate) fn lock(&self, shared: bool) -> Result<Lock> {
+        self.fs.lock(&self.dir, shared)?.ok_or(Error::Locked)
+    }
+
+    /// The numbers of the log's files, ascending. Fails if the folder is of the first format.
+    pub(crate) fn log_numbers(&self) -> Result<Vec<u32>> {
+        let names = self.fs.list(&self.dir)?;
+        if names.iter().any(|name| FIRST_FORMAT_FILES.contains(&name.as_str())) {
+            return Err(Error::OtherFormat { found: 1, expected: FORMAT });
+        }
+        let number =
+            |name: &String| name.strip_suffix(".log").filter(|it| it.len() >= 8)?.parse().ok();
+        let mut numbers: Vec<u32> = names.iter().filter_map(number).collect();
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    /// Opens a file for reading, if it exists.
+    pub(crate) fn open(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
+        match self.fs.open(&self.path(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            opened => Ok(Some(opened?)),
+        }
+    }
+
+    /// Makes a new, empty file. An old one is removed and not overwritten: a clone may share it.
+    pub(crate) fn create(&self, name: Name) -> Result<Arc<dyn File>> {
+        self.remove(name)?;
+        Ok(self.fs.create(&self.path(name))?)
+    }
+
+    /// Removes a file, if it exists.
+    pub(crate) fn remove(&self, name: Name) -> Result<()> {
+        match self.fs.remove(&self.path(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => Ok(removed?),
+        }
+    }
+
+    pub(crate) fn rename(&self, from: Name, to: Name) -> Result<()> {
+        Ok(self.fs.rename(&self.path(from), &self.path(to))?)
+    }
+
+    /// Gives a file the same name in `other`. False if the file system cannot link the two.
+    pub(crate) fn link(&self, name: Name, other: &Self) -> bool {
+        self.fs.link(&self.path(name), &other.path(name)).is_ok()
+    }
+
+    /// Makes its names durable.
+    pub(crate) fn sync(&self) -> Result<()> {
+        Ok(self.fs.sync_dir(&self.dir)?)
+    }
+
+    pub(crate) fn random(&self) -> u64 {
+        self.fs.random()
+    }
+}

@@ -1,0 +1,52 @@
+//! The header with which every file starts.
+
+use twox_hash::XxHash3_64;
+
+use super::record::Position;
+use super::system::File;
+use crate::error::unless_damaged;
+use crate::{Error, Result};
+
+/// The format of the files. It goes up with every change to them that an older version would misread.
+pub const FORMAT: u64 = 2;
+
+const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
+
+/// Six words: the magic, the format, the salt, the network, the position and a checksum. Later
+/// formats must keep the first two and the last, so that any version can name a format it lacks.
+pub(crate) const HEADER_BYTES: u32 = 48;
+
+/// What a file says of its store and of its own place in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Header {
+    /// The store's secret, which goes into the checksum of every record.
+    pub salt: u64,
+    pub network: u64,
+    /// In a file of the log, where the log ended before it. In a snapshot, where replay must start.
+    /// In the mark, how far the log is durable.
+    pub position: Position,
+}
+
+impl Header {
+    pub(crate) fn write(&self, file: &dyn File) -> Result<()> {
+        let words = [MAGIC, FORMAT, self.salt, self.network, self.position.to_word()];
+        let mut bytes = words.map(u64::to_le_bytes).concat();
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+        Ok(file.write_at(&bytes, 0)?)
+    }
+
+    /// Reads a file's header. It is `None` if it is torn or damaged.
+    pub(crate) fn read(file: &dyn File) -> Result<Option<Self>> {
+        let mut words = [[0; 8]; HEADER_BYTES as usize / 8];
+        let read = file.read_at(words.as_flattened_mut(), 0).map_err(Error::from_read);
+        let Some(()) = unless_damaged(read)? else { return Ok(None) };
+        let [magic, format, salt, network, position, checksum] = words.map(u64::from_le_bytes);
+        if magic != MAGIC || checksum != XxHash3_64::oneshot(words[..5].as_flattened()) {
+            return Ok(None);
+        }
+        if format != FORMAT {
+            return Err(Error::OtherFormat { found: format, expected: FORMAT });
+        }
+        Ok(Some(Self { salt, network, position: Position::from_word(position) }))
+    }
+}

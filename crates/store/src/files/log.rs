@@ -1,0 +1,214 @@
+//! The log: numbered, append-only files that hold every page, delta, code and commit.
+//!
+//! Only the newest file, the *head*, is written to, and only by the opening that created it. So a
+//! file that a clone shares never changes. A file is synced before the next is created, so only the
+//! last can be torn. Once a write or a sync has failed, every later one fails too.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+use super::folder::{Folder, Name};
+use super::header::{HEADER_BYTES, Header};
+use super::record::{self, Location, Position, RecordKind, Records};
+use super::system::{File, Lock};
+use crate::{Error, Result};
+
+/// The log of an open store. One thread appends; any may read or sync.
+pub(crate) struct Log {
+    folder: Folder,
+    salt: u64,
+    network: u64,
+    files: RwLock<BTreeMap<u32, Arc<dyn File>>>,
+    tail: Mutex<Tail>,
+    /// The mark, once there is a head. Its lock is held for the whole of a sync.
+    mark: Mutex<Option<Arc<dyn File>>>,
+    /// Held while a clone is made, and while a file that it would need is removed or replaced.
+    names: Mutex<()>,
+    _lock: Lock,
+}
+
+#[derive(Clone)]
+struct Tail {
+    head: Option<Arc<dyn File>>,
+    end: Position,
+    durable: Position,
+    failure: Option<Error>,
+}
+
+impl Log {
+    /// A log of `files`, which is durable up to its end, `header.position`.
+    pub(crate) fn new(
+        folder: Folder,
+        lock: Lock,
+        files: BTreeMap<u32, Arc<dyn File>>,
+        header: Header,
+    ) -> Self {
+        let Header { salt, network, position: end } = header;
+        Self {
+            folder,
+            salt,
+            network,
+            files: RwLock::new(files),
+            tail: Mutex::new(Tail { head: None, end, durable: end, failure: None }),
+            mark: Mutex::default(),
+            names: Mutex::default(),
+            _lock: lock,
+        }
+    }
+
+    pub(crate) fn folder(&self) -> &Folder {
+        &self.folder
+    }
+
+    pub(crate) fn network(&self) -> u64 {
+        self.network
+    }
+
+    /// This store's header for a file that names `position`.
+    pub(crate) fn header(&self, position: Position) -> Header {
+        Header { salt: self.salt, network: self.network, position }
+    }
+
+    /// The position after the last write.
+    pub(crate) fn end(&self) -> Position {
+        self.tail.lock().end
+    }
+
+    /// The position up to which a power cut loses nothing.
+    pub(super) fn durable(&self) -> Position {
+        self.tail.lock().durable
+    }
+
+    /// Its files, by number.
+    pub(crate) fn files(&self) -> BTreeMap<u32, Arc<dyn File>> {
+        self.files.read().clone()
+    }
+
+    /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
+    /// they start. They are durable after the next [`Self::sync`].
+    pub(crate) fn append(&self, records: Records, file_bytes: u64) -> Result<Position> {
+        let Tail { head, end, .. } = self.healthy_tail()?;
+        let head = match head.filter(|_| u64::from(end.offset) < file_bytes) {
+            Some(head) => head,
+            None => self.start_file()?,
+        };
+        let start = self.end();
+        let end = u32::try_from(start.offset as usize + records.len())
+            .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
+        let bytes = records.seal(self.salt, start);
+        self.note_failure(head.write_at(&bytes, start.offset.into()).map_err(Error::from))?;
+        self.tail.lock().end.offset = end;
+        Ok(start)
+    }
+
+    /// Ends the head, and starts the next file.
+    pub(crate) fn start_file(&self) -> Result<Arc<dyn File>> {
+        self.sync()?;
+        self.note_failure(self.create_head())
+    }
+
+    fn create_head(&self) -> Result<Arc<dyn File>> {
+        let before = self.end();
+        let mut mark = self.mark.lock();
+        if mark.is_none() {
+            let file = self.folder.create(Name::Mark)?;
+            self.write_mark(&*file, before)?;
+            *mark = Some(file);
+        }
+        let number = before.file + 1;
+        let head = self.folder.create(Name::Log(number))?;
+        self.header(before).write(&*head)?;
+        self.folder.sync()?;
+        self.files.write().insert(number, head.clone());
+        let mut tail = self.tail.lock();
+        (tail.head, tail.end) =
+            (Some(head.clone()), Position { file: number, offset: HEADER_BYTES });
+        Ok(head)
+    }
+
+    /// Makes every append that has returned durable. Appends and reads go on meanwhile.
+    pub(crate) fn sync(&self) -> Result<()> {
+        let mark = self.mark.lock();
+        let Tail { head, end, durable, .. } = self.healthy_tail()?;
+        let Some((head, mark)) = head.zip(mark.as_ref()).filter(|_| durable < end) else {
+            return Ok(());
+        };
+        self.note_failure(head.sync().map_err(Error::from))?;
+        self.tail.lock().durable = end;
+        self.note_failure(self.write_mark(&**mark, end))
+    }
+
+    /// Notes in `mark`, durably, that the log has been synced up to `end`.
+    pub(super) fn write_mark(&self, mark: &dyn File, end: Position) -> Result<()> {
+        self.header(end).write(mark)?;
+        Ok(mark.sync()?)
+    }
+
+    fn healthy_tail(&self) -> Result<Tail> {
+        let tail = self.tail.lock().clone();
+        tail.failure.clone().map_or(Ok(tail), Err)
+    }
+
+    fn note_failure<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|error| self.tail.lock().failure = Some(error.clone()))
+    }
+
+    /// Keeps a clone from being made. `None` if one is being made now.
+    pub(crate) fn try_lock_names(&self) -> Option<MutexGuard<'_, ()>> {
+        self.names.try_lock()
+    }
+
+    pub(super) fn lock_names(&self) -> MutexGuard<'_, ()> {
+        self.names.lock()
+    }
+
+    /// Removes a file that nothing needs any more. Reads that are under way still finish.
+    pub(crate) fn remove(&self, number: u32) -> Result<()> {
+        self.folder.remove(Name::Log(number))?;
+        let file = self.files.write().remove(&number);
+        // Closing a large file frees its blocks, which readers should not wait for.
+        drop(file);
+        Ok(())
+    }
+
+    fn file_of(&self, location: Location) -> Result<Arc<dyn File>> {
+        let file = self.files.read().get(&location.start.file).cloned();
+        file.ok_or_else(|| Error::Damaged(format!("{:08}.log is missing", location.start.file)))
+    }
+
+    /// Fills `buffer`, which is as long as the record, and returns where in it the body is.
+    pub(crate) fn read(
+        &self,
+        location: Location,
+        kind: RecordKind,
+        buffer: &mut [u8],
+    ) -> Result<Range<usize>> {
+        let file = self.file_of(location)?;
+        file.read_at(buffer, location.start.offset.into()).map_err(Error::from_read)?;
+        self.check(location, kind, buffer)
+    }
+
+    /// Like [`Self::read`], if that needs no wait and succeeds. Otherwise it has the device start.
+    pub(crate) fn try_read(
+        &self,
+        location: Location,
+        kind: RecordKind,
+        buffer: &mut [u8],
+    ) -> Option<Range<usize>> {
+        let is_read =
+            self.file_of(location).ok()?.try_read_at(buffer, location.start.offset.into());
+        is_read.then(|| self.check(location, kind, buffer).ok())?
+    }
+
+    fn check(&self, location: Location, kind: RecordKind, bytes: &[u8]) -> Result<Range<usize>> {
+        match record::open(self.salt, location.start, bytes) {
+            Some((found, body)) if found == kind => Ok(bytes.len() - body.len()..bytes.len()),
+            _ => {
+                Err(Error::Damaged(format!("the record at {} fails its checksum", location.start)))
+            }
+        }
+    }
+}

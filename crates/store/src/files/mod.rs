@@ -1,0 +1,21 @@
+//! The store's files: what they are called, how records are framed, and how they become durable.
+//!
+//! Nothing here knows what a page or a trie is.
+
+mod clone;
+mod folder;
+mod header;
+mod log;
+mod os;
+mod record;
+mod scan;
+mod system;
+
+pub(crate) use self::folder::{Folder, Name};
+pub use self::header::FORMAT;
+pub(crate) use self::header::{HEADER_BYTES, Header};
+pub(crate) use self::log::Log;
+pub use self::os::OsFileSystem;
+pub(crate) use self::record::{Location, Position, RecordKind, Records};
+pub(crate) use self::scan::{Found, Scanner};
+pub use self::system::{File, FileSystem, Lock};

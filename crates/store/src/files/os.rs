@@ -1,0 +1,126 @@
+//! The operating system's file system.
+
+use std::fs::{self, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+
+use super::system::{File, FileSystem, Lock};
+
+/// The real file system.
+#[derive(Clone, Copy, Debug)]
+pub struct OsFileSystem;
+
+impl FileSystem for OsFileSystem {
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::create_dir_all(dir)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::File::open(dir)?.sync_all()
+    }
+
+    fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>> {
+        let dir = fs::File::open(dir)?;
+        match if shared { dir.try_lock_shared() } else { dir.try_lock() } {
+            Ok(()) => Ok(Some(Box::new(Locked(dir)))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(error),
+        }
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OsFile(fs::File::create_new(path)?)))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(OsFile(fs::File::open(path)?)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn random(&self) -> u64 {
+        RandomState::new().hash_one(0)
+    }
+}
+
+struct Locked(fs::File);
+
+impl Drop for Locked {
+    /// Closing is not enough: a child process that is just being started shares the descriptor.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
+}
+
+struct OsFile(fs::File);
+
+impl File for OsFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn links(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.nlink())
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.0.read_exact_at(buffer, offset)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn try_read_at(&self, buffer: &mut [u8], offset: u64) -> bool {
+        use rustix::fs::{Advice, fadvise};
+        use rustix::io::{ReadWriteFlags, preadv2};
+
+        let len = buffer.len();
+        let buffers = &mut [io::IoSliceMut::new(buffer)];
+        let is_read = preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(len);
+        if !is_read {
+            fadvise(&self.0, offset, std::num::NonZero::new(len as u64), Advice::WillNeed).ok();
+        }
+        is_read
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        match fallocate(&self.0, FallocateFlags::empty(), 0, len) {
+            // Such a file system cannot promise room, and the store does without its reserve.
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            allocated => Ok(allocated?),
+        }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let synced = self.0.sync_data();
+        // After a failed sync Linux keeps the unwritten bytes in its cache and calls them clean.
+        // Dropping them makes the next opening of the store see what the disk really has.
+        #[cfg(target_os = "linux")]
+        if synced.is_err() {
+            rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed).ok();
+        }
+        synced
+    }
+}

@@ -1,0 +1,165 @@
+//! Records: the checksummed units that the log and the snapshot are made of.
+//!
+//! A record is a frame of 16 bytes, a byte for its kind, and a body. The frame has the record's
+//! length, a check of that length, and a checksum of the rest. Both depend on the store's salt and
+//! on where the record lies. So a scan can find the next record after damage, and takes neither a
+//! misplaced record nor a look-alike inside a contract's code for a real one.
+
+use std::fmt;
+use std::num::NonZeroU32;
+use std::ops::Range;
+
+use twox_hash::XxHash3_64;
+
+pub(super) const FRAME_BYTES: usize = 16;
+
+/// A place in the log. Later places are greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position {
+    pub file: u32,
+    pub offset: u32,
+}
+
+impl Position {
+    pub(crate) fn to_word(self) -> u64 {
+        u64::from(self.file) << 32 | u64::from(self.offset)
+    }
+
+    pub(crate) fn from_word(word: u64) -> Self {
+        Self { file: (word >> 32) as u32, offset: word as u32 }
+    }
+
+    /// Where the bytes `range` of a batch lie, if the batch starts here.
+    pub(crate) fn locate(self, range: Range<usize>) -> Location {
+        let start = Self { offset: self.offset + range.start as u32, ..self };
+        Location { start, len: NonZeroU32::new(range.len() as u32).expect("a record has a frame") }
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "byte {} of {:08}.log", self.offset, self.file)
+    }
+}
+
+/// Where a record is, with its frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Location {
+    pub start: Position,
+    pub len: NonZeroU32,
+}
+
+impl Location {
+    pub(crate) fn bytes(&self) -> u64 {
+        self.len.get().into()
+    }
+
+    /// The offset after its last byte.
+    pub(crate) fn end(&self) -> u64 {
+        u64::from(self.start.offset) + self.bytes()
+    }
+}
+
+/// What a record holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RecordKind {
+    /// All leaves under one path of one tree.
+    Page = 1,
+    /// All changes to a page since it was written.
+    Delta,
+    /// That a path of a tree has no leaves.
+    Clear,
+    /// A contract's code.
+    Code,
+    /// The end of a write, and the state of the store after it.
+    Commit,
+    /// In a snapshot, where some pages are.
+    PageLocations,
+    /// In a snapshot, where some code is.
+    CodeLocations,
+}
+
+impl RecordKind {
+    fn from_byte(byte: u8) -> Option<Self> {
+        use RecordKind::*;
+        let all = [Page, Delta, Clear, Code, Commit, PageLocations, CodeLocations];
+        all.into_iter().find(|kind| *kind as u8 == byte)
+    }
+}
+
+/// Records that are to be written together.
+#[derive(Debug, Default)]
+pub(crate) struct Records(Vec<u8>);
+
+impl Records {
+    /// Adds a record whose body `fill` appends, and returns its place in the batch.
+    pub(crate) fn push(
+        &mut self,
+        kind: RecordKind,
+        fill: impl FnOnce(&mut Vec<u8>),
+    ) -> Range<usize> {
+        let start = self.0.len();
+        self.0.extend_from_slice(&[0; FRAME_BYTES]);
+        self.0.push(kind as u8);
+        fill(&mut self.0);
+        let len = u32::try_from(self.0.len() - start).expect("a record is under 4 GiB");
+        self.0[start..][..4].copy_from_slice(&len.to_le_bytes());
+        start..self.0.len()
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn reserve(&mut self, bytes: usize) {
+        self.0.reserve(bytes);
+    }
+
+    /// Takes back the records from `start` on.
+    pub(crate) fn truncate(&mut self, start: usize) {
+        self.0.truncate(start);
+    }
+
+    pub(crate) fn append(&mut self, other: &Self) {
+        self.0.extend_from_slice(&other.0);
+    }
+
+    /// The bytes to write at `start`, with every checksum filled in.
+    pub(crate) fn seal(mut self, salt: u64, mut start: Position) -> Vec<u8> {
+        let mut rest = &mut self.0[..];
+        while let Some(&len) = rest.first_chunk() {
+            let len = u32::from_le_bytes(len);
+            let record;
+            (record, rest) = rest.split_at_mut(len as usize);
+            let (frame, payload) = record.split_at_mut(FRAME_BYTES);
+            frame[4..8].copy_from_slice(&length_check(salt, start, len).to_le_bytes());
+            frame[8..].copy_from_slice(&checksum(salt, start, payload).to_le_bytes());
+            start.offset += len;
+        }
+        self.0
+    }
+}
+
+fn length_check(salt: u64, at: Position, len: u32) -> u32 {
+    XxHash3_64::oneshot_with_seed(salt ^ at.to_word(), &len.to_le_bytes()) as u32
+}
+
+fn checksum(salt: u64, at: Position, payload: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(salt ^ at.to_word(), payload)
+}
+
+/// The length of the record that starts with `bytes`, if one does.
+pub(super) fn framed_length(salt: u64, at: Position, bytes: &[u8]) -> Option<u32> {
+    let [len, check] = bytes.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
+    (len as usize > FRAME_BYTES && check == length_check(salt, at, len)).then_some(len)
+}
+
+/// The kind and body of the record that `bytes` are, if it is intact.
+pub(super) fn open(salt: u64, at: Position, bytes: &[u8]) -> Option<(RecordKind, &[u8])> {
+    framed_length(salt, at, bytes).filter(|len| *len as usize == bytes.len())?;
+    let (frame, payload) = bytes.split_at(FRAME_BYTES);
+    if frame[8..] != checksum(salt, at, payload).to_le_bytes() {
+        return None;
+    }
+    Some((RecordKind::from_byte(payload[0])?, &payload[1..]))
+}

@@ -1,0 +1,90 @@
+//! Reading a file's records in order, and finding the next one after damage.
+
+use std::ops::Range;
+
+use super::record::{self, FRAME_BYTES, Location, Position, RecordKind};
+use super::system::File;
+use crate::error::unless_damaged;
+use crate::{Error, Result};
+
+/// How much is read at a time.
+const WINDOW_BYTES: usize = 1 << 20;
+
+/// A device fails to read whole sectors, which are at most this large.
+const SECTOR_BYTES: usize = 4 << 10;
+
+/// What comes next in a file.
+pub(crate) enum Found<'a> {
+    Record(Location, RecordKind, &'a [u8]),
+    /// These bytes are no record.
+    Garbage(Range<u32>),
+}
+
+/// A place among the records of one file.
+pub(crate) struct Scanner<'a> {
+    file: &'a dyn File,
+    salt: u64,
+    at: Position,
+    end: u32,
+    window: Vec<u8>,
+    window_start: u32,
+}
+
+impl<'a> Scanner<'a> {
+    /// Scans from `start` up to the offset `end`, which must not be past the end of the file.
+    pub(crate) fn new(file: &'a dyn File, salt: u64, start: Position, end: u32) -> Self {
+        Self { file, salt, at: start, end, window: Vec::new(), window_start: start.offset }
+    }
+
+    pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {
+        let (start, salt) = (self.at, self.salt);
+        if start.offset >= self.end {
+            return Ok(None);
+        }
+        let Some(len) = self.length_here()? else {
+            while self.at.offset < self.end && self.length_here()?.is_none() {
+                self.at.offset += 1;
+            }
+            return Ok(Some(Found::Garbage(start.offset..self.at.offset)));
+        };
+        self.load(len as usize)?;
+        self.at.offset += len;
+        let bytes = &self.window[(start.offset - self.window_start) as usize..][..len as usize];
+        Ok(Some(match record::open(salt, start, bytes) {
+            Some((kind, body)) => Found::Record(start.locate(0..len as usize), kind, body),
+            None => Found::Garbage(start.offset..self.at.offset),
+        }))
+    }
+
+    /// The length of the record that starts here, if one does and it ends within the file.
+    fn length_here(&mut self) -> Result<Option<u32>> {
+        self.load(FRAME_BYTES)?;
+        let bytes = &self.window[(self.at.offset - self.window_start) as usize..];
+        let len = record::framed_length(self.salt, self.at, bytes);
+        Ok(len.filter(|len| *len <= self.end - self.at.offset))
+    }
+
+    /// Makes the window hold the next `len` bytes, or as many as there are.
+    fn load(&mut self, len: usize) -> Result<()> {
+        let left = (self.end - self.at.offset) as usize;
+        if (self.at.offset - self.window_start) as usize + len.min(left) <= self.window.len() {
+            return Ok(());
+        }
+        self.window_start = self.at.offset;
+        self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
+        let start = u64::from(self.window_start);
+        if !read_unless_damaged(self.file, &mut self.window, start)? {
+            let offsets = (start..).step_by(SECTOR_BYTES);
+            for (sector, offset) in self.window.chunks_mut(SECTOR_BYTES).zip(offsets) {
+                if !read_unless_damaged(self.file, sector, offset)? {
+                    sector.fill(0);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_unless_damaged(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<bool> {
+    Ok(unless_damaged(file.read_at(buffer, offset).map_err(Error::from_read))?.is_some())
+}

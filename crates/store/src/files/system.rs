@@ -1,0 +1,73 @@
+//! All that the store asks of a file system. Tests put a simulated one behind these traits.
+//!
+//! The store relies on no more than POSIX promises: syncing a file makes its bytes durable, syncing
+//! a folder makes its names durable, and a rename is atomic. After a crash anything else may be
+//! missing, torn or out of order.
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+/// A lock on a folder, which lasts until it is dropped.
+pub type Lock = Box<dyn Any + Send + Sync>;
+
+/// Names of files and folders.
+pub trait FileSystem: Send + Sync {
+    /// Makes a folder and its parents, unless they exist.
+    fn create_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// The names in a folder, in any order.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+
+    /// Makes the names in a folder durable.
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// Locks a folder, or returns `None` if someone else has. Many may hold a `shared` lock.
+    fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>>;
+
+    /// Makes a file for reading and writing. It must not exist.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    /// Opens a file for reading and syncing.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    /// Renames a file, and replaces any that has the new name.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Gives a file a second name.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Removes a name. The file stays readable while it is open.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+
+    /// A number that nobody else can guess. It is here so that a simulation can repeat it.
+    fn random(&self) -> u64;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+
+    /// How many names it has.
+    fn links(&self) -> io::Result<u64>;
+
+    /// Fills `buffer` from `offset` on, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Fills `buffer` if that needs no wait. Otherwise it starts the read from the device and
+    /// returns false, so that many reads can be under way at once.
+    fn try_read_at(&self, _buffer: &mut [u8], _offset: u64) -> bool {
+        false
+    }
+
+    /// Writes all of `bytes` at `offset`.
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Makes the file take `len` bytes of the disk, without writing them.
+    fn allocate(&self, len: u64) -> io::Result<()>;
+
+    /// Makes its bytes durable.
+    fn sync(&self) -> io::Result<()>;
+}

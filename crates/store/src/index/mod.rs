@@ -1,0 +1,20 @@
+//! The index: the top of every tree, down to the pages, and where all code is. It is in memory.
+//!
+//! The top of a tree is a plain 16-way radix tree. Each [`Slot`] has the hash of the trie node that
+//! starts at its path, so an extension is a chain of branches of one child each. Every branch has
+//! two children or more, or one that is a branch. A lone page would have to be hashed from higher
+//! up, so the writer moves it there.
+//!
+//! Slots are changed in place, and earlier versions are read by undoing the changes since.
+
+mod history;
+mod rehash;
+mod slot;
+mod trees;
+mod walk;
+
+pub(crate) use self::history::{Children, Version};
+pub(crate) use self::rehash::{hashes_match, prune, rehash};
+pub(crate) use self::slot::Slot;
+pub(crate) use self::trees::{Index, Undo};
+pub(crate) use self::walk::{IndexedPage, Walk, pages_under};

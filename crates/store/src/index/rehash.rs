@@ -1,0 +1,98 @@
+//! Computing the hashes of all branches from those of the pages. No branch is kept on disk, so
+//! this is done whenever a store is opened.
+
+use larkspur_trie::{NodeRef, Path, Tree, encode_branch, encode_extension};
+
+use super::slot::Slot;
+use super::trees::{Index, Undo};
+use crate::{Error, Result};
+
+/// The node that starts at a slot, and the trie branch that it is or extends to, if any.
+#[derive(Clone, Copy)]
+struct Top {
+    node: NodeRef,
+    branch: Option<(Path, NodeRef)>,
+}
+
+/// Sets the hash of every branch.
+pub(crate) fn rehash(index: &mut Index) -> Result<()> {
+    for (tree, root) in Vec::from_iter(index.trees(Tree::Accounts)) {
+        let mut wrong = Vec::new();
+        hash(index, root, Path::ROOT, &mut wrong)?;
+        wrong.into_iter().for_each(|(path, node)| index.set_node(tree, &path, node));
+    }
+    Ok(())
+}
+
+/// Whether every branch has the hash that the pages under it give.
+pub(crate) fn hashes_match(index: &Index) -> Result<bool> {
+    let mut wrong = Vec::new();
+    for (_, root) in index.trees(Tree::Accounts) {
+        hash(index, root, Path::ROOT, &mut wrong)?;
+    }
+    Ok(wrong.is_empty())
+}
+
+/// Hashes what is under `slot`, and lists the branches whose hashes are not what they should be.
+fn hash(
+    index: &Index,
+    slot: Slot,
+    path: Path,
+    wrong: &mut Vec<(Path, NodeRef)>,
+) -> Result<Option<Top>> {
+    let Slot::Branch { node: had, id } = slot else {
+        return Ok(slot.node().map(|node| Top { node, branch: None }));
+    };
+    let (mut children, mut last) = ([None; 16], None);
+    for (nibble, child) in (0..).zip(index.slots(id)) {
+        let top = hash(index, *child, path.child(nibble), wrong)?;
+        children[usize::from(nibble)] = top.map(|top| top.node);
+        last = top.or(last);
+    }
+    let mut encoded = Vec::with_capacity(600);
+    let below = if children.iter().flatten().count() > 1 {
+        encode_branch(&children, &mut encoded);
+        None
+    } else {
+        let lone = || Error::Damaged(format!("pages are missing under {path:?}"));
+        let (below, branch) = last.and_then(|top| top.branch).ok_or_else(lone)?;
+        encode_extension(path.depth(), &below, &branch, &mut encoded);
+        Some((below, branch))
+    };
+    let node = NodeRef::to(&encoded);
+    if node != had {
+        wrong.push((path, node));
+    }
+    Ok(Some(Top { node, branch: below.or(Some((path, node))) }))
+}
+
+/// After pages have been lost: removes the branches that have none left, and returns the highest of
+/// those that have only one. That page must be moved up there before anything is hashed.
+pub(crate) fn prune(index: &mut Index) -> Vec<(Tree, Path)> {
+    let mut lone = Vec::new();
+    for (tree, root) in Vec::from_iter(index.trees(Tree::Accounts)) {
+        count_pages(index, (tree, Path::ROOT), root, &mut lone);
+    }
+    lone
+}
+
+fn count_pages(
+    index: &mut Index,
+    (tree, path): (Tree, Path),
+    slot: Slot,
+    lone: &mut Vec<(Tree, Path)>,
+) -> usize {
+    let Slot::Branch { id, .. } = slot else { return usize::from(slot != Slot::Empty) };
+    let (mut pages, lone_before) = (0, lone.len());
+    for nibble in 0..16 {
+        let child = index.slots(id)[usize::from(nibble)];
+        pages += count_pages(index, (tree, path.child(nibble)), child, lone);
+    }
+    if pages == 0 {
+        index.set(tree, &path, Slot::Empty, Undo::Replace);
+    } else if pages == 1 {
+        lone.truncate(lone_before);
+        lone.push((tree, path));
+    }
+    pages
+}

@@ -1,0 +1,33 @@
+//! What the index knows of one path.
+
+use larkspur_trie::NodeRef;
+
+use crate::pages::Stored;
+
+/// Names a branch of the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BranchId(pub(super) u32);
+
+/// What lies under a path. `node` is the trie node that starts there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slot {
+    Empty,
+    Page { node: NodeRef, stored: Stored },
+    Branch { node: NodeRef, id: BranchId },
+}
+
+impl Slot {
+    #[inline]
+    pub(crate) fn node(&self) -> Option<NodeRef> {
+        match self {
+            Self::Empty => None,
+            Self::Page { node, .. } | Self::Branch { node, .. } => Some(*node),
+        }
+    }
+
+    pub(super) fn set_node(&mut self, new: NodeRef) {
+        if let Self::Page { node, .. } | Self::Branch { node, .. } = self {
+            *node = new;
+        }
+    }
+}

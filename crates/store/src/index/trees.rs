@@ -1,0 +1,215 @@
+//! The index itself: its branches, and the ways in which they change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Map;
+use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
+
+use super::history::{Children, History, Link, Version};
+use super::slot::{BranchId, Slot};
+use crate::files::Location;
+
+/// How the versions before a change see the slot that it sets.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Undo<'a> {
+    /// They see the slot as it was, and need the records that it named.
+    Replace,
+    /// They see the new page with these changes applied to it. None, if it has only been moved.
+    Revert(&'a [u8]),
+}
+
+#[derive(Debug, Default)]
+struct Branch {
+    /// Sixteen, or one in the branch that holds the root of a tree.
+    slots: Box<[Slot]>,
+    latest: Link,
+}
+
+/// See the [module](super).
+#[derive(Debug, Default)]
+pub(crate) struct Index {
+    /// The trees that have pages. Inline storage is not here.
+    trees: BTreeMap<Tree, BranchId>,
+    branches: Vec<Branch>,
+    free: Vec<BranchId>,
+    history: History,
+    codes: B256Map<Location>,
+    /// See [`Meta::orphans`](crate::meta::Meta::orphans). Readers do not see these trees.
+    hidden: BTreeSet<B256>,
+}
+
+impl Index {
+    /// The trees from `first` on, with their root slots.
+    pub(crate) fn trees(&self, first: Tree) -> impl Iterator<Item = (Tree, Slot)> {
+        let roots = self.trees.range(first..).map(|(tree, id)| (*tree, self.slots(*id)[0]));
+        roots.filter(|(_, slot)| *slot != Slot::Empty)
+    }
+
+    /// The slot at the root of a tree.
+    pub(crate) fn root(&self, tree: Tree) -> Slot {
+        self.trees.get(&tree).map_or(Slot::Empty, |id| self.slots(*id)[0])
+    }
+
+    /// The root hash of a tree's pages.
+    pub(crate) fn root_hash(&self, tree: Tree) -> B256 {
+        self.root(tree).node().map_or(EMPTY_ROOT, |node| node.hash())
+    }
+
+    #[inline]
+    pub(crate) fn slots(&self, id: BranchId) -> &[Slot] {
+        &self.branches[id.0 as usize].slots
+    }
+
+    /// The slot at exactly `path`, or an empty one if a page lies above that.
+    pub(crate) fn slot(&self, tree: Tree, path: &Path) -> Slot {
+        (0..path.depth()).fold(self.root(tree), |slot, depth| match slot {
+            Slot::Branch { id, .. } => self.slots(id)[usize::from(path.nibble(depth))],
+            _ => Slot::Empty,
+        })
+    }
+
+    /// The root slot that readers of `version` see, unless the tree has no pages for them.
+    pub(crate) fn root_at(&self, tree: Tree, version: Version) -> Option<Children> {
+        let id = self.trees.get(&tree)?;
+        let is_hidden = tree.account().is_some_and(|account| self.hidden.contains(&account));
+        Some(self.children_at(*id, version)).filter(|it| !is_hidden && it.slots() != [Slot::Empty])
+    }
+
+    /// A branch's slots at `version`, whose layers must not have expired.
+    pub(crate) fn children_at(&self, id: BranchId, version: Version) -> Children {
+        let Branch { slots, latest } = &self.branches[id.0 as usize];
+        self.history.undo(slots, *latest, version)
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        self.history.version()
+    }
+
+    /// Starts the next version. Until the first, changes leave no history.
+    pub(crate) fn begin_version(&mut self, changes: usize, revert_bytes: usize) {
+        self.history.begin(changes, revert_bytes);
+    }
+
+    /// The memory that it takes to undo the newest version.
+    pub(crate) fn newest_history_bytes(&self) -> usize {
+        self.history.newest_bytes()
+    }
+
+    /// Sets the slot at `path`, and returns the one that was there. Branches are made above it
+    /// where there are none, and their hashes must be set afterwards.
+    pub(crate) fn set(&mut self, tree: Tree, path: &Path, slot: Slot, undo: Undo<'_>) -> Slot {
+        let (id, nibble) = self.make_way(tree, path);
+        let Undo::Revert(revert) = undo else {
+            if let Some(layer) =
+                self.history.newest().filter(|_| (*path, slot) == (Path::ROOT, Slot::Empty))
+            {
+                layer.emptied.push(tree);
+            }
+            return self.replace(id, nibble, slot);
+        };
+        let Branch { slots, latest } = &mut self.branches[id.0 as usize];
+        let old = mem::replace(&mut slots[nibble], slot);
+        let Slot::Page { node, .. } = old else { panic!("only a page can be reverted to") };
+        if !revert.is_empty() {
+            self.history.node_changes(latest, nibble, node, revert);
+        }
+        old
+    }
+
+    /// Sets the hash of the branch at `path`.
+    pub(crate) fn set_node(&mut self, tree: Tree, path: &Path, node: NodeRef) {
+        let (id, nibble) = self.make_way(tree, path);
+        let Branch { slots, latest } = &mut self.branches[id.0 as usize];
+        let old = slots[nibble].node().expect("the slot is a branch");
+        if old != node {
+            self.history.node_changes(latest, nibble, old, &[]);
+            slots[nibble].set_node(node);
+        }
+    }
+
+    /// The branch and the nibble of the slot at `path`.
+    fn make_way(&mut self, tree: Tree, path: &Path) -> (BranchId, usize) {
+        let holder = self.trees.get(&tree).copied().unwrap_or_else(|| {
+            let id = self.new_branch(1);
+            self.trees.insert(tree, id);
+            id
+        });
+        (0..path.depth()).fold((holder, 0), |(parent, nibble), depth| {
+            let id = if let Slot::Branch { id, .. } = self.slots(parent)[nibble] {
+                id
+            } else {
+                let id = self.new_branch(16);
+                self.replace(parent, nibble, Slot::Branch { node: B256::ZERO.into(), id });
+                id
+            };
+            (id, path.nibble(depth).into())
+        })
+    }
+
+    fn replace(&mut self, id: BranchId, nibble: usize, slot: Slot) -> Slot {
+        let Branch { slots, latest } = &mut self.branches[id.0 as usize];
+        let old = mem::replace(&mut slots[nibble], slot);
+        if self.history.newest().is_some() {
+            self.history.slot_changes(latest, nibble, old);
+        } else {
+            self.free_under(old);
+        }
+        old
+    }
+
+    fn new_branch(&mut self, slots: usize) -> BranchId {
+        let id = self.free.pop().unwrap_or_else(|| {
+            self.branches.push(Branch::default());
+            BranchId(self.branches.len() as u32 - 1)
+        });
+        self.branches[id.0 as usize].slots = vec![Slot::Empty; slots].into();
+        id
+    }
+
+    fn free_under(&mut self, slot: Slot) {
+        if let Slot::Branch { id, .. } = slot {
+            self.free_branch(id);
+        }
+    }
+
+    fn free_branch(&mut self, id: BranchId) {
+        let Branch { slots, .. } = mem::take(&mut self.branches[id.0 as usize]);
+        self.free.push(id);
+        slots.into_iter().for_each(|slot| self.free_under(slot));
+    }
+
+    /// Drops the history that no reader of `oldest` or a later version needs.
+    pub(crate) fn expire(&mut self, oldest: Version) {
+        while let Some((version, layer)) = self.history.pop_unneeded(oldest) {
+            layer.slots.into_iter().for_each(|slot| self.free_under(slot));
+            for tree in layer.emptied {
+                let Some(&id) = self.trees.get(&tree) else { continue };
+                let Branch { slots, latest } = &self.branches[id.0 as usize];
+                if slots[0] == Slot::Empty && latest.version <= version {
+                    self.trees.remove(&tree);
+                    self.free_branch(id);
+                }
+            }
+        }
+    }
+
+    /// Where each code is.
+    pub(crate) fn codes(&self) -> &B256Map<Location> {
+        &self.codes
+    }
+
+    /// Adds, moves or removes a code, and returns where it was.
+    pub(crate) fn set_code(&mut self, hash: B256, location: Option<Location>) -> Option<Location> {
+        match location {
+            Some(location) => self.codes.insert(hash, location),
+            None => self.codes.remove(&hash),
+        }
+    }
+
+    /// Hides the storage of exactly these accounts from readers.
+    pub(crate) fn hide(&mut self, accounts: &[B256]) {
+        self.hidden = accounts.iter().copied().collect();
+    }
+}

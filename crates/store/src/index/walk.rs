@@ -1,0 +1,111 @@
+//! Going through all pages, a few at a time, while the index changes.
+
+use alloy_primitives::B256;
+use larkspur_trie::{NodeRef, Path, Tree};
+
+use super::slot::Slot;
+use super::trees::Index;
+use crate::pages::Stored;
+
+/// A page, as the index knows it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IndexedPage {
+    pub tree: Tree,
+    pub path: Path,
+    pub node: NodeRef,
+    pub stored: Stored,
+}
+
+impl IndexedPage {
+    pub(crate) fn slot(&self) -> Slot {
+        Slot::Page { node: self.node, stored: self.stored }
+    }
+}
+
+/// A place among the pages of all trees: the accounts first, and then each account's storage.
+/// A walk meets every key that is in a page throughout, however pages are split or merged meanwhile.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Walk {
+    next: Option<(Tree, B256)>,
+    accounts_only: bool,
+}
+
+impl Walk {
+    /// Through every page.
+    pub(crate) fn all() -> Self {
+        Self { next: Some((Tree::Accounts, B256::ZERO)), accounts_only: false }
+    }
+
+    /// Through the pages of the account tree, from the one that holds `first`.
+    pub(crate) fn accounts(first: B256) -> Self {
+        Self { next: Some((Tree::Accounts, first)), accounts_only: true }
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        self.next.is_none()
+    }
+
+    /// The next pages, at most `limit` of them.
+    pub(crate) fn next_pages(&mut self, index: &Index, limit: usize) -> Vec<IndexedPage> {
+        let mut pages = Vec::new();
+        self.advance(index, |page| {
+            let has_room = pages.len() < limit;
+            pages.extend(has_room.then_some(page));
+            has_room
+        });
+        pages
+    }
+
+    /// Passes pages for as long as `visit` returns true. The one that it refuses comes next.
+    pub(crate) fn advance(&mut self, index: &Index, mut visit: impl FnMut(IndexedPage) -> bool) {
+        let Some((first, key)) = self.next.take() else { return };
+        let accounts_only = self.accounts_only;
+        let trees =
+            index.trees(first).take_while(|(tree, _)| !accounts_only || *tree == Tree::Accounts);
+        for (tree, root) in trees {
+            let from = (tree == first).then_some(&key);
+            let mut visit = |page: IndexedPage| {
+                self.next = (!visit(page)).then(|| (tree, *page.path.first_key()));
+                self.next.is_none()
+            };
+            if !descend(index, (tree, Path::ROOT), root, from, &mut visit) {
+                return;
+            }
+        }
+    }
+}
+
+/// Shows `visit` every page under `slot`, which is or was at `place`.
+pub(crate) fn pages_under(
+    index: &Index,
+    place: (Tree, Path),
+    slot: Slot,
+    mut visit: impl FnMut(IndexedPage),
+) {
+    descend(index, place, slot, None, &mut |page| {
+        visit(page);
+        true
+    });
+}
+
+/// Visits the pages under `slot` from the one that holds the key `from`, which lies under it too.
+fn descend(
+    index: &Index,
+    (tree, path): (Tree, Path),
+    slot: Slot,
+    from: Option<&B256>,
+    visit: &mut impl FnMut(IndexedPage) -> bool,
+) -> bool {
+    match slot {
+        Slot::Empty => true,
+        Slot::Page { node, stored } => visit(IndexedPage { tree, path, node, stored }),
+        Slot::Branch { id, .. } => {
+            let first = from.map_or(0, |key| larkspur_trie::nibble(key, path.depth()));
+            (first..16).all(|nibble| {
+                let (child, from) =
+                    (index.slots(id)[usize::from(nibble)], from.filter(|_| nibble == first));
+                descend(index, (tree, path.child(nibble)), child, from, visit)
+            })
+        }
+    }
+}

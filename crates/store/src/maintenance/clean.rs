@@ -1,0 +1,105 @@
+//! Cleaning: moving the live records out of files that are mostly garbage, so that those can go.
+//!
+//! A page whose base is moved is merged with its delta on the way, so cleaning also does the
+//! rewriting that the page would soon have needed.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Path, Tree};
+
+use crate::Result;
+use crate::files::{Location, RecordKind};
+use crate::index::{IndexedPage, Slot, Walk};
+use crate::shared::READ_TOGETHER;
+use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
+
+/// The emptying of some files.
+#[derive(Debug)]
+pub(super) struct Cleaning {
+    files: BTreeSet<u32>,
+    /// What was in them when it began, last first. Some of it has been written again since.
+    pages: Vec<(Tree, Path)>,
+    codes: Vec<B256>,
+}
+
+impl Cleaning {
+    /// Asks the index what is in `files`. Their garbage is never read, so rot in it is harmless.
+    pub(super) fn begin(writer: &Writer, files: BTreeSet<u32>) -> Self {
+        let index = writer.shared().index.read();
+        let is_inside = |record: &Location| files.contains(&record.start.file);
+        let mut pages = Vec::new();
+        Walk::all().advance(&index, |IndexedPage { tree, path, stored, .. }| {
+            pages.extend(stored.records().find(is_inside).map(|record| (record, (tree, path))));
+            true
+        });
+        let codes = index.codes().iter().filter(|(_, record)| is_inside(record));
+        let codes = codes.map(|(hash, record)| (*record, *hash)).collect();
+        Self { pages: last_first(pages), codes: last_first(codes), files }
+    }
+
+    pub(super) fn is_done(&self) -> bool {
+        self.pages.is_empty() && self.codes.is_empty()
+    }
+
+    /// Moves about `bytes` of records, durably.
+    pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
+        let mut changes = Changes::default();
+        while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
+            let places = self.pages.split_off(self.pages.len().saturating_sub(READ_TOGETHER));
+            self.move_pages(writer, &places, &mut changes)?;
+        }
+        while (changes.records.len() as u64) < bytes
+            && let Some(hash) = self.codes.pop()
+        {
+            writer.shared().code(&hash)?.inspect(|code| changes.add_code(hash, code));
+        }
+        if changes.records.len() > 0 {
+            writer.apply(changes, writer.meta().clone(), Durability::Now)?;
+        }
+        Ok(())
+    }
+
+    fn move_pages(
+        &self,
+        writer: &Writer,
+        places: &[(Tree, Path)],
+        out: &mut Changes,
+    ) -> Result<()> {
+        let (shared, mut whole) = (writer.shared(), Vec::new());
+        let is_inside = |record: &Location| self.files.contains(&record.start.file);
+        for &(tree, path) in places.iter().rev() {
+            let Slot::Page { node, stored } = shared.index.read().slot(tree, &path) else {
+                continue;
+            };
+            if is_inside(&stored.base) {
+                whole.push(IndexedPage { tree, path, node, stored });
+            } else if let Some(delta) = stored.delta.filter(is_inside) {
+                let mut buffer = vec![0; delta.bytes() as usize];
+                let body = shared.log.read(delta, RecordKind::Delta, &mut buffer)?;
+                let record =
+                    out.records.push(RecordKind::Delta, |out| out.extend_from_slice(&buffer[body]));
+                out.moved(tree, path, Content::Page { node, base: Some(stored.base), record });
+            }
+        }
+        let mut drafts = Vec::new();
+        for (&IndexedPage { tree, path, node, stored }, raw) in
+            whole.iter().zip(shared.read_pages(&whole))
+        {
+            let raw = raw?;
+            if stored.delta.is_some() {
+                drafts.push(Draft::moved(tree, raw)?);
+            } else {
+                let record =
+                    out.records.push(RecordKind::Page, |out| out.extend_from_slice(raw.base()));
+                out.moved(tree, path, Content::Page { node, base: None, record });
+            }
+        }
+        write_drafts(&drafts, writer.options(), out)
+    }
+}
+
+fn last_first<T>(mut items: Vec<(Location, T)>) -> Vec<T> {
+    items.sort_unstable_by_key(|(record, _)| *record);
+    items.into_iter().rev().map(|(_, item)| item).collect()
+}

@@ -1,0 +1,149 @@
+//! Snapshots of the index, which spare an opening all of the log but its tail.
+//!
+//! A snapshot is written in steps while the index changes, so it shows no one moment. Its header
+//! has the position at which it was begun. Every change since is in the log after that position,
+//! and says what a slot holds whatever it held before, so replaying them makes the index exact.
+
+use std::sync::Arc;
+
+use larkspur_trie::Malformed;
+
+use crate::codec::{put_location, take_hash, take_location};
+use crate::files::{
+    File, Found, HEADER_BYTES, Header, Name, Position, RecordKind, Records, Scanner,
+};
+use crate::index::{Index, IndexedPage, Slot, Undo, Walk};
+use crate::meta::{AccountDebt, Commit, Meta};
+use crate::pages::{Heading, Stored};
+use crate::write::Writer;
+use crate::{Debt, Error, Result};
+
+/// Pages or codes in one record.
+const PER_RECORD: usize = 1024;
+
+/// A complete snapshot.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Snapshot {
+    /// Where replay starts. Earlier files of the log are needed only for their live records.
+    pub position: Position,
+    pub bytes: u64,
+}
+
+impl Snapshot {
+    /// What stands for the snapshot of a store that has none yet.
+    pub(crate) const NONE: Self =
+        Self { position: Position { file: 1, offset: HEADER_BYTES }, bytes: 0 };
+}
+
+/// A snapshot that is being written.
+pub(super) struct SnapshotDraft {
+    file: Arc<dyn File>,
+    header: Header,
+    len: u32,
+    walk: Walk,
+}
+
+impl SnapshotDraft {
+    pub(super) fn begin(writer: &Writer) -> Result<Self> {
+        let log = &writer.shared().log;
+        let (file, header) = (log.folder().create(Name::SnapshotDraft)?, log.header(log.end()));
+        header.write(&*file)?;
+        Ok(Self { file, header, len: HEADER_BYTES, walk: Walk::all() })
+    }
+
+    /// Writes about `bytes` more. If that is all, and no clone is being made, it ends the snapshot
+    /// with `meta` and `debts`, and puts it in the place of the last one.
+    pub(super) fn step<'a>(
+        &mut self,
+        writer: &Writer,
+        bytes: u64,
+        (meta, debts): (&Meta, impl Iterator<Item = (&'a alloy_primitives::B256, &'a Debt)>),
+    ) -> Result<Option<Snapshot>> {
+        let (log, index) = (&writer.shared().log, writer.shared().index.read());
+        let mut records = Records::default();
+        while !self.walk.is_done() && (records.len() as u64) < bytes {
+            let pages = self.walk.next_pages(&index, PER_RECORD.min(bytes as usize / 64 + 1));
+            records.push(RecordKind::PageLocations, |out| {
+                pages.iter().for_each(|page| put_page(page, out))
+            });
+        }
+        let names = self.walk.is_done().then(|| log.try_lock_names()).flatten();
+        if names.is_some() {
+            // It names records up to the end of the log, which must outlast any crash that it does.
+            log.sync()?;
+            put_codes(&index, &mut records);
+            let debts = debts
+                .map(|(account, debt)| AccountDebt { account: *account, debt: Some(debt.clone()) });
+            Commit { debts: debts.collect(), dropped_codes: Vec::new(), meta: meta.clone() }
+                .put(&mut records);
+        }
+        let sealed = records.seal(self.header.salt, Position { file: 0, offset: self.len });
+        self.file.write_at(&sealed, self.len.into())?;
+        self.file.sync()?;
+        self.len += sealed.len() as u32;
+        if names.is_none() {
+            return Ok(None);
+        }
+        log.folder().rename(Name::SnapshotDraft, Name::Snapshot)?;
+        log.folder().sync()?;
+        Ok(Some(Snapshot { position: self.header.position, bytes: self.len.into() }))
+    }
+}
+
+fn put_page(&IndexedPage { tree, path, node, stored }: &IndexedPage, out: &mut Vec<u8>) {
+    Heading { tree, path, node, base: Some(stored.base) }.put(out);
+    put_location(stored.delta, out);
+}
+
+fn put_codes(index: &Index, records: &mut Records) {
+    let mut codes = Vec::from_iter(index.codes());
+    codes.sort_unstable_by_key(|(_, location)| **location);
+    for codes in codes.chunks(PER_RECORD) {
+        records.push(RecordKind::CodeLocations, |out| {
+            for (hash, location) in codes {
+                out.extend_from_slice(&hash.0);
+                put_location(Some(**location), out);
+            }
+        });
+    }
+}
+
+/// Reads the snapshot of the store that has `salt`.
+pub(crate) fn load_snapshot(file: &dyn File, salt: u64) -> Result<(Snapshot, Index, Commit)> {
+    let damaged = || Error::Damaged("the snapshot of its index cannot be read".into());
+    let header = Header::read(file)?.filter(|header| header.salt == salt).ok_or_else(damaged)?;
+    let (bytes, mut index) = (file.size()?, Index::default());
+    let start = Position { file: 0, offset: HEADER_BYTES };
+    let mut scanner = Scanner::new(file, salt, start, u32::try_from(bytes).map_err(|_| damaged())?);
+    loop {
+        match scanner.next()? {
+            Some(Found::Record(_, RecordKind::PageLocations, body)) => {
+                take_pages(body, &mut index)?
+            }
+            Some(Found::Record(_, RecordKind::CodeLocations, body)) => {
+                take_codes(body, &mut index)?
+            }
+            Some(Found::Record(_, RecordKind::Commit, body)) => {
+                let snapshot = Snapshot { position: header.position, bytes };
+                return Ok((snapshot, index, alloy_rlp::decode_exact(body)?));
+            }
+            _ => return Err(damaged()),
+        }
+    }
+}
+
+fn take_pages(mut body: &[u8], index: &mut Index) -> Result<(), Malformed> {
+    while !body.is_empty() {
+        let Heading { tree, path, node, base } = Heading::take(&mut body)?;
+        let stored = Stored { base: base.ok_or(Malformed)?, delta: take_location(&mut body)? };
+        index.set(tree, &path, Slot::Page { node, stored }, Undo::Replace);
+    }
+    Ok(())
+}
+
+fn take_codes(mut body: &[u8], index: &mut Index) -> Result<(), Malformed> {
+    while !body.is_empty() {
+        index.set_code(take_hash(&mut body)?, take_location(&mut body)?);
+    }
+    Ok(())
+}

@@ -1,0 +1,51 @@
+//! How a store behaves.
+
+/// How a store behaves. None of it is fixed by what is on disk, except the network.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The id of the network. Zero accepts a store of any.
+    pub network: u64,
+    /// How many recent roots stay readable.
+    pub retained_roots: u32,
+    /// Opens a store that exists, writes nothing to its folder, and refuses every write. Any number
+    /// of processes can have a store open so.
+    pub read_only: bool,
+    /// The size above which a page is split among the 16 children of its path. The index takes
+    /// about 64 bytes for each page, and a change reads the whole page that it is in.
+    pub page_bytes: usize,
+    /// The least size of a file of the log. Files grow with the store, to a 64th of it.
+    pub file_bytes: u64,
+    /// The memory that a heal may take to keep the held roots readable. One that needs more gives
+    /// them up.
+    pub heal_bytes: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            network: 0,
+            retained_roots: 128,
+            read_only: false,
+            page_bytes: 32 << 10,
+            file_bytes: 4 << 20,
+            heal_bytes: 96 << 20,
+        }
+    }
+}
+
+impl Options {
+    /// The size above which a page at `depth` is split.
+    ///
+    /// Hashed keys fill all pages of one depth at about the same time. A tree with pages at depth
+    /// five has a million of them, and sixteen million would take a gigabyte of index. So those grow
+    /// four times as large, which is enough for a billion accounts.
+    pub(crate) fn page_limit(&self, depth: usize) -> usize {
+        self.page_bytes * if depth < 5 { 1 } else { 4 }
+    }
+
+    /// The size up to which a storage tree lies inline. All of such a tree is rehashed when one of
+    /// its slots changes, and any larger one takes about 150 bytes of index.
+    pub(crate) fn inline_limit(&self) -> usize {
+        self.page_bytes / 8
+    }
+}

@@ -1,0 +1,115 @@
+//! The difference between two states of a page. A delta on disk leads from a page's base to its
+//! present state, and a *revert* in memory leads back from one state to the one before.
+//!
+//! Each change is a key and a value, which is empty for a deletion. An account's change ends with
+//! the changes to its inline storage, in the same form.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Kind, Malformed};
+
+use super::entry::{Entry, Extent, count_before, pack, unpack};
+use crate::codec::{put_bytes, take_bytes, take_hash};
+
+/// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
+pub(crate) fn encode_changes(
+    kind: Kind,
+    buffer: &[u8],
+    (mut from, mut to): (&[Entry], &[Entry]),
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    loop {
+        // A buffer holds each value once, so entries with the same extents are the same leaf.
+        let is_same = |(a, b): &(&Entry, &Entry)| (a.value, a.slots) == (b.value, b.slots);
+        let same = from.iter().zip(to).take_while(is_same).count();
+        (from, to) = (&from[same..], &to[same..]);
+        let order = match (from.first(), to.first()) {
+            (None, None) => return Ok(()),
+            (Some(old), Some(new)) => old.key.cmp(&new.key),
+            (Some(_), None) => Ordering::Less,
+            (None, Some(_)) => Ordering::Greater,
+        };
+        let old = order.is_le().then(|| from.split_off_first()).flatten();
+        let new = order.is_ge().then(|| to.split_off_first()).flatten();
+        encode_change(kind, buffer, old, new, out)?;
+    }
+}
+
+fn encode_change(
+    kind: Kind,
+    buffer: &[u8],
+    old: Option<&Entry>,
+    new: Option<&Entry>,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let extents =
+        |entry: Option<&Entry>| entry.map_or_else(Default::default, |it| (it.value, it.slots));
+    let ((old_value, old_slots), (value, slots)) = (extents(old), extents(new));
+    let same_slots = old_slots.of(buffer) == slots.of(buffer);
+    let Some(Entry { key, .. }) = new.or(old) else { return Ok(()) };
+    if same_slots && old_value.of(buffer) == value.of(buffer) {
+        return Ok(());
+    }
+    out.extend_from_slice(&key.0);
+    put_bytes(value.of(buffer), out);
+    if kind == Kind::Account {
+        let mut nested = Vec::new();
+        if !same_slots && new.is_some() {
+            let from = unpack(Kind::Slot, buffer, old_slots.range())?;
+            let to = unpack(Kind::Slot, buffer, slots.range())?;
+            encode_changes(Kind::Slot, buffer, (&from, &to), &mut nested)?;
+        }
+        put_bytes(&nested, out);
+    }
+    Ok(())
+}
+
+/// The entries after the changes that fill `range` of `buffer`. `changed` is told, in ascending
+/// order, each key whose value is no longer the same.
+pub(super) fn apply_changes(
+    kind: Kind,
+    buffer: &mut Vec<u8>,
+    mut entries: &[Entry],
+    mut range: Range<usize>,
+    changed: &mut dyn FnMut(B256),
+) -> Result<Vec<Entry>, Malformed> {
+    let mut merged = Vec::with_capacity(entries.len() + range.len() / 32);
+    while !range.is_empty() {
+        let Entry { key, value, slots: nested } = take_change(kind, buffer, &mut range)?;
+        let before;
+        (before, entries) = entries.split_at(count_before(entries, &key));
+        merged.extend_from_slice(before);
+        let old = entries.first().filter(|old| old.key == key);
+        entries = &entries[usize::from(old.is_some())..];
+        if old.is_none_or(|old| old.value.of(buffer) != value.of(buffer)) {
+            changed(key);
+        }
+        if value.is_empty() {
+            continue;
+        }
+        let mut slots = old.map_or_else(Extent::default, |old| old.slots);
+        if !nested.is_empty() {
+            let old = unpack(Kind::Slot, buffer, slots.range())?;
+            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut drop)?;
+            let mut packed = Vec::with_capacity(slots.range().len() + nested.range().len());
+            pack(Kind::Slot, buffer, &new, &mut packed);
+            slots = Extent::append(&packed, buffer);
+        }
+        merged.push(Entry { key, value, slots });
+    }
+    merged.extend_from_slice(entries);
+    Ok(merged)
+}
+
+/// The first change in `range`, as an entry whose `slots` are the nested changes.
+fn take_change(kind: Kind, buffer: &[u8], range: &mut Range<usize>) -> Result<Entry, Malformed> {
+    let mut rest = &buffer[range.clone()];
+    let key = take_hash(&mut rest)?;
+    let len = take_bytes(&mut rest)?.len();
+    let value = Extent::before(rest, range.end, len);
+    let len = if kind == Kind::Account { take_bytes(&mut rest)?.len() } else { 0 };
+    range.start = range.end - rest.len();
+    Ok(Entry { key, value, slots: Extent::before(rest, range.end, len) })
+}

@@ -1,0 +1,118 @@
+//! The leaves of a decoded page, and their packed form.
+//!
+//! Leaves are packed as [`Packer`] does it. An account is followed by the length of its inline
+//! storage and by those slots, packed in turn.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Kind, Malformed, Packer, Unpacker, precedes};
+
+use crate::codec::{put_bytes, take_bytes};
+
+/// No packed leaf is shorter, which bounds how many some bytes can hold.
+const MIN_LEAF_BYTES: usize = 27;
+
+/// Some bytes of a page's buffer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Extent {
+    at: u32,
+    len: u32,
+}
+
+impl Extent {
+    /// The `len` bytes that end where `rest` starts, in a part of the buffer that ends at `end`.
+    #[inline]
+    pub(super) fn before(rest: &[u8], end: usize, len: usize) -> Self {
+        Self { at: (end - rest.len() - len) as u32, len: len as u32 }
+    }
+
+    /// Appends `bytes` to `buffer`.
+    #[inline]
+    pub(super) fn append(bytes: &[u8], buffer: &mut Vec<u8>) -> Self {
+        buffer.extend_from_slice(bytes);
+        Self::before(&[], buffer.len(), bytes.len())
+    }
+
+    #[inline]
+    pub(super) fn range(self) -> Range<usize> {
+        self.at as usize..self.at as usize + self.len as usize
+    }
+
+    #[inline]
+    pub(super) fn of(self, buffer: &[u8]) -> &[u8] {
+        &buffer[self.range()]
+    }
+
+    pub(super) fn is_empty(self) -> bool {
+        self.len == 0
+    }
+}
+
+/// A leaf, with its value in a page's buffer. The buffer only grows, so the entries of an earlier
+/// state of the page stay valid, and can be compared with the present ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Entry {
+    pub key: B256,
+    pub(super) value: Extent,
+    /// An account's inline storage.
+    pub(super) slots: Extent,
+}
+
+impl Entry {
+    /// The size of its key and value.
+    #[inline]
+    pub(crate) fn leaf_bytes(&self) -> usize {
+        32 + self.value.len as usize
+    }
+
+    /// The size of its inline storage, packed.
+    #[inline]
+    pub(crate) fn inline_bytes(&self) -> usize {
+        self.slots.len as usize
+    }
+}
+
+/// How many of `entries` come before `key`.
+#[inline]
+pub(super) fn count_before(entries: &[Entry], key: &B256) -> usize {
+    entries.partition_point(|entry| precedes(&entry.key, key))
+}
+
+/// Decodes the packed leaves that fill `range` of `buffer`.
+pub(super) fn unpack(
+    kind: Kind,
+    buffer: &[u8],
+    range: Range<usize>,
+) -> Result<Vec<Entry>, Malformed> {
+    let (end, mut rest) = (range.end, &buffer[range]);
+    let mut entries = Vec::with_capacity(rest.len() / MIN_LEAF_BYTES);
+    let mut unpacker = Unpacker::new(kind);
+    while !rest.is_empty() {
+        let (key, value) = unpacker.unpack(&mut rest)?;
+        let value = Extent::before(rest, end, value.len());
+        let slots = if kind == Kind::Account { take_bytes(&mut rest)?.len() } else { 0 };
+        entries.push(Entry { key, value, slots: Extent::before(rest, end, slots) });
+    }
+    Ok(entries)
+}
+
+/// Appends `entries`, whose values are in `buffer`, to `out`.
+pub(super) fn pack(kind: Kind, buffer: &[u8], entries: &[Entry], out: &mut Vec<u8>) {
+    let mut packer = Packer::new(kind);
+    for Entry { key, value, slots } in entries {
+        packer.pack(key, value.of(buffer), out);
+        if kind == Kind::Account {
+            put_bytes(slots.of(buffer), out);
+        }
+    }
+}
+
+/// Appends slots to `out` as inline storage.
+pub(crate) fn pack_leaves<'a>(
+    slots: impl Iterator<Item = (&'a B256, &'a [u8])>,
+    out: &mut Vec<u8>,
+) {
+    let mut packer = Packer::new(Kind::Slot);
+    slots.for_each(|(key, value)| packer.pack(key, value, out));
+}

@@ -1,0 +1,17 @@
+//! Pages: all the leaves under one path of one tree, with the hashes of their small subtrees.
+//!
+//! On disk a page is a *base* record and at most one *delta* record, which has every change since
+//! the base was written. Both name their tree and path, so a scan of the log can place them. A small
+//! storage tree has no page of its own: it lies *inline*, beside its account.
+
+mod changes;
+mod entry;
+mod hashes;
+mod page;
+mod record;
+
+pub(crate) use self::changes::encode_changes;
+pub(crate) use self::entry::{Entry, pack_leaves};
+pub(crate) use self::hashes::{Piece, hash_leaves, page_hashes, small_subtrees};
+pub(crate) use self::page::{Edit, Page};
+pub(crate) use self::record::{Base, Heading, RawPage, Stored, put_base, put_clear, put_delta};

@@ -1,0 +1,228 @@
+//! A page in memory: reading its leaves, and editing them.
+
+use std::mem;
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Kind, Leaves, Malformed, NodeRef, Path, Span, Subtree, Tree, precedes};
+
+use super::changes::apply_changes;
+use super::entry::{Entry, Extent, count_before, pack, unpack};
+
+/// A statement that a span of a tree holds exactly these leaves. Every write is made of them.
+#[derive(Clone, Debug)]
+pub(crate) struct Edit<'a> {
+    pub tree: Tree,
+    pub span: Span,
+    /// The list that its leaves are in, and which of that list they are.
+    pub leaves: &'a Leaves,
+    pub at: Range<usize>,
+    /// Subtrees inside the span whose hashes are known already, ascending.
+    pub subtrees: &'a [Subtree],
+    /// The root that it was verified against.
+    pub root: Option<B256>,
+}
+
+/// The leaves under one path, decoded.
+#[derive(Debug)]
+pub(crate) struct Page {
+    kind: Kind,
+    path: Path,
+    buffer: Vec<u8>,
+    entries: Vec<Entry>,
+    /// Subtrees whose hashes need not be computed, ascending. Each is right for the present
+    /// leaves: whatever changes a leaf forgets the subtrees above it.
+    known: Vec<Subtree>,
+}
+
+impl Page {
+    pub(crate) fn empty(kind: Kind, path: Path) -> Self {
+        Self { kind, path, buffer: Vec::new(), entries: Vec::new(), known: Vec::new() }
+    }
+
+    /// The page whose packed leaves fill `range` of `buffer`.
+    pub(super) fn unpack(
+        kind: Kind,
+        path: Path,
+        buffer: Vec<u8>,
+        range: Range<usize>,
+    ) -> Result<Self, Malformed> {
+        let entries = unpack(kind, &buffer, range)?;
+        Ok(Self { kind, path, buffer, entries, known: Vec::new() })
+    }
+
+    /// An account's inline storage, as a page.
+    pub(crate) fn of_inline(slots: &[u8]) -> Result<Self, Malformed> {
+        Self::unpack(Kind::Slot, Path::ROOT, slots.to_vec(), 0..slots.len())
+    }
+
+    pub(crate) fn kind(&self) -> Kind {
+        self.kind
+    }
+
+    pub(crate) fn path(&self) -> Path {
+        self.path
+    }
+
+    pub(crate) fn buffer(&self) -> &[u8] {
+        &self.buffer
+    }
+
+    pub(crate) fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    #[inline]
+    pub(crate) fn value(&self, entry: &Entry) -> &[u8] {
+        entry.value.of(&self.buffer)
+    }
+
+    /// An account's inline storage, packed.
+    pub(crate) fn inline(&self, entry: &Entry) -> &[u8] {
+        entry.slots.of(&self.buffer)
+    }
+
+    /// The index of the leaf with this key.
+    pub(crate) fn find(&self, key: &B256) -> Option<usize> {
+        let at = count_before(&self.entries, key);
+        self.entries.get(at).is_some_and(|entry| entry.key == *key).then_some(at)
+    }
+
+    /// The indexes of its leaves in `span`.
+    pub(crate) fn within(&self, span: Span) -> Range<usize> {
+        let start = count_before(&self.entries, &span.first);
+        let rest = &self.entries[start..];
+        start..start + rest.partition_point(|entry| !precedes(&span.last, &entry.key))
+    }
+
+    /// Appends the leaves at these indexes to `leaves`.
+    pub(crate) fn copy_leaves(&self, at: Range<usize>, leaves: &mut Leaves) {
+        self.entries[at].iter().for_each(|entry| leaves.push(entry.key, self.value(entry)));
+    }
+
+    /// Appends the leaves at these indexes to `out`, packed.
+    pub(crate) fn pack(&self, at: Range<usize>, out: &mut Vec<u8>) {
+        pack(self.kind, &self.buffer, &self.entries[at], out);
+    }
+
+    /// Whether its keys ascend and lie under its path, and its values are well formed.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let fits =
+            |entry: &Entry| self.path.covers(&entry.key) && self.kind.admits(self.value(entry));
+        self.entries.is_sorted_by(|a, b| precedes(&a.key, &b.key)) && self.entries.iter().all(fits)
+    }
+
+    /// The subtrees whose hashes it knows.
+    pub(crate) fn known(&self) -> &[Subtree] {
+        &self.known
+    }
+
+    /// The node that starts at `path`, if it is known.
+    pub(crate) fn known_node(&self, path: &Path) -> Option<NodeRef> {
+        let at = self.known.binary_search_by(|subtree| subtree.path.cmp(path)).ok()?;
+        Some(self.known[at].node)
+    }
+
+    /// Remembers hashes, which must be those of its present leaves.
+    pub(crate) fn learn(&mut self, subtrees: impl IntoIterator<Item = Subtree>) {
+        self.known.extend(subtrees);
+        self.known.sort_by_key(|it| it.path);
+        self.known.dedup();
+    }
+
+    /// Forgets every hash, so that all are computed from the leaves.
+    pub(crate) fn forget_hashes(&mut self) -> Vec<Subtree> {
+        mem::take(&mut self.known)
+    }
+
+    /// Applies the encoded changes in `range` of its buffer, and returns the entries before them.
+    pub(super) fn apply_at(&mut self, range: Range<usize>) -> Result<Vec<Entry>, Malformed> {
+        let mut changed = Vec::new();
+        let note = &mut |key| changed.push(key);
+        let entries = apply_changes(self.kind, &mut self.buffer, &self.entries, range, note)?;
+        self.known.retain(|Subtree { path, .. }| {
+            let next = changed.partition_point(|key| precedes(key, path.first_key()));
+            changed.get(next).is_none_or(|key| !path.covers(key))
+        });
+        Ok(mem::replace(&mut self.entries, entries))
+    }
+
+    /// Applies encoded changes.
+    pub(crate) fn apply(&mut self, changes: &[u8]) -> Result<(), Malformed> {
+        let range = Extent::append(changes, &mut self.buffer).range();
+        self.apply_at(range).map(drop)
+    }
+
+    /// Makes ascending `edits` true of its part of the tree, and returns the entries before them.
+    /// An account that stays keeps its inline storage.
+    pub(crate) fn edit(&mut self, edits: &[Edit<'_>]) -> Vec<Entry> {
+        let (old, own) = (mem::take(&mut self.entries), self.path.span());
+        self.entries.reserve(old.len() + edits.len());
+        let mut rest = &old[..];
+        for Edit { span, leaves, at, .. } in edits {
+            let (kept, from) = rest.split_at(count_before(rest, &span.first));
+            self.entries.extend_from_slice(kept);
+            let mut replaced;
+            (replaced, rest) =
+                from.split_at(from.partition_point(|it| !precedes(&span.last, &it.key)));
+
+            let keys = &leaves.keys()[at.clone()];
+            let new = at.start + keys.partition_point(|key| precedes(key, &own.first))
+                ..at.start + keys.partition_point(|key| !precedes(&own.last, key));
+            self.entries.reserve(new.len());
+            self.buffer.reserve(leaves.bytes_at(new.clone()) - 32 * new.len());
+            for (key, value) in leaves.slice(new) {
+                while replaced.first().is_some_and(|old| precedes(&old.key, key)) {
+                    replaced = &replaced[1..];
+                }
+                let same = replaced.first().filter(|old| old.key == *key);
+                let slots = same.map_or_else(Extent::default, |old| old.slots);
+                let value = Extent::append(value, &mut self.buffer);
+                self.entries.push(Entry { key: *key, value, slots });
+            }
+        }
+        self.entries.extend_from_slice(rest);
+        self.replace_known(edits);
+        old
+    }
+
+    /// Forgets the hashes above the spans of `edits`, and learns those that they bring.
+    fn replace_known(&mut self, edits: &[Edit<'_>]) {
+        self.known.retain(|Subtree { path, .. }| {
+            let next = edits.partition_point(|edit| precedes(&edit.span.last, path.first_key()));
+            let first = |edit: &Edit<'_>| edit.span.first;
+            edits
+                .get(next)
+                .map(first)
+                .is_none_or(|it| !precedes(&it, path.first_key()) && !path.covers(&it))
+        });
+        let own = self.path;
+        for Edit { subtrees, .. } in edits.iter().filter(|edit| !edit.subtrees.is_empty()) {
+            let from = &subtrees[subtrees.partition_point(|subtree| subtree.path < own)..];
+            self.learn(from.iter().take_while(|subtree| own.leads_to(&subtree.path)).copied());
+        }
+    }
+
+    /// Replaces the value of a leaf that [`Self::edit`] has just written.
+    pub(crate) fn set_value(&mut self, at: usize, value: &[u8]) {
+        debug_assert!(self.known.iter().all(|it| !it.path.covers(&self.entries[at].key)));
+        self.entries[at].value = Extent::append(value, &mut self.buffer);
+    }
+
+    /// Replaces an account's inline storage by what `fill` appends.
+    pub(crate) fn set_inline(&mut self, at: usize, fill: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.buffer.len();
+        fill(&mut self.buffer);
+        self.entries[at].slots = Extent::before(&[], self.buffer.len(), self.buffer.len() - start);
+    }
+
+    /// Adds the leaves of a page that lies under this one's path, after all its own.
+    pub(crate) fn append(&mut self, other: &Self) {
+        for entry in &other.entries {
+            let value = Extent::append(other.value(entry), &mut self.buffer);
+            let slots = Extent::append(other.inline(entry), &mut self.buffer);
+            self.entries.push(Entry { key: entry.key, value, slots });
+        }
+        self.known.extend_from_slice(&other.known);
+    }
+}

@@ -1,0 +1,12 @@
+//! Reading: held roots, their leaves, and their trie nodes. No read waits for the writer's disk.
+
+mod cursor;
+mod nodes;
+mod read_trie;
+mod reader;
+mod trail;
+mod view;
+
+pub use self::cursor::Cursor;
+pub use self::reader::{Reader, Sizes};
+pub use self::view::View;

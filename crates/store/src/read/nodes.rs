@@ -1,0 +1,129 @@
+//! Producing trie nodes. None is stored: each is encoded from the hashes of the index, from those
+//! of a page's small subtrees, or from the leaves of one small subtree.
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_trie::{
+    Hashed, Hasher, Kind, Leaves, Parts, Path, SMALL_SUBTREE, Subtree, shared_nibbles,
+};
+
+use super::trail::{Place, Trail};
+use crate::Result;
+use crate::index::Slot;
+use crate::pages::{Piece, small_subtrees};
+
+/// What is under a path, in as few parts as its top nodes can be built from: a few leaves, or
+/// else two subtrees or more.
+struct Under {
+    kind: Kind,
+    path: Path,
+    leaves: Leaves,
+    subtrees: Vec<Subtree>,
+}
+
+impl Under {
+    fn of(trail: &mut Trail<'_>, path: &Path) -> Result<Self> {
+        let (kind, mut below) = (trail.tree().kind(), *path);
+        let mut under = Self { kind, path: *path, leaves: Leaves::default(), subtrees: Vec::new() };
+        loop {
+            match trail.find(&below)? {
+                Place::Nothing(_) => {}
+                Place::Branch(children) => {
+                    let subtree = |(nibble, slot): (u8, &Slot)| {
+                        Some(Subtree { node: slot.node()?, path: below.child(nibble) })
+                    };
+                    under.subtrees = (0..).zip(children.slots()).filter_map(subtree).collect();
+                    if let [only] = under.subtrees[..] {
+                        below = only.path;
+                        continue;
+                    }
+                }
+                Place::Page(page) => {
+                    let at = page.within(path.span());
+                    if at.len() <= SMALL_SUBTREE {
+                        page.copy_leaves(at, &mut under.leaves);
+                    } else {
+                        under.subtrees =
+                            small_subtrees(&[Piece { page, path: *path, at }]).remove(0);
+                    }
+                }
+            }
+            return Ok(under);
+        }
+    }
+
+    fn add_to(&self, hasher: &mut Hasher) {
+        let parts = Parts { subtrees: &self.subtrees, ..Parts::of(self.kind, &self.leaves) };
+        hasher.add(parts, self.path.depth());
+    }
+
+    fn nodes(&self) -> Hashed {
+        let mut hasher = Hasher::tracing(self.leaves.len());
+        self.add_to(&mut hasher);
+        hasher.finish()
+    }
+
+    /// Whether a branch starts at its path, and not a leaf or an extension.
+    fn is_branch(&self) -> bool {
+        let subtrees = self.subtrees.iter().map(|subtree| subtree.path.first_key());
+        let mut keys = self.leaves.keys().iter().chain(subtrees);
+        let ends = keys.next().zip(keys.next_back());
+        ends.is_some_and(|(first, last)| shared_nibbles(first, last) == self.path.depth())
+    }
+}
+
+/// The node that starts at `path`. One does at the root, at a branch, and just below a branch.
+pub(super) fn node(trail: &mut Trail<'_>, path: &Path) -> Result<Option<Bytes>> {
+    let under = Under::of(trail, path)?;
+    if !(*path == Path::ROOT || under.is_branch() || has_sibling(trail, path)?) {
+        return Ok(None);
+    }
+    Ok(under.nodes().nodes().next_back().map(|(_, node)| Bytes::copy_from_slice(node)))
+}
+
+/// Whether the parent of `path` has leaves under another child.
+fn has_sibling(trail: &mut Trail<'_>, path: &Path) -> Result<bool> {
+    let parent = Path::new(path.first_key(), path.depth() - 1);
+    Ok(match trail.find(&parent)? {
+        Place::Nothing(_) => false,
+        Place::Page(page) => page.within(parent.span()) != page.within(path.span()),
+        Place::Branch(children) => children.slots().iter().filter_map(Slot::node).count() > 1,
+    })
+}
+
+/// See [`Cursor::prove`](super::Cursor::prove).
+pub(super) fn prove(trail: &mut Trail<'_>, keys: &[B256]) -> Result<Vec<Bytes>> {
+    let mut proof: Vec<(Path, Bytes)> = Vec::new();
+    for key in keys {
+        let mut next = Some(Path::ROOT);
+        while let Some(path) = next {
+            let under = Under::of(trail, &path)?;
+            for (at, node) in under.nodes().nodes().rev() {
+                if at.covers(key) && node.len() >= 32 && proof.iter().all(|(had, _)| had != at) {
+                    proof.push((*at, Bytes::copy_from_slice(node)));
+                }
+            }
+            next = under.subtrees.iter().map(|subtree| subtree.path).find(|path| path.covers(key));
+        }
+    }
+    Ok(proof.into_iter().map(|(_, node)| node).collect())
+}
+
+/// Adds to `hasher` a tree whose top is the node that the leaves under `path` would make there.
+pub(super) fn add_top(trail: &mut Trail<'_>, path: &Path, hasher: &mut Hasher) -> Result<()> {
+    let known = match trail.descend(path) {
+        (at, slot) if at == *path && trail.has_pages() => slot.node(),
+        _ => match trail.find(path)? {
+            Place::Page(page) => page.known_node(path),
+            _ => None,
+        },
+    };
+    let under = match known {
+        Some(node) => {
+            let subtrees = vec![Subtree { path: *path, node }];
+            Under { kind: trail.tree().kind(), path: *path, leaves: Leaves::default(), subtrees }
+        }
+        None => Under::of(trail, path)?,
+    };
+    under.add_to(hasher);
+    Ok(())
+}

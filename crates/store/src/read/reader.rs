@@ -1,0 +1,182 @@
+//! What every thread but the writer sees of the store.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::TrustedHeader;
+use parking_lot::RwLock;
+
+use super::view::View;
+use crate::Result;
+use crate::files::Name;
+use crate::index::Walk;
+use crate::shared::Shared;
+
+/// Records that a scrub reads at once, which is about a megabyte.
+const SCRUBBED_TOGETHER: usize = 192;
+
+/// A handle for reading, cheap to clone. It never waits for the writer's disk.
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+    published: Arc<RwLock<Published>>,
+}
+
+/// What the writer has made visible.
+#[derive(Debug)]
+struct Published {
+    /// Roots that are whole and durable, oldest first.
+    held: VecDeque<(TrustedHeader, View)>,
+    /// The local tree as it is, whole or not.
+    working: View,
+}
+
+/// The room that the parts of a store take on disk, in bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sizes {
+    /// Pages as they were last written whole: packed leaves, and the hashes of small subtrees.
+    pub pages: u64,
+    /// The changes to those pages since.
+    pub deltas: u64,
+    /// Code.
+    pub code: u64,
+    /// Records that later ones have replaced, and that cleaning will free.
+    pub garbage: u64,
+    /// The snapshot of the index.
+    pub index: u64,
+    /// Room that is kept for cleaning a full disk.
+    pub reserve: u64,
+}
+
+impl std::fmt::Debug for Reader {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Reader").finish_non_exhaustive()
+    }
+}
+
+impl Reader {
+    pub(crate) fn new(shared: Arc<Shared>, working: View) -> Self {
+        let published = Published { held: VecDeque::new(), working };
+        Self { shared, published: Arc::new(RwLock::new(published)) }
+    }
+
+    pub(crate) fn publish(&self, working: View) {
+        self.published.write().working = working;
+    }
+
+    /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
+    pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
+        let Published { held, working } = &mut *self.published.write();
+        // Signed headers are final. A root source's may be reorganised away, so the roots before
+        // one of those are kept only if it is seen to build on them.
+        let follows = held.back().is_some_and(|(last, _)| last.hash() == header.parent);
+        let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
+        held.retain(|(old, _)| {
+            (header.is_signed() || follows) && (oldest..header.number).contains(&old.number)
+        });
+        held.push_back((header, working.clone()));
+    }
+
+    pub(crate) fn drop_held_roots(&self) {
+        self.published.write().held.clear();
+    }
+
+    /// The headers of the roots that are held, oldest first.
+    pub fn held(&self) -> Vec<TrustedHeader> {
+        self.published.read().held.iter().map(|(header, _)| header.clone()).collect()
+    }
+
+    /// The numbers of the newest roots that are held with none missing between.
+    pub fn held_numbers(&self) -> Option<RangeInclusive<u64>> {
+        let published = self.published.read();
+        let mut numbers = published.held.iter().rev().map(|(header, _)| header.number);
+        let newest = numbers.next()?;
+        let older = numbers.zip((0..newest).rev()).take_while(|(held, next)| held == next).count();
+        Some(newest - older as u64..=newest)
+    }
+
+    /// The state at `root`, if that is held.
+    pub fn at(&self, root: &B256) -> Option<View> {
+        let published = self.published.read();
+        published
+            .held
+            .iter()
+            .rfind(|(header, _)| header.root == *root)
+            .map(|(_, view)| view.clone())
+    }
+
+    /// The newest root that is held.
+    pub fn latest(&self) -> Option<(TrustedHeader, View)> {
+        self.published.read().held.back().cloned()
+    }
+
+    /// The local tree as it is now, for healing to compare. It may be no root of the network's.
+    pub fn working(&self) -> View {
+        self.published.read().working.clone()
+    }
+
+    /// The code with this hash. Code that a [`View`] names is there for as long as that is kept.
+    pub fn code(&self, hash: &B256) -> Result<Option<Bytes>> {
+        self.shared.code(hash)
+    }
+
+    /// Makes every write that has returned durable. The writer may go on meanwhile.
+    pub fn checkpoint(&self) -> Result<()> {
+        self.shared.log.sync()
+    }
+
+    /// Reads every page and code, so that damage is found now rather than when they are needed.
+    /// `go_on` is asked before each megabyte or so, and may wait. If it returns false, so does this.
+    pub fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        let (index, mut walk) = (&self.shared.index, Walk::all());
+        while !walk.is_done() {
+            if !go_on() {
+                return Ok(false);
+            }
+            let pages = walk.next_pages(&index.read(), SCRUBBED_TOGETHER);
+            for (page, raw) in pages.iter().zip(self.shared.read_pages(&pages)) {
+                // A page that has been written again meanwhile may have lost its file.
+                if raw.is_err() && index.read().slot(page.tree, &page.path) == page.slot() {
+                    raw?;
+                }
+            }
+        }
+        for hashes in self.shared.code_hashes().chunks(SCRUBBED_TOGETHER) {
+            if !go_on() {
+                return Ok(false);
+            }
+            hashes.iter().try_for_each(|hash| self.code(hash).map(drop))?;
+        }
+        Ok(true)
+    }
+
+    /// Makes a store in the new folder `dir` that shares this one's files by hard links.
+    pub fn clone_to(&self, dir: &Path) -> Result<()> {
+        self.shared.log.clone_to(dir)
+    }
+
+    /// The room that it takes on disk. This goes through the whole index.
+    pub fn sizes(&self) -> Result<Sizes> {
+        let (Shared { log, index }, mut walk) = (&*self.shared, Walk::all());
+        let size =
+            |name| -> Result<u64> { Ok(log.folder().open(name)?.map_or(Ok(0), |it| it.size())?) };
+        let mut sizes = Sizes {
+            index: size(Name::Snapshot)?,
+            reserve: size(Name::Reserve)?,
+            ..Sizes::default()
+        };
+        while !walk.is_done() {
+            for page in walk.next_pages(&index.read(), SCRUBBED_TOGETHER) {
+                sizes.pages += page.stored.base.bytes();
+                sizes.deltas += page.stored.delta.map_or(0, |delta| delta.bytes());
+            }
+        }
+        sizes.code = index.read().codes().values().map(|code| code.bytes()).sum();
+        let files = log.files().values().map(|file| file.size()).sum::<std::io::Result<u64>>()?;
+        sizes.garbage = files.saturating_sub(sizes.pages + sizes.deltas + sizes.code);
+        Ok(sizes)
+    }
+}

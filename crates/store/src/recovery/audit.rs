@@ -1,0 +1,99 @@
+//! Checking a whole state against its root, from the disk alone.
+//!
+//! Every leaf is read and rehashed, every hash that is kept is compared with what its leaves give,
+//! and every account's storage and code are checked in turn.
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_chain::TrustedHeader;
+use larkspur_trie::{Subtree, Tree};
+
+use super::debts::list_debts;
+use crate::debts::Debts;
+use crate::index::{IndexedPage, Walk, hashes_match};
+use crate::pages::{Page, Piece, RawPage, page_hashes};
+use crate::write::Writer;
+use crate::{Error, Result};
+
+/// The share of an audit's time that goes to rehashing pages, for its progress.
+const PAGES_SHARE: f64 = 0.8;
+
+/// What an audit found whole.
+#[derive(Clone, Debug)]
+pub struct Audit {
+    /// The header whose root was checked.
+    pub header: TrustedHeader,
+    /// How many accounts it has.
+    pub accounts: u64,
+    /// How many slots they have.
+    pub slots: u64,
+}
+
+/// Checks that the store is whole at `header`.
+pub(crate) fn audit(
+    writer: &Writer,
+    header: TrustedHeader,
+    progress: &dyn Fn(f64),
+) -> Result<Audit> {
+    let (shared, mut walk, mut done_bytes) = (writer.shared(), Walk::all(), 0);
+    let mut audit = Audit { header, accounts: 0, slots: 0 };
+    while !walk.is_done() {
+        let check = |page: &IndexedPage, raw: Result<RawPage>| Ok((*page, check_page(page, raw?)?));
+        for (page, (leaves, inline)) in shared.map_pages(&mut walk, check)? {
+            *if page.tree == Tree::Accounts { &mut audit.accounts } else { &mut audit.slots } +=
+                leaves;
+            audit.slots += inline;
+            done_bytes += page.stored.bytes();
+        }
+        progress(PAGES_SHARE * done_bytes as f64 / writer.space().live_bytes().max(1) as f64);
+    }
+    let index = shared.index.read();
+    if !hashes_match(&index)? || index.root_hash(Tree::Accounts) != audit.header.root {
+        return Err(Error::Damaged("its pages do not have the root of its header".into()));
+    }
+    for hash in shared.code_hashes() {
+        if shared.code(&hash)?.is_none_or(|code| keccak256(code) != hash) {
+            return Err(Error::Damaged(format!("the code with the hash {hash} has another hash")));
+        }
+    }
+    if let Some((account, _)) =
+        list_debts(shared, B256::ZERO, &Debts::default(), &|| true)?.debts.first()
+    {
+        return Err(Error::Damaged(format!(
+            "the storage or code of account {account} is not there"
+        )));
+    }
+    progress(1.0);
+    Ok(audit)
+}
+
+/// Checks that a page is well formed, and that its leaves have every hash that is kept of them.
+/// Returns how many leaves it has, and how many inline slots.
+pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<(u64, u64)> {
+    let IndexedPage { tree, path, node, .. } = *indexed;
+    let mut page = raw.decode()?;
+    let mut is_sound = (page.kind(), page.path()) == (tree.kind(), path) && page.is_well_formed();
+    let mut inline_slots = 0;
+    for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
+        let slots = Page::of_inline(page.inline(entry))?;
+        is_sound &= slots.is_well_formed();
+        inline_slots += slots.entries().len() as u64;
+    }
+    if is_sound && !page.entries().is_empty() {
+        let kept = page.forget_hashes();
+        let mut hashes = page_hashes(&[Piece::whole(&page)]).remove(0);
+        hashes.subtrees.insert(0, Subtree { path, node: hashes.node });
+        let is_wrong = |kept: &Subtree| {
+            let at = hashes.subtrees.binary_search_by(|subtree| subtree.path.cmp(&kept.path));
+            at.is_ok_and(|at| hashes.subtrees[at] != *kept)
+        };
+        if hashes.node == node && !kept.iter().any(is_wrong) {
+            return Ok((page.entries().len() as u64, inline_slots));
+        }
+    }
+    Err(Error::Damaged(match tree {
+        Tree::Accounts => format!("the accounts under {path:?} do not match their hash"),
+        Tree::Storage(of) => {
+            format!("the slots of account {of} under {path:?} do not match their hash")
+        }
+    }))
+}

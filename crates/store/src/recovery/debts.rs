@@ -1,0 +1,100 @@
+//! Working out the debts from the accounts, for when the records of them cannot be trusted.
+
+use alloy_primitives::B256;
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Span, Tree};
+
+use crate::debts::Debts;
+use crate::index::{Index, Slot, Walk};
+use crate::meta::Meta;
+use crate::pages::{Page, Piece, hash_leaves};
+use crate::shared::Shared;
+use crate::write::{Changes, Durability, Writer};
+use crate::{Debt, DebtChange, Error, Gaps, Result};
+
+/// Debts are kept in memory, and millions of accounts may name one lost code. So only this many
+/// that lack nothing else are listed at a time. Paying those usually pays for all the others.
+const MAX_CODE_DEBTS: usize = 100_000;
+
+/// What the accounts say is owed.
+#[derive(Debug, Default)]
+pub(super) struct Listing {
+    pub debts: Vec<(B256, Debt)>,
+    /// The accounts whose debts for code may have been left out.
+    pub unlisted: Gaps,
+    /// The accounts that name storage and have pages of it, ascending.
+    pub owners: Vec<B256>,
+}
+
+/// Compares each account from `first` on with its storage and code. A download that one of the
+/// `earlier` debts had begun goes on where it was. `go_on` is asked every few thousand pages.
+pub(super) fn list_debts(
+    shared: &Shared,
+    first: B256,
+    earlier: &Debts,
+    go_on: &dyn Fn() -> bool,
+) -> Result<Listing> {
+    let (mut listing, mut code_debts, mut walk) = (Listing::default(), 0, Walk::accounts(first));
+    while !walk.is_done() {
+        if !go_on() {
+            return Err(interrupted());
+        }
+        let of_page = |_: &_, raw: Result<crate::pages::RawPage>| {
+            list_page(&shared.index.read(), &raw?.decode()?, earlier)
+        };
+        for page in shared.map_pages(&mut walk, of_page)? {
+            listing.owners.extend(page.owners);
+            for (account, debt) in page.debts {
+                code_debts += usize::from(!debt.owes_storage());
+                if debt.owes_storage() || code_debts <= MAX_CODE_DEBTS {
+                    listing.debts.push((account, debt));
+                } else if listing.unlisted.is_empty() {
+                    listing.unlisted.insert(Span { first: account, ..Span::ALL });
+                }
+            }
+        }
+    }
+    Ok(listing)
+}
+
+pub(super) fn interrupted() -> Error {
+    Error::Io("the repair was interrupted".into())
+}
+
+fn list_page(index: &Index, page: &Page, earlier: &Debts) -> Result<Listing> {
+    let with_slots = page.entries().iter().filter(|entry| entry.inline_bytes() > 0);
+    let inline = with_slots
+        .map(|entry| Page::of_inline(page.inline(entry)))
+        .collect::<Result<Vec<_>, _>>()?;
+    let mut inline_roots =
+        hash_leaves(&Vec::from_iter(inline.iter().map(Piece::whole))).into_iter();
+    let mut listing = Listing::default();
+    for entry in page.entries() {
+        let (storage_root, code) = Account::links(page.value(entry));
+        let inline_root = (entry.inline_bytes() > 0).then(|| inline_roots.next()).flatten();
+        let paged = if storage_root == EMPTY_ROOT {
+            Slot::Empty
+        } else {
+            index.root(Tree::Storage(entry.key))
+        };
+        listing.owners.extend((paged != Slot::Empty).then_some(entry.key));
+        let local_root = paged.node().or(inline_root).map_or(EMPTY_ROOT, |node| node.hash());
+        let code =
+            Some(code).filter(|code| *code != EMPTY_CODE && !index.codes().contains_key(code));
+        let debt = Debt::owed((storage_root, local_root), code, earlier.get(&entry.key));
+        listing.debts.extend(debt.map(|debt| (entry.key, debt)));
+    }
+    Ok(listing)
+}
+
+/// Once all the code that is owed has come, opens the debts that a repair had to leave unlisted.
+pub(crate) fn list_unlisted_debts(writer: &mut Writer) -> Result<Vec<DebtChange>> {
+    let unlisted = writer.meta().unlisted.spans().first().filter(|_| !writer.debts().owes_code());
+    let Some(Span { first, .. }) = unlisted else { return Ok(Vec::new()) };
+    let Listing { debts, unlisted, .. } =
+        list_debts(writer.shared(), *first, writer.debts(), &|| true)?;
+    let owes_code = debts.into_iter().filter(|(_, debt)| debt.code.is_some());
+    let debts =
+        owes_code.map(|(account, debt)| DebtChange { account, debt: Some(debt), proven: false });
+    let changes = Changes { debts: debts.collect(), ..Changes::default() };
+    writer.apply(changes, Meta { unlisted, ..writer.meta().clone() }, Durability::Now)
+}

@@ -1,0 +1,14 @@
+//! Opening a store after any kind of stop, checking it, and repairing it.
+
+mod audit;
+mod debts;
+mod repair;
+mod replay;
+mod tail;
+
+pub use self::audit::Audit;
+pub(crate) use self::audit::audit;
+pub(crate) use self::debts::list_unlisted_debts;
+pub use self::repair::Repair;
+pub(crate) use self::repair::repair;
+pub(crate) use self::replay::open;

@@ -1,0 +1,223 @@
+//! Opening a store: loading the snapshot of its index, and replaying the log since.
+//!
+//! An ordinary opening refuses any damage that it meets. A repair goes on past it, and without a
+//! snapshot it replays every file that there is.
+
+use larkspur_trie::{Malformed, Tree};
+use parking_lot::RwLock;
+
+use super::tail::LogFiles;
+use crate::codec::take_hash;
+use crate::debts::Debts;
+use crate::error::unless_damaged;
+use crate::files::{
+    Folder, Found, HEADER_BYTES, Header, Location, Log, Name, Position, RecordKind, Scanner,
+};
+use crate::index::{Index, Slot, Undo, rehash};
+use crate::maintenance::{Maintenance, Snapshot, load_snapshot};
+use crate::meta::{AccountDebt, Commit, Meta};
+use crate::pages::{Heading, Stored};
+use crate::shared::Shared;
+use crate::write::{Changes, Durability, Writer};
+use crate::{Error, Options, Result};
+
+/// What an opening does about damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum OnDamage {
+    Fail,
+    GoOn,
+}
+
+/// A store as its files have it. The branches of its index have no hashes yet.
+pub(super) struct Replayed {
+    pub shared: Shared,
+    pub meta: Meta,
+    pub debts: Debts,
+    pub snapshot: Snapshot,
+    /// Whether the index had to be made from the log alone, which may bring back deleted pages.
+    pub rebuilt: bool,
+    /// The damage that was met in the log.
+    pub damage: Vec<String>,
+    /// The bytes after the last complete write.
+    pub torn_bytes: u64,
+}
+
+/// Opens the store in `folder`, or makes an empty one. Also returns the size of the torn write
+/// that it left out.
+pub(crate) fn open(folder: &Folder, options: Options) -> Result<(Writer, Maintenance, u64)> {
+    let Replayed { shared, meta, debts, snapshot, torn_bytes, .. } =
+        replay(folder, &options, OnDamage::Fail)?;
+    if meta.repairing {
+        return Err(Error::Damaged("its repair was interrupted".into()));
+    }
+    rehash(&mut shared.index.write())?;
+    if shared.index.read().root_hash(Tree::Accounts) != meta.root {
+        return Err(Error::Damaged("its pages do not have the root that it recorded".into()));
+    }
+    let is_new = shared.log.end() == Position::default() && !options.read_only;
+    let mut writer = Writer::new(options, shared, meta, debts)?;
+    if is_new {
+        writer.apply(Changes::default(), Meta::default(), Durability::Now)?;
+    }
+    let maintenance = Maintenance::new(&writer, snapshot)?;
+    Ok((writer, maintenance, torn_bytes))
+}
+
+pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) -> Result<Replayed> {
+    if !options.read_only {
+        folder.make()?;
+    }
+    let lock = folder.lock(options.read_only)?;
+    let mut files = LogFiles::open(folder)?;
+    let new = || Header {
+        salt: folder.random(),
+        network: options.network,
+        position: Position::default(),
+    };
+    let identity @ Header { salt, network, .. } = files.identity.unwrap_or_else(new);
+    if options.network != 0 && network != options.network {
+        return Err(Error::OtherNetwork { found: network, expected: options.network });
+    }
+    let mut replay = Replay { salt, on_damage, ..Replay::default() };
+    let snapshot = replay.load_snapshot(folder, &files)?;
+    let (end, torn_bytes) = files.find_end()?;
+    replay.read_log(&files, snapshot.position, end)?;
+
+    // After a kill the last writes are in the page cache alone. What is served from them, and what
+    // is removed because of them, must not outlast them.
+    if let Some(last) = files.files.get(&end.file).filter(|_| !options.read_only) {
+        last.sync()?;
+        folder.sync()?;
+    }
+    // No position that was ever synced is used again, even if its file is lost.
+    let position = end.max(files.synced);
+    let log = Log::new(folder.clone(), lock, files.files, Header { position, ..identity });
+    let Replay { index, meta, debts, rebuilt, damage, .. } = replay;
+    let shared = Shared { log, index: RwLock::new(index) };
+    Ok(Replayed { shared, meta, debts, snapshot, rebuilt, damage, torn_bytes })
+}
+
+struct Replay {
+    salt: u64,
+    on_damage: OnDamage,
+    index: Index,
+    meta: Meta,
+    debts: Debts,
+    rebuilt: bool,
+    damage: Vec<String>,
+}
+
+impl Default for Replay {
+    fn default() -> Self {
+        let (index, meta, debts, damage) = Default::default();
+        Self { salt: 0, on_damage: OnDamage::Fail, index, meta, debts, rebuilt: false, damage }
+    }
+}
+
+impl Replay {
+    fn damaged(&mut self, what: String) -> Result<()> {
+        if self.on_damage == OnDamage::Fail {
+            return Err(Error::Damaged(what));
+        }
+        self.damage.push(what);
+        Ok(())
+    }
+
+    fn load_snapshot(&mut self, folder: &Folder, files: &LogFiles) -> Result<Snapshot> {
+        let Some(file) = folder.open(Name::Snapshot)? else {
+            // Files are removed only once there is a snapshot.
+            let numbers = files.files.keys();
+            self.rebuilt = numbers.zip(1..).any(|(number, expected)| *number != expected);
+            if self.rebuilt {
+                self.damaged("the snapshot of its index, or a file of its log, is missing".into())?;
+            }
+            return Ok(Snapshot::NONE);
+        };
+        let Some((snapshot, index, commit)) = unless_damaged(load_snapshot(&*file, self.salt))?
+        else {
+            self.rebuilt = true;
+            return self
+                .damaged("the snapshot of its index cannot be read".into())
+                .map(|()| Snapshot::NONE);
+        };
+        self.index = index;
+        self.commit(commit);
+        Ok(snapshot)
+    }
+
+    /// Replays the records from `start` up to `end`.
+    fn read_log(&mut self, files: &LogFiles, start: Position, end: Position) -> Result<()> {
+        let mut expected = start.file;
+        for (number, file) in files.files.range(start.file..).map(|(number, file)| (*number, file))
+        {
+            if number != expected && !self.rebuilt {
+                self.damaged(format!("{expected:08}.log is missing"))?;
+            }
+            expected = number.saturating_add(1);
+            if !files.has_header(number) {
+                self.damaged(format!("the header of {number:08}.log cannot be read"))?;
+            }
+            let last = if number == end.file { end.offset } else { files.end_of(number)? };
+            let size = file.size()?.min(last.into()) as u32;
+            if size < last {
+                self.damaged(format!("{number:08}.log has {size} of its {last} bytes"))?;
+            }
+            let first = start.max(Position { file: number, offset: HEADER_BYTES });
+            self.read_file(Scanner::new(&**file, self.salt, first, size), number)?;
+        }
+        if files.synced.file > end.file {
+            self.damaged(format!("{:08}.log is missing", files.synced.file))?;
+        }
+        Ok(())
+    }
+
+    fn read_file(&mut self, mut scanner: Scanner<'_>, file: u32) -> Result<()> {
+        while let Some(found) = scanner.next()? {
+            let (offset, len) = match found {
+                Found::Record(location, kind, body) => match self.record(location, kind, body) {
+                    Ok(()) => continue,
+                    Err(Malformed) => (location.start.offset, location.len.get()),
+                },
+                Found::Garbage(bytes) => (bytes.start, bytes.end - bytes.start),
+            };
+            self.damaged(format!("{len} bytes at {} cannot be read", Position { file, offset }))?;
+        }
+        Ok(())
+    }
+
+    fn record(
+        &mut self,
+        location: Location,
+        kind: RecordKind,
+        mut body: &[u8],
+    ) -> Result<(), Malformed> {
+        match kind {
+            RecordKind::Page | RecordKind::Delta => {
+                let Heading { tree, path, node, base } = Heading::take(&mut body)?;
+                let stored =
+                    Stored { base: base.unwrap_or(location), delta: base.map(|_| location) };
+                // A delta for another base is one that the snapshot is ahead of, or whose base is lost.
+                let is_base = |slot| matches!(slot, Slot::Page { stored: now, .. } if now.base == stored.base);
+                if base.is_none() || is_base(self.index.slot(tree, &path)) {
+                    self.index.set(tree, &path, Slot::Page { node, stored }, Undo::Replace);
+                }
+            }
+            RecordKind::Clear => {
+                let (tree, path) = Heading::take_place(&mut body)?;
+                self.index.set(tree, &path, Slot::Empty, Undo::Replace);
+            }
+            RecordKind::Code => drop(self.index.set_code(take_hash(&mut body)?, Some(location))),
+            RecordKind::Commit => self.commit(alloy_rlp::decode_exact(body)?),
+            RecordKind::PageLocations | RecordKind::CodeLocations => return Err(Malformed),
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self, Commit { debts, dropped_codes, meta }: Commit) {
+        debts.into_iter().for_each(|AccountDebt { account, debt }| self.debts.set(account, debt));
+        for hash in dropped_codes {
+            self.index.set_code(hash, None);
+        }
+        self.meta = meta;
+    }
+}

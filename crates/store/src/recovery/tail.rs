@@ -1,0 +1,93 @@
+//! Finding where the log ends, and telling a torn write from damage.
+//!
+//! A crash can garble only what had not been synced, and no sync returns before the mark says how
+//! far it went. Bad bytes before that position are damage. Bad bytes after it are a torn write, and
+//! the log then ends at the commit before them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crate::Result;
+use crate::files::{
+    File, Folder, Found, HEADER_BYTES, Header, Name, Position, RecordKind, Scanner,
+};
+
+/// The files of a log that is being opened.
+pub(super) struct LogFiles {
+    pub files: BTreeMap<u32, Arc<dyn File>>,
+    /// The headers that are intact.
+    headers: BTreeMap<u32, Header>,
+    /// Any intact header of the store, for its salt and network.
+    pub identity: Option<Header>,
+    /// The furthest position that is known to have been synced.
+    pub synced: Position,
+}
+
+impl LogFiles {
+    pub(super) fn open(folder: &Folder) -> Result<Self> {
+        let (mut files, mut headers) = (BTreeMap::new(), BTreeMap::new());
+        for number in folder.log_numbers()? {
+            let Some(file) = folder.open(Name::Log(number))? else { continue };
+            headers.extend(Header::read(&*file)?.map(|header| (number, header)));
+            files.insert(number, file);
+        }
+        let header = |name| folder.open(name)?.map_or(Ok(None), |file| Header::read(&*file));
+        let (mark, snapshot) = (header(Name::Mark)?, header(Name::Snapshot)?);
+        let identity = headers.values().next_back().copied().or(snapshot).or(mark);
+        let is_ours =
+            |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
+        headers.retain(|_, header| is_ours(header));
+        let positions =
+            headers.values().chain(&mark).chain(&snapshot).filter(|header| is_ours(header));
+        let synced = positions.map(|header| header.position).max().unwrap_or_default();
+        Ok(Self { files, headers, identity, synced })
+    }
+
+    pub(super) fn has_header(&self, number: u32) -> bool {
+        self.headers.contains_key(&number)
+    }
+
+    /// Finds the end of the log. Returns that, and how many bytes after it are left out.
+    pub(super) fn find_end(&mut self) -> Result<(Position, u64)> {
+        let mut left_out = 0;
+        while let Some((&number, file)) = self.files.last_key_value() {
+            let size = file.size()?;
+            let end = self.last_commit_end(number)?;
+            if self.has_header(number) || self.synced.file >= number {
+                left_out += size.saturating_sub(end.into());
+                return Ok((Position { file: number, offset: end }, left_out));
+            }
+            left_out += size;
+            self.files.remove(&number);
+        }
+        Ok((Position::default(), left_out))
+    }
+
+    /// The offset at which the log leaves a file, which is the one that the next file's header
+    /// names. What follows was torn by a crash.
+    pub(super) fn end_of(&self, number: u32) -> Result<u32> {
+        let next = number.checked_add(1).and_then(|next| self.headers.get(&next));
+        match next.map(|header| header.position).filter(|end| end.file == number) {
+            Some(end) => Ok(end.offset),
+            None => self.last_commit_end(number),
+        }
+    }
+
+    /// The end of the last commit of a file that no torn write comes before.
+    fn last_commit_end(&self, number: u32) -> Result<u32> {
+        let file = &*self.files[&number];
+        let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+        if self.synced.file > number {
+            return Ok(size);
+        }
+        let start = self.synced.max(Position { file: number, offset: HEADER_BYTES });
+        let salt = self.identity.map_or(0, |identity| identity.salt);
+        let (mut scanner, mut end) = (Scanner::new(file, salt, start, size), start.offset);
+        while let Some(Found::Record(location, kind, _)) = scanner.next()? {
+            if kind == RecordKind::Commit {
+                end = location.end() as u32;
+            }
+        }
+        Ok(end)
+    }
+}

@@ -1,0 +1,87 @@
+//! What the writer and all readers of a store share: the log, and the index of it.
+
+use std::ops::Range;
+
+use alloy_primitives::{B256, Bytes};
+use parking_lot::RwLock;
+use rayon::prelude::*;
+
+use crate::files::{Location, Log, RecordKind, Records};
+use crate::index::{Index, IndexedPage, Walk};
+use crate::pages::RawPage;
+use crate::{Error, Result};
+
+/// Pages that one thread reads at a time: enough to keep a device busy, and few enough to stay in
+/// the processor's cache.
+pub(crate) const READ_TOGETHER: usize = 64;
+
+/// Pages that are shared out among the cores at a time, when all pages are read.
+const ROUND_PAGES: usize = 64 * READ_TOGETHER;
+
+/// The open files and their index.
+pub(crate) struct Shared {
+    pub log: Log,
+    /// Only the writer changes it, for microseconds at a time and never across a call to the disk.
+    pub index: RwLock<Index>,
+}
+
+impl Shared {
+    /// Reads pages, all at once.
+    pub(crate) fn read_pages(&self, pages: &[IndexedPage]) -> Vec<Result<RawPage>> {
+        RawPage::read_all(&self.log, &Vec::from_iter(pages.iter().map(|page| page.stored)))
+    }
+
+    /// Runs `work` on the next few thousand pages of `walk`, on all cores if there are as many.
+    pub(crate) fn map_pages<T: Send>(
+        &self,
+        walk: &mut Walk,
+        work: impl Fn(&IndexedPage, Result<RawPage>) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        let pages = walk.next_pages(&self.index.read(), ROUND_PAGES);
+        let work = |pages: &[IndexedPage]| {
+            let results =
+                pages.iter().zip(self.read_pages(pages)).map(|(page, raw)| work(page, raw));
+            Vec::from_iter(results)
+        };
+        if walk.is_done() && pages.len() < ROUND_PAGES {
+            pages.chunks(READ_TOGETHER).flat_map(work).collect()
+        } else {
+            pages.par_chunks(READ_TOGETHER).flat_map_iter(work).collect()
+        }
+    }
+
+    /// The code with this hash.
+    pub(crate) fn code(&self, hash: &B256) -> Result<Option<Bytes>> {
+        let locate = || self.index.read().codes().get(hash).copied();
+        loop {
+            let Some(location) = locate() else { return Ok(None) };
+            match self.read_code(location) {
+                // The cleaner has moved it, and removed its file, since it was looked up.
+                Err(Error::Damaged(_)) if locate() != Some(location) => {}
+                read => return read.map(Some),
+            }
+        }
+    }
+
+    /// The hashes of all code, in the order in which it lies in the log.
+    pub(crate) fn code_hashes(&self) -> Vec<B256> {
+        let mut codes =
+            Vec::from_iter(self.index.read().codes().iter().map(|(hash, at)| (*at, *hash)));
+        codes.sort_unstable();
+        codes.into_iter().map(|(_, hash)| hash).collect()
+    }
+
+    fn read_code(&self, location: Location) -> Result<Bytes> {
+        let mut buffer = vec![0; location.bytes() as usize];
+        let body = self.log.read(location, RecordKind::Code, &mut buffer)?;
+        Ok(Bytes::from(buffer).slice((body.start + 32).min(body.end)..))
+    }
+}
+
+/// Adds the record of a code: its hash, and then its bytes.
+pub(crate) fn put_code(hash: &B256, code: &[u8], records: &mut Records) -> Range<usize> {
+    records.push(RecordKind::Code, |out| {
+        out.extend_from_slice(&hash.0);
+        out.extend_from_slice(code);
+    })
+}

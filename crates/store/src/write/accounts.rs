@@ -1,0 +1,267 @@
+//! What a write does to some pages of accounts, to those accounts' storage, and to their debts.
+//!
+//! No slot outlives its account, and an account whose storage or code does not match it has a debt.
+
+use alloy_primitives::B256;
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Path, Span, Tree, precedes};
+
+use super::changes::Changes;
+use super::draft::{Draft, write_drafts};
+use super::locate::{Target, owner};
+use super::planner::{Planner, in_chunks};
+use super::set::StorageRoots;
+use super::top::rehash_top;
+use crate::index::{Slot, pages_under};
+use crate::pages::{Edit, Entry, Page, Piece, hash_leaves, pack_leaves};
+use crate::{Debt, DebtChange, Result};
+
+/// The storage root and code hash of an account. One that does not exist names nothing.
+type Links = (B256, B256);
+
+const NO_LINKS: Links = (EMPTY_ROOT, EMPTY_CODE);
+
+/// An account whose storage or debt may change.
+#[derive(Debug)]
+struct Touched<'a> {
+    key: B256,
+    /// Its page among the drafts, and its place in that unless it has been deleted.
+    draft: usize,
+    at: Option<usize>,
+    old: Links,
+    new: Links,
+    /// Whether the write set has the account itself.
+    is_edited: bool,
+    /// The edits of its storage that are applied.
+    storage: &'a [Edit<'a>],
+    debt: Option<&'a Debt>,
+    /// The root of its stored slots.
+    local_root: B256,
+}
+
+/// Storage trees whose roots are still to be computed.
+#[derive(Default)]
+struct Unhashed<'a> {
+    /// Inline ones, each with its account's index among the touched.
+    inline: Vec<(usize, Page)>,
+    paged: Vec<Target<'a>>,
+}
+
+/// Adds to `out` all that follows from the edits of `targets`, which are in the account tree.
+pub(super) fn update_accounts<'a>(
+    planner: &'a Planner<'_>,
+    targets: &[Target<'a>],
+    out: &mut Changes,
+) -> Result<()> {
+    let mut drafts = planner.drafts(targets, out)?;
+    let mut touched = Vec::new();
+    for (index, (draft, target)) in drafts.iter().zip(targets).enumerate() {
+        find_touched(index, draft, target, &mut touched);
+    }
+
+    let (first_page, mut unhashed) = (out.pages.len(), Unhashed::default());
+    for (index, account) in touched.iter_mut().enumerate() {
+        let page = &mut drafts[account.draft].page;
+        let root = account.find_storage(planner, out);
+        if let Some(inline) = account.edit_storage(planner, root, page, &mut unhashed.paged, out)? {
+            unhashed.inline.push((index, inline));
+        }
+    }
+    let pieces = Vec::from_iter(unhashed.inline.iter().map(|(_, page)| Piece::whole(page)));
+    for ((index, _), node) in unhashed.inline.iter().zip(hash_leaves(&pieces)) {
+        touched[*index].local_root = node.hash();
+    }
+    in_chunks(&unhashed.paged, out, |targets, out| {
+        write_drafts(&planner.drafts(targets, out)?, planner.options, out)
+    })?;
+    for (tree, root) in rehash_top(planner.index, planner.options, out, first_page, |_| true) {
+        let index = touched.binary_search_by_key(&tree, |account| Tree::Storage(account.key));
+        let account = &mut touched[index.expect("only touched accounts' storage changes")];
+        // A tree that has lost its pages may have moved inline, and then has its root already.
+        if root != EMPTY_ROOT || unhashed.paged.iter().any(|target| target.tree == tree) {
+            account.local_root = root;
+        }
+    }
+
+    for account in &mut touched {
+        account.set_storage_root(planner.roots, &mut drafts[account.draft].page)?;
+        account.settle(planner, out);
+    }
+    write_drafts(&drafts, planner.options, out)
+}
+
+/// Adds to `touched`, in ascending order, the accounts of a draft whose storage is edited, and those
+/// in its edited spans that name storage or code, or did.
+fn find_touched<'a>(
+    index: usize,
+    draft: &Draft,
+    target: &Target<'a>,
+    touched: &mut Vec<Touched<'a>>,
+) {
+    let (page, first) = (&draft.page, touched.len());
+    let links = |entry: &Entry| Account::links(page.value(entry));
+    let account = |key, at, old, new, is_edited| Touched {
+        key,
+        draft: index,
+        at,
+        old,
+        new,
+        is_edited,
+        storage: &[],
+        debt: None,
+        local_root: EMPTY_ROOT,
+    };
+    for Edit { span, .. } in target.edits {
+        let before = draft.before();
+        let before = &before[before.partition_point(|entry| precedes(&entry.key, &span.first))..];
+        let mut old =
+            before.iter().take_while(|entry| !precedes(&span.last, &entry.key)).peekable();
+        let mut note = |key, at, old, new| {
+            if (old, new) != (NO_LINKS, NO_LINKS) {
+                touched.push(account(key, at, old, new, true));
+            }
+        };
+        for at in page.within(*span) {
+            let entry = &page.entries()[at];
+            while let Some(gone) = old.next_if(|old| precedes(&old.key, &entry.key)) {
+                note(gone.key, None, links(gone), NO_LINKS);
+            }
+            let was = old.next_if(|old| old.key == entry.key).map_or(NO_LINKS, links);
+            note(entry.key, Some(at), was, links(entry));
+        }
+        old.for_each(|gone| note(gone.key, None, links(gone), NO_LINKS));
+    }
+
+    let (mut next, linked) = (first, touched.len());
+    for storage in target.storage.chunk_by(|a, b| a.tree == b.tree) {
+        let key = *owner(&storage[0]);
+        while next < linked && precedes(&touched[next].key, &key) {
+            next += 1;
+        }
+        if next < linked && touched[next].key == key {
+            touched[next].storage = storage;
+        } else if let Some(at) = page.find(&key) {
+            let same = links(&page.entries()[at]);
+            touched.push(Touched { storage, ..account(key, Some(at), same, same, false) });
+        }
+    }
+    if touched.len() > linked {
+        touched[first..].sort_by_key(|it| it.key);
+    }
+}
+
+impl<'a> Touched<'a> {
+    /// Looks up its debt and its stored slots, and returns the root of their pages, if they have any.
+    fn find_storage(&mut self, planner: &'a Planner<'_>, out: &mut Changes) -> Slot {
+        let is_orphan = planner.orphans.binary_search(&self.key).is_ok();
+        if self.old == NO_LINKS && !is_orphan {
+            return Slot::Empty;
+        }
+        out.adopted.extend(is_orphan.then_some(self.key));
+        self.debt = planner.debts.get(&self.key);
+        let root = planner.index.root(Tree::Storage(self.key));
+        let inline_root = self.debt.map_or(self.old.0, |debt| debt.local_root);
+        self.local_root = root.node().map_or(inline_root, |node| node.hash());
+        root
+    }
+
+    /// Wipes or edits its storage, whose pages are under `root`. Inline storage is changed in `page`
+    /// at once, and is returned if it has to be hashed. Pages to change are added to `paged`.
+    fn edit_storage(
+        &mut self,
+        planner: &Planner<'_>,
+        root: Slot,
+        page: &mut Page,
+        paged: &mut Vec<Target<'a>>,
+        out: &mut Changes,
+    ) -> Result<Option<Page>> {
+        let is_named = planner.roots == StorageRoots::Named;
+        let is_gone = self.at.is_none() || (is_named && self.new.0 == EMPTY_ROOT);
+        // A late range must not undo a tree that is finished.
+        if is_gone || (is_named && self.new.0 == self.local_root) {
+            self.storage = &[];
+        }
+        if self.storage.is_empty() && !is_gone {
+            return Ok(None);
+        }
+        let (tree, wipes) = (Tree::Storage(self.key), is_gone || self.is_wiped());
+        let inline = self.at.map_or(&[][..], |at| page.inline(&page.entries()[at]));
+        // Pages take the place of inline slots. A tree can have both only after a repair.
+        let inline = if wipes || root != Slot::Empty { &[] } else { inline };
+        let new_bytes: usize =
+            self.storage.iter().map(|edit| edit.leaves.bytes_at(edit.at.clone())).sum();
+        let stays_inline = (wipes || root == Slot::Empty)
+            && inline.len() + new_bytes <= planner.options.inline_limit();
+        if !stays_inline {
+            let target =
+                Target { inline: inline.to_vec(), ..Target::root(tree, root, self.storage) };
+            target.locate(planner.index, &planner.merges, paged);
+            self.at.inspect(|at| page.set_inline(*at, |_| {}));
+            if root == Slot::Empty {
+                self.local_root = EMPTY_ROOT;
+            }
+            return Ok(None);
+        }
+
+        if root != Slot::Empty {
+            let dropped = &mut out.added_bytes;
+            pages_under(planner.index, (tree, Path::ROOT), root, |it| {
+                *dropped -= it.stored.bytes() as i64
+            });
+            out.clear(tree, Path::ROOT);
+        }
+        self.local_root = EMPTY_ROOT;
+        let Some(at) = self.at else { return Ok(None) };
+        // Most trees of a download are new, small and whole, and their roots are known.
+        if let [Edit { span: Span::ALL, root: Some(root), leaves, at: slots, .. }] = self.storage {
+            page.set_inline(at, |out| pack_leaves(leaves.slice(slots.clone()), out));
+            (self.local_root, out.added_bytes) = (*root, out.added_bytes + new_bytes as i64);
+            return Ok(None);
+        }
+        let mut slots = Draft::fresh(tree, Page::of_inline(inline)?);
+        out.added_bytes += slots.edit(self.storage);
+        let count = slots.page.entries().len();
+        page.set_inline(at, |out| slots.page.pack(0..count, out));
+        Ok((count > 0).then_some(slots.page))
+    }
+
+    /// Whether the write replaces all of its storage.
+    fn is_wiped(&self) -> bool {
+        matches!(self.storage, [Edit { span: Span::ALL, .. }])
+    }
+
+    /// Gives the account the root of its slots, if the write set leaves that to the store.
+    fn set_storage_root(&mut self, roots: StorageRoots, page: &mut Page) -> Result<()> {
+        let Some(at) = self.at.filter(|_| roots != StorageRoots::Named) else { return Ok(()) };
+        let keeps_debt = roots == StorageRoots::ComputedUnlessOwed && !self.is_wiped();
+        let owed = self.debt.filter(|debt| keeps_debt && debt.owes_storage());
+        let storage_root = owed.map_or(self.local_root, |debt| debt.storage_root);
+        if storage_root != self.new.0 {
+            let account = Account::from_slim(page.value(&page.entries()[at]))?;
+            page.set_value(at, &Account { storage_root, ..account }.slim());
+            self.new.0 = storage_root;
+        }
+        Ok(())
+    }
+
+    /// Works out its debt, and notes the code that it names and named.
+    fn settle(&self, planner: &Planner<'_>, out: &mut Changes) {
+        let ((storage_root, code), (_, old_code)) = (self.new, self.old);
+        if planner.is_collecting_code {
+            out.named_codes.extend([code, old_code]);
+        }
+        if old_code != code && old_code != EMPTY_CODE {
+            out.released_code_bytes +=
+                planner.index.codes().get(&old_code).map_or(0, |at| at.bytes());
+        }
+        let is_named = planner.roots == StorageRoots::Named;
+        let mut debt =
+            Debt::owed((storage_root, self.local_root), planner.missing(code), self.debt);
+        if let Some(debt) = debt.as_mut().filter(|_| is_named) {
+            self.storage.iter().for_each(|edit| debt.gaps.remove(edit.span));
+        }
+        if debt.is_some() || self.debt.is_some() {
+            let proven = is_named && self.is_edited && self.new != NO_LINKS;
+            out.debts.push(DebtChange { account: self.key, debt, proven });
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A write that has been worked out and not yet made.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use larkspur_trie::{NodeRef, Path, Tree};
+
+use crate::DebtChange;
+use crate::files::{Location, Position, Records};
+use crate::index::Slot;
+use crate::pages::{Stored, put_clear};
+use crate::shared::put_code;
+
+/// What a path holds after a write. A `record` is a place in [`Changes::records`].
+#[derive(Clone, Debug)]
+pub(crate) enum Content {
+    /// Nothing, but for the pages under it that the same write has.
+    Empty,
+    /// A page: a new base, or a new delta over `base`.
+    Page { node: NodeRef, base: Option<Location>, record: Range<usize> },
+}
+
+impl Content {
+    /// Its slot in the index, once the records have been written at `start`.
+    pub(super) fn slot(&self, start: Position) -> Slot {
+        let Self::Page { node, base, record } = self else { return Slot::Empty };
+        let record = start.locate(record.clone());
+        let stored = Stored { base: base.unwrap_or(record), delta: base.map(|_| record) };
+        Slot::Page { node: *node, stored }
+    }
+}
+
+/// A change to one slot of the index.
+#[derive(Clone, Debug)]
+pub(crate) struct PageChange {
+    pub tree: Tree,
+    pub path: Path,
+    pub content: Content,
+    /// If a page takes the place of a page, the place in [`Changes::reverts`] of the way back.
+    pub revert: Option<Range<usize>>,
+}
+
+/// The records of a write, and what they do to the index and to the debts.
+#[derive(Debug, Default)]
+pub(crate) struct Changes {
+    pub records: Records,
+    pub pages: Vec<PageChange>,
+    pub reverts: Vec<u8>,
+    /// The new hashes of the branches above those pages.
+    pub branches: Vec<(Tree, Path, NodeRef)>,
+    /// Code that is added or moved, with its record, and code that is collected.
+    pub codes: Vec<(B256, Range<usize>)>,
+    pub dropped_codes: Vec<B256>,
+    pub debts: Vec<DebtChange>,
+    /// The code that the changed accounts name or named, if code is being collected.
+    pub named_codes: Vec<B256>,
+    /// The size of the code that accounts stopped naming.
+    pub released_code_bytes: u64,
+    /// Orphaned storage whose account is back.
+    pub adopted: Vec<B256>,
+    /// By how much the leaves and code grow.
+    pub added_bytes: i64,
+    /// Branches that would be left with too little under them. A plan that has any is void, and
+    /// is made again with all that is under each in one page.
+    pub merges: Vec<(Tree, Path)>,
+}
+
+impl Changes {
+    /// Drops all that is under a path.
+    pub(crate) fn clear(&mut self, tree: Tree, path: Path) {
+        put_clear(tree, &path, &mut self.records);
+        self.pages.push(PageChange { tree, path, content: Content::Empty, revert: None });
+    }
+
+    /// Notes that a page has a new record and the same leaves.
+    pub(crate) fn moved(&mut self, tree: Tree, path: Path, content: Content) {
+        self.pages.push(PageChange { tree, path, content, revert: Some(0..0) });
+    }
+
+    pub(crate) fn add_code(&mut self, hash: B256, code: &[u8]) {
+        self.codes.push((hash, put_code(&hash, code, &mut self.records)));
+    }
+
+    /// Adds the changes to other pages that another thread has worked out.
+    pub(super) fn append(&mut self, mut other: Self) {
+        debug_assert!(other.codes.is_empty() && other.dropped_codes.is_empty());
+        let shift = |range: &mut Range<usize>, by| *range = range.start + by..range.end + by;
+        for PageChange { content, revert, .. } in &mut other.pages {
+            if let Content::Page { record, .. } = content {
+                shift(record, self.records.len());
+            }
+            revert.iter_mut().for_each(|revert| shift(revert, self.reverts.len()));
+        }
+        self.records.append(&other.records);
+        self.pages.extend(other.pages);
+        self.reverts.extend(other.reverts);
+        self.branches.extend(other.branches);
+        self.debts.extend(other.debts);
+        self.named_codes.extend(other.named_codes);
+        self.released_code_bytes += other.released_code_bytes;
+        self.adopted.extend(other.adopted);
+        self.added_bytes += other.added_bytes;
+        self.merges.extend(other.merges);
+    }
+}

@@ -1,0 +1,83 @@
+//! Finding the slots of the index that a write set touches.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Path, Tree, nibble, precedes};
+
+use crate::index::{Index, Slot};
+use crate::pages::Edit;
+
+/// One slot, and the edits that reach into it.
+#[derive(Clone, Debug)]
+pub(super) struct Target<'a> {
+    pub tree: Tree,
+    pub path: Path,
+    /// A branch, if all that is under it is to be replaced or merged.
+    pub slot: Slot,
+    pub edits: &'a [Edit<'a>],
+    /// In the account tree, the edits to the storage of the accounts under `path`.
+    pub storage: &'a [Edit<'a>],
+    /// At the root of a storage tree that outgrows its account's page, the slots that lay there.
+    pub inline: Vec<u8>,
+}
+
+/// The account whose storage an edit changes.
+pub(super) fn owner<'a>(edit: &'a Edit<'_>) -> &'a B256 {
+    let Tree::Storage(account) = &edit.tree else { panic!("an edit of accounts has no owner") };
+    account
+}
+
+impl<'a> Target<'a> {
+    /// The root of a tree.
+    pub(super) fn root(tree: Tree, slot: Slot, edits: &'a [Edit<'a>]) -> Self {
+        Self { tree, path: Path::ROOT, slot, edits, storage: &[], inline: Vec::new() }
+    }
+
+    /// Whether none of the leaves under `path` is needed, because one edit replaces them all. Old
+    /// accounts are always needed, for their storage.
+    pub(super) fn discards(&self, path: &Path) -> bool {
+        let keys = path.span();
+        let next = self.edits.partition_point(|edit| precedes(&edit.span.last, &keys.first));
+        self.tree != Tree::Accounts
+            && self.edits.get(next).is_some_and(|edit| edit.span.encloses(&keys))
+    }
+
+    /// Goes down to the pages and empty slots that its edits reach, and adds those to `targets` in
+    /// ascending order. It stops at a branch that is discarded, or is one of `merges`.
+    pub(super) fn locate(
+        self,
+        index: &Index,
+        merges: &BTreeSet<(Tree, Path)>,
+        targets: &mut Vec<Self>,
+    ) {
+        let Self { tree, path, mut edits, mut storage, .. } = self;
+        let Slot::Branch { id, .. } = self.slot else { return targets.push(self) };
+        if merges.contains(&(tree, path)) || (edits.len() == 1 && self.discards(&path)) {
+            return targets.push(self);
+        }
+        let mut next = 0;
+        loop {
+            let keys = [edits.first().map(|edit| &edit.span.first), storage.first().map(owner)];
+            let first_nibble = |key| if path.covers(key) { nibble(key, path.depth()) } else { 0 };
+            let Some(first) = keys.into_iter().flatten().map(first_nibble).min() else { return };
+            let child = first.max(next);
+            if child == 16 {
+                return;
+            }
+            let (path, slot) = (path.child(child), index.slots(id)[usize::from(child)]);
+            let last = path.span().last;
+            let reaching =
+                &edits[..edits.partition_point(|edit| !precedes(&last, &edit.span.first))];
+            let owned;
+            (owned, storage) =
+                storage.split_at(storage.partition_point(|it| !precedes(&last, owner(it))));
+            // The last edit may go on into the next child.
+            let goes_on = reaching.last().is_some_and(|edit| precedes(&last, &edit.span.last));
+            edits = &edits[reaching.len() - usize::from(goes_on)..];
+            let target = Self { path, storage: owned, ..Self::root(tree, slot, reaching) };
+            target.locate(index, merges, targets);
+            next = child + 1;
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The one path by which ranges, healed leaves, blocks and imports reach the disk.
+//!
+//! 1. `set`: each of them becomes a [`WriteSet`], which says what some spans of some trees hold.
+//! 2. `plan`: the pages under those spans are read and edited (`draft`), each account's storage and
+//!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). This changes
+//!    nothing, and yields [`Changes`].
+//! 3. `writer`: the changes are appended to the log under one commit record, and become the next
+//!    version of the index.
+
+mod accounts;
+mod changes;
+mod draft;
+mod locate;
+mod plan;
+mod planner;
+mod set;
+mod space;
+mod top;
+mod writer;
+
+pub(crate) use self::changes::{Changes, Content};
+pub(crate) use self::draft::{Draft, write_drafts};
+pub(crate) use self::plan::plan;
+pub(crate) use self::set::{Batch, StorageRoots, WriteSet};
+pub(crate) use self::space::FileUse;
+pub(crate) use self::writer::{Durability, Writer};

@@ -1,0 +1,94 @@
+//! Working out a write before it is made. Nothing here changes the store.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::map::B256Set;
+use larkspur_trie::Tree;
+
+use super::accounts::update_accounts;
+use super::changes::Changes;
+use super::locate::Target;
+use super::planner::{Planner, in_chunks};
+use super::set::{StorageRoots, WriteSet};
+use super::top::rehash_top;
+use super::writer::Writer;
+use crate::meta::Meta;
+use crate::{Debt, DebtChange, Result};
+
+/// About what an edit costs in records beside its own leaves: the delta of the page that it is in.
+const EDIT_BYTES: usize = 512;
+
+/// The changes that make `set` true of the store, and the store's state after them.
+pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
+    let (index, mut meta) = (writer.shared().index.read(), writer.meta().clone());
+    let new_codes = set.codes.iter().map(|(hash, _)| *hash);
+    let mut planner = Planner {
+        options: writer.options(),
+        log: &writer.shared().log,
+        index: &index,
+        debts: writer.debts(),
+        orphans: &writer.meta().orphans,
+        is_collecting_code: writer.is_collecting_code(),
+        roots: set.roots,
+        new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
+        merges: BTreeSet::new(),
+    };
+    let mut changes = loop {
+        let mut changes = plan_leaves(&planner, set)?;
+        let roots =
+            rehash_top(&index, planner.options, &mut changes, 0, |tree| tree == Tree::Accounts);
+        if changes.merges.is_empty() {
+            meta.root = roots.first().map_or(meta.root, |(_, root)| *root);
+            break changes;
+        }
+        let known = planner.merges.len();
+        planner.merges.extend(changes.merges);
+        assert!(planner.merges.len() > known, "a merged page is never split so that it must merge");
+    };
+    plan_codes(&planner, set, &mut changes);
+
+    if set.roots == StorageRoots::Named {
+        set.split().0.iter().for_each(|edit| meta.gaps.remove(edit.span));
+    }
+    meta.released_code_bytes += changes.released_code_bytes;
+    meta.orphans.retain(|account| changes.adopted.binary_search(account).is_err());
+    Ok((changes, meta))
+}
+
+fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
+    let (mut changes, mut targets) = (Changes::default(), Vec::new());
+    let bytes =
+        set.edits.iter().map(|edit| edit.leaves.bytes_at(edit.at.clone()) * 5 / 4 + EDIT_BYTES);
+    changes.records.reserve(bytes.sum());
+    let (edits, storage) = set.split();
+    if !set.edits.is_empty() {
+        let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
+        Target { storage, ..root }.locate(planner.index, &planner.merges, &mut targets);
+    }
+    in_chunks(&targets, &mut changes, |targets, out| update_accounts(planner, targets, out))?;
+    Ok(changes)
+}
+
+/// Adds the new code, and settles the debts that wait for it and that nothing else has touched.
+fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) {
+    let (settled, mut added) = (changes.debts.len(), B256Set::default());
+    for (hash, code) in set.codes {
+        changes.named_codes.extend(planner.is_collecting_code.then_some(*hash));
+        if !planner.new_codes.contains(hash) || !added.insert(*hash) {
+            continue;
+        }
+        changes.add_code(*hash, code);
+        changes.added_bytes += code.len() as i64;
+        // Code that nobody waits for may never be named at all.
+        if planner.debts.waiting_for(*hash).next().is_none() {
+            changes.released_code_bytes += code.len() as u64;
+        }
+        for (account, debt) in planner.debts.waiting_for(*hash) {
+            if changes.debts[..settled].binary_search_by_key(&account, |it| it.account).is_err() {
+                let debt = debt.owes_storage().then(|| Debt { code: None, ..debt.clone() });
+                changes.debts.push(DebtChange { account, debt, proven: false });
+            }
+        }
+    }
+    changes.debts.sort_by_key(|it| it.account);
+}

@@ -1,0 +1,100 @@
+//! What every step of a plan reads, and the steps that are the same for accounts and for storage.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::B256;
+use alloy_primitives::map::B256Set;
+use larkspur_trie::{EMPTY_CODE, Path, Tree};
+use rayon::prelude::*;
+
+use super::changes::Changes;
+use super::draft::Draft;
+use super::locate::Target;
+use super::set::StorageRoots;
+use crate::debts::Debts;
+use crate::files::Log;
+use crate::index::{Index, IndexedPage, Slot};
+use crate::pages::{Page, RawPage};
+use crate::shared::READ_TOGETHER;
+use crate::{Options, Result};
+
+/// With at least this many pages the work is spread over the cores. Waking them costs more CPU
+/// than it saves time on an ordinary block.
+const PARALLEL_PAGES: usize = 4096;
+
+/// The store as it is before a write, which a plan only reads.
+pub(super) struct Planner<'a> {
+    pub options: &'a Options,
+    pub log: &'a Log,
+    pub index: &'a Index,
+    pub debts: &'a Debts,
+    pub orphans: &'a [B256],
+    pub is_collecting_code: bool,
+    pub roots: StorageRoots,
+    /// The code that this write adds.
+    pub new_codes: B256Set,
+    /// The branches that are to become one page.
+    pub merges: BTreeSet<(Tree, Path)>,
+}
+
+impl Planner<'_> {
+    /// `code`, if the store lacks it even after this write.
+    pub(super) fn missing(&self, code: B256) -> Option<B256> {
+        let is_here = code == EMPTY_CODE
+            || self.index.codes().contains_key(&code)
+            || self.new_codes.contains(&code);
+        (!is_here).then_some(code)
+    }
+
+    /// Reads the pages of `targets`, all at once, and applies their edits.
+    pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
+        let page_of = |target: &Target<'_>| match target.slot {
+            Slot::Page { stored, .. } => Some(stored),
+            _ => None,
+        };
+        let pages = Vec::from_iter(targets.iter().filter_map(page_of));
+        let mut pages = RawPage::read_all(self.log, &pages).into_iter();
+        let mut drafts = Vec::with_capacity(targets.len());
+        for target @ &Target { tree, path, slot, .. } in targets {
+            let mut draft = match slot {
+                Slot::Empty if target.inline.is_empty() => {
+                    Draft::fresh(tree, Page::empty(tree.kind(), path))
+                }
+                Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?),
+                Slot::Page { stored, .. } => {
+                    Draft::of_page(tree, stored.base, pages.next().expect("each page was read")?)?
+                }
+                Slot::Branch { .. } => {
+                    let wanted = |page: &IndexedPage| {
+                        let discards = target.discards(&page.path);
+                        out.added_bytes -= if discards { page.stored.bytes() as i64 } else { 0 };
+                        !discards
+                    };
+                    Draft::merged((self.log, self.index), (tree, path), slot, wanted)?
+                }
+            };
+            out.added_bytes += draft.edit(target.edits);
+            drafts.push(draft);
+        }
+        Ok(drafts)
+    }
+}
+
+/// Has `work` add the changes for a few of `targets` at a time to `out`.
+pub(super) fn in_chunks<'a>(
+    targets: &[Target<'a>],
+    out: &mut Changes,
+    work: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
+) -> Result<()> {
+    if targets.len() < PARALLEL_PAGES {
+        return targets.chunks(READ_TOGETHER).try_for_each(|chunk| work(chunk, out));
+    }
+    for round in targets.chunks(PARALLEL_PAGES) {
+        let parts = round.par_chunks(READ_TOGETHER).map(|chunk| {
+            let mut part = Changes::default();
+            work(chunk, &mut part).map(|()| part)
+        });
+        parts.collect::<Result<Vec<_>>>()?.into_iter().for_each(|part| out.append(part));
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! Write sets, and how verified ranges and blocks become one.
+
+use std::ops::Range;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{AccountChange, AccountState, Block};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree};
+
+use crate::Gaps;
+use crate::debts::Debts;
+use crate::pages::Edit;
+
+/// Where the storage roots of a write set's accounts come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StorageRoots {
+    /// The accounts name them, and slots are written only to trees that are owed.
+    Named,
+    /// They are computed from the stored slots. An account whose storage is still owed keeps the
+    /// root that it names, and its debt.
+    ComputedUnlessOwed,
+    /// They are all computed. Storage that is owed is taken to be complete, and out of date only
+    /// where this write changes it.
+    Computed,
+}
+
+/// All that one write says.
+#[derive(Debug)]
+pub(crate) struct WriteSet<'a> {
+    /// Ascending by tree and key, and without overlaps.
+    pub edits: Vec<Edit<'a>>,
+    pub codes: &'a [(B256, Bytes)],
+    pub roots: StorageRoots,
+}
+
+impl<'a> WriteSet<'a> {
+    pub(crate) fn of_proven(proven: &'a Proven) -> Self {
+        let edit = |ProvenRange { tree, span, at, root, subtrees, .. }: &'a ProvenRange| Edit {
+            tree: *tree,
+            span: *span,
+            leaves: proven.leaves(*tree),
+            at: at.clone(),
+            subtrees,
+            root: *root,
+        };
+        let edits = proven.ranges().iter().map(edit).collect();
+        Self { edits, codes: proven.codes(), roots: StorageRoots::Named }
+    }
+
+    /// Its edits of the account tree, and its edits of storage.
+    pub(super) fn split(&self) -> (&[Edit<'a>], &[Edit<'a>]) {
+        self.edits.split_at(self.edits.partition_point(|edit| edit.tree == Tree::Accounts))
+    }
+}
+
+/// Spans of trees, each with the indexes of its leaves.
+type Spans = Vec<(Tree, Span, Range<usize>)>;
+
+/// Leaves and code from blocks or an import, gathered in ascending order.
+#[derive(Debug, Default)]
+pub(crate) struct Batch {
+    accounts: Leaves,
+    slots: Leaves,
+    account_spans: Spans,
+    slot_spans: Spans,
+    codes: Proven,
+}
+
+impl Batch {
+    /// What consecutive blocks do, as one step. Changes are left out where they fall into `gaps`,
+    /// or into the gaps of the storage that `debts` owe.
+    pub(crate) fn of_blocks(blocks: &[Block], gaps: &Gaps, debts: Option<&Debts>) -> Self {
+        let all = blocks.iter().flat_map(|block| &block.accounts);
+        let mut changes = Vec::from_iter(all.filter(|change| !gaps.contains(&change.key)));
+        changes.sort_by_key(|it| it.key);
+        let mut batch = Self::default();
+        for changes in changes.chunk_by(|a, b| a.key == b.key) {
+            let debt = debts.and_then(|debts| debts.get(&changes[0].key));
+            batch.add_account(changes, debt.map(|debt| &debt.gaps));
+        }
+        batch.set_codes(blocks.iter().flat_map(|block| block.codes.iter().cloned()).collect());
+        batch
+    }
+
+    /// Adds what `changes`, oldest first, do to one account.
+    fn add_account(&mut self, changes: &[&AccountChange], gaps: Option<&Gaps>) {
+        let AccountChange { key, state, .. } = *changes[changes.len() - 1];
+        self.open_span(Tree::Accounts, Span::only(key));
+        let Some(state) = state else { return };
+        self.push_account(key, state);
+
+        let wipe = changes.iter().rposition(|change| change.wipe || change.state.is_none());
+        let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
+        let mut slots = Vec::from_iter(newest_first.flat_map(|change| change.slots.iter()));
+        slots.sort_by_key(|(key, _)| *key);
+        slots.dedup_by_key(|(key, _)| *key);
+        let tree = Tree::Storage(key);
+        if wipe.is_some() {
+            self.open_span(tree, Span::ALL);
+        }
+        for (key, value) in slots {
+            if wipe.is_none() {
+                if gaps.is_some_and(|gaps| gaps.contains(key)) {
+                    continue;
+                }
+                self.open_span(tree, Span::only(*key));
+            }
+            if !value.is_empty() {
+                self.push(tree, *key, value);
+            }
+        }
+    }
+
+    fn lists(&mut self, tree: Tree) -> (&mut Leaves, &mut Spans) {
+        match tree {
+            Tree::Accounts => (&mut self.accounts, &mut self.account_spans),
+            Tree::Storage(_) => (&mut self.slots, &mut self.slot_spans),
+        }
+    }
+
+    /// Starts a span, which holds no leaves but those pushed next.
+    fn open_span(&mut self, tree: Tree, span: Span) {
+        let (leaves, spans) = self.lists(tree);
+        spans.push((tree, span, leaves.len()..leaves.len()));
+    }
+
+    /// Adds a leaf to the last span of `tree`, which is begun or widened if it has to be.
+    pub(crate) fn push(&mut self, tree: Tree, key: B256, value: &[u8]) {
+        let (leaves, spans) = self.lists(tree);
+        leaves.push(key, value);
+        match spans.last_mut().filter(|(of, ..)| *of == tree) {
+            Some((_, span, at)) => (span.last, at.end) = (span.last.max(key), leaves.len()),
+            None => spans.push((tree, Span::only(key), leaves.len() - 1..leaves.len())),
+        }
+    }
+
+    /// Adds an account whose storage root is still to be computed.
+    pub(crate) fn push_account(
+        &mut self,
+        key: B256,
+        AccountState { nonce, balance, code_hash }: AccountState,
+    ) {
+        let account = Account { nonce, balance, storage_root: EMPTY_ROOT, code_hash };
+        self.push(Tree::Accounts, key, &account.slim());
+    }
+
+    pub(crate) fn set_codes(&mut self, codes: Vec<Bytes>) {
+        self.codes = Proven::from_codes(codes);
+    }
+
+    pub(crate) fn write_set(&self, roots: StorageRoots) -> WriteSet<'_> {
+        let edit = |(tree, span, at): &(Tree, Span, Range<usize>)| Edit {
+            tree: *tree,
+            span: *span,
+            leaves: if *tree == Tree::Accounts { &self.accounts } else { &self.slots },
+            at: at.clone(),
+            subtrees: &[],
+            root: None,
+        };
+        let edits = self.account_spans.iter().chain(&self.slot_spans).map(edit).collect();
+        WriteSet { edits, codes: self.codes.codes(), roots }
+    }
+}

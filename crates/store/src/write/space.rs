@@ -1,0 +1,120 @@
+//! How much of each file of the log is still needed.
+
+use std::collections::BTreeMap;
+
+use larkspur_trie::{Path, Tree};
+
+use crate::files::{Location, Log, Position};
+use crate::index::{Index, Version, pages_under};
+use crate::{Error, Options, Result};
+
+/// A file is a 64th of the store, so that a lost one costs little and few have to be open.
+const FILES: u64 = 64;
+
+/// No file is meant to be larger, since cleaning needs room for one and a clone copies one.
+const MAX_FILE_BYTES: u64 = 256 << 20;
+
+/// One file of the log.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct FileUse {
+    pub bytes: u64,
+    /// The size of its records that the index names.
+    pub live_bytes: u64,
+    /// Readers of versions before this one may need other records of it too.
+    pub needed_before: Version,
+    /// Whether a clone has it too, when that was last looked at.
+    pub is_shared: bool,
+}
+
+impl FileUse {
+    pub(crate) fn garbage_bytes(&self) -> u64 {
+        self.bytes - self.live_bytes
+    }
+}
+
+/// The use of all files.
+#[derive(Debug, Default)]
+pub(crate) struct Space {
+    files: BTreeMap<u32, FileUse>,
+    live_bytes: u64,
+}
+
+impl Space {
+    /// Measures the files of a store that is being opened. Fails if a record is not in them.
+    pub(crate) fn measure(log: &Log, index: &Index) -> Result<Self> {
+        let mut space = Self::default();
+        for (number, file) in log.files() {
+            space.files.insert(number, FileUse { bytes: file.size()?, ..FileUse::default() });
+        }
+        let mut lost = None;
+        let mut add = |record: Location| match space.files.get(&record.start.file) {
+            Some(file) if record.end() <= file.bytes && record.bytes() <= file.garbage_bytes() => {
+                space.add(record)
+            }
+            _ => lost = Some(record.start),
+        };
+        for (tree, root) in index.trees(Tree::Accounts) {
+            pages_under(index, (tree, Path::ROOT), root, |page| {
+                page.stored.records().for_each(&mut add)
+            });
+        }
+        index.codes().values().copied().for_each(add);
+        if let Some(lost) = lost {
+            return Err(Error::Damaged(format!("the record at {lost} is missing")));
+        }
+        space.look_for_clones(log)?;
+        Ok(space)
+    }
+
+    /// Finds out which files are shared now.
+    pub(crate) fn look_for_clones(&mut self, log: &Log) -> Result<()> {
+        for (number, file) in log.files() {
+            self.files.entry(number).or_default().is_shared = file.links()? > 1;
+        }
+        Ok(())
+    }
+
+    /// Each file, by ascending number.
+    pub(crate) fn files(&self) -> impl Iterator<Item = (u32, &FileUse)> + Clone {
+        self.files.iter().map(|(number, file)| (*number, file))
+    }
+
+    pub(crate) fn live_bytes(&self) -> u64 {
+        self.live_bytes
+    }
+
+    /// The size at which the head is ended.
+    pub(crate) fn file_bytes(&self, options: &Options) -> u64 {
+        (self.live_bytes / FILES).min(MAX_FILE_BYTES).max(options.file_bytes)
+    }
+
+    /// Notes that the log now ends at `end`.
+    pub(super) fn grow_to(&mut self, end: Position) {
+        self.files.entry(end.file).or_default().bytes = end.offset.into();
+    }
+
+    pub(super) fn add(&mut self, record: Location) {
+        self.file_of(record).live_bytes += record.bytes();
+        self.live_bytes += record.bytes();
+    }
+
+    /// Notes that the index no longer names `record`, though versions before `needed_before` do.
+    pub(super) fn release(&mut self, record: Location, needed_before: Version) {
+        let file = self.file_of(record);
+        file.live_bytes -= record.bytes();
+        file.needed_before = file.needed_before.max(needed_before);
+        self.live_bytes -= record.bytes();
+    }
+
+    pub(super) fn remove(&mut self, number: u32) {
+        let file = self.files.remove(&number);
+        assert!(
+            file.is_none_or(|file| file.live_bytes == 0),
+            "a file with live records is removed"
+        );
+    }
+
+    fn file_of(&mut self, record: Location) -> &mut FileUse {
+        self.files.get_mut(&record.start.file).expect("the index names only files of the log")
+    }
+}

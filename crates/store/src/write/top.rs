@@ -1,0 +1,199 @@
+//! Rehashing the branches of the index that lie above changed pages.
+//!
+//! Each branch is hashed once however many pages changed under it, and all branches of one height
+//! are hashed together, whatever trees they are in.
+
+use std::ops::Range;
+
+use alloy_primitives::B256;
+use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension, keccak_all};
+
+use super::changes::{Changes, Content, PageChange};
+use crate::Options;
+use crate::index::{Index, Slot};
+
+/// The pages of a branch are merged when together they are under this share of a page's limit. It is
+/// far below the size at which they were split, so that no page goes back and forth.
+const MERGE_SHARE: u64 = 8;
+
+/// Branches that are encoded before they are hashed, which is as many as stay in the cache.
+const HASHED_TOGETHER: usize = 64;
+
+const NO_SLOTS: &[Slot] = &[Slot::Empty; 16];
+
+/// What a slot holds after the write.
+#[derive(Clone, Copy, Debug)]
+enum Outcome {
+    Empty,
+    Page {
+        node: NodeRef,
+        bytes: u64,
+    },
+    /// An index of [`Top::branches`].
+    Branch(usize),
+}
+
+/// A branch that is to be hashed.
+#[derive(Debug)]
+struct Pending<'a> {
+    tree: Tree,
+    path: Path,
+    old: &'a [Slot],
+    /// Its changed children, as indexes of [`Top::changed`].
+    changed: Range<usize>,
+    /// If it has only one child, the first branch below that has more.
+    extends_to: Option<usize>,
+    height: usize,
+    node: NodeRef,
+}
+
+struct Top<'a> {
+    index: &'a Index,
+    merge_bytes: u64,
+    branches: Vec<Pending<'a>>,
+    changed: Vec<(usize, Outcome)>,
+    merges: Vec<(Tree, Path)>,
+}
+
+/// Adds to `out` the hashes above its page changes from `first` on, those of `trees` alone, and
+/// returns the new root of each tree that changed, ascending.
+pub(super) fn rehash_top(
+    index: &Index,
+    options: &Options,
+    out: &mut Changes,
+    first: usize,
+    trees: impl Fn(Tree) -> bool,
+) -> Vec<(Tree, B256)> {
+    let mut pages = Vec::from_iter(out.pages[first..].iter().filter(|page| trees(page.tree)));
+    pages.sort_by(|a, b| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
+    let merge_bytes = options.page_bytes as u64 / MERGE_SHARE;
+    let mut top =
+        Top { index, merge_bytes, branches: Vec::new(), changed: Vec::new(), merges: Vec::new() };
+    let mut roots = Vec::new();
+    for pages in pages.chunk_by(|a, b| a.tree == b.tree) {
+        let tree = pages[0].tree;
+        roots.push((tree, top.walk(tree, Path::ROOT, index.root(tree), pages)));
+    }
+    top.hash();
+    out.branches.extend(top.branches.iter().map(|branch| (branch.tree, branch.path, branch.node)));
+    out.merges.append(&mut top.merges);
+    let hash = |root| top.node(root).map_or(EMPTY_ROOT, |node| node.hash());
+    roots.into_iter().map(|(tree, root)| (tree, hash(root))).collect()
+}
+
+impl<'a> Top<'a> {
+    /// What `slot` becomes by the ascending `pages`, which are all at or under its `path`.
+    fn walk(&mut self, tree: Tree, path: Path, slot: Slot, pages: &[&PageChange]) -> Outcome {
+        let (old, pages) = match (pages, slot) {
+            ([only], _) if only.path == path => return outcome_of(&only.content),
+            ([cleared, below @ ..], _) if cleared.path == path => (NO_SLOTS, below),
+            (_, Slot::Branch { id, .. }) => (self.index.slots(id), pages),
+            _ => (NO_SLOTS, pages),
+        };
+        let nibble_of = |page: &PageChange| page.path.nibble(path.depth());
+        let mut changed = Vec::new();
+        for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
+            let (nibble, at) = (nibble_of(pages[0]), usize::from(nibble_of(pages[0])));
+            changed.push((at, self.walk(tree, path.child(nibble), old[at], pages)));
+        }
+
+        let Census { children, branches, page_bytes, last } = Census::of(old, &changed);
+        if branches == 0 && (children < 2 || page_bytes < self.merge_bytes) {
+            self.merges.push((tree, path));
+            let node = B256::ZERO.into();
+            return if children == 0 {
+                Outcome::Empty
+            } else {
+                Outcome::Page { node, bytes: page_bytes }
+            };
+        }
+        // An extension is hashed from the branch that it leads to, even if that is unchanged.
+        if children == 1 && changed.iter().all(|(nibble, _)| *nibble != last) {
+            changed.push((last, self.walk(tree, path.child(last as u8), old[last], &[])));
+        }
+        let below = changed.iter().filter_map(|(_, outcome)| match outcome {
+            Outcome::Branch(at) => Some(*at),
+            _ => None,
+        });
+        let height = below.clone().map(|at| self.branches[at].height + 1).max().unwrap_or(0);
+        let lone = below.clone().next().filter(|_| children == 1);
+        let extends_to = lone.map(|at| self.branches[at].extends_to.unwrap_or(at));
+        let start = self.changed.len();
+        self.changed.extend(changed);
+        let (changed, node) = (start..self.changed.len(), B256::ZERO.into());
+        self.branches.push(Pending { tree, path, old, changed, extends_to, height, node });
+        Outcome::Branch(self.branches.len() - 1)
+    }
+
+    fn node(&self, outcome: Outcome) -> Option<NodeRef> {
+        match outcome {
+            Outcome::Empty => None,
+            Outcome::Page { node, .. } => Some(node),
+            Outcome::Branch(at) => Some(self.branches[at].node),
+        }
+    }
+
+    fn hash(&mut self) {
+        let mut order = Vec::from_iter(self.branches.iter().map(|branch| branch.height).zip(0..));
+        order.sort_unstable();
+        let (mut encoded, mut ends) = (Vec::new(), Vec::new());
+        for together in
+            order.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(HASHED_TOGETHER))
+        {
+            encoded.clear();
+            ends.clear();
+            ends.push(0);
+            for (_, at) in together {
+                self.encode(&self.branches[*at], &mut encoded);
+                ends.push(encoded.len());
+            }
+            let nodes = Vec::from_iter(ends.windows(2).map(|ends| &encoded[ends[0]..ends[1]]));
+            for (((_, at), node), hash) in together.iter().zip(&nodes).zip(keccak_all(&nodes)) {
+                self.branches[*at].node =
+                    if node.len() < 32 { NodeRef::from_slice(node) } else { hash.into() };
+            }
+        }
+    }
+
+    fn encode(&self, branch: &Pending<'_>, out: &mut Vec<u8>) {
+        if let Some(Pending { path, node, .. }) = branch.extends_to.map(|at| &self.branches[at]) {
+            return encode_extension(branch.path.depth(), path, node, out);
+        }
+        let mut children = std::array::from_fn(|nibble| branch.old[nibble].node());
+        for (nibble, outcome) in &self.changed[branch.changed.clone()] {
+            children[*nibble] = self.node(*outcome);
+        }
+        encode_branch(&children, out);
+    }
+}
+
+fn outcome_of(content: &Content) -> Outcome {
+    let Content::Page { node, base, record } = content else { return Outcome::Empty };
+    Outcome::Page { node: *node, bytes: record.len() as u64 + base.map_or(0, |base| base.bytes()) }
+}
+
+/// What a branch has under it after the write.
+#[derive(Default)]
+struct Census {
+    children: usize,
+    branches: usize,
+    page_bytes: u64,
+    /// The nibble of its last child.
+    last: usize,
+}
+
+impl Census {
+    fn of(old: &[Slot], changed: &[(usize, Outcome)]) -> Self {
+        let (mut census, mut changed) = (Self::default(), changed.iter().peekable());
+        for (nibble, slot) in old.iter().enumerate() {
+            match (changed.next_if(|(at, _)| *at == nibble).map(|(_, outcome)| outcome), slot) {
+                (Some(Outcome::Empty), _) | (None, Slot::Empty) => continue,
+                (Some(Outcome::Branch(_)), _) | (None, Slot::Branch { .. }) => census.branches += 1,
+                (Some(Outcome::Page { bytes, .. }), _) => census.page_bytes += bytes,
+                (None, Slot::Page { stored, .. }) => census.page_bytes += stored.bytes(),
+            }
+            (census.children, census.last) = (census.children + 1, nibble);
+        }
+        census
+    }
+}

@@ -1,0 +1,237 @@
+//! Making planned changes: the one place where the log grows and the index changes.
+//!
+//! A write is its records and then one commit record, so after a crash it is there whole or not at
+//! all. Readers see it only once the index has all of it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use alloy_primitives::map::B256Set;
+
+use super::changes::{Changes, PageChange};
+use super::space::Space;
+use crate::debts::Debts;
+use crate::files::Position;
+use crate::index::{Slot, Undo, Version, pages_under};
+use crate::meta::{AccountDebt, Commit, Meta};
+use crate::read::View;
+use crate::shared::Shared;
+use crate::{DebtChange, Error, Options, Result};
+
+/// Slots that are set under one lock of the index. A reader waits for at most this many.
+const SET_TOGETHER: usize = 64;
+
+/// When a write becomes durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Durability {
+    /// Before anyone sees it.
+    Now,
+    /// At the next checkpoint.
+    Later,
+}
+
+/// The state of a store that only its writing thread changes.
+pub(crate) struct Writer {
+    options: Options,
+    shared: Arc<Shared>,
+    meta: Meta,
+    debts: Debts,
+    space: Space,
+    /// The newest version, and those before it from the oldest that a view may still be reading.
+    versions: VecDeque<Arc<Version>>,
+    /// While code is being collected, the code that accounts have been seen to name.
+    named_codes: Option<B256Set>,
+    /// The size of all writes since the store was opened.
+    written_bytes: u64,
+}
+
+impl Writer {
+    pub(crate) fn new(options: Options, shared: Shared, meta: Meta, debts: Debts) -> Result<Self> {
+        let space = Space::measure(&shared.log, &shared.index.read())?;
+        shared.index.write().hide(&meta.orphans);
+        let versions = VecDeque::from([Arc::new(shared.index.read().version())]);
+        let shared = Arc::new(shared);
+        Ok(Self {
+            options,
+            shared,
+            meta,
+            debts,
+            space,
+            versions,
+            named_codes: None,
+            written_bytes: 0,
+        })
+    }
+
+    pub(crate) fn options(&self) -> &Options {
+        &self.options
+    }
+
+    pub(crate) fn shared(&self) -> &Arc<Shared> {
+        &self.shared
+    }
+
+    pub(crate) fn meta(&self) -> &Meta {
+        &self.meta
+    }
+
+    pub(crate) fn debts(&self) -> &Debts {
+        &self.debts
+    }
+
+    pub(crate) fn space(&self) -> &Space {
+        &self.space
+    }
+
+    pub(crate) fn written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        *self.newest().as_ref()
+    }
+
+    fn newest(&self) -> &Arc<Version> {
+        self.versions.back().expect("the newest version never expires")
+    }
+
+    /// The store as it is now. It stays readable for as long as the view is kept.
+    pub(crate) fn view(&self) -> View {
+        View::new(self.shared.clone(), self.newest().clone())
+    }
+
+    /// Drops the history that no view needs any more, and returns the oldest version that is left.
+    pub(crate) fn expire(&mut self) -> Version {
+        while self.versions.len() > 1 && Arc::strong_count(&self.versions[0]) == 1 {
+            self.versions.pop_front();
+            self.shared.index.write().expire(*self.versions[0]);
+        }
+        *self.versions[0]
+    }
+
+    pub(super) fn is_collecting_code(&self) -> bool {
+        self.named_codes.is_some()
+    }
+
+    /// While this is set, every write adds to it the code that its accounts name or named.
+    pub(crate) fn named_codes(&mut self) -> &mut Option<B256Set> {
+        &mut self.named_codes
+    }
+
+    /// Makes `changes`, after which the store's state is `meta`. Returns their changes to debts.
+    pub(crate) fn apply(
+        &mut self,
+        mut changes: Changes,
+        meta: Meta,
+        durability: Durability,
+    ) -> Result<Vec<DebtChange>> {
+        if self.options.read_only {
+            return Err(Error::Io("the store is open for reading only".into()));
+        }
+        if self.version() == Version::MAX {
+            return Err(Error::Io(
+                "the store has run out of versions, and must be reopened".into(),
+            ));
+        }
+        let (log, mut records) = (&self.shared.log, std::mem::take(&mut changes.records));
+        let differs =
+            |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
+        let debt = |change: &DebtChange| AccountDebt {
+            account: change.account,
+            debt: change.debt.clone(),
+        };
+        let commit = Commit {
+            debts: changes.debts.iter().filter(differs).map(debt).collect(),
+            dropped_codes: changes.dropped_codes.clone(),
+            meta,
+        };
+        commit.put(&mut records);
+        self.written_bytes += records.len() as u64;
+        let start = log.append(records, self.space.file_bytes(&self.options))?;
+        if durability == Durability::Now {
+            log.sync()?;
+        }
+
+        self.space.grow_to(log.end());
+        self.install(&changes, start);
+        if commit.meta.orphans != self.meta.orphans {
+            self.shared.index.write().hide(&commit.meta.orphans);
+        }
+        commit
+            .debts
+            .into_iter()
+            .for_each(|AccountDebt { account, debt }| self.debts.set(account, debt));
+        self.named_codes.iter_mut().for_each(|named| named.extend(&changes.named_codes));
+        self.meta = commit.meta;
+        self.versions.push_back(Arc::new(self.version() + 1));
+        Ok(changes.debts)
+    }
+
+    /// Makes the next version of the index, for records that were written at `start`.
+    fn install(&mut self, changes: &Changes, start: Position) {
+        let (index, version) = (&self.shared.index, self.version() + 1);
+        let undone = changes
+            .pages
+            .iter()
+            .filter(|page| page.revert.as_ref().is_none_or(|at| !at.is_empty()))
+            .count();
+        index
+            .write()
+            .begin_version(undone + changes.branches.len(), changes.reverts.len() + 2 * undone);
+        let mut replaced = Vec::with_capacity(SET_TOGETHER);
+        for pages in changes.pages.chunks(SET_TOGETHER) {
+            let mut locked = index.write();
+            for PageChange { tree, path, content, revert } in pages {
+                let undo =
+                    revert.clone().map_or(Undo::Replace, |at| Undo::Revert(&changes.reverts[at]));
+                replaced.push(locked.set(*tree, path, content.slot(start), undo));
+            }
+            drop(locked);
+            let locked = index.read();
+            for (PageChange { tree, path, content, revert }, old) in
+                pages.iter().zip(replaced.drain(..))
+            {
+                let needed_before = if revert.is_some() { 0 } else { version };
+                pages_under(&locked, (*tree, *path), old, |page| {
+                    page.stored
+                        .records()
+                        .for_each(|record| self.space.release(record, needed_before));
+                });
+                if let Slot::Page { stored, .. } = content.slot(start) {
+                    stored.records().for_each(|record| self.space.add(record));
+                }
+            }
+        }
+        for branches in changes.branches.chunks(SET_TOGETHER) {
+            let mut index = index.write();
+            branches.iter().for_each(|(tree, path, node)| index.set_node(*tree, path, *node));
+        }
+        let added =
+            changes.codes.iter().map(|(hash, record)| (*hash, Some(start.locate(record.clone()))));
+        for (hash, location) in added.chain(changes.dropped_codes.iter().map(|hash| (*hash, None)))
+        {
+            let old = index.write().set_code(hash, location);
+            old.into_iter().for_each(|old| self.space.release(old, 0));
+            location.into_iter().for_each(|new| self.space.add(new));
+        }
+    }
+
+    /// Finds out which files a clone shares now.
+    pub(crate) fn look_for_clones(&mut self) -> Result<()> {
+        self.space.look_for_clones(&self.shared.log)
+    }
+
+    /// Ends the head, so that the last file of the log has nothing that a clone would have to copy.
+    pub(crate) fn start_file(&mut self) -> Result<()> {
+        self.shared.log.start_file()?;
+        self.space.grow_to(self.shared.log.end());
+        self.shared.log.sync()
+    }
+
+    /// Removes a file that has no live records, and that neither replay nor a reader needs.
+    pub(crate) fn remove_file(&mut self, number: u32) -> Result<()> {
+        self.shared.log.remove(number)?;
+        self.space.remove(number);
+        Ok(())
+    }
+}

@@ -1,0 +1,94 @@
+//! The store's folder on the real file system: locks, clones, read-only openings and formats.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use larkspur_store::{Error, Options, Store};
+use twox_hash::XxHash3_64;
+
+use crate::world::{World, options};
+
+fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+#[test]
+fn a_read_only_opening_changes_no_file_and_keeps_only_writers_out() {
+    let (mut world, dir) = (World::new(1), tempfile::tempdir().unwrap());
+    let mut store = world.import_into(Store::open(dir.path(), options()).unwrap());
+    (0..10).for_each(|_| world.follow(&mut store).unwrap());
+    let open = |read_only| Store::open(dir.path(), Options { read_only, ..options() });
+    assert_eq!(open(true).unwrap_err(), Error::Locked);
+    drop(store);
+
+    let before = files(dir.path());
+    let (mut first, second) = (open(true).unwrap(), open(true).unwrap());
+    assert_eq!(open(false).unwrap_err(), Error::Locked);
+    second.audit(|_| {}).unwrap();
+    assert!(world.follow(&mut first).is_err() && first.maintain() == Ok(false));
+    first.close().unwrap();
+    assert_eq!(files(dir.path()), before);
+}
+
+#[test]
+fn a_clone_and_its_source_go_their_own_ways() {
+    let (mut world, dir) = (World::new(2), tempfile::tempdir().unwrap());
+    let mut store = world.import_into(Store::open(dir.path().join("a"), options()).unwrap());
+    (0..10).for_each(|_| world.follow(&mut store).unwrap());
+    store.reader().clone_to(&dir.path().join("b")).unwrap();
+    let (mut other, before) = (world.clone(), files(&dir.path().join("b")));
+    (0..30).for_each(|_| world.follow(&mut store).unwrap());
+    assert_eq!(files(&dir.path().join("b")), before);
+
+    let mut clone = Store::open(dir.path().join("b"), options()).unwrap();
+    other.rng.set_stream(1);
+    (0..30).for_each(|_| other.follow(&mut clone).unwrap());
+    for store in [store, clone] {
+        store.audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn a_view_reads_the_same_on_another_thread_while_its_files_are_cleaned_away() {
+    let (mut world, dir) = (World::new(1), tempfile::tempdir().unwrap());
+    let mut store = world.import_into(Store::open(dir.path(), options()).unwrap());
+    let (reader, is_done) = (store.reader(), AtomicBool::new(false));
+    let states = parking_lot::Mutex::new(BTreeMap::from([(0, world.state.clone())]));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                let (header, view) = reader.latest().unwrap();
+                let state = states.lock()[&header.number].clone();
+                state.assert_read_by(&view);
+                assert!(reader.scrub(|| true).unwrap());
+            }
+        });
+        for number in 1..80 {
+            let block = world.block();
+            states.lock().insert(number, world.state.clone());
+            world.commit(&mut store, block).inspect_err(|_| is_done.store(true, Relaxed)).unwrap();
+        }
+        is_done.store(true, Relaxed);
+    });
+    assert!(!dir.path().join("00000001.log").exists());
+}
+
+#[test]
+fn a_store_of_a_later_format_is_refused_and_not_taken_for_damaged() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(Store::open(dir.path(), options()).unwrap());
+    let mut header = fs::read(dir.path().join("mark")).unwrap();
+    header[8] = 99;
+    let checksum = XxHash3_64::oneshot(&header[..40]);
+    header[40..].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(dir.path().join("mark"), header).unwrap();
+
+    let before = files(dir.path());
+    let refusal = Error::OtherFormat { found: 99, expected: larkspur_store::FORMAT };
+    assert_eq!(Store::open(dir.path(), options()).unwrap_err(), refusal);
+    assert_eq!(Store::repair(dir.path(), options(), || true).unwrap_err(), refusal);
+    assert_eq!(files(dir.path()), before);
+}

@@ -1,0 +1,137 @@
+//! Power cuts, damage and repair.
+
+use std::path::Path;
+
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_simfs::{SimFs, Survives};
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Proven, Span, Tree};
+
+use crate::world::{self, World, options};
+
+#[test]
+fn a_power_cut_at_any_change_leaves_the_last_block_or_the_one_under_way() {
+    let (mut world, start) = (World::new(3), SimFs::default());
+    drop(world.import(&start, options()));
+    let blocks = Vec::from_iter((0..14).map(|_| (world.block(), world.header())));
+    for (cut, survives) in (0..).flat_map(|cut| [(cut, Survives::None), (cut, Survives::Some)]) {
+        let disk = start.copy();
+        let mut store = disk.open_store(options()).unwrap();
+        disk.die_after(cut);
+        let done = blocks.iter().take_while(|(block, header)| {
+            let prepared = store.prepare(std::slice::from_ref(block));
+            prepared.and_then(|prepared| store.commit(prepared, header.clone())).is_ok()
+        });
+        let done = done.count() as u64;
+        if !disk.is_dead() {
+            assert!(!disk.files().contains(&"/state/00000001.log".into()), "nothing was cleaned");
+            return;
+        }
+        drop(store);
+        disk.cut_power(survives, &mut world.rng);
+        let audit = disk.open_store(options()).unwrap().audit(|_| {}).unwrap();
+        assert!((done..=done + 1).contains(&audit.header.number), "{cut} {survives:?}");
+    }
+}
+
+/// Opens the store and reads all of it, after repairing it if it says that it is damaged.
+fn open_sound(disk: &SimFs) -> Store {
+    let open = || disk.open_store(options()).and_then(|it| it.reader().scrub(|| true).map(|_| it));
+    open().unwrap_or_else(|error| {
+        assert!(matches!(error, Error::Damaged(_)), "{error}");
+        disk.repair_store(options()).unwrap();
+        open().unwrap()
+    })
+}
+
+/// A store that has followed for a while and then lost its power, and another with the same state.
+fn followed(seed: u64) -> (World, SimFs, Store) {
+    let (mut world, disk) = (World::new(seed), SimFs::default());
+    let mut store = world.import(&disk, options());
+    (0..10).for_each(|_| world.follow(&mut store).unwrap());
+    let source = world.import(&SimFs::default(), options());
+    drop(store);
+    disk.cut_power(Survives::None, &mut world.rng);
+    (world, disk, source)
+}
+
+#[test]
+fn whichever_file_is_harmed_the_store_is_sound_or_is_repaired_and_can_be_healed() {
+    let (world, sound, source) = followed(1);
+    for path in sound.files().into_iter().filter(|path| !path.ends_with("reserve")) {
+        let bytes = sound.read(&path);
+        let harms = (0..5).flat_map(|part| {
+            let (at, mut flipped) = (bytes.len() - 1 - (bytes.len() - 1) * part / 4, bytes.clone());
+            flipped[at] ^= 4;
+            [Some(flipped), Some(bytes[..at].to_vec())]
+        });
+        for harmed in harms.chain([None]) {
+            let disk = sound.copy();
+            disk.replace(&path, harmed);
+            let mut store = open_sound(&disk);
+            world::assert_consistent(&store);
+            assert_eq!(store.torn_bytes(), 0, "damage to {path:?} passed for a torn write");
+            world.finish(&source, &mut store);
+            store.declare(world.header()).unwrap();
+            store.audit(|_| {}).unwrap();
+        }
+    }
+}
+
+/// Flips a bit in the first copy of `needle` in the log.
+fn flip_in(disk: &SimFs, needle: &[u8]) {
+    let find = |path: &Path| disk.read(path).windows(needle.len()).position(|it| it == needle);
+    let (at, path) = disk.files().into_iter().find_map(|it| Some((find(&it)?, it))).unwrap();
+    let mut bytes = disk.read(&path);
+    bytes[at] ^= 1;
+    disk.replace(&path, Some(bytes));
+}
+
+#[test]
+fn a_lost_page_of_accounts_does_not_cost_the_large_storage_of_its_accounts() {
+    let (mut world, disk) = (World::new(1), SimFs::default());
+    let giant = world.large_block(5_000, 0, 0).accounts[0].key;
+    world.state.accounts.get_mut(&giant).unwrap().0.balance = U256::from_be_bytes([0xab; 32]);
+    let source = world.import(&SimFs::default(), options());
+    drop(world.import(&disk, options()));
+    flip_in(&disk, &[0xab; 32]);
+
+    let repair = disk.repair_store(options()).unwrap();
+    assert!(
+        matches!(repair.lost_pages[..], [(Tree::Accounts, path)] if path.covers(&giant)),
+        "{repair}"
+    );
+    let mut store = disk.open_store(options()).unwrap();
+    assert!(store.reader().working().cursor().is_empty(Tree::Storage(giant), Span::ALL).unwrap());
+    store.write(&world.range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    world::assert_consistent(&store);
+    assert!(store.debts().all(|(account, _)| *account != giant));
+}
+
+#[test]
+fn the_loss_of_code_that_every_account_names_does_not_make_a_debt_of_each() {
+    let codes = [1, 2].map(|byte| Bytes::from(vec![byte; 99]));
+    let (disk, options) = (SimFs::default(), Options::default());
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let mut import = store.import();
+    codes.iter().for_each(|code| import.code(code).unwrap());
+    for number in 0..=150_000u32 {
+        // Only the last account names the second code.
+        let code = keccak256(&codes[number as usize / 150_000]);
+        import
+            .account(B256::right_padding_from(&number.to_be_bytes()), 1, U256::ONE, code)
+            .unwrap();
+    }
+    let root = import.finish().unwrap();
+    drop(store);
+    codes.iter().for_each(|code| flip_in(&disk, code));
+    disk.repair_store(options.clone()).unwrap();
+
+    let mut store = disk.open_store(options).unwrap();
+    assert_eq!(store.debts().len(), 100_000);
+    let written = store.write(&Proven::from_codes(vec![codes[0].clone()])).unwrap();
+    assert_eq!(written.debts.iter().filter(|change| change.debt.is_some()).count(), 1);
+    assert!(!store.is_whole_at(root));
+    store.write(&Proven::from_codes(vec![codes[1].clone()])).unwrap();
+    assert!(store.is_whole_at(root));
+}

@@ -1,0 +1,139 @@
+//! Space comes back: replaced pages, destroyed storage, and code that nothing names.
+
+use std::path::Path;
+
+use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_chain::AccountState;
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Span, Tree};
+
+use crate::world::{self, World, options};
+
+/// Lets every root that is held now expire, and all maintenance finish.
+fn wait_out(world: &mut World, store: &mut Store) {
+    for _ in 0..2 * options().retained_roots {
+        let block = world.set(&[], &[]);
+        world.commit(store, block).unwrap();
+        while store.maintain().unwrap() {}
+    }
+}
+
+fn fresh_bytes(world: &World) -> u64 {
+    let disk = SimFs::default();
+    world.import(&disk, options());
+    disk.used_bytes()
+}
+
+#[test]
+fn a_store_that_has_followed_for_long_is_not_much_larger_than_a_fresh_one() {
+    let (mut world, disk) = (World::new(2), SimFs::default());
+    let mut store = world.import(&disk, options());
+    (0..120).for_each(|_| world.follow(&mut store).unwrap());
+    wait_out(&mut world, &mut store);
+    assert!(disk.used_bytes() < 2 * fresh_bytes(&world), "{:?}", store.reader().sizes());
+}
+
+#[test]
+fn a_destroyed_tree_stays_readable_at_held_roots_and_then_gives_its_room_back() {
+    let (mut world, disk) = (World::new(0), SimFs::default());
+    let giant = world.large_block(30_000, 0, 0).accounts[0].key;
+    let mut store = world.import(&disk, options());
+    let (before, state, view) = (disk.used_bytes(), world.state.clone(), store.reader().working());
+    let block = world.set(&[(giant, None)], &[]);
+    world.commit(&mut store, block).unwrap();
+    wait_out(&mut world, &mut store);
+    state.assert_read_by(&view);
+
+    drop(view);
+    wait_out(&mut world, &mut store);
+    assert!(disk.used_bytes() < before / 4, "{:?}", store.reader().sizes());
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn cleaning_leaves_alone_the_files_that_a_clone_shares() {
+    let (mut world, disk) = (World::new(0), SimFs::default());
+    let giant = world.large_block(30_000, 0, 0).accounts[0].key;
+    let mut store = world.import(&disk, options());
+    store.reader().clone_to(Path::new("/clone")).unwrap();
+    let block = world.set(&[(giant, None)], &[]);
+    world.commit(&mut store, block).unwrap();
+    wait_out(&mut world, &mut store);
+    assert!(disk.files().contains(&"/state/00000001.log".into()));
+
+    disk.files().iter().filter(|it| it.starts_with("/clone")).for_each(|it| disk.replace(it, None));
+    (0..10).for_each(|_| world.follow(&mut store).unwrap());
+    wait_out(&mut world, &mut store);
+    assert!(!disk.files().contains(&"/state/00000001.log".into()));
+}
+
+#[test]
+fn a_disk_without_a_free_byte_can_still_be_cleaned() {
+    let (mut world, disk) = (World::new(2), SimFs::default());
+    let options = Options { page_bytes: 8_000, file_bytes: 32_000, ..options() };
+    let giant = world.large_block(30_000, 0, 0).accounts[0].key;
+    let mut store = world.import(&disk, options.clone());
+    (0..5).for_each(|_| world.follow(&mut store).unwrap());
+    let block = world.set(&[(giant, None)], &[]);
+    world.commit(&mut store, block).unwrap();
+    let full = disk.used_bytes();
+    disk.set_capacity(Some(full));
+    assert_eq!(world.clone().follow(&mut store), Err(Error::Full));
+    drop(store);
+
+    let mut store = disk.open_store(options).unwrap();
+    store.reclaim().unwrap();
+    assert!(disk.used_bytes() < full / 2, "{:?}", store.reader().sizes());
+    world.follow(&mut store).unwrap();
+    store.audit(|_| {}).unwrap();
+}
+
+fn contract(code: &Bytes) -> Option<AccountState> {
+    Some(AccountState { nonce: 1, balance: U256::ONE, code_hash: keccak256(code) })
+}
+
+#[test]
+fn code_is_kept_while_a_held_root_names_it_and_no_longer() {
+    let (mut world, disk, code) = (World::new(1), SimFs::default(), Bytes::from(vec![7; 20_000]));
+    let mut store = world.import(&disk, options());
+    let has_code = |store: &Store| store.reader().code(&keccak256(&code)).unwrap().is_some();
+    for state in [contract(&code), None] {
+        let block = world.set(&[(B256::ZERO, state)], std::slice::from_ref(&code));
+        world.commit(&mut store, block).unwrap();
+        while store.maintain().unwrap() {}
+        assert!(has_code(&store));
+    }
+    wait_out(&mut world, &mut store);
+    assert!(!has_code(&store));
+    drop(store);
+    assert!(!has_code(&disk.open_store(options()).unwrap()));
+}
+
+#[test]
+fn an_account_that_is_healed_at_any_step_of_a_collection_has_its_code_or_owes_it() {
+    let (mut world, start, code) = (World::new(2), SimFs::default(), Bytes::from(vec![7; 20_000]));
+    let options = Options { retained_roots: 1, heal_bytes: 0, ..options() };
+    world.codes.push(code.clone());
+    world
+        .state
+        .accounts
+        .insert(B256::repeat_byte(0xff), (contract(&code).unwrap(), Default::default()));
+    drop(world.import(&start, options.clone()));
+    // The code moves from the account that is marked last to the one that is marked first.
+    world.set(&[(B256::ZERO, contract(&code)), (B256::repeat_byte(0xff), None)], &[]);
+    let source = world.import(&SimFs::default(), options.clone());
+    let heal = |key| world.range(&source, Tree::Accounts, Span::only(key), 1);
+
+    let mut outcomes = std::collections::BTreeSet::new();
+    for steps in 0..40 {
+        let mut store = start.copy().open_store(options.clone()).unwrap();
+        store.write(&heal(B256::repeat_byte(0xff))).unwrap();
+        (0..steps).for_each(|_| drop(store.maintain()));
+        store.write(&heal(B256::ZERO)).unwrap();
+        while store.maintain().unwrap() {}
+        world::assert_consistent(&store);
+        outcomes.insert(store.debts().len());
+    }
+    assert!(outcomes.into_iter().eq([0, 1]), "the collection did not race the heal");
+}
