@@ -16,6 +16,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is stuck. `larkspur status` says why, and what to do."
 
+      - alert: LarkspurValidatorsEquivocated
+        expr: larkspur_equivocations_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has seen the validators sign two histories. Its log has both headers."
+
       - alert: LarkspurFellBehind
         expr: larkspur_synced == 0 and max_over_time(larkspur_synced[1h]) == 1
         for: 5m

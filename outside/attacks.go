@@ -148,12 +148,14 @@ func (a *attacker) forgedHeaders() {
 	for _, number := range []uint64{head.Number + 1000, math.MaxInt64, math.MaxUint64} {
 		h := head.header
 		h.Number, h.TimeMs = number, pick(h.TimeMs, math.MaxUint64)
-		foreign := h
+		foreign, beforeReset := h, h
 		foreign.Network++
+		beforeReset.Genesis[0]++
 		for _, forged := range [][]any{
 			h.signedBy(), h.signedBy(v[0], v[1]), h.signedBy(v[0], v[1], v[1]), h.signedBy(v[0], v[1], newKey()),
-			h.signedBy(v[0], v[1], v[2], newKey()), a.chain.sign(foreign), {h, a.chain.sign(head.header)[1]},
-			{h, slices.Repeat([][]byte{make([]byte, 65)}, 256)},
+			h.signedBy(v[0], v[1], v[2], newKey()), a.chain.sign(foreign), a.chain.sign(beforeReset),
+			{h, a.chain.sign(head.header)[1], []any{}},
+			{h, slices.Repeat([][]byte{make([]byte, 65)}, 256), []any{}},
 		} {
 			a.once(headers, encode(forged))
 			a.expect("signed", a.submit(forged, head.body).Result == nil, "a forged header is refused")
@@ -183,12 +185,13 @@ func (a *attacker) extremeMessages() {
 			getAccounts:     encode(most, head.Root, key, lastKey, uint(999)),
 			getAccounts + 1: encode(most, noise(99), []uint{0, 1}, noise(40), [][]byte{noise(40)}),
 			getStorage:      encode(most, head.Root, []hash{key, key}, key, lastKey, uint(999)),
+			getHandovers:    encode(most, pick(edges...), most),
 			getAccountRange: encode(most, head.Root, key, lastKey, uint(999)),
 			getSlots:        encode(most, head.Root, []hash{key, key}, key, lastKey, uint(999)),
 			getCode:         encode(most, []hash{key, {}}, most),
 			getNodes:        encode(most, head.Root, [][][]byte{{{0}}, {key[:], {0x11}, noise(33)}, {noise(32)}}, most),
 		}
-		id := pick[byte](0x01, ping, byte(0x10+rand.N(18)), byte(getAccounts+2*rand.N(6)))
+		id := pick[byte](0x01, ping, byte(0x10+rand.N(22)), byte(getAccounts+2*rand.N(8)))
 		if samples[id] == nil {
 			samples[id] = encode(most, []any{}, []any{})
 		}
@@ -276,7 +279,7 @@ func signNonsense(c *chain, n *node) {
 	for _, h.Number = range []uint64{1, 2, math.MaxInt64, math.MaxUint64 - 1, math.MaxUint64} {
 		for _, h.TimeMs = range []uint64{uint64(now()), 0, math.MaxInt64, math.MaxUint64} {
 			body := mutate(first.body)
-			h.Root, h.Block = hash(noise(32)), keccak(body)
+			h.Root, h.Block, h.Size = hash(noise(32)), keccak(body), uint64(len(body))
 			n.submit(c.sign(h), body)
 			(&attacker{node: n}).once(headers, encode(c.sign(h)))
 			sleep(300)

@@ -6,6 +6,7 @@ package main
 import (
 	"bytes"
 	"crypto/ecdsa"
+	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"math/big"
@@ -39,6 +40,10 @@ type header struct {
 	Parent          hash
 	TimeMs          uint64
 	Root, Block     hash
+	Size            uint64
+	Genesis         hash
+	Epoch           uint64 // this and the rest stay zero: the validators never hand over
+	Handover, Next  hash
 }
 
 type block struct {
@@ -78,7 +83,7 @@ func (h header) signedBy(keys ...*ecdsa.PrivateKey) []any {
 		digest := keccak([]byte("lark/1 header"), h.hash().Bytes())
 		signatures = append(signatures, must(crypto.Sign(digest[:], key)))
 	}
-	return []any{h, signatures}
+	return []any{h, signatures, []common.Address{}}
 }
 
 // sign uses three validators of four: the fewest that are enough.
@@ -169,7 +174,9 @@ func newChain() (*chain, []byte) {
 		entry.Balance = accountIn(state, key).Balance.ToBig()
 		alloc[address(i)] = entry
 	}
-	c.blocks = []block{{header: header{Network: networkID, Root: c.commit(state), Block: keccak(encode([]any{}, []any{}))}}}
+	first := header{Network: networkID, Root: c.commit(state), Block: keccak(encode([]any{}, []any{})), Size: 3}
+	first.Genesis = keccak(binary.BigEndian.AppendUint64(nil, networkID), make([]byte, 8), first.Root[:])
+	c.blocks = []block{{header: first}}
 	return c, must(json.Marshal(map[string]any{"alloc": alloc}))
 }
 
@@ -208,7 +215,9 @@ func (c *chain) grow() {
 		sorted = append(sorted, changes[key])
 	}
 	body := encode(sorted, codes)
-	next := header{networkID, parent.Number + 1, parent.hash(), uint64(now()), c.commit(state), keccak(body)}
+	next := parent.header
+	next.Number, next.Parent, next.TimeMs = parent.Number+1, parent.hash(), uint64(now())
+	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.blocks = append(c.blocks, block{next, body})

@@ -118,6 +118,7 @@ func writeNetwork(c *chain) {
 	}
 	text := fmt.Appendf(nil, "id = %d\nroot_interval = \"%dms\"\nretained_roots = %d\nvalidators = %s\n",
 		networkID, intervalMs, retained, must(json.Marshal(validators)))
+	text = fmt.Appendf(text, "[genesis]\nhash = %q\ntimestamp_ms = 0\n", c.head().Genesis.Hex())
 	check(os.WriteFile(filepath.Join(work, "network.toml"), text, 0o644))
 }
 

@@ -40,12 +40,19 @@ type Header struct {
 	TimestampMs uint64
 	Root        common.Hash
 	BlockHash   common.Hash
+	BlockBytes  uint64
+	Genesis     common.Hash
+	// The rest is zero until the validators hand over, which these never do.
+	Epoch          uint64
+	Handover       common.Hash
+	NextValidators common.Hash
 }
 
 // SignedHeader is a header with its validators' signatures.
 type SignedHeader struct {
 	Header
 	Signatures [][]byte
+	Next       []common.Address
 }
 
 // Hash is what the header's child names as its parent.
@@ -84,6 +91,8 @@ func (v Validators) Propose(parent Header, block Block, root common.Hash) (Propo
 		TimestampMs: max(uint64(time.Now().UnixMilli()), parent.TimestampMs+1),
 		Root:        root,
 		BlockHash:   crypto.Keccak256Hash(body),
+		BlockBytes:  uint64(len(body)),
+		Genesis:     parent.Genesis,
 	}}
 	digest := crypto.Keccak256([]byte("lark/1 header"), signed.Hash().Bytes())
 	for _, key := range v {

@@ -28,12 +28,54 @@ pub struct Header {
     pub root: B256,
     /// The keccak256 of its encoded block.
     pub block_hash: B256,
+    /// The size of that block, so that a node knows what it asks a peer for.
+    pub block_bytes: u64,
+    /// The hash of the network's [`Genesis`](crate::Genesis). It keeps a signature from counting on
+    /// a network that was reset with the same id and validators.
+    pub genesis: B256,
+    /// How many handovers came before it. One set of validators signs all headers of an epoch.
+    pub epoch: u64,
+    /// The hash of the handover that appointed those validators, or zero in epoch 0.
+    pub handover: B256,
+    /// Zero, unless this header is a handover: the last of its epoch. Then it is the
+    /// [`validators_hash`] of the next epoch's validators.
+    pub next_validators: B256,
 }
 
 impl Header {
     /// The keccak256 of its RLP.
     pub fn hash(&self) -> B256 {
         keccak256(alloy_rlp::encode(self))
+    }
+
+    /// The header after this one, for an encoded `block` that leads to `root`.
+    pub fn child(&self, timestamp_ms: u64, root: B256, block: &[u8]) -> Self {
+        let parent = self.hash();
+        Self {
+            number: self.number.saturating_add(1),
+            parent,
+            timestamp_ms,
+            root,
+            epoch: self.epoch.saturating_add(self.is_handover().into()),
+            handover: if self.is_handover() { parent } else { self.handover },
+            next_validators: B256::ZERO,
+            ..self.with_block(block)
+        }
+    }
+
+    /// The same header, but naming the encoded `block`.
+    pub fn with_block(self, block: &[u8]) -> Self {
+        Self { block_hash: keccak256(block), block_bytes: block.len() as u64, ..self }
+    }
+
+    /// Whether `block` is the encoded block that it names.
+    pub fn names_block(&self, block: &[u8]) -> bool {
+        self.block_bytes == block.len() as u64 && self.block_hash == keccak256(block)
+    }
+
+    /// Whether it appoints the validators of the next epoch.
+    pub fn is_handover(&self) -> bool {
+        !self.next_validators.is_zero()
     }
 
     fn digest(&self) -> Message {
@@ -48,6 +90,8 @@ pub struct SignedHeader {
     pub header: Header,
     /// One for each signer, in any order.
     pub signatures: Vec<Signature>,
+    /// The validators whose hash a handover names. Empty for any other header.
+    pub next_validators: Vec<Address>,
 }
 
 impl SignedHeader {
@@ -59,7 +103,17 @@ impl SignedHeader {
                 RecoverableSignature::sign_ecdsa_recoverable(digest, key).serialize_compact();
             FixedBytes(rs).concat_const(FixedBytes([id.to_u8()]))
         };
-        Self { header, signatures: keys.iter().map(sign).collect() }
+        Self { header, signatures: keys.iter().map(sign).collect(), next_validators: Vec::new() }
+    }
+
+    /// Makes `header` a handover to `next_validators`, and signs it with each of `keys`.
+    pub fn sign_handover(
+        header: Header,
+        next_validators: Vec<Address>,
+        keys: &[SecretKey],
+    ) -> Self {
+        let header = Header { next_validators: validators_hash(&next_validators), ..header };
+        Self { next_validators, ..Self::sign(header, keys) }
     }
 
     /// Who made each signature, if anyone. The work is done as the iterator advances.
@@ -77,16 +131,31 @@ impl Decodable for SignedHeader {
     fn decode(input: &mut &[u8]) -> alloy_rlp::Result<Self> {
         let mut fields = alloy_rlp::Header::decode_bytes(input, true)?;
         let header = Header::decode(&mut fields)?;
-        let mut list = alloy_rlp::Header::decode_bytes(&mut fields, true)?;
-        let mut signatures = Vec::new();
-        while !list.is_empty() && signatures.len() < MAX_VALIDATORS {
-            signatures.push(Signature::decode(&mut list)?);
-        }
-        if !list.is_empty() || !fields.is_empty() {
+        let signatures = decode_one_per_validator(&mut fields)?;
+        let next_validators = decode_one_per_validator(&mut fields)?;
+        if !fields.is_empty() {
             return Err(alloy_rlp::Error::UnexpectedLength);
         }
-        Ok(Self { header, signatures })
+        Ok(Self { header, signatures, next_validators })
     }
+}
+
+fn decode_one_per_validator<T: Decodable>(input: &mut &[u8]) -> alloy_rlp::Result<Vec<T>> {
+    let (mut list, mut items) = (alloy_rlp::Header::decode_bytes(input, true)?, Vec::new());
+    while !list.is_empty() {
+        if items.len() == MAX_VALIDATORS {
+            return Err(alloy_rlp::Error::UnexpectedLength);
+        }
+        items.push(T::decode(&mut list)?);
+    }
+    Ok(items)
+}
+
+/// The hash by which a header names the next validators: zero if there are none, and otherwise the
+/// keccak256 of their addresses, one after another.
+pub fn validators_hash(validators: &[Address]) -> B256 {
+    let bytes: Vec<u8> = validators.iter().flat_map(|address| address.0).collect();
+    if bytes.is_empty() { B256::ZERO } else { keccak256(bytes) }
 }
 
 /// The address by which a network file names the validator that has `key`.

@@ -1,16 +1,19 @@
 //! The network file, signed headers and blocks.
 //!
 //! All trust starts here: the [`Network`] names the validators, enough of their signatures make a
-//! [`TrustedHeader`], and that header's hashes vouch for a state root and a [`Block`].
+//! [`TrustedHeader`], and that header's hashes vouch for a state root and a [`Block`]. Some
+//! headers appoint the next validators, and a [`ValidatorHistory`] follows those.
 
 mod block;
 mod header;
 mod network;
 pub mod rlp;
 mod trust;
+mod validators;
 
 pub use block::{AccountChange, AccountState, Block, MAX_BLOCK_BYTES};
-pub use header::{Header, Signature, SignedHeader, address_of};
-pub use network::{EthChain, MAX_VALIDATORS, Network, NetworkError};
+pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};
+pub use network::{Epoch, EthChain, Genesis, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;
 pub use trust::{TrustedHeader, Untrusted};
+pub use validators::{Conflict, Distrust, ValidatorHistory};

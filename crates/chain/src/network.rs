@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256, FixedBytes};
+use alloy_primitives::{Address, B256, FixedBytes, keccak256};
 use serde::{Deserialize, Serialize};
 
-/// The most validators that a network may have. It bounds a header at 17 KB, and its check at a
+/// The most validators that a network may have. It bounds a header at 23 KB, and its check at a
 /// few milliseconds.
 pub const MAX_VALIDATORS: usize = 256;
 
@@ -21,9 +21,13 @@ pub struct Network {
     pub root_interval: Duration,
     /// How many of the newest roots and blocks a node keeps.
     pub retained_roots: u32,
-    /// Who signs headers. With none, no header from a peer is ever trusted.
+    /// Who signs the headers of [`Self::epoch`]. With none, no header from a peer is ever trusted.
     #[serde(default)]
     pub validators: Vec<Address>,
+    /// For how long a set of validators is trusted after it was last known to be in office. Without
+    /// it, `validators` are trusted for ever, and nobody whom they hand over to is.
+    #[serde(default, with = "humantime_serde")]
+    pub trust_period: Option<Duration>,
     /// Node records (`enr:…`) from which discovery starts.
     #[serde(default)]
     pub bootnodes: Vec<String>,
@@ -33,6 +37,42 @@ pub struct Network {
     /// What to say to Ethereum clients, if any are to be our peers.
     #[serde(default)]
     pub eth: Option<EthChain>,
+    /// Where the chain began. `larkspur init` adds it to the file.
+    #[serde(default)]
+    pub genesis: Option<Genesis>,
+    /// When `validators` were in office. Without it they are the first set, as of the genesis.
+    #[serde(default)]
+    pub epoch: Option<Epoch>,
+}
+
+/// The start of a chain. Every header names its hash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    /// The keccak256 of the network's id, this timestamp and the first state's root.
+    pub hash: B256,
+    /// The time of header 0, in milliseconds since 1970.
+    pub timestamp_ms: u64,
+}
+
+impl Genesis {
+    /// The genesis of the network `id` that starts from the state `root`.
+    pub fn new(id: u64, timestamp_ms: u64, root: B256) -> Self {
+        let bytes = [&id.to_be_bytes()[..], &timestamp_ms.to_be_bytes(), &root[..]].concat();
+        Self { hash: keccak256(bytes), timestamp_ms }
+    }
+}
+
+/// The term of office of a network file's validators.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Epoch {
+    /// How many handovers came before it.
+    pub number: u64,
+    /// The hash of the last of them, or zero if there was none.
+    pub handover: B256,
+    /// A time within it, in milliseconds since 1970. The trust period counts from here.
+    pub timestamp_ms: u64,
 }
 
 /// A chain as the eth protocol's handshake describes it. Ethereum clients drop a peer that cannot.
@@ -80,6 +120,17 @@ impl Network {
         toml::to_string_pretty(self).expect("every field has a TOML form")
     }
 
+    /// The hash that its headers name as their genesis.
+    pub fn genesis_hash(&self) -> B256 {
+        self.genesis.unwrap_or_default().hash
+    }
+
+    /// The term of office of its validators.
+    pub fn epoch(&self) -> Epoch {
+        let timestamp_ms = self.genesis.unwrap_or_default().timestamp_ms;
+        self.epoch.unwrap_or(Epoch { timestamp_ms, ..Epoch::default() })
+    }
+
     fn check(&self) -> Result<(), NetworkError> {
         let rule = |holds: bool, key, must| {
             if holds { Ok(()) } else { Err(NetworkError::Value { key, must }) }
@@ -93,6 +144,14 @@ impl Network {
         rule(self.retained_roots > 0, "retained_roots", "must be at least 1")?;
         rule(distinct == self.validators.len(), "validators", "must not name an address twice")?;
         rule(distinct <= MAX_VALIDATORS, "validators", "must have at most 256 addresses")?;
+        let outlasts_a_root = self.trust_period.is_none_or(|period| period > self.root_interval);
+        rule(outlasts_a_root, "trust_period", "must be longer than `root_interval`")?;
+        let Epoch { number, handover, .. } = self.epoch();
+        rule(
+            (number == 0) == handover.is_zero(),
+            "epoch",
+            "has a `handover` unless it is epoch 0",
+        )?;
         rule(all_start(&self.bootnodes, "enr:"), "bootnodes", "must each start with `enr:`")?;
         rule(
             all_start(&self.static_peers, "enode://"),

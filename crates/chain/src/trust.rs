@@ -3,13 +3,14 @@
 //! The rest of the node accepts only a [`TrustedHeader`], so acting on an unchecked header does not
 //! compile.
 
+use std::collections::HashSet;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{Address, B256, Bytes};
 use alloy_rlp::{RlpDecodable, RlpDecodableWrapper, RlpEncodable, RlpEncodableWrapper};
 
-use crate::{Header, Network, SignedHeader};
+use crate::{Header, Network, SignedHeader, validators_hash};
 
 /// A header that the validators signed, or that the operator's own root source gave. Cheap to
 /// clone.
@@ -32,6 +33,18 @@ pub enum Untrusted {
     /// It names another network.
     #[error("the header is of network {0}")]
     OtherNetwork(u64),
+    /// It names another genesis, as a header from before the network was reset does.
+    #[error("the header is of another genesis, {0}")]
+    OtherGenesis(B256),
+    /// Its validators were appointed by a handover that we have not seen.
+    #[error("the header is of epoch {0}, and this node has not seen the handover that began it")]
+    UnknownValidators(u64),
+    /// Its validators are from before the network file, or their trust period has ended.
+    #[error("the header is of epoch {0}, whose validators are no longer trusted")]
+    ExpiredValidators(u64),
+    /// The validators that come with it are not those that it names, or one is listed twice.
+    #[error("the next validators are not those that the header names, or one is listed twice")]
+    BadNextValidators,
     /// Two thirds of the validators, or fewer, have signed it.
     #[error("the header has {got} signatures and needs {needed}")]
     TooFewSignatures {
@@ -45,30 +58,62 @@ pub enum Untrusted {
     BadSignature,
 }
 
+impl Untrusted {
+    /// Whether the peer that sent the header lied. An honest one may know of other handovers than
+    /// we do, or trust a set for longer.
+    pub fn is_lie(self) -> bool {
+        !matches!(self, Self::UnknownValidators(_) | Self::ExpiredValidators(_))
+    }
+}
+
 impl Network {
-    /// Checks that more than two thirds of the validators signed a header, and nobody else.
-    ///
-    /// It stops at the first bad signature, so a header that no validator signed costs one key
-    /// recovery however many signatures it has.
+    /// Checks a header against the validators in this file, whatever the time. A node follows
+    /// handovers and heeds the trust period, by way of a [`ValidatorHistory`](crate::ValidatorHistory).
     pub fn trust(&self, signed: SignedHeader) -> Result<TrustedHeader, Untrusted> {
-        if signed.header.network != self.id {
-            return Err(Untrusted::OtherNetwork(signed.header.network));
+        let (header, epoch) = (&signed.header, self.epoch());
+        self.check_chain(header)?;
+        if (header.epoch, header.handover) != (epoch.number, epoch.handover) {
+            return Err(Untrusted::UnknownValidators(header.epoch));
         }
-        let (got, needed) = (signed.signatures.len(), self.validators.len() * 2 / 3 + 1);
-        if got < needed {
-            return Err(Untrusted::TooFewSignatures { got, needed });
+        TrustedHeader::verify(signed, &self.validators)
+    }
+
+    /// Checks that a header names this network and its genesis.
+    pub fn check_chain(&self, header: &Header) -> Result<(), Untrusted> {
+        if header.network != self.id {
+            Err(Untrusted::OtherNetwork(header.network))
+        } else if header.genesis != self.genesis_hash() {
+            Err(Untrusted::OtherGenesis(header.genesis))
+        } else {
+            Ok(())
         }
-        let mut yet_to_sign = self.validators.clone();
-        for signer in signed.signers() {
-            let place = yet_to_sign.iter().position(|validator| Some(*validator) == signer);
-            yet_to_sign.swap_remove(place.ok_or(Untrusted::BadSignature)?);
-        }
-        let hash = signed.header.hash();
-        Ok(TrustedHeader(Arc::new(Trusted { signed, hash, source_json: None })))
     }
 }
 
 impl TrustedHeader {
+    /// Checks that more than two thirds of `validators` signed a header, and nobody else.
+    ///
+    /// It stops at the first bad signature, so a header that no validator signed costs one key
+    /// recovery however many signatures it has.
+    pub(crate) fn verify(signed: SignedHeader, validators: &[Address]) -> Result<Self, Untrusted> {
+        let (got, needed) = (signed.signatures.len(), validators.len() * 2 / 3 + 1);
+        if got < needed {
+            return Err(Untrusted::TooFewSignatures { got, needed });
+        }
+        let next = &signed.next_validators;
+        if validators_hash(next) != signed.header.next_validators
+            || next.iter().collect::<HashSet<_>>().len() != next.len()
+        {
+            return Err(Untrusted::BadNextValidators);
+        }
+        let mut yet_to_sign = validators.to_vec();
+        for signer in signed.signers() {
+            let place = yet_to_sign.iter().position(|validator| Some(*validator) == signer);
+            yet_to_sign.swap_remove(place.ok_or(Untrusted::BadSignature)?);
+        }
+        Ok(Self(Arc::new(Trusted { hash: signed.header.hash(), signed, source_json: None })))
+    }
+
     /// Takes the word of the operator's own root source, which knows this header by `hash`.
     /// It has no signatures, so no peer would trust it.
     pub fn vouched(header: Header, hash: B256) -> Self {
@@ -77,7 +122,7 @@ impl TrustedHeader {
 
     /// Like [`Self::vouched`], and keeps the root source's JSON of the block for RPC clients.
     pub fn vouched_with(header: Header, hash: B256, source_json: Option<Bytes>) -> Self {
-        let signed = SignedHeader { header, signatures: Vec::new() };
+        let signed = SignedHeader::sign(header, &[]);
         Self(Arc::new(Trusted { signed, hash, source_json }))
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, U256, uint};
 use larkspur_chain::{
-    Header, MAX_VALIDATORS, Network, SecretKey, Signature, SignedHeader, TrustedHeader, Untrusted,
-    address_of,
+    Epoch, Genesis, Header, MAX_VALIDATORS, Network, SecretKey, Signature, SignedHeader,
+    TrustedHeader, Untrusted, address_of,
 };
 
 const HEADER: Header = Header {
@@ -15,6 +15,11 @@ const HEADER: Header = Header {
     timestamp_ms: 2000,
     root: B256::repeat_byte(2),
     block_hash: B256::repeat_byte(3),
+    block_bytes: 3,
+    genesis: B256::ZERO,
+    epoch: 0,
+    handover: B256::ZERO,
+    next_validators: B256::ZERO,
 };
 
 fn keys(count: u8) -> Vec<SecretKey> {
@@ -65,7 +70,7 @@ fn signatures_of_strangers_and_of_nobody_are_refused() {
     assert_eq!(network(4).trust(signed), Err(Untrusted::BadSignature));
     for byte in [0, 1, 0xff] {
         let signatures = vec![Signature::repeat_byte(byte)];
-        let signed = SignedHeader { header: HEADER, signatures };
+        let signed = SignedHeader { header: HEADER, signatures, next_validators: Vec::new() };
         assert_eq!(network(1).trust(signed), Err(Untrusted::BadSignature));
     }
 }
@@ -79,8 +84,10 @@ fn the_signatures_cover_every_field() {
         Header { timestamp_ms: 2001, ..HEADER },
         Header { root: B256::ZERO, ..HEADER },
         Header { block_hash: B256::ZERO, ..HEADER },
+        Header { block_bytes: 4, ..HEADER },
     ] {
-        let signed = SignedHeader { header, signatures: signatures.clone() };
+        let signed =
+            SignedHeader { header, signatures: signatures.clone(), next_validators: Vec::new() };
         assert_eq!(network(1).trust(signed), Err(Untrusted::BadSignature));
     }
 }
@@ -92,9 +99,35 @@ fn a_header_of_another_network_is_refused_even_from_the_same_validators() {
 }
 
 #[test]
+fn a_header_from_before_a_reset_is_refused_although_the_id_state_and_validators_are_the_same() {
+    let [before, after] = [1000, 2000].map(|time| Genesis::new(7, time, HEADER.root));
+    let network = Network { genesis: Some(after), ..network(1) };
+    let mut signed = SignedHeader::sign(Header { genesis: before.hash, ..HEADER }, &keys(1));
+    assert_eq!(network.trust(signed.clone()), Err(Untrusted::OtherGenesis(before.hash)));
+    signed.header.genesis = after.hash;
+    assert_eq!(network.trust(signed), Err(Untrusted::BadSignature));
+}
+
+#[test]
+fn a_handover_is_trusted_only_with_the_distinct_validators_that_it_names() {
+    let [a, b] = network(2).validators[..] else { panic!() };
+    let handover = |next| SignedHeader::sign_handover(HEADER, next, &keys(1));
+    assert!(network(1).trust(handover(vec![a, b])).unwrap().is_handover());
+    for (named, sent) in
+        [(vec![a], vec![b]), (vec![a], vec![]), (vec![], vec![a]), (vec![a, a], vec![a, a])]
+    {
+        let signed = SignedHeader { next_validators: sent, ..handover(named) };
+        assert_eq!(network(1).trust(signed), Err(Untrusted::BadNextValidators));
+    }
+}
+
+#[test]
 fn a_header_with_more_signatures_than_any_network_has_does_not_decode() {
     let decodes = |count| {
-        let signed = SignedHeader { header: HEADER, signatures: vec![Signature::ZERO; count] };
+        let signed = SignedHeader {
+            signatures: vec![Signature::ZERO; count],
+            ..SignedHeader::sign(HEADER, &[])
+        };
         alloy_rlp::decode_exact(alloy_rlp::encode(&signed)) == Ok(signed)
     };
     assert!(decodes(MAX_VALIDATORS) && !decodes(MAX_VALIDATORS + 1));
@@ -112,6 +145,9 @@ fn a_vouched_header_keeps_its_hash_on_disk_and_convinces_no_peer() {
 fn a_network_file_reads_back_as_it_was_written() {
     let mut network = network(3);
     network.root_interval = Duration::from_millis(1250);
+    network.trust_period = Some(Duration::from_secs(86_400));
+    network.genesis = Some(Genesis::new(7, 1, B256::ZERO));
+    network.epoch = Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2 });
     network.bootnodes.push("enr:-abc".into());
     assert_eq!(Network::parse(&network.to_toml()).unwrap(), network);
 }
@@ -126,6 +162,8 @@ fn a_broken_network_file_is_refused_with_the_name_of_the_key() {
         "retained_roots = 0",
         "validators = ['0x12']",
         &twice,
+        "trust_period = '1s'",
+        &format!("epoch = {{ number = 1, handover = '{}', timestamp_ms = 1 }}", B256::ZERO),
         "bootnodes = ['127.0.0.1']",
         "static_peers = ['enr:-abc']",
         "colour = 'blue'",

@@ -100,7 +100,11 @@ fn main() -> Result<()> {
         seed: scenario.seed,
         ..Config::new(validators.network().clone())
     };
-    let replica = Replica::new(Store::open(served, options.clone())?, options.retained_roots);
+    let replica = Replica::new(
+        Store::open(served, options.clone())?,
+        options.retained_roots,
+        validators.clone(),
+    );
     let mut world = World::new(
         &scenario,
         config,

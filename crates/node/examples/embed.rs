@@ -30,7 +30,7 @@ fn main() -> Result<()> {
         // A new store has no files that could be damaged.
         Event::FilesChecked,
         // Our own consensus says which root to trust. The peer speaks plain snap/1.
-        Event::Header(header, None),
+        Event::Header(header),
         Event::Connected(PEER, Connection { lark: false, subnet, dialled: true }),
     ];
 

@@ -1,7 +1,7 @@
 //! What the monitor and the HTTP interface need of a node.
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
 
 use crate::{Reason, Status};
@@ -17,8 +17,13 @@ pub trait Backend: Send + Sync {
     /// Its newest root if it is synced at this very moment, and otherwise why it is not.
     fn readable(&self) -> Result<(TrustedHeader, View), Reason>;
 
-    /// Takes a block from a validator, or says why not.
+    /// Applies a block from a validator durably, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String>;
+
+    /// A network file that names the newest validators that it knows of.
+    fn network_file(&self) -> Option<Network> {
+        None
+    }
 
     /// Tells it that a read of its store failed, so that damage is repaired.
     fn read_failed(&self, _error: &larkspur_store::Error) {}

@@ -56,6 +56,11 @@ impl DataDir {
         self.0.join("http.txt")
     }
 
+    /// Where the handovers between validators are kept.
+    pub fn validators(&self) -> PathBuf {
+        self.0.join("validators.rlp")
+    }
+
     /// Where a running node clones its store for this ticket, and the file that asks it to.
     pub fn clone_paths(&self, ticket: u32) -> (PathBuf, PathBuf) {
         (self.0.join(format!("clone-{ticket}")), self.0.join(format!("clone-{ticket}.wanted")))
@@ -97,6 +102,15 @@ impl DataDir {
         }
         Ok(text.into_bytes())
     }
+}
+
+/// Gives the file at `path` new contents. After a power cut it has either those or its old ones.
+pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    fs::write(&draft, bytes)?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
 #[cfg(test)]

@@ -19,4 +19,4 @@ pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;
 pub use rpc_client::{CallError, RpcClient};
 pub use settings::Settings;
-pub use status::{Liar, Peer, Staller, Status, VERSION};
+pub use status::{Equivocation, Liar, Peer, Staller, Status, VERSION};

@@ -6,7 +6,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use crate::units;
+use crate::{Equivocation, units};
 
 /// What a node is doing or waiting for. It is synced exactly when this is [`Reason::Following`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -28,6 +28,14 @@ pub enum Reason {
         /// Whether our clock is the later one.
         ahead: bool,
     },
+    /// The newest validators that the node knows of have not been trusted for this long.
+    TrustExpired(Duration),
+    /// The validators have handed over, and the network file has no trust period.
+    NoTrustPeriod,
+    /// The validators have signed two histories.
+    TwoHistories(Equivocation),
+    /// No fresh root is known, and peers send headers by validators from after this epoch.
+    UnknownValidators(u64),
     /// A fresh root is known, but no peer has lately given us anything of it.
     NotServed,
     /// The operator's root source cannot be used; the text says why.
@@ -60,6 +68,9 @@ impl Reason {
             Self::NoPeers => "no_peers",
             Self::NoFreshRoot { .. } => "no_fresh_root",
             Self::ClockOff { .. } => "clock_off",
+            Self::TrustExpired(_) | Self::NoTrustPeriod => "trust_expired",
+            Self::TwoHistories(_) => "two_histories",
+            Self::UnknownValidators(_) => "unknown_validators",
             Self::NotServed => "not_served",
             Self::RootSource(_) => "root_source",
             Self::DiskFull => "disk_full",
@@ -82,10 +93,22 @@ impl Reason {
                  node with --peer."
             }
             Self::NoFreshRoot { .. } => {
-                "Check that the network is making roots, that the network file names its current \
-                 validators, and that this machine's clock is right."
+                "Check that the network is making roots, that the network file is the right one, \
+                 and that this machine's clock is right."
             }
             Self::ClockOff { .. } => "Set this machine's clock: timedatectl set-ntp true.",
+            Self::TrustExpired(_) | Self::NoTrustPeriod => {
+                "Get a current network file from someone whom you trust, and restart with it. Any \
+                 synced node writes one: larkspur network current. The data folder can stay."
+            }
+            Self::TwoHistories(_) => {
+                "Tell whoever runs the network. If it lasts, restart with a network file from after \
+                 the two histories parted, written by a node that you trust."
+            }
+            Self::UnknownValidators(_) => {
+                "The node is asking them for the handovers. If it lasts, they lack those or are \
+                 lying: get a current network file from someone whom you trust."
+            }
             Self::NotServed => {
                 "The node keeps looking for better peers. If you know a synced node, name it with \
                  --peer."
@@ -121,6 +144,25 @@ impl fmt::Display for Reason {
             Self::ClockOff { by, ahead } => {
                 let side = if *ahead { "ahead of" } else { "behind" };
                 write!(f, "the clock is about {} {side} the network's", units::time(*by))
+            }
+            Self::TrustExpired(ago) => {
+                write!(
+                    f,
+                    "the trust period of the last known validators ended {} ago",
+                    units::time(*ago)
+                )
+            }
+            Self::NoTrustPeriod => {
+                f.write_str("the validators have changed, and the network file has no trust_period")
+            }
+            Self::TwoHistories(headers) => {
+                write!(f, "the validators have signed two histories: {headers}")
+            }
+            Self::UnknownValidators(epoch) => {
+                write!(
+                    f,
+                    "no fresh root: peers' headers are not by validators known up to epoch {epoch}"
+                )
             }
             Self::NotServed => f.write_str("no peer serves a fresh root"),
             Self::RootSource(why) => write!(f, "the root source cannot be used: {why}"),

@@ -3,9 +3,11 @@
 //! These are facts and counters only. Rates, the time left and what limits a join come from
 //! watching them change.
 
+use std::fmt;
 use std::net::SocketAddr;
 
 use alloy_primitives::B256;
+use larkspur_chain::Conflict;
 use serde::{Deserialize, Serialize};
 
 use crate::{Progress, Reason, Reputation};
@@ -35,6 +37,12 @@ pub struct Status {
     pub version: String,
     /// Where it listens for peers.
     pub listen: Option<SocketAddr>,
+    /// How many handovers between validators there have been, as far as it knows.
+    pub epoch: u64,
+    /// How often the validators were seen to sign two headers that cannot both be in one chain.
+    pub equivocations: u64,
+    /// The latest such pair.
+    pub last_equivocation: Option<Equivocation>,
     /// Its address as an enode URL.
     pub enode: String,
     /// Its discovery record.
@@ -66,6 +74,28 @@ impl Status {
     /// Whether the node is whole at a fresh root, and so answers reads.
     pub fn synced(&self) -> bool {
         self.reason == Reason::Following
+    }
+}
+
+/// Two headers that the validators signed, and that cannot both be in one chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Equivocation {
+    /// Their numbers. These differ if one is a handover, and its signers went on to sign the other.
+    pub numbers: [u64; 2],
+    /// Their hashes.
+    pub hashes: [B256; 2],
+}
+
+impl From<&Conflict> for Equivocation {
+    fn from(Conflict { first, second }: &Conflict) -> Self {
+        Self { numbers: [first.number, second.number], hashes: [first.hash(), second.hash()] }
+    }
+}
+
+impl fmt::Display for Equivocation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { numbers: [first, second], hashes: [first_hash, second_hash] } = self;
+        write!(f, "header {first} ({first_hash}) and header {second} ({second_hash})")
     }
 }
 

@@ -5,6 +5,7 @@ use alloy_trie::TrieAccount;
 use alloy_trie::root::{state_root_unhashed, storage_root_unhashed};
 use larkspur::DataDir;
 use larkspur::dump::{self, Error};
+use larkspur_chain::Network;
 use larkspur_store::{Options, Store};
 
 const NETWORK: u64 = 5;
@@ -12,9 +13,13 @@ const ONE: Address = Address::repeat_byte(1);
 const TWO: Address = Address::repeat_byte(2);
 
 /// Loads `text` into a new data folder, and checks that a failure leaves nothing in it.
+fn network() -> Network {
+    Network::parse(&format!("id = {NETWORK}\nroot_interval = '2s'\nretained_roots = 8")).unwrap()
+}
+
 fn root_of(text: &str) -> Result<B256, Error> {
     let dir = tempfile::tempdir()?;
-    let loaded = dump::load(text.as_bytes(), &dir.path().into(), NETWORK, 0);
+    let loaded = dump::load(text.as_bytes(), &dir.path().into(), &network(), 0);
     assert_eq!(dir.path().read_dir()?.count(), usize::from(loaded.is_ok()));
     loaded.map(|header| header.root)
 }
@@ -60,8 +65,8 @@ fn a_dump_may_name_an_account_after_its_slots_or_by_its_key_alone() {
 fn an_export_loads_again_and_a_second_load_harms_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let datadir = DataDir::from(dir.path());
-    dump::load(genesis().as_bytes(), &datadir, NETWORK, 0).unwrap();
-    let again = dump::load(&br#"{"alloc": {}}"#[..], &datadir, NETWORK, 0);
+    dump::load(genesis().as_bytes(), &datadir, &network(), 0).unwrap();
+    let again = dump::load(&br#"{"alloc": {}}"#[..], &datadir, &network(), 0);
     assert!(matches!(again, Err(Error::Occupied)));
 
     let mut exported = Vec::new();

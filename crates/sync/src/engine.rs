@@ -2,17 +2,16 @@
 
 use std::fmt::Display;
 
-use alloy_primitives::Bytes;
-use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::chain::{Announcer, Blocks, Chain};
+use crate::chain::{Announcer, Chain, ChainReader};
 use crate::clock::{Clock, Now};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Checkpoint, Verdict, Verified};
 use crate::peers::{Connection, Peers};
-use crate::phase::{Surroundings, Syncer};
+use crate::phase::{Submissions, Surroundings, Syncer};
 use crate::report::{Recorder, Report};
 use crate::requests::{Reply, Scheduler};
 use crate::task::Task;
@@ -32,6 +31,8 @@ pub struct Engine {
     requests: Scheduler,
     /// Present while the store is open.
     syncer: Option<Syncer>,
+    /// Blocks that were submitted while it was not.
+    early_submissions: Submissions,
     recorder: Recorder,
     /// What the caller was last told of our need for peers.
     needs_peers: Option<bool>,
@@ -40,15 +41,22 @@ pub struct Engine {
 }
 
 impl Engine {
-    /// An engine without peers or a store.
+    /// An engine without peers or a store, which knows only the validators in the network file.
     pub fn new(config: Config) -> Self {
+        Self::with_validators(ValidatorHistory::new(config.network.clone()), config)
+    }
+
+    /// The same, with the `validators` that an earlier run knew of.
+    pub fn with_validators(validators: ValidatorHistory, config: Config) -> Self {
+        let chain = Chain::new(&config, validators);
         Self {
             clock: Clock::default(),
-            chain: Chain::new(config.network.clone()),
             announcer: Announcer::default(),
             peers: Peers::new(config.request_limit_bytes()),
-            requests: Scheduler::new(&config),
+            requests: Scheduler::new(&config, chain.reader().clone()),
+            chain,
             syncer: None,
+            early_submissions: Submissions::default(),
             recorder: Recorder::default(),
             needs_peers: None,
             actions: Vec::new(),
@@ -56,9 +64,9 @@ impl Engine {
         }
     }
 
-    /// The recent blocks, from which other nodes' requests for them are answered.
-    pub fn blocks(&self) -> Blocks {
-        self.chain.blocks().clone()
+    /// What it knows of the chain, for other threads.
+    pub fn chain(&self) -> &ChainReader {
+        self.chain.reader()
     }
 
     /// The newest trusted header that it has heard of.
@@ -72,8 +80,12 @@ impl Engine {
     pub fn step(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
         let passed = self.clock.advance(now);
         self.recorder.on_time_passed(passed, self.syncer.as_ref().map(Syncer::snap));
+        self.chain.set_time(&self.clock);
         events.into_iter().for_each(|event| self.handle(event));
+        self.finish_submissions();
+        self.review_claims();
         self.advance_store();
+        self.finish_submissions();
         self.announce();
         self.run_pipeline();
         self.review_peers();
@@ -87,6 +99,7 @@ impl Engine {
         Report {
             head: self.head().cloned(),
             heard_ago: now - self.chain.head_arrived_at(),
+            unknown_validators: self.chain.claims(),
             undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
             ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
         }
@@ -96,13 +109,19 @@ impl Engine {
         let now = self.clock.now();
         match (event, &mut self.syncer) {
             (Event::Opened(resume), _) => {
-                self.syncer = Some(Syncer::new(resume, &self.config, &self.chain));
+                self.chain.on_opened(resume.base());
+                let submissions = std::mem::take(&mut self.early_submissions);
+                self.syncer = Some(Syncer::new(resume, submissions, &self.config, &self.chain));
             }
             (Event::Closed, _) => self.on_closed(),
             (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
-            (Event::Header(header, block), _) => self.on_header(header, block),
+            (Event::Header(header), _) => {
+                self.chain.insert(header, None);
+                self.on_offers_changed();
+            }
+            (Event::Submitted(submission), _) => self.submissions().push(submission, now),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Written(written), Some(syncer)) => syncer.on_written(written, now),
@@ -119,6 +138,7 @@ impl Engine {
 
     /// Writes that were meant for this opening go with it: the next has lost those before them.
     fn on_closed(&mut self) {
+        self.finish_submissions();
         if let Some(syncer) = self.syncer.take() {
             self.requests.on_closed(&mut self.peers, self.clock.now());
             self.recorder.on_closed(syncer.snap());
@@ -137,6 +157,7 @@ impl Engine {
         self.requests.on_disconnected(peer);
         self.peers.remove(peer);
         self.announcer.remove_peer(peer);
+        self.chain.remove_peer(peer);
         self.on_offers_changed();
     }
 
@@ -162,24 +183,48 @@ impl Engine {
         }
     }
 
-    fn on_gossiped_headers(&mut self, from: PeerId, headers: Vec<SignedHeader>) {
+    fn on_gossiped_headers(&mut self, from: PeerId, mut headers: Vec<SignedHeader>) {
         // Without validators our roots come from the operator, and nobody's signature counts.
         if self.config.network.validators.is_empty() {
             return;
         }
-        self.announcer.on_headers(from, &headers);
-        for signed in headers {
-            match self.chain.verify(signed) {
-                Ok(Some(header)) => self.on_header(header, None),
-                Ok(None) => {}
-                Err(untrusted) => return self.on_lie(from, &untrusted),
-            }
+        // A handover must be taken in before the headers that its validators sign.
+        headers.sort_by_key(|signed| signed.header.number);
+        let newest = headers.last().map(|signed| signed.header.number);
+        let taken =
+            headers.into_iter().try_for_each(|signed| self.chain.on_announced(from, signed));
+        taken.unwrap_or_else(|untrusted| self.on_lie(from, &untrusted));
+        self.announcer.on_header(from, newest, self.chain.headers());
+        self.on_offers_changed();
+    }
+
+    /// Checks the headers that waited for a handover, and notes whom to ask for more.
+    fn review_claims(&mut self) {
+        let claims = self.chain.claims();
+        if claims == 0 {
+            return;
+        }
+        for (liar, untrusted) in self.chain.review_claims() {
+            self.on_lie(liar, &untrusted);
+        }
+        if self.chain.claims() < claims {
+            self.on_offers_changed();
+        }
+        for (id, peer) in self.peers.iter_mut() {
+            peer.set_handovers_from(self.chain.handovers_wanted(id));
         }
     }
 
-    fn on_header(&mut self, header: TrustedHeader, block: Option<Bytes>) {
-        self.chain.insert(header, block, self.clock.now());
-        self.on_offers_changed();
+    fn submissions(&mut self) -> &mut Submissions {
+        self.syncer.as_mut().map_or(&mut self.early_submissions, Syncer::submissions)
+    }
+
+    /// Answers the validators whose blocks have been applied or rejected.
+    fn finish_submissions(&mut self) {
+        for (submission, outcome) in self.submissions().take_finished() {
+            submission.finish(outcome, &mut self.chain);
+            self.on_offers_changed();
+        }
     }
 
     /// Notes a change in which roots exist, or in who offers them.
@@ -207,6 +252,13 @@ impl Engine {
         match (verdict, &assignment.task) {
             (Verdict::Lie(forgery), _) => self.on_lie(reply.peer(), &forgery),
             (Verdict::Refusal, Task::ByteCodes(_)) => {}
+            (Verdict::Refusal, Task::Handovers(first)) => {
+                self.chain.on_handovers(reply.peer(), *first, None)
+            }
+            (Verdict::Handovers(answer), Task::Handovers(first)) => {
+                self.chain.on_handovers(reply.peer(), *first, Some(answer));
+                self.on_offers_changed();
+            }
             (Verdict::Refusal, _) => syncer.reconsider_pivot(),
             (Verdict::Proven { proven, changed }, _) => {
                 let (span, bytes) =
@@ -219,12 +271,15 @@ impl Engine {
                 syncer.accept_nodes(*pass, nodes, bytes);
                 self.recorder.on_healed(bytes);
             }
-            (Verdict::TrieNodes { .. }, task) => {
-                unreachable!("trie nodes were verified for {task:?}")
+            (verdict @ (Verdict::TrieNodes { .. } | Verdict::Handovers(_)), task) => {
+                unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {
                 blocks.iter().for_each(|(_, block)| syncer.on_block(block.len()));
-                blocks.into_iter().for_each(|(header, block)| self.on_header(header, Some(block)));
+                blocks
+                    .into_iter()
+                    .for_each(|(header, block)| self.chain.insert(header, Some(block)));
+                self.on_offers_changed();
             }
         }
     }
@@ -252,7 +307,10 @@ impl Engine {
     fn announce(&mut self) {
         let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
         let holding = Gossip::Holding { roots, blocks: self.chain.blocks().numbers() };
-        let messages = self.announcer.announce(self.chain.headers(), holding);
+        let mut messages = self.announcer.announce(self.chain.headers(), holding);
+        for conflict in self.chain.take_conflicts() {
+            messages.extend(self.announcer.denounce(&conflict));
+        }
         self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }
 

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Result, Store};
 use larkspur_wire::{PeerId, Raw, Reputation};
 
 use crate::jobs::{Checkpoint, Verified, Verify, Write, Written};
 use crate::peers::Connection;
-use crate::phase::{Ready, Resume};
+use crate::phase::{Ready, Resume, Submission};
 
 /// Something that happened.
 #[derive(Debug)]
@@ -28,8 +27,11 @@ pub enum Event {
     Disconnected(PeerId),
     /// A peer sent anything but a request.
     Message(PeerId, Raw),
-    /// A header has come from the operator's root source, or with its block from a validator.
-    Header(TrustedHeader, Option<Bytes>),
+    /// The operator's root source has a new head. Its ancestors are kept only if it links to them, so
+    /// any that were skipped should come first.
+    Header(TrustedHeader),
+    /// A validator has handed in a block.
+    Submitted(Submission),
     /// A [`Job::Verify`] is done.
     Verified(Verified),
     /// The oldest [`Job::Write`] is done.

@@ -14,7 +14,7 @@
 //!
 //! | folder | owns |
 //! |---|---|
-//! | `chain` | the recent headers and blocks, and what peers have been told of them |
+//! | `chain` | the validators, the recent headers and blocks, and what peers have been told of them |
 //! | `peers` | what each peer holds, how fast it is, and how it has behaved |
 //! | `requests` | the requests in flight, and the rules for who is asked and for how long |
 //! | `snap` | the ranges, code and trie nodes that the store still lacks |
@@ -39,7 +39,7 @@ mod requests;
 mod snap;
 mod task;
 
-pub use chain::Blocks;
+pub use chain::{ChainReader, Conflicts, Freshness};
 pub use clock::{Now, TICK};
 pub use config::{Config, RollForward};
 pub use engine::Engine;
@@ -47,6 +47,6 @@ pub use event::{Action, Event, Job, Offence};
 pub use jobs::{Checkpoint, Verified, Verify, Write, Written};
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;
-pub use phase::{Freshness, Ready, Resume};
+pub use phase::{Ready, Rejection, Resume, Submission};
 pub use report::{Cell, Giant, PeerReport, Phase, Progress, Report};
 pub use requests::REPLY_TIMEOUT;

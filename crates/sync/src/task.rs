@@ -49,6 +49,8 @@ pub(crate) enum Task {
     TrieNodes { pass: u64, nodes: Vec<MissingNode>, hurried: bool },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
+    /// Consecutive handovers, from the one that ended this epoch.
+    Handovers(u64),
 }
 
 /// What one peer can take on now.
@@ -58,6 +60,8 @@ pub(crate) struct Capacity {
     pub roots: Option<RangeInclusive<u64>>,
     /// The numbers of the blocks that it serves.
     pub blocks: Option<RangeInclusive<u64>>,
+    /// The epoch from which it should have handovers that we lack.
+    pub handovers_from: Option<u64>,
     /// False for a while after it has lacked some code.
     pub serves_code: bool,
     /// How large its reply should be.
@@ -77,6 +81,7 @@ impl Capacity {
             Task::Blocks(numbers) => {
                 self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
             }
+            Task::Handovers(first) => self.handovers_from == Some(*first),
             Task::ByteCodes(_) => self.roots.is_some() && self.serves_code,
             _ => pivot.is_some_and(|pivot| self.holds(pivot)),
         }
@@ -107,7 +112,7 @@ pub(crate) trait TaskSource {
 pub(crate) struct Assignment {
     pub task: Task,
     /// A pivot belongs to a request: its reply counts however far the sync has moved on.
-    /// Code and blocks have no use for one.
+    /// Code, blocks and handovers have no use for one.
     pub pivot: Pivot,
     /// About how large the whole answer is.
     pub expected_bytes: usize,
@@ -145,6 +150,7 @@ impl Assignment {
                 let paths = nodes.iter().map(|(tree, path, _)| Some((*tree, *path))).collect();
                 Request::GetTrieNodes { root, paths, bytes }
             }
+            Task::Handovers(first) => Request::GetHandovers { first: *first, bytes },
             Task::Blocks(numbers) => {
                 let count = (numbers.end - numbers.start) as u32;
                 Request::GetBlocks { first: numbers.start, count, bytes }

@@ -24,7 +24,7 @@ impl Protocol {
     /// How many message codes snap/1 has.
     pub const SNAP_MESSAGES: u8 = 8;
     /// How many message codes lark/1 has.
-    pub const LARK_MESSAGES: u8 = 11;
+    pub const LARK_MESSAGES: u8 = 13;
 }
 
 /// How ranges travel. Code and nodes always go by snap/1, and diffs and blocks by lark/1.
@@ -72,6 +72,7 @@ pub(crate) enum Subject {
     Nodes,
     Diffs,
     Blocks,
+    Handovers,
 }
 
 /// What a message code means.
@@ -109,6 +110,8 @@ const LARK: [Code; Protocol::LARK_MESSAGES as usize] = [
     Code::Response(Subject::Storage(Encoding::Packed)),
     Code::Request(Subject::Diffs),
     Code::Response(Subject::Diffs),
+    Code::Request(Subject::Handovers),
+    Code::Response(Subject::Handovers),
 ];
 
 impl Raw {
@@ -124,9 +127,9 @@ impl Raw {
         })
     }
 
-    /// Whether it is a request for blocks.
+    /// Whether it is a request for blocks or handovers, which are not read from the store.
     pub fn asks_for_blocks(&self) -> bool {
-        matches!(self.open(), Ok((Code::Request(Subject::Blocks), _)))
+        matches!(self.open(), Ok((Code::Request(Subject::Blocks | Subject::Handovers), _)))
     }
 
     /// A message that is the list of what `fields` appends, in about `bytes`.

@@ -75,6 +75,13 @@ pub enum Request {
         /// The soft limit.
         bytes: u64,
     },
+    /// Consecutive handovers: the headers by which each set of validators appointed the next.
+    GetHandovers {
+        /// The epoch that the first one ended.
+        first: u64,
+        /// The soft limit.
+        bytes: u64,
+    },
 }
 
 impl Request {
@@ -85,7 +92,7 @@ impl Request {
             | Self::GetStorageRanges { root, .. }
             | Self::GetTrieNodes { root, .. }
             | Self::GetTrieDiffs { root, .. } => Some(*root),
-            Self::GetByteCodes { .. } | Self::GetBlocks { .. } => None,
+            Self::GetByteCodes { .. } | Self::GetBlocks { .. } | Self::GetHandovers { .. } => None,
         }
     }
 
@@ -96,7 +103,8 @@ impl Request {
         | Self::GetByteCodes { bytes, .. }
         | Self::GetTrieNodes { bytes, .. }
         | Self::GetTrieDiffs { bytes, .. }
-        | Self::GetBlocks { bytes, .. }) = self;
+        | Self::GetBlocks { bytes, .. }
+        | Self::GetHandovers { bytes, .. }) = self;
         *bytes
     }
 
@@ -107,7 +115,8 @@ impl Request {
         | Self::GetByteCodes { bytes, .. }
         | Self::GetTrieNodes { bytes, .. }
         | Self::GetTrieDiffs { bytes, .. }
-        | Self::GetBlocks { bytes, .. }) = self;
+        | Self::GetBlocks { bytes, .. }
+        | Self::GetHandovers { bytes, .. }) = self;
         *bytes = most.min(*bytes);
     }
 
@@ -120,6 +129,7 @@ impl Request {
             Self::GetTrieNodes { .. } => Subject::Nodes,
             Self::GetTrieDiffs { .. } => Subject::Diffs,
             Self::GetBlocks { .. } => Subject::Blocks,
+            Self::GetHandovers { .. } => Subject::Handovers,
         };
         Raw::build(Code::Request(subject), 0, |out| {
             id.encode(out);
@@ -140,6 +150,7 @@ impl Request {
                     salt.encode(out);
                     put_list(out, |out| put_sketch_sets(sketches, out));
                 }
+                Self::GetHandovers { first, .. } => first.encode(out),
                 Self::GetBlocks { first, count, .. } => {
                     first.encode(out);
                     count.encode(out);
@@ -184,6 +195,9 @@ impl Request {
                 sketches: sketch_sets(fields.list()?, &raw.payload)?,
                 bytes: fields.item()?,
             },
+            Subject::Handovers => {
+                Self::GetHandovers { first: fields.item()?, bytes: fields.item()? }
+            }
             Subject::Blocks => Self::GetBlocks {
                 first: fields.item()?,
                 count: fields.item()?,
@@ -193,7 +207,7 @@ impl Request {
         let encoding = match subject {
             Subject::Accounts(encoding) | Subject::Storage(encoding) => encoding,
             Subject::Codes | Subject::Nodes => Encoding::Snap,
-            Subject::Diffs | Subject::Blocks => Encoding::Packed,
+            Subject::Diffs | Subject::Blocks | Subject::Handovers => Encoding::Packed,
         };
         fields.finish((id, encoding, request))
     }

@@ -6,7 +6,7 @@
 use alloy_primitives::Bytes;
 use alloy_rlp::Encodable;
 use larkspur_chain::rlp::{put_list, put_string};
-use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader};
+use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader, TrustedHeader};
 use larkspur_trie::{Kind, Leaves};
 
 use crate::leaves::{put_pairs, put_run, read_accounts, read_pairs, read_slots, runs};
@@ -25,6 +25,9 @@ const HEADER_ROOM: usize = 32;
 
 /// The most that the soft limit of a request for blocks counts for, as for the requests of snap/1.
 const MAX_SOFT_BYTES: u64 = 2 << 20;
+
+/// The most handovers in one answer. It bounds the signature checks that one answer can cause.
+const MAX_HANDOVERS: usize = 64;
 
 /// An answer. One with nothing in it is a refusal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +61,8 @@ pub enum Response {
     TrieDiffs(Vec<Bytes>),
     /// Consecutive headers, each with its encoded block.
     Blocks(Vec<(SignedHeader, Bytes)>),
+    /// The handovers of consecutive epochs.
+    Handovers(Vec<SignedHeader>),
 }
 
 /// A storage tree that travels with its account. That account is sent with an empty storage root,
@@ -85,6 +90,7 @@ impl Response {
             Request::GetTrieNodes { .. } => Self::TrieNodes(Vec::new()),
             Request::GetTrieDiffs { .. } => Self::TrieDiffs(Vec::new()),
             Request::GetBlocks { .. } => Self::Blocks(Vec::new()),
+            Request::GetHandovers { .. } => Self::Handovers(Vec::new()),
         }
     }
 
@@ -106,6 +112,17 @@ impl Response {
         Self::Blocks(blocks)
     }
 
+    /// The answer to a request for handovers in about `bytes`, given those that the server has from
+    /// the first one wanted.
+    pub fn handovers<'a>(available: impl Iterator<Item = &'a TrustedHeader>, bytes: u64) -> Self {
+        let mut room = Some(bytes);
+        let fitting = available.take(MAX_HANDOVERS).map_while(|handover| {
+            room = room?.checked_sub(handover.signed().length() as u64);
+            Some(handover.signed().clone())
+        });
+        Self::Handovers(fitting.collect())
+    }
+
     /// Whether it has nothing in it.
     pub fn is_refusal(&self) -> bool {
         match self {
@@ -115,6 +132,7 @@ impl Response {
                 blobs.is_empty()
             }
             Self::Blocks(blocks) => blocks.is_empty(),
+            Self::Handovers(handovers) => handovers.is_empty(),
         }
     }
 
@@ -127,6 +145,7 @@ impl Response {
             }
             Self::StorageRanges { slots, proof, .. } => slots.bytes() + sum(proof),
             Self::ByteCodes(blobs) | Self::TrieNodes(blobs) | Self::TrieDiffs(blobs) => sum(blobs),
+            Self::Handovers(handovers) => handovers.iter().map(Encodable::length).sum(),
             Self::Blocks(blocks) => {
                 blocks.iter().map(|(header, block)| header.length() + block.len()).sum()
             }
@@ -146,6 +165,7 @@ impl Response {
             Self::TrieNodes(nodes) => (Subject::Nodes, 0, nodes.len()),
             Self::TrieDiffs(diffs) => (Subject::Diffs, 0, diffs.len()),
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
+            Self::Handovers(_) => (Subject::Handovers, 0, 0),
         };
         let room = self.bytes() + leaves * LEAF_OVERHEAD + (items + 1) * HEADER_ROOM;
         Raw::build(Code::Response(subject), room, |out| {
@@ -163,6 +183,7 @@ impl Response {
                     blobs.encode(out)
                 }
                 Self::Blocks(blocks) => put_blocks(blocks, out),
+                Self::Handovers(handovers) => handovers.encode(out),
             }
         })
     }
@@ -190,6 +211,7 @@ impl Response {
             Subject::Codes => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),
             Subject::Blocks => Self::Blocks(fields.list()?.all(MAX_ITEMS, |blocks| {
                 let mut pair = blocks.list()?;
                 let block = (pair.item()?, blob(&mut pair)?);

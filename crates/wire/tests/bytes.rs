@@ -131,7 +131,7 @@ fn lists_of_countless_empty_items_are_refused() {
             assert_eq!(Response::decode(&response.encode(1, encoding)), Err(Malformed));
         }
     }
-    let header = SignedHeader { header: Header::default(), signatures: vec![] };
+    let header = SignedHeader::sign(Header::default(), &[]);
     let headers = Gossip::Headers(vec![header; MAX_HEADERS + 1]);
     assert_eq!(Gossip::decode(&headers.encode()), Err(Malformed));
 }
@@ -176,7 +176,11 @@ fn inline_storage_must_add_up() {
 #[test]
 fn the_largest_block_is_sent_by_itself_and_fits_a_message_with_the_largest_header() {
     let signed = SignedHeader::sign(Header::default(), &[]);
-    let signed = SignedHeader { signatures: vec![Signature::ZERO; MAX_VALIDATORS], ..signed };
+    let signed = SignedHeader {
+        signatures: vec![Signature::ZERO; MAX_VALIDATORS],
+        next_validators: vec![Default::default(); MAX_VALIDATORS],
+        ..signed
+    };
     let blocks = [(2 << 20) - (32 << 10), MAX_BLOCK_BYTES, 1];
     let blocks = blocks.map(|bytes| (signed.clone(), vec![1; bytes].into()));
     for first in 0..3 {

@@ -1,6 +1,6 @@
 //! Every message decodes to what was encoded, in both encodings.
 
-use alloy_primitives::{B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use larkspur_chain::{Header, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Span, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, Inline, Request, Response};
@@ -25,6 +25,7 @@ fn headers() -> impl Strategy<Value = SignedHeader> {
     (any::<u64>(), keys(), 0..4usize).prop_map(|(number, root, signers)| SignedHeader {
         header: Header { number, root, ..Header::default() },
         signatures: vec![Signature::repeat_byte(7); signers],
+        next_validators: vec![Address::from_word(root); number as usize % 3],
     })
 }
 
@@ -50,7 +51,7 @@ fn requests() -> impl Strategy<Value = Request> {
     let storage = (0..2u8).prop_map(|byte| Tree::Storage(B256::repeat_byte(byte)));
     let path = (keys(), 0..=64usize).prop_map(|(key, len)| Path::new(&key, len));
     let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
-    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..6).prop_map(
+    (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..7).prop_map(
         |(root, span, hashes, paths, bytes, kind)| match kind {
             0 => Request::GetAccountRange { root, span, bytes },
             1 => Request::GetStorageRanges { root, accounts: hashes, span, bytes },
@@ -61,6 +62,7 @@ fn requests() -> impl Strategy<Value = Request> {
                 let sketches = paths.into_iter().flatten().map(sketch).collect();
                 Request::GetTrieDiffs { root, salt: bytes as u8, sketches, bytes }
             }
+            5 => Request::GetHandovers { first: !bytes, bytes },
             _ => Request::GetBlocks { first: !bytes, count: bytes as u32, bytes },
         },
     )
@@ -89,7 +91,16 @@ fn responses(encoding: Encoding) -> impl Strategy<Value = Response> {
         .prop_map(|(headers, blocks)| Response::Blocks(headers.into_iter().zip(blocks).collect()));
     let (codes, nodes) =
         (blobs().prop_map(Response::ByteCodes), blobs().prop_map(Response::TrieNodes));
-    prop_oneof![accounts, storage, codes, nodes, blobs().prop_map(Response::TrieDiffs), blocks]
+    let handovers = vec(headers(), 0..4).prop_map(Response::Handovers);
+    prop_oneof![
+        accounts,
+        storage,
+        codes,
+        nodes,
+        blobs().prop_map(Response::TrieDiffs),
+        blocks,
+        handovers
+    ]
 }
 
 fn gossip() -> impl Strategy<Value = Gossip> {

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
-use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, address_of};
+use larkspur_chain::{Block, Genesis, Header, Network, SecretKey, SignedHeader, address_of};
 use larkspur_fuzz::{Edit, Item, edited};
 
 #[derive(Arbitrary, Debug)]
@@ -20,7 +20,11 @@ static SIGNED: LazyLock<(Network, SignedHeader)> = LazyLock::new(|| {
     let keys = [1, 2, 3, 4].map(|byte| SecretKey::from_secret_bytes([byte; 32]).unwrap());
     let mut network = Network::parse("id = 7\nroot_interval = '2s'\nretained_roots = 9").unwrap();
     network.validators = keys.iter().map(address_of).collect();
-    (network, SignedHeader::sign(Header { network: 7, ..Header::default() }, &keys[..3]))
+    network.genesis = Some(Genesis::new(7, 1, Default::default()));
+    let header = Header { network: 7, genesis: network.genesis_hash(), ..Header::default() };
+    let handover =
+        SignedHeader::sign_handover(header, network.validators[1..].to_vec(), &keys[..3]);
+    (network, handover)
 });
 
 libfuzzer_sys::fuzz_target!(|input: Input| {
@@ -49,5 +53,6 @@ fn check_header(bytes: &[u8]) {
     assert_eq!(alloy_rlp::encode(&signed), bytes);
     if let Ok(trusted) = network.trust(signed) {
         assert_eq!(*trusted, real.header);
+        assert_eq!(trusted.signed().next_validators, real.next_validators);
     }
 }

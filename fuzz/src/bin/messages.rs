@@ -57,6 +57,9 @@ fn assert_proves_nothing(response: Response) {
                 assert!(target.verify_diff(&diff).is_err());
             }
         }
-        Response::ByteCodes(_) | Response::TrieNodes(_) | Response::Blocks(_) => {}
+        Response::ByteCodes(_)
+        | Response::TrieNodes(_)
+        | Response::Blocks(_)
+        | Response::Handovers(_) => {}
     }
 }

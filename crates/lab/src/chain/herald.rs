@@ -1,9 +1,11 @@
-//! The chain's end of lark/1: it announces headers, serves recent blocks, and refuses all state.
+//! The chain's end of lark/1: it announces headers, serves handovers and recent blocks, and refuses
+//! all state.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use larkspur_chain::TrustedHeader;
 use larkspur_net::{Contact, Event, Network, PeerId};
 use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response};
 
@@ -20,6 +22,8 @@ const MAX_UNSENT_BYTES: u64 = 2 << 20;
 /// What the herald hears of.
 pub(super) enum News {
     Made(Made),
+    /// A handover from before the producer was started.
+    Handover(TrustedHeader),
     Net(Event),
 }
 
@@ -32,6 +36,8 @@ pub(super) struct Herald {
     /// Consecutive blocks, oldest first.
     recent: VecDeque<Made>,
     retained: usize,
+    /// The handover that ended each epoch.
+    handovers: Vec<TrustedHeader>,
 }
 
 impl Herald {
@@ -47,6 +53,7 @@ impl Herald {
             contacts: guests.into_iter().map(|(_, contact)| contact).collect(),
             peers: HashMap::new(),
             recent: VecDeque::new(),
+            handovers: Vec::new(),
             retained: chain.retained_roots as usize,
         }
     }
@@ -56,6 +63,7 @@ impl Herald {
         loop {
             match news.recv_timeout(tick.saturating_duration_since(Instant::now())) {
                 Ok(News::Made(made)) => self.add(made),
+                Ok(News::Handover(header)) => self.keep_if_handover(&header),
                 Ok(News::Net(event)) => self.hear(event),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -85,10 +93,17 @@ impl Herald {
 
     /// A producer that has started again tells of blocks that are known already.
     fn add(&mut self, made: Made) {
+        self.keep_if_handover(&made.0);
         if made.0.number > self.head() {
             self.recent.push_back(made);
             self.recent.drain(..self.recent.len().saturating_sub(self.retained));
             self.peers.keys().for_each(|peer| self.announce(*peer, 1));
+        }
+    }
+
+    fn keep_if_handover(&mut self, header: &TrustedHeader) {
+        if header.is_handover() && header.epoch == self.handovers.len() as u64 {
+            self.handovers.push(header.clone());
         }
     }
 
@@ -141,7 +156,13 @@ impl Herald {
             return None;
         }
         let Request::GetBlocks { first, count, bytes } = request else {
-            self.network.send(peer, Response::refusal(&request).encode(id, encoding));
+            let answer = match request {
+                Request::GetHandovers { first, bytes } => {
+                    Response::handovers(self.handovers.iter().skip(first as usize), bytes)
+                }
+                _ => Response::refusal(&request),
+            };
+            self.network.send(peer, answer.encode(id, encoding));
             return None;
         };
         let wanted = self.recent.iter().skip_while(|(header, _)| header.number != first);

@@ -96,6 +96,9 @@ fn produce(
         news.send(News::Made(made)).ok();
     };
     let mut producer = Producer::open(scenario, dir, log)?;
+    for handover in producer.handovers() {
+        news.send(News::Handover(handover)).ok();
+    }
     producer.recent(scenario.chain.retained_roots).for_each(announce);
 
     let interval = scenario.chain.root_interval;

@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use alloy_primitives::{Bytes, keccak256};
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::{Options, Store};
 
@@ -63,19 +63,29 @@ impl Producer {
         (first..=self.head.number).map(|number| self.remake(number))
     }
 
+    /// Every handover so far, oldest first.
+    pub(super) fn handovers(&self) -> impl Iterator<Item = TrustedHeader> {
+        let is_handover =
+            |number: &u64| self.validators.handover_before(number + 1) == Some(*number);
+        (1..=self.head.number).filter(is_handover).map(|number| self.remake(number).0)
+    }
+
     /// A block of the log, other than the first. Signing is deterministic, so it is as it was.
     fn remake(&self, number: u64) -> Made {
         let [parent, entry] = [number - 1, number].map(|at| self.log.entries()[at as usize]);
         let block = self.model.block(number).encode();
+        let handover = self.validators.handover_before(number);
         let header = Header {
             network: NETWORK_ID,
             number,
             parent: parent.hash,
             timestamp_ms: entry.timestamp_ms,
             root: entry.root,
-            block_hash: keccak256(&block),
+            genesis: self.head.genesis,
+            handover: handover.map_or(B256::ZERO, |at| self.log.entries()[at as usize].hash),
+            ..Header::default()
         };
-        (self.validators.sign(header), block)
+        (self.validators.sign(header.with_block(&block)), block)
     }
 
     /// Makes the next block, and hands it to `announce` before waiting for the store to write it.
@@ -98,7 +108,7 @@ mod tests {
 
     const SCENARIO: &str = "
         state = { accounts = 300, contracts = 40, slots = 3_000, giants = [1_500], clustered = 0.2 }
-        chain = { changes_per_root = 60, wipes_per_root = 1.5 }";
+        chain = { changes_per_root = 60, wipes_per_root = 1.5, handover_every = 5 }";
 
     #[test]
     fn a_chain_that_lost_its_disk_goes_on_with_the_same_headers_and_the_models_roots() {
@@ -113,6 +123,7 @@ mod tests {
 
         let mut second = open("second");
         assert_eq!(second.recent(8).collect::<Vec<_>>(), made[12..]);
+        assert!(second.handovers().eq([4, 9, 14, 19].map(|at| made[at].0.clone())));
         second.make(|(header, _)| assert_eq!(header.parent, made[19].0.hash())).unwrap();
         assert_eq!(second.log.entries().len(), 22);
         for entry in second.log.entries() {

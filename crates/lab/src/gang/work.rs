@@ -20,7 +20,8 @@ pub(super) fn same_work(a: &Request, b: &Request) -> bool {
         (GetTrieDiffs { sketches: ours, .. }, GetTrieDiffs { sketches: theirs, .. }) => {
             a.root() == b.root() && share_a_first(ours, theirs)
         }
-        (GetBlocks { first: a, .. }, GetBlocks { first: b, .. }) => a == b,
+        (GetBlocks { first: a, .. }, GetBlocks { first: b, .. })
+        | (GetHandovers { first: a, .. }, GetHandovers { first: b, .. }) => a == b,
         _ => false,
     }
 }
@@ -43,7 +44,9 @@ pub(crate) fn first_item(request: &Request) -> Request {
         | Request::GetByteCodes { hashes: list, .. } => list.truncate(1),
         Request::GetTrieNodes { paths, .. } => paths.truncate(1),
         Request::GetTrieDiffs { sketches, .. } => sketches.truncate(1),
-        Request::GetAccountRange { .. } | Request::GetBlocks { .. } => {}
+        Request::GetAccountRange { .. }
+        | Request::GetBlocks { .. }
+        | Request::GetHandovers { .. } => {}
     }
     short
 }
@@ -73,6 +76,7 @@ pub(crate) fn budget(request: &mut Request) -> &mut u64 {
     | Request::GetByteCodes { bytes, .. }
     | Request::GetTrieNodes { bytes, .. }
     | Request::GetTrieDiffs { bytes, .. }
-    | Request::GetBlocks { bytes, .. }) = request;
+    | Request::GetBlocks { bytes, .. }
+    | Request::GetHandovers { bytes, .. }) = request;
     bytes
 }

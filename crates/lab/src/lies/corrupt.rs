@@ -9,7 +9,7 @@ use rand::seq::{IndexedMutRandom, IteratorRandom};
 use super::draft::{Draft, place};
 use super::{Deed, Dice};
 
-/// Alters a value, key, proof node, trie node, diff, code or block, if the answer has any.
+/// Alters a value, key, proof node, trie node, diff, code, block or handover, if the answer has any.
 pub(super) fn alter(mut response: Response, dice: &mut Dice) -> Option<(Deed, Response)> {
     let deed = match &mut response {
         Response::ByteCodes(codes) => flip_any(codes, dice).map(|()| "altered codes")?,
@@ -18,6 +18,10 @@ pub(super) fn alter(mut response: Response, dice: &mut Dice) -> Option<(Deed, Re
         Response::Blocks(blocks) => {
             flip(&mut blocks.choose_mut(dice)?.1, dice);
             "altered blocks"
+        }
+        Response::Handovers(handovers) => {
+            handovers.choose_mut(dice)?.next_validators.choose_mut(dice)?[0] ^= 1;
+            "altered handovers"
         }
         Response::AccountRange { .. } | Response::StorageRanges { .. } => {
             let mut draft = Draft::of(&response)?;

@@ -51,7 +51,8 @@ impl Draft {
             Response::ByteCodes(_)
             | Response::TrieNodes(_)
             | Response::TrieDiffs(_)
-            | Response::Blocks(_) => None,
+            | Response::Blocks(_)
+            | Response::Handovers(_) => None,
         }
     }
 

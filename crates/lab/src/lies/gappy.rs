@@ -44,6 +44,7 @@ fn edit_items(
             shuffle(blobs, dice)?
         }
         Response::Blocks(blocks) => shuffle(blocks, dice)?,
+        Response::Handovers(handovers) => shuffle(handovers, dice)?,
         Response::AccountRange { .. } | Response::StorageRanges { .. } => return None,
     };
     Some((deed, response))

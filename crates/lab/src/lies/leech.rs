@@ -94,6 +94,9 @@ impl Arsenal {
                 let sketches = contracts.iter().map(path).map(sketch).collect();
                 ("floods of diffs", Request::GetTrieDiffs { root, salt: 0, sketches, bytes })
             }
+            _ if replica.validators().change() && dice.random() => {
+                ("floods of handovers", Request::GetHandovers { first: 0, bytes })
+            }
             _ => {
                 let first =
                     replica.blocks().map_or(1, |blocks| blocks.start().midpoint(*blocks.end()));

@@ -348,6 +348,9 @@ fn from_other_root(asked: &Asked, replica: &Replica, dice: &mut Dice) -> Option<
         Request::GetBlocks { first, count, bytes } => {
             Request::GetBlocks { first: first.saturating_sub(1), count, bytes }
         }
+        Request::GetHandovers { first, bytes } => {
+            Request::GetHandovers { first: first.checked_sub(1).unwrap_or(1), bytes }
+        }
         ref request => {
             let wanted = request.root()?;
             let mut others = replica.roots();

@@ -1,14 +1,15 @@
 //! What a lab peer really has: a store that follows the chain, and the recent blocks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use alloy_primitives::{B256, Bytes, keccak256};
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, Result, Store, View};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use super::forger;
+use crate::chain::Validators;
 
 /// A whole state and its recent history, which answers as an honest node would.
 pub struct Replica {
@@ -17,13 +18,29 @@ pub struct Replica {
     retained: usize,
     recent: VecDeque<(SignedHeader, Bytes)>,
     newest: Option<TrustedHeader>,
+    /// The handovers that it has heard of, by the epoch that each ended.
+    handovers: BTreeMap<u64, TrustedHeader>,
+    validators: Validators,
 }
 
 impl Replica {
     /// Takes over a store, and keeps up to `retained` of the blocks that it is given.
-    pub fn new(store: Store, retained: u32) -> Self {
+    pub fn new(store: Store, retained: u32, validators: Validators) -> Self {
         let (reader, retained) = (store.reader(), retained as usize);
-        Self { store, reader, retained, recent: VecDeque::new(), newest: None }
+        Self {
+            store,
+            reader,
+            retained,
+            recent: VecDeque::new(),
+            newest: None,
+            handovers: BTreeMap::new(),
+            validators,
+        }
+    }
+
+    /// The chain's validators, as the scenario gives them.
+    pub fn validators(&self) -> &Validators {
+        &self.validators
     }
 
     /// The number of its state, if it has one.
@@ -54,6 +71,9 @@ impl Replica {
 
     /// Notes a header.
     pub fn hear(&mut self, header: &TrustedHeader) {
+        if header.is_handover() {
+            self.handovers.insert(header.epoch, header.clone());
+        }
         if self.newest.as_ref().is_none_or(|newest| newest.number < header.number) {
             self.newest = Some(header.clone());
         }
@@ -78,7 +98,7 @@ impl Replica {
         }
         let bytes = last.encode();
         let prepared = self.store.prepare(&blocks)?;
-        let own = Header { root: prepared.root(), block_hash: keccak256(&bytes), ..**header };
+        let own = Header { root: prepared.root(), ..header.with_block(&bytes) };
         // Under the real hash, so that the store sees the next header build on it, and keeps it.
         let held =
             if forging { TrustedHeader::vouched(own, header.hash()) } else { header.clone() };
@@ -96,6 +116,10 @@ impl Replica {
 
     /// The honest answer. What it cannot read, it refuses.
     pub fn answer(&self, request: &Request, encoding: Encoding) -> Response {
+        if let Request::GetHandovers { first, bytes } = *request {
+            let known = (first..=u64::MAX).map_while(|epoch| self.handovers.get(&epoch));
+            return Response::handovers(known, bytes);
+        }
         let Request::GetBlocks { first, count, bytes } = *request else {
             let answer = larkspur_serve::answer(&self.reader, request, encoding);
             return answer.unwrap_or_else(|_| Response::refusal(request));

@@ -108,6 +108,7 @@ fn a_trickle_is_one_item_at_once() {
             blobs.len()
         }
         Response::Blocks(blocks) => blocks.len(),
+        Response::Handovers(handovers) => handovers.len(),
     };
     all(Behaviour::Trickle, |it| it.plan.after.is_zero() && items(it.response()) == 1);
 }

@@ -58,7 +58,7 @@ impl Follower {
     /// Moves on to a header if it is a new one of the real chain, and says whether it was.
     pub(super) fn follow(&mut self, signed: SignedHeader, liar: &mut Liar) -> Result<bool, Error> {
         let known = self.replica.newest().map_or(0, |newest| newest.number);
-        let news = (signed.header.number > known).then(|| self.chain.trust(signed));
+        let news = (signed.header.number > known).then(|| self.replica.validators().trust(signed));
         let Some(Ok(header)) = news else { return Ok(false) };
         let since_first = self.chain.root_interval.as_millis() as u64 * (header.number - 1);
         self.epoch_ms.get_or_insert(header.timestamp_ms.saturating_sub(since_first));

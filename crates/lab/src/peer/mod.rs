@@ -30,6 +30,7 @@ use tokio::runtime::{self, Runtime};
 
 use crate::Dice;
 use crate::actor::{Actor, Error, contact, lines};
+use crate::chain::Validators;
 use crate::lies::Replica;
 use crate::scenario::Behaviour;
 use crate::state::{Model, clone_store};
@@ -118,7 +119,8 @@ pub fn main(args: &Args) -> Result<(), Error> {
 fn run(args: &Args) -> Result<(), Error> {
     let (chain, scenario) = (args.actor.network()?, args.actor.scenario()?);
     let store = open(&args.actor.datadir().state(), chain.id, args)?;
-    let replica = Replica::new(store, args.retained_roots);
+    let replica =
+        Replica::new(store, args.retained_roots, Validators::new(scenario.seed, &scenario.chain));
     let (model, turns_after) = (Model::of(&scenario), Duration::from_millis(args.turns_after_ms));
     let follower = Follower::new(chain.clone(), model, replica, args.behaviour, turns_after);
     let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;

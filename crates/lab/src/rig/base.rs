@@ -23,7 +23,9 @@ pub(super) struct Shelf {
 impl Shelf {
     pub(super) fn new(cache: &Path, scenario: &Scenario) -> Self {
         let version = (env!("CARGO_PKG_VERSION"), larkspur_store::FORMAT);
-        let recipe = format!("{version:?} {} {:?}", scenario.seed, scenario.state);
+        // The store has header 0, with the validators' signatures.
+        let recipe = (scenario.seed, &scenario.state, scenario.chain.validators);
+        let recipe = format!("{version:?} {recipe:?}");
         let name = format!("{}-{}", scenario.state.leaves(), hex::encode(&keccak256(recipe)[..8]));
         Self { cache: cache.into(), name, scenario: scenario.clone() }
     }

@@ -6,6 +6,8 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use larkspur_chain::MAX_VALIDATORS;
+
 use super::{Addressing, Behaviour, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
 use crate::link::Addresses;
 
@@ -94,6 +96,9 @@ impl Chain {
         let ticks = self.root_interval >= Duration::from_millis(1);
         require(ticks, "chain.root_interval", "must be at least 1ms")?;
         not_zero(Some(self.retained_roots), "chain.retained_roots")?;
+        let signers = (1..=MAX_VALIDATORS).contains(&(self.validators as usize));
+        require(signers, "chain.validators", format!("must be from 1 to {MAX_VALIDATORS}"))?;
+        not_zero(self.handover_every, "chain.handover_every")?;
         not_negative(self.hot_skew, "chain.hot_skew")?;
         not_negative(self.wipes_per_root, "chain.wipes_per_root")?;
         share(self.inserts, "chain.inserts")?;

@@ -239,6 +239,10 @@ pub struct Chain {
     pub deletes: f64,
     /// How many contracts a block destroys, on average. Half come back later, small.
     pub wipes_per_root: f64,
+    /// How many validators sign.
+    pub validators: u32,
+    /// After how many roots a third of the validators is replaced, each time.
+    pub handover_every: Option<u32>,
 }
 
 impl Default for Chain {
@@ -251,6 +255,9 @@ impl Default for Chain {
             inserts: 0.15,
             deletes: 0.05,
             wipes_per_root: 0.1,
+            // The fewest of which one can be absent.
+            validators: 4,
+            handover_every: None,
         }
     }
 }

@@ -92,6 +92,8 @@ fn an_unknown_key_or_an_impossible_value_is_an_error_that_names_the_key() {
         ("[state]", "twins = 1.1", "state.twins"),
         ("[state]", "storage_skew = nan", "state.storage_skew"),
         ("[chain]", "root_interval = '0s'", "chain.root_interval"),
+        ("[chain]", "validators = 257", "chain.validators"),
+        ("[chain]", "handover_every = 0", "chain.handover_every"),
         ("[chain]", "retained_roots = 0", "chain.retained_roots"),
         ("[chain]", "inserts = 0.96", "inserts"),
         ("[[peers]]", "behaviour = 'nice'", "peers[0].behaviour"),

@@ -3,8 +3,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use alloy_primitives::{B256, keccak256};
-use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
+use alloy_primitives::B256;
+use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::Options;
 use rand::{Rng, SeedableRng};
@@ -12,9 +12,9 @@ use rand::{Rng, SeedableRng};
 use super::Dice;
 use super::setup::Setup;
 use super::state::{Shape, State};
-use crate::chain::NETWORK_ID;
+use crate::chain::Validators;
 use crate::lies::Replica;
-use crate::scenario::Behaviour;
+use crate::scenario::{self, Behaviour};
 
 /// Peers that hear of a block late hold their oldest root for that much longer.
 const LAG_ROOTS: u32 = 2;
@@ -37,8 +37,7 @@ pub(crate) struct Chain {
     shape: Shape,
     /// Its own, so that the blocks do not depend on what the nodes do.
     dice: Dice,
-    /// One validator, since signatures would otherwise take most of a run's time.
-    key: SecretKey,
+    validators: Validators,
     honest: Arc<Replica>,
     stale: Arc<Replica>,
     forged: Option<Arc<Replica>>,
@@ -47,28 +46,24 @@ pub(crate) struct Chain {
 impl Chain {
     pub(crate) fn new(setup: &Setup) -> Self {
         let mut dice = Dice::seed_from_u64(!setup.seed);
-        let key = SecretKey::from_secret_bytes([1; 32]).expect("it is in range");
-        let network = Network {
-            id: NETWORK_ID,
+        let chain = scenario::Chain {
             root_interval: setup.root_interval,
             retained_roots: setup.store.retained_roots,
-            validators: vec![address_of(&key)],
-            bootnodes: Vec::new(),
-            static_peers: Vec::new(),
-            eth: None,
+            // Signatures would otherwise take most of a run's time.
+            validators: 1,
+            ..scenario::Chain::default()
         };
+        let validators = Validators::new(setup.seed, &chain);
+        let network = validators.network().clone();
         let state = setup.shape.first(&mut dice);
-        let block_hash = keccak256(Block::default().encode());
-        let first =
-            Header { network: NETWORK_ID, root: state.root(), block_hash, ..Header::default() };
-        let first = sign(first, &key, &network);
+        let first = validators.first(state.root());
         let (disk, first_bytes) =
             import(&state, &first, &setup.store).expect("a state can be imported");
         let replica = || {
             let retained_roots = network.retained_roots + LAG_ROOTS;
             let options = Options { retained_roots, ..setup.store.clone() };
             let store = disk.copy().open_store(options).expect("it opens");
-            Arc::new(Replica::new(store, retained_roots))
+            Arc::new(Replica::new(store, retained_roots, validators.clone()))
         };
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
@@ -83,7 +78,7 @@ impl Chain {
             reorganises: setup.reorganises,
             shape: setup.shape,
             dice,
-            key,
+            validators,
             honest,
             stale,
             forged,
@@ -140,16 +135,7 @@ impl Chain {
         let deleted = block.accounts.iter().filter(|change| change.state.is_none());
         self.departed.extend(deleted.map(|change| change.key));
         let root = self.honest.root_after(&block).expect("a block can be prepared");
-        let (parent, bytes) = (self.head(), block.encode());
-        let header = Header {
-            number: parent.number + 1,
-            parent: parent.hash(),
-            timestamp_ms,
-            root,
-            block_hash: keccak256(&bytes),
-            network: NETWORK_ID,
-        };
-        let header = sign(header, &self.key, &self.network);
+        let header = self.validators.next(self.head(), timestamp_ms, root, &block.encode());
         own(&mut self.honest)
             .follow(vec![block.clone()], &header, false)
             .expect("a block can be applied");
@@ -177,10 +163,6 @@ impl Chain {
 
 fn own(replica: &mut Arc<Replica>) -> &mut Replica {
     Arc::get_mut(replica).expect("a replay ends before its recording does")
-}
-
-fn sign(header: Header, key: &SecretKey, network: &Network) -> TrustedHeader {
-    network.trust(SignedHeader::sign(header, &[*key])).expect("the only validator has signed")
 }
 
 /// A disk that holds `state` as `header`'s, and the bytes that it counts.

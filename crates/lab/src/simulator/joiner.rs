@@ -209,7 +209,7 @@ impl Process {
     /// The root at which it says that it is synced, if it does.
     pub(super) fn synced(&self, now: Duration) -> Option<Header> {
         let (header, _) =
-            self.ready?.synced(&self.store.as_ref()?.reader(), now.as_millis() as u64)?;
+            self.ready.as_ref()?.synced(&self.store.as_ref()?.reader(), now.as_millis() as u64)?;
         Some(*header)
     }
 
@@ -245,10 +245,9 @@ impl Process {
         request: &Request,
         encoding: Encoding,
     ) -> Result<Response, Violation> {
-        Ok(match (request, self.store.as_ref().filter(|_| self.ready.is_some())) {
-            (&Request::GetBlocks { first, count, bytes }, _) => {
-                self.engine.blocks().answer(first, count, bytes)
-            }
+        let store = self.store.as_ref().filter(|_| self.ready.is_some());
+        Ok(match (self.engine.chain().answer(request), store) {
+            (Some(answer), _) => answer,
             (_, Some(store)) => larkspur_serve::answer(&store.reader(), request, encoding)?,
             (_, None) => Response::refusal(request),
         })

@@ -239,7 +239,7 @@ impl World {
     /// Has the root source, if there is one, tell a joiner of the newest header.
     fn vouch(&mut self, joiner: usize) {
         if self.setup.root_source {
-            self.tell(joiner, Event::Header(self.chain.vouched.clone(), None));
+            self.tell(joiner, Event::Header(self.chain.vouched.clone()));
         }
     }
 

@@ -29,7 +29,7 @@ pub struct Base {
 }
 
 /// Makes a store in `dir` that holds the scenario's first state as header zero, and closes it. It
-/// depends only on the seed and `[state]`. `progress` is told how many leaves are done.
+/// depends only on the seed, `[state]` and the number of validators. `progress` is told how many leaves are done.
 pub fn generate(scenario: &Scenario, dir: &Path, progress: &dyn Fn(u64)) -> Result<Base, Error> {
     let mut store = Store::open(dir, Options { network: NETWORK_ID, ..Options::default() })?;
     let base = Genesis::new(scenario.seed, &scenario.state).import(&mut store, progress)?;

@@ -1,27 +1,26 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{Bytes, keccak256};
-use larkspur_chain::{Block, SignedHeader, TrustedHeader};
+use alloy_primitives::Bytes;
+use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
-use larkspur_sync::Event;
+use larkspur_sync::{Event, Now, Submission};
 
 use super::{Node, why};
-use crate::{Backend, Peer, Reason, Status, VERSION};
+use crate::{Backend, Equivocation, Peer, Reason, Status, VERSION};
 
 /// How long a validator's call waits for its block to be applied.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How often it looks: far less than applying a block takes.
-const SUBMIT_POLL: Duration = Duration::from_millis(2);
-
 impl Backend for Node {
     fn status(&self) -> Status {
         let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
-        let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
+        let mut held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        while held.pop_if(|header| chain.is_abandoned(header, now_ms)).is_some() {}
+        let conflicts = chain.conflicts();
         let liars = self.shared.offenders.lock().liars();
         let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
             let seen = report.peers.iter().find(|peer| peer.id == id)?;
@@ -48,9 +47,15 @@ impl Backend for Node {
             number: held.last().map(|header| header.number),
             root: held.last().map(|header| header.root),
             oldest: held.first().map(|header| header.number),
-            unbroken_from: self.reader().and_then(|reader| Some(*reader.held_numbers()?.start())),
-            head: report.head.as_ref().map(|header| header.number),
+            unbroken_from: self
+                .reader()
+                .filter(|_| !held.is_empty())
+                .and_then(|reader| Some(*reader.held_numbers()?.start())),
+            head: chain.head_number(),
             network: self.network.id,
+            epoch: chain.validators().newest_epoch(),
+            equivocations: conflicts.count(),
+            last_equivocation: conflicts.latest().map(Equivocation::from),
             version: VERSION.to_owned(),
             listen: Some(self.net.local_addr()),
             enode: self.net.enode(),
@@ -77,22 +82,25 @@ impl Backend for Node {
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
-        let header = self.network.trust(header).map_err(|untrusted| untrusted.to_string())?;
-        if keccak256(&block) != header.block_hash || Block::decode(&block).is_err() {
-            return Err("the block is malformed, or is not the one that the header names".into());
+        let header = self.shared.chain.validators().verify(header, Now::unix_ms());
+        let header = header.map_err(|untrusted| untrusted.to_string())?;
+        let is_handover = header.is_handover();
+        let (submission, answer) = Submission::new(header, block).map_err(|why| why.to_string())?;
+        self.shared.tell(Event::Submitted(submission));
+        match answer.recv_timeout(SUBMIT_TIMEOUT) {
+            Ok(outcome) => outcome.map_err(|why| why.to_string())?,
+            Err(_) => return Err("this node's disk has not taken it yet; submit it again".into()),
         }
-        self.shared.tell(Event::Header(header.clone(), Some(block)));
-        // A node that is one short of it answers when the block is durable. Any other passes it on.
-        let deadline = Instant::now() + SUBMIT_TIMEOUT;
-        let is_next =
-            |(held, _): (TrustedHeader, View)| header.number.checked_sub(1) == Some(held.number);
-        while self.reader().and_then(|reader| reader.latest()).is_some_and(is_next) {
-            if Instant::now() > deadline {
-                return Err("the block was passed on, but this node has not applied it".into());
-            }
-            thread::sleep(SUBMIT_POLL);
+        // This node may have no peer to get the handover from after a crash.
+        if is_handover {
+            let saved = self.validators.save(&self.shared.chain, Duration::MAX);
+            saved.map_err(|error| format!("its validators cannot be saved: {error}"))?;
         }
         Ok(())
+    }
+
+    fn network_file(&self) -> Option<Network> {
+        Some(self.shared.chain.validators().current_network())
     }
 
     fn read_failed(&self, error: &larkspur_store::Error) {

@@ -3,14 +3,14 @@
 //! The list is only a hint. Its records are signed, one that is damaged is skipped, and a failure
 //! to read or write it is no failure of the node.
 
-use std::fs::{self, File};
 use std::path::Path;
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, thread};
 
 use larkspur_net::Network;
 
 use super::shared::Shared;
+use crate::datadir::replace_durably;
 
 /// The first peers are connected by then, so even a node that is killed early has a list.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
@@ -33,18 +33,13 @@ pub(super) fn keep(path: &Path, shared: &Shared, net: &Network) {
         }
         pause = (2 * pause).min(LAST_PAUSE);
         let records = net.known_peers();
+        // The list lasts through a power cut, after which a whole region may need it at once.
         // A node that is cut off keeps the list that it had.
-        if !records.is_empty() && records != saved && save(path, &records).is_ok() {
+        if !records.is_empty()
+            && records != saved
+            && replace_durably(path, (records.join("\n") + "\n").as_bytes()).is_ok()
+        {
             saved = records;
         }
     }
-}
-
-/// The list lasts through a power cut, after which a whole region may need it at once.
-fn save(path: &Path, records: &[String]) -> io::Result<()> {
-    let draft = path.with_extension("new");
-    fs::write(&draft, records.join("\n") + "\n")?;
-    File::open(&draft)?.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
 }

@@ -20,6 +20,7 @@ mod pump;
 mod root_source;
 mod server;
 mod shared;
+mod validators;
 mod vital;
 mod why;
 
@@ -36,6 +37,7 @@ use parking_lot::Mutex;
 use self::folder::Folder;
 use self::server::Server;
 use self::shared::Shared;
+use self::validators::ValidatorsFile;
 use self::vital::Vital;
 use crate::{DataDir, DataDirError, Settings};
 
@@ -48,6 +50,15 @@ pub enum StartError {
     /// The store is locked, or not this network's or this version's.
     #[error("cannot use {0}: {1}")]
     Store(std::path::PathBuf, larkspur_store::Error),
+    /// The network file names validators, but not the genesis that their signatures are for.
+    #[error("the network file names no [genesis]; use the file as `larkspur init` left it")]
+    NoGenesis,
+    /// The store is from before the network was reset, or the network file is.
+    #[error(
+        "cannot use {0}: it is of another genesis than the network file. If the network was reset, \
+         get its new file and delete this folder"
+    )]
+    OtherGenesis(std::path::PathBuf),
     /// The port is in use, or a peer's address is wrong.
     #[error(transparent)]
     Network(#[from] larkspur_net::Error),
@@ -65,6 +76,7 @@ pub struct Node {
     net: larkspur_net::Network,
     shared: Arc<Shared>,
     server: Arc<Server>,
+    validators: Arc<ValidatorsFile>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -75,18 +87,30 @@ impl Node {
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
+        let has_validators = !network.validators.is_empty();
+        if has_validators && network.genesis.is_none() {
+            return Err(StartError::NoGenesis);
+        }
         let key = datadir.key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
         let folder = Folder::new(&datadir, config::store(&network, &settings));
         let opened =
             folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
+        let base = opened.as_ref().ok().and_then(|store| store.base());
+        if has_validators && base.is_some_and(|base| network.check_chain(&base).is_err()) {
+            return Err(StartError::OtherGenesis(datadir.state()));
+        }
 
         let config = config::engine(&network, &settings);
-        let (freshness, engine) = (Freshness(config.max_age()), Engine::new(config));
-        let shared = Arc::new(Shared::new(freshness, network.root_interval));
+        let (validators, history) =
+            ValidatorsFile::open(datadir.validators(), config.network.clone());
+        let (freshness, engine) =
+            (Freshness(config.max_age()), Engine::with_validators(history, config));
+        let shared =
+            Arc::new(Shared::new(engine.chain().clone(), freshness, network.root_interval));
         let unread_bytes = config::unread_bytes(&settings);
-        let server = Arc::new(Server::new(shared.clone(), engine.blocks(), log, unread_bytes));
+        let server = Arc::new(Server::new(shared.clone(), log, unread_bytes));
         let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());
         let config = larkspur_net::Config {
             needs_peers,
@@ -95,12 +119,20 @@ impl Node {
         };
         let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
 
-        let node =
-            Self { network: Arc::new(network), net, shared, server, threads: Mutex::default() };
+        let node = Self {
+            network: Arc::new(network),
+            net,
+            shared,
+            server,
+            validators: Arc::new(validators),
+            threads: Mutex::default(),
+        };
         node.spawn("keeper", move |shared, _| keeper::run(&shared, &folder, opened))?;
         node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine))?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| known_peers::keep(&peers, &shared, &net))?;
+        let validators = node.validators.clone();
+        node.spawn("validators", move |shared, _| validators.keep(&shared))?;
         for service in server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(service, &net))?;

@@ -3,9 +3,13 @@
 //! The operator names the endpoint and so trusts it, for roots only: all state still comes from
 //! peers and is verified. Each head is passed on as it is found, whatever its number, so a
 //! reorganisation is just another root to heal to. Nothing is taken from another chain.
+//!
+//! The engine treats every header that it cannot link to the head as abandoned. So when the head has
+//! moved by more than one block, the blocks between are fetched and passed on first.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use alloy_primitives::{B256, FixedBytes, U64};
@@ -41,14 +45,19 @@ enum Failure {
 pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) -> io::Result<()> {
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
     let endpoint = Endpoint::new(url, network);
+    let (root_interval, window) = (network.root_interval, network.retained_roots as usize);
     let watch = move || {
-        let mut known = None;
+        let mut told = VecDeque::new();
         while !shared.is_stopping() {
-            let news = endpoint.head_other_than(known);
+            let news = endpoint.head_other_than(told.back().map(TrustedHeader::hash));
             note_trouble(&shared, news.as_ref().err());
             if let Ok(Some(header)) = news {
-                known = Some(header.hash());
-                shared.tell(Event::Header(header, None));
+                for header in endpoint.branch(header, &told, Instant::now() + root_interval) {
+                    told.retain(|earlier| earlier.number < header.number);
+                    told.push_back(header.clone());
+                    shared.tell(Event::Header(header));
+                }
+                told.drain(..told.len().saturating_sub(window));
                 // An endpoint without `eth_config` leaves the network file's table in force.
                 if let Ok(chain) = endpoint.eth_chain() {
                     net.set_eth(eth_status(endpoint.network, &chain));
@@ -115,8 +124,8 @@ impl Endpoint {
     }
 
     fn head_other_than(&self, known: Option<B256>) -> Result<Option<TrustedHeader>, Failure> {
-        let (block, json) = self.block("latest")?;
-        if Some(block.hash) == known {
+        let head = self.header("eth_getBlockByNumber", json!("latest"))?;
+        if Some(head.hash()) == known {
             return Ok(None);
         }
         // Asked each time, because what stands behind a URL can change without a failed call.
@@ -124,33 +133,53 @@ impl Endpoint {
         if theirs != self.network {
             return Err(Failure::OtherChain { theirs, ours: self.network });
         }
-        let header = Header {
-            network: self.network,
-            number: block.number.to(),
-            parent: block.parent_hash,
-            timestamp_ms: block.timestamp.to::<u64>().saturating_mul(1_000),
-            root: block.state_root,
-            block_hash: B256::ZERO,
+        Ok(Some(head))
+    }
+
+    /// `head` and its ancestors since the last header that was `told`, oldest first. If they cannot
+    /// all be had by `deadline` the rest are left out, which costs only a new pivot.
+    fn branch(
+        &self,
+        head: TrustedHeader,
+        told: &VecDeque<TrustedHeader>,
+        deadline: Instant,
+    ) -> Vec<TrustedHeader> {
+        let parent = |child: &TrustedHeader| {
+            let is_linked = told.iter().any(|header| header.hash() == child.parent);
+            if is_linked || told.front()?.number >= child.number || Instant::now() > deadline {
+                return None;
+            }
+            let parent = self.header("eth_getBlockByHash", json!(child.parent)).ok()?;
+            Some(parent).filter(|it| it.hash() == child.parent && it.number < child.number)
         };
-        let json = json.to_string().into_bytes().into();
-        Ok(Some(TrustedHeader::vouched_with(header, block.hash, Some(json))))
+        let mut branch: Vec<_> = std::iter::successors(Some(head), parent).collect();
+        branch.reverse();
+        branch
     }
 
     fn eth_chain(&self) -> Result<EthChain, Failure> {
         let forks: Forks = self.client.call("eth_config", json!([]))?;
         Ok(EthChain {
-            genesis: self.block("0x0")?.0.hash,
+            genesis: self.header("eth_getBlockByNumber", json!("0x0"))?.hash(),
             fork_hash: forks.current.fork_id,
             fork_next: forks.next.map_or(0, |fork| fork.activation_time),
             latest: None,
         })
     }
 
-    /// The fields of a block that the node needs, and all of the source's answer.
-    fn block(&self, number: &str) -> Result<(Block, Value), CallError> {
-        const METHOD: &str = "eth_getBlockByNumber";
-        let json: Value = self.client.call(METHOD, json!([number, false]))?;
-        let block = Block::deserialize(&json).map_err(|why| CallError::Malformed(METHOD, why))?;
-        Ok((block, json))
+    /// The header of a block, with all of the source's answer.
+    fn header(&self, method: &'static str, block: Value) -> Result<TrustedHeader, CallError> {
+        let json: Value = self.client.call(method, json!([block, false]))?;
+        let block = Block::deserialize(&json).map_err(|why| CallError::Malformed(method, why))?;
+        let header = Header {
+            network: self.network,
+            number: block.number.to(),
+            parent: block.parent_hash,
+            timestamp_ms: block.timestamp.to::<u64>().saturating_mul(1_000),
+            root: block.state_root,
+            ..Header::default()
+        };
+        let json = json.to_string().into_bytes().into();
+        Ok(TrustedHeader::vouched_with(header, block.hash, Some(json)))
     }
 }

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, answer_within, cost};
-use larkspur_sync::Blocks;
 use larkspur_wire::{Encoding, Host, Raw, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
@@ -54,7 +53,6 @@ struct Pending {
 
 pub(super) struct Server {
     shared: Arc<Shared>,
-    blocks: Blocks,
     log: Option<RequestLog>,
     /// The memory for answers that have not been read. Each peer has an equal share.
     unread_bytes: u64,
@@ -65,15 +63,9 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub(super) fn new(
-        shared: Arc<Shared>,
-        blocks: Blocks,
-        log: Option<RequestLog>,
-        unread_bytes: u64,
-    ) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, log: Option<RequestLog>, unread_bytes: u64) -> Self {
         Self {
             shared,
-            blocks,
             log,
             unread_bytes,
             pending: [(); 2]
@@ -154,8 +146,8 @@ impl Server {
     }
 
     fn answer(&self, request: &Request, encoding: Encoding) -> Response {
-        if let Request::GetBlocks { first, count, bytes } = *request {
-            return self.blocks.answer(first, count, bytes);
+        if let Some(answer) = self.shared.chain.answer(request) {
+            return answer;
         }
         let answer = self.shared.serving().and_then(|reader| {
             let answer = answer_within(&reader, request, encoding, ANSWER_TIME);

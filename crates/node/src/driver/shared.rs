@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::{Error, Reader, View};
-use larkspur_sync::{Event, Freshness, Now, Ready, Report};
+use larkspur_sync::{ChainReader, Event, Freshness, Now, Ready, Report};
 use parking_lot::{Mutex, RwLock};
 
 use super::inbox::{Inbox, Input};
@@ -14,6 +14,7 @@ use super::offenders::Offenders;
 
 pub(super) struct Shared {
     pub inbox: Inbox,
+    pub chain: ChainReader,
     freshness: Freshness,
     pub root_interval: Duration,
     pub disk: RwLock<DiskState>,
@@ -60,9 +61,10 @@ impl DiskState {
 }
 
 impl Shared {
-    pub(super) fn new(freshness: Freshness, root_interval: Duration) -> Self {
+    pub(super) fn new(chain: ChainReader, freshness: Freshness, root_interval: Duration) -> Self {
         Self {
             inbox: Inbox::new(),
+            chain,
             freshness,
             root_interval,
             disk: RwLock::default(),

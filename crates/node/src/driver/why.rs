@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use larkspur_chain::Distrust;
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};
 
@@ -29,9 +30,19 @@ pub(super) fn not_synced(shared: &Shared) -> Reason {
     if let Some(why) = shared.source_trouble.lock().clone() {
         return Reason::RootSource(why);
     }
+    match shared.chain.distrust(Now::unix_ms()) {
+        Some(Distrust::Expired(ago)) => return Reason::TrustExpired(ago),
+        Some(Distrust::NoTrustPeriod) => return Reason::NoTrustPeriod,
+        Some(Distrust::Forked(conflict)) => return Reason::TwoHistories((&conflict).into()),
+        None => {}
+    }
     let report = shared.report.lock();
     if report.peers.is_empty() {
         return Reason::NoPeers;
+    }
+    if report.unknown_validators > 0 && !report.head.as_ref().is_some_and(|it| shared.is_fresh(it))
+    {
+        return Reason::UnknownValidators(shared.chain.validators().newest_epoch());
     }
     let Some(head) = &report.head else { return Reason::NoFreshRoot { age: None } };
     if !shared.is_fresh(head) {

@@ -11,8 +11,8 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
 
-use alloy_primitives::{B256, keccak256};
-use larkspur_chain::{AccountState, Block, Header, TrustedHeader};
+use alloy_primitives::B256;
+use larkspur_chain::{AccountState, Block, Genesis, Header, Network, TrustedHeader};
 use larkspur_store::{Import, Options, Store};
 use larkspur_trie::Account;
 
@@ -52,6 +52,12 @@ pub enum Error {
         /// The network's id.
         ours: u64,
     },
+    /// The network file names a genesis, and this state and timestamp are not it.
+    #[error(
+        "this is not the genesis that the network file names; to start a new network, or to reset \
+         this one, remove the file's [genesis] table"
+    )]
+    OtherGenesis,
     /// The data folder is taken.
     #[error("the data folder already has a state, or is being given one")]
     Occupied,
@@ -73,7 +79,7 @@ pub enum Error {
 pub fn load(
     input: impl Read,
     datadir: &DataDir,
-    network: u64,
+    network: &Network,
     timestamp_ms: u64,
 ) -> Result<TrustedHeader, Error> {
     fs::create_dir_all(datadir.path())?;
@@ -84,8 +90,8 @@ pub fn load(
     // A load that was killed may have left this behind.
     let draft = datadir.path().join("state.loading");
     fs::remove_dir_all(&draft).ok();
-    let header = Header { network, timestamp_ms, ..Header::default() };
-    let header = build(input, &draft, header).inspect_err(|_| {
+    let header = Header { network: network.id, timestamp_ms, ..Header::default() };
+    let header = build(input, &draft, header, network.genesis).inspect_err(|_| {
         fs::remove_dir_all(&draft).ok();
     })?;
     fs::rename(&draft, datadir.state())?;
@@ -93,7 +99,12 @@ pub fn load(
     Ok(header)
 }
 
-fn build(input: impl Read, dir: &Path, mut header: Header) -> Result<TrustedHeader, Error> {
+fn build(
+    input: impl Read,
+    dir: &Path,
+    mut header: Header,
+    expected: Option<Genesis>,
+) -> Result<TrustedHeader, Error> {
     let mut store = Store::open(dir, Options { network: header.network, ..Options::default() })?;
     let mut import = store.import();
     let mut leaves = Sorter::new(dir, RUN_RECORDS);
@@ -109,7 +120,12 @@ fn build(input: impl Read, dir: &Path, mut header: Header) -> Result<TrustedHead
     if let Some((account, _)) = store.debts().next() {
         return Err(Error::MissingCode(*account));
     }
-    header.block_hash = keccak256(Block::default().encode());
+    let genesis = Genesis::new(header.network, header.timestamp_ms, header.root);
+    if expected.is_some_and(|expected| expected != genesis) {
+        return Err(Error::OtherGenesis);
+    }
+    header.genesis = genesis.hash;
+    let header = header.with_block(&Block::default().encode());
     let header = TrustedHeader::vouched(header, header.hash());
     store.declare(header.clone())?;
     Ok(header)

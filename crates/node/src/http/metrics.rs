@@ -53,6 +53,7 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
         ("root_number", "The newest root held whole.", status.number.and_then(count)),
         ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
+        ("epoch", "Handovers between validators so far.", count(status.epoch)),
         ("stored_bytes", "Leaves and code downloaded.", count(progress.stored_bytes)),
         ("remaining_bytes", "Leaves and code to come.", progress.remaining_bytes.and_then(count)),
         ("undurable_bytes", "Verified data not yet durable.", count(status.undurable_bytes)),
@@ -96,6 +97,7 @@ fn counters(report: &Report) -> Vec<(Opts, f64)> {
         ("checkpoints_total", "Checkpoints written.", status.checkpoints as f64),
         ("disk_wait_seconds_total", "Time requests waited for the disk.", status.disk_wait_seconds),
         ("served_bytes_total", "State and blocks sent to peers.", status.served_bytes as f64),
+        ("equivocations_total", "Conflicting signed headers.", status.equivocations as f64),
         ("lies_total", "Proven lies from peers.", status.lies as f64),
     ]
     .map(|(name, help, value)| (named(name, help), value))

@@ -151,6 +151,12 @@ fn save_pace(path: &Path, pace: Pace) -> io::Result<()> {
 
 fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>) -> Vec<String> {
     let mut warnings = Vec::new();
+    if let Some(headers) = status.last_equivocation {
+        warnings.push(format!(
+            "The validators have signed two histories: {headers}. What this node answers may not \
+             be the network's. Tell whoever runs the network; the log has both signed headers."
+        ));
+    }
     let remaining = status.progress.remaining_bytes.unwrap_or(0);
     let needed = (remaining as f64 * DISK_PER_BYTE) as u64;
     if let Some(free) = free_bytes.filter(|free| *free < needed)

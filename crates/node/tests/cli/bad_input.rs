@@ -2,6 +2,8 @@
 
 use std::net::{TcpListener, UdpSocket};
 
+use larkspur_chain::Network;
+
 use crate::RUN;
 use crate::harness::{Place, files};
 
@@ -126,4 +128,21 @@ fn commands_that_look_at_a_store_do_not_make_one() {
 #[test]
 fn status_says_when_no_node_answers() {
     Place::new().refuses("status --http 127.0.0.1:1", 1, &["127.0.0.1:1", "--http"]);
+}
+
+#[test]
+fn a_network_that_is_reset_gets_a_new_genesis_and_refuses_the_data_folders_of_the_old() {
+    let (place, init) = (Place::new(), "init --network network.toml state.json --datadir");
+    let without_genesis = Network { genesis: None, ..crate::common::network() }.to_toml();
+    place.write("network.toml", &without_genesis);
+    place.write("state.json", r#"{"alloc": {}}"#);
+    place.refuses(RUN, 1, &["[genesis]", "larkspur init"]);
+    let first = place.output(&format!("{init} data"));
+    assert_eq!(place.output(&format!("{init} twin")), first);
+    place.refuses(&format!("{init} other --timestamp-ms 1"), 1, &["not the genesis"]);
+    place.start(RUN).stop();
+
+    place.write("network.toml", &without_genesis);
+    assert_ne!(place.output(&format!("{init} reset")), first);
+    place.refuses(RUN, 1, &["data", "another genesis"]);
 }

@@ -1,12 +1,13 @@
 //! A small state with known values, and the chain that it belongs to.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::sync::LazyLock;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::{Address, B256, U256, keccak256};
 use larkspur_chain::{
-    AccountChange, AccountState, Block, Header, Network, SecretKey, SignedHeader, TrustedHeader,
-    address_of,
+    AccountChange, AccountState, Block, Genesis, Header, Network, SecretKey, SignedHeader,
+    TrustedHeader, address_of,
 };
 use larkspur_store::{Options, Store};
 use larkspur_trie::{EMPTY_CODE, Leaves};
@@ -27,7 +28,7 @@ pub(crate) fn network() -> Network {
         "id = 7\nroot_interval = '1h'\nretained_roots = 2\nvalidators = ['{}']",
         address_of(&validator())
     );
-    Network::parse(&text).unwrap()
+    Network { genesis: Some(Genesis::new(7, 0, B256::ZERO)), ..Network::parse(&text).unwrap() }
 }
 
 /// A store in `dir` that is whole at block 0.
@@ -70,14 +71,15 @@ pub(crate) fn advance(store: &mut Store) -> (TrustedHeader, Block) {
     };
     let block = Block { accounts: vec![change], codes: Vec::new() };
     let prepared = store.prepare(std::slice::from_ref(&block)).unwrap();
-    let (root, block_hash) = (prepared.root(), keccak256(block.encode()));
-    let header = sign(Header { number, parent: parent.hash(), root, block_hash, ..*parent });
+    let header = sign(parent.child(0, prepared.root(), &block.encode()));
     store.commit(prepared, header.clone()).unwrap();
     (header, block)
 }
 
+/// All headers have one timestamp, so that every store made here is of the same chain.
 fn sign(header: Header) -> TrustedHeader {
-    let now: Duration = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
-    let header = Header { network: 7, timestamp_ms: now.as_millis() as u64, ..header };
+    static STARTED: LazyLock<Duration> = LazyLock::new(|| UNIX_EPOCH.elapsed().unwrap());
+    let (timestamp_ms, genesis) = (STARTED.as_millis() as u64, network().genesis_hash());
+    let header = Header { network: 7, timestamp_ms, genesis, ..header };
     network().trust(SignedHeader::sign(header, &[validator()])).unwrap()
 }

@@ -12,23 +12,23 @@ use parking_lot::RwLock;
 /// The most memory that blocks take: a window of 128 with 10,000 changes each nearly fits.
 const MAX_BYTES: usize = 96 << 20;
 
-/// The most that one answer holds, besides the block that crosses the line.
-const ANSWER_BYTES: u64 = 2 << 20;
-
 /// Blocks that match trusted headers. Clones share them, so that serving threads can answer.
 #[derive(Clone, Debug, Default)]
-pub struct Blocks(Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>);
+pub(crate) struct Blocks(Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>);
 
 impl Blocks {
     /// The answer to a request for `count` blocks from `first` on, in about `bytes`.
-    pub fn answer(&self, first: u64, count: u32, bytes: u64) -> Response {
-        let run = self.run(first, count as usize, bytes.min(ANSWER_BYTES) as usize);
-        Response::Blocks(
-            run.into_iter().map(|(header, block)| (header.signed().clone(), block)).collect(),
+    pub(super) fn answer(&self, first: u64, count: u32, bytes: u64) -> Response {
+        let blocks = self.0.read();
+        let run = (first..=u64::MAX).map_while(|number| blocks.get(&number));
+        Response::blocks(
+            run.map(|(header, block)| (header.signed().clone(), block.clone())),
+            count,
+            bytes,
         )
     }
 
-    /// Up to `count` consecutive blocks from `first` on, ending with the one that passes `bytes`.
+    /// Up to `count` consecutive blocks from `first` on: as many as fit in `bytes`, or else one.
     pub(crate) fn run(
         &self,
         first: u64,
@@ -38,15 +38,18 @@ impl Blocks {
         let blocks = self.0.read();
         let mut run = Vec::new();
         let mut taken = 0;
-        for number in (first..=u64::MAX).take(count) {
-            let Some((header, block)) = blocks.get(&number) else { break };
-            run.push((header.clone(), block.clone()));
+        for (header, block) in (first..=u64::MAX).take(count).map_while(|at| blocks.get(&at)) {
             taken += block.len();
-            if taken > bytes {
+            if taken > bytes && !run.is_empty() {
                 break;
             }
+            run.push((header.clone(), block.clone()));
         }
         run
+    }
+
+    pub(super) fn retain(&self, keep: impl Fn(&TrustedHeader) -> bool) {
+        self.0.write().retain(|_, (header, _)| keep(header));
     }
 
     pub(crate) fn contains(&self, number: u64) -> bool {

@@ -1,33 +1,48 @@
-//! Which blocks are to be fetched, and which of them have been asked for.
+//! Which blocks and handovers are to be fetched, and which of them have been asked for.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::blocks::Blocks;
-use super::headers::Headers;
+use larkspur_chain::MAX_BLOCK_BYTES;
+
+use super::{Blocks, Chain, ChainReader, Headers};
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
-/// A guess for the first request: 2,000 changes.
+/// A guess at a block whose header is not known, until one has arrived: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
 
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
 
-/// The source of `GetBlocks` tasks.
+/// A guess at an answer with handovers: one of them, as a follower needs, from 30 validators.
+const HANDOVER_BYTES: usize = 2_000;
+
+/// The source of `GetBlocks` and `GetHandovers` tasks.
 #[derive(Debug)]
-pub(crate) struct BlockFetcher {
+pub(crate) struct Fetcher {
     blocks: Blocks,
+    /// For the sizes that the headers give.
+    chain: ChainReader,
     wanted: Range<u64>,
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
     block_bytes: Ewma,
+    /// The epochs from which some peer is counted on to send handovers.
+    asked_epochs: BTreeSet<u64>,
 }
 
-impl BlockFetcher {
-    /// A fetcher of whatever is wanted and not yet in `blocks`.
-    pub(crate) fn new(blocks: Blocks) -> Self {
-        Self { blocks, wanted: 0..0, asked: BTreeSet::new(), block_bytes: Ewma::default() }
+impl Fetcher {
+    /// A fetcher of whatever is wanted and not yet in `chain`.
+    pub(crate) fn new(chain: &Chain) -> Self {
+        Self {
+            blocks: chain.blocks().clone(),
+            chain: chain.reader().clone(),
+            wanted: 0..0,
+            asked: BTreeSet::new(),
+            block_bytes: Ewma::default(),
+            asked_epochs: BTreeSet::new(),
+        }
     }
 
     /// Wants the blocks after `number`, or only the next one if memory is short.
@@ -46,7 +61,16 @@ impl BlockFetcher {
         self.block_bytes.add(bytes as f64, 1.0);
     }
 
+    /// Handovers come first, because no newer header can be checked without them.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let Some(first) = peer.handovers_from.filter(|first| self.asked_epochs.insert(*first))
+        else {
+            return self.take_blocks(peer);
+        };
+        Some(Assignment::new(Task::Handovers(first), Pivot::default(), HANDOVER_BYTES, peer.bytes))
+    }
+
+    fn take_blocks(&mut self, peer: &Capacity) -> Option<Assignment> {
         let offered = peer.blocks.as_ref()?;
         let is_free = |number: &u64| {
             offered.contains(number)
@@ -54,16 +78,25 @@ impl BlockFetcher {
                 && !self.blocks.contains(*number)
         };
         let first = self.wanted.clone().find(is_free)?;
-        let (most, each) = self.block_bytes.fit(peer.bytes, BLOCK_BYTES, MAX_BLOCKS);
-        let count = (first..self.wanted.end).take(most).take_while(is_free).count();
-        let numbers = first..first + count as u64;
+        let usual = self.block_bytes.get().unwrap_or(BLOCK_BYTES) as usize;
+        let (mut numbers, mut bytes) = (first..first, 0);
+        for number in (first..self.wanted.end).take(MAX_BLOCKS).take_while(is_free) {
+            let size = self.chain.block_bytes(number).unwrap_or(usual).min(MAX_BLOCK_BYTES);
+            if bytes + size > peer.bytes && !numbers.is_empty() {
+                break;
+            }
+            (numbers.end, bytes) = (number + 1, bytes + size);
+        }
         self.asked.extend(numbers.clone());
-        let size = peer.bytes.max(each);
-        Some(Assignment::new(Task::Blocks(numbers), Pivot::default(), count * each, size))
+        Some(Assignment::new(Task::Blocks(numbers), Pivot::default(), bytes, peer.bytes.max(bytes)))
     }
 
     /// Frees what is still open of a task.
-    pub(crate) fn release(&mut self, numbers: &Range<u64>) {
-        self.asked.retain(|number| !numbers.contains(number));
+    pub(crate) fn release(&mut self, task: &Task) {
+        match task {
+            Task::Blocks(numbers) => self.asked.retain(|number| !numbers.contains(number)),
+            Task::Handovers(first) => self.asked_epochs.retain(|epoch| epoch != first),
+            _ => unreachable!("{task:?} is not a task of the chain"),
+        }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use larkspur_chain::SignedHeader;
+use larkspur_chain::Conflict;
 use larkspur_wire::{Gossip, MAX_HEADERS, PeerId, Raw};
 
 use super::headers::Headers;
@@ -39,12 +39,20 @@ impl Announcer {
         self.listeners.remove(&peer);
     }
 
-    /// Notes that `peer` has these headers, and so need not be sent them.
-    pub(crate) fn on_headers(&mut self, peer: PeerId, headers: &[SignedHeader]) {
+    /// Notes that `peer` has the header `number`, and so need not be sent those up to it. That holds
+    /// only as far as our own newest: we may have refused what it sent, and it may need better.
+    pub(crate) fn on_header(&mut self, peer: PeerId, number: Option<u64>, headers: &Headers) {
         if let Some(listener) = self.listeners.get_mut(&peer) {
-            let newest = headers.iter().map(|signed| signed.header.number).max();
-            listener.newest_header = listener.newest_header.max(newest);
+            let shared = number.min(headers.newest().map(|newest| newest.number));
+            listener.newest_header = listener.newest_header.max(shared);
         }
+    }
+
+    /// The messages that show every peer that the validators have signed two histories.
+    pub(crate) fn denounce(&self, conflict: &Conflict) -> impl Iterator<Item = (PeerId, Raw)> {
+        let headers = [&conflict.first, &conflict.second].map(|header| header.signed().clone());
+        let raw = Gossip::Headers(headers.into()).encode();
+        self.listeners.keys().map(move |peer| (*peer, raw.clone()))
     }
 
     /// The messages that bring every peer up to date with `headers` and with what we are `holding`.
@@ -54,6 +62,8 @@ impl Announcer {
             headers.newest().filter(|newest| newest.is_signed()).map(|newest| newest.number);
         let mut messages = Vec::new();
         for (peer, listener) in &mut self.listeners {
+            // The head goes down when a fresh header displaces one with an impossible time.
+            listener.newest_header.take_if(|known| Some(*known) > newest);
             if listener.newest_header < newest {
                 messages.push((*peer, newest_after(listener.newest_header, headers).encode()));
                 listener.newest_header = newest;

@@ -1,4 +1,9 @@
-//! The recent trusted headers. Not all need be known: each is trusted by itself.
+//! The recent trusted headers, and which of them is the head.
+//!
+//! Each signed header is trusted by itself, so not all need be known, and the highest is the head.
+//! The exception is a header whose time is impossible: one that is above a fresh header and is not
+//! fresh itself. A root source's headers can be reorganised away, so of those only the head and the
+//! ancestors that are linked to it by parent hashes are kept.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -6,20 +11,27 @@ use std::ops::RangeInclusive;
 use alloy_primitives::B256;
 use larkspur_chain::{Header, TrustedHeader};
 
+use super::Freshness;
+
 /// The headers within one window of the newest.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Headers {
     by_number: BTreeMap<u64, TrustedHeader>,
     retained: u64,
+    freshness: Freshness,
 }
 
 impl Headers {
-    pub(super) fn new(retained_roots: u32) -> Self {
-        Self { by_number: BTreeMap::new(), retained: retained_roots.max(1).into() }
+    pub(crate) fn new(retained_roots: u32, freshness: Freshness) -> Self {
+        Self { by_number: BTreeMap::new(), retained: retained_roots.max(1).into(), freshness }
     }
 
     pub(crate) fn newest(&self) -> Option<&TrustedHeader> {
         self.by_number.values().next_back()
+    }
+
+    pub(crate) fn get(&self, number: u64) -> Option<&TrustedHeader> {
+        self.by_number.get(&number)
     }
 
     /// Those whose roots peers may still hold, oldest first.
@@ -43,24 +55,68 @@ impl Headers {
     }
 
     /// Whether there would be any point in checking this header's signatures.
-    pub(super) fn is_news(&self, header: &Header) -> bool {
-        header.number >= self.oldest_number()
-            && self.by_number.get(&header.number).is_none_or(|known| **known != *header)
+    pub(super) fn is_news(&self, header: &Header, unix_ms: u64) -> bool {
+        if header.number >= self.oldest_number() {
+            let is_known = self.get(header.number).is_some_and(|known| **known == *header);
+            return !is_known && !self.is_impossible(header, unix_ms);
+        }
+        // It may show that the head's time is impossible, or that there are two histories.
+        self.freshness.admits(header, unix_ms)
+            && self.fresh_head(unix_ms).is_none_or(|head| head.handover != header.handover)
     }
 
-    /// Signed headers are final, so the first for a number stays. A root source's latest word is
-    /// the head, whatever it said before.
-    pub(super) fn insert(&mut self, header: TrustedHeader) {
-        if !header.is_signed() {
-            self.by_number.split_off(&header.number);
-            let forks = |last: &TrustedHeader| {
-                last.number + 1 == header.number && last.hash() != header.parent
-            };
-            if self.newest().is_some_and(forks) {
-                self.by_number.clear();
-            }
+    /// Whether `header` would displace a fresh head without being fresh itself.
+    pub(super) fn is_impossible(&self, header: &Header, unix_ms: u64) -> bool {
+        !self.freshness.admits(header, unix_ms)
+            && self.fresh_head(unix_ms).is_some_and(|head| header.number > head.number)
+    }
+
+    /// Whether the chain has left `header` behind, so that its state must not be read or built on.
+    /// Under a root source that is any header which is not known to lead to the head.
+    pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        let is_same = self.get(header.number).map(|known| known.hash() == header.hash());
+        if self.newest().is_some_and(|newest| !newest.is_signed()) {
+            return is_same != Some(true);
         }
-        self.by_number.entry(header.number).or_insert(header);
+        let is_outdone =
+            !self.freshness.admits(header, unix_ms) && self.fresh_head(unix_ms).is_some();
+        self.is_impossible(header, unix_ms) || (is_outdone && is_same == Some(false))
+    }
+
+    /// Takes in a signed header. The first for a number stays, unless only the second is fresh.
+    pub(super) fn insert_signed(&mut self, header: TrustedHeader, unix_ms: u64) {
+        let is_fresh = |header: &Header| self.freshness.admits(header, unix_ms);
+        if self.get(header.number).is_none_or(|known| is_fresh(&header) && !is_fresh(known)) {
+            self.insert(header);
+        }
+    }
+
+    /// If `header` is fresh, drops the highest headers for as long as they are above it and are not.
+    pub(super) fn drop_impossible(&mut self, header: &Header, unix_ms: u64) {
+        while self.freshness.admits(header, unix_ms)
+            && let Some(last) = self.by_number.last_entry()
+            && *last.key() > header.number
+            && !self.freshness.admits(last.get(), unix_ms)
+        {
+            last.remove();
+        }
+    }
+
+    /// Takes in a root source's latest word, which is the head whatever it said before.
+    pub(super) fn insert_vouched(&mut self, head: TrustedHeader) {
+        self.by_number.split_off(&head.number);
+        if self.newest().is_some_and(|last| last.hash() != head.parent) {
+            self.by_number.clear();
+        }
+        self.insert(head);
+    }
+
+    fn insert(&mut self, header: TrustedHeader) {
+        self.by_number.insert(header.number, header);
         self.by_number = self.by_number.split_off(&self.oldest_number());
+    }
+
+    fn fresh_head(&self, unix_ms: u64) -> Option<&TrustedHeader> {
+        self.newest().filter(|newest| self.freshness.admits(newest, unix_ms))
     }
 }

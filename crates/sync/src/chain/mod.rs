@@ -1,46 +1,92 @@
-//! What is known of the chain: its recent headers and blocks, and the gossip that spreads them.
+//! What is known of the chain: its validators, its recent headers and blocks, and the gossip that
+//! spreads them.
 
 mod blocks;
+mod claims;
+mod conflicts;
 mod fetcher;
+mod freshness;
 mod gossip;
 mod headers;
+mod reader;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{Network, SignedHeader, TrustedHeader, Untrusted};
+use larkspur_chain::{
+    Conflict, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
+};
+use larkspur_wire::PeerId;
 
-pub use self::blocks::Blocks;
-pub(crate) use self::fetcher::BlockFetcher;
+pub(crate) use self::blocks::Blocks;
+use self::claims::Claims;
+pub use self::conflicts::Conflicts;
+pub(crate) use self::fetcher::Fetcher;
+pub use self::freshness::Freshness;
 pub(crate) use self::gossip::Announcer;
 pub(crate) use self::headers::Headers;
+pub use self::reader::ChainReader;
+use self::reader::Snapshot;
+use crate::clock::Clock;
+use crate::config::Config;
 
 /// Blocks are applied together up to this size, which takes ten times as much memory to work out.
-pub(crate) const MERGED_BYTES: usize = 8 << 20;
+pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 
-/// The trusted headers and blocks within one window of the newest.
+/// What a peer sent when it was asked for handovers.
+#[derive(Debug)]
+pub(crate) enum Handovers {
+    /// These, each signed by the validators that the one before appointed.
+    Verified(Vec<TrustedHeader>),
+    /// The first is by validators of another history than ours.
+    OtherHistory,
+}
+
+/// The validators, and the trusted headers and blocks within one window of the newest.
 #[derive(Debug)]
 pub(crate) struct Chain {
-    network: Arc<Network>,
-    headers: Headers,
+    known: Snapshot,
     blocks: Blocks,
+    reader: ChainReader,
+    freshness: Freshness,
+    claims: Claims,
+    /// The header that the store was opened at. A peer's header may conflict with that too.
+    resumed: Option<TrustedHeader>,
+    /// Conflicts that peers have yet to be sent.
+    untold: Vec<Conflict>,
+    now: Duration,
     /// When the newest header arrived.
     head_arrived_at: Duration,
 }
 
 impl Chain {
-    pub(crate) fn new(network: Arc<Network>) -> Self {
+    pub(crate) fn new(config: &Config, validators: ValidatorHistory) -> Self {
+        let (blocks, freshness) = (Blocks::default(), Freshness(config.max_age()));
+        let headers = Headers::new(config.network.retained_roots, freshness);
+        let mut conflicts = Conflicts::default();
+        if let Some(fork) = validators.fork() {
+            conflicts.add(fork, freshness, 0);
+        }
+        let known = Snapshot { headers, validators, conflicts, unix_ms: 0 };
         Self {
-            headers: Headers::new(network.retained_roots),
-            blocks: Blocks::default(),
+            reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
+            known,
+            blocks,
+            freshness,
+            claims: Claims::default(),
+            resumed: None,
+            untold: Vec::new(),
+            now: Duration::ZERO,
             head_arrived_at: Duration::ZERO,
-            network,
         }
     }
 
+    pub(crate) fn reader(&self) -> &ChainReader {
+        &self.reader
+    }
+
     pub(crate) fn headers(&self) -> &Headers {
-        &self.headers
+        &self.known.headers
     }
 
     pub(crate) fn blocks(&self) -> &Blocks {
@@ -51,20 +97,146 @@ impl Chain {
         self.head_arrived_at
     }
 
-    /// Takes in a trusted header from any source, and its block if that came with it.
-    pub(crate) fn insert(&mut self, header: TrustedHeader, block: Option<Bytes>, now: Duration) {
-        if let Some(block) = block {
-            self.blocks.insert(header.clone(), block);
-        }
-        let head = self.headers.newest().map(TrustedHeader::hash);
-        self.headers.insert(header);
-        if self.headers.newest().map(TrustedHeader::hash) != head {
-            self.head_arrived_at = now;
+    /// How many peers have sent a header whose validators we do not know.
+    pub(crate) fn claims(&self) -> usize {
+        self.claims.len()
+    }
+
+    /// See [`ChainReader::is_abandoned`].
+    pub(crate) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
+        self.headers().is_abandoned(header, self.known.unix_ms)
+    }
+
+    /// Whether `header` would displace a fresh head without being fresh itself.
+    pub(crate) fn is_impossible(&self, header: &Header) -> bool {
+        self.headers().is_impossible(header, self.known.unix_ms)
+    }
+
+    pub(crate) fn take_conflicts(&mut self) -> Vec<Conflict> {
+        std::mem::take(&mut self.untold)
+    }
+
+    pub(crate) fn set_time(&mut self, clock: &Clock) {
+        (self.now, self.known.unix_ms) = (clock.now(), clock.unix_ms());
+    }
+
+    /// Notes the last header that the store was complete at before it was opened.
+    pub(crate) fn on_opened(&mut self, base: Option<TrustedHeader>) {
+        self.resumed = None;
+        if let Some(base) = base.filter(TrustedHeader::is_signed) {
+            self.check_for_rival(&base);
+            self.reader.publish(self.known.clone());
+            self.resumed = Some(base);
         }
     }
 
-    /// Checks the signatures of a header that a peer announced, unless it is known or too old.
-    pub(crate) fn verify(&self, signed: SignedHeader) -> Result<Option<TrustedHeader>, Untrusted> {
-        self.headers.is_news(&signed.header).then(|| self.network.trust(signed)).transpose()
+    pub(crate) fn remove_peer(&mut self, peer: PeerId) {
+        self.claims.remove(peer);
+    }
+
+    /// Takes in a header that `peer` announced. An error means that it lied.
+    pub(crate) fn on_announced(
+        &mut self,
+        peer: PeerId,
+        signed: SignedHeader,
+    ) -> Result<(), Untrusted> {
+        let Snapshot { headers, validators, conflicts, unix_ms } = &self.known;
+        if !headers.is_news(&signed.header, *unix_ms) || conflicts.contains(&signed.header) {
+            return Ok(());
+        }
+        match validators.verify(signed.clone(), *unix_ms) {
+            Ok(header) => self.insert(header, None),
+            Err(Untrusted::UnknownValidators(_)) => self.claims.insert(peer, signed),
+            Err(untrusted) if untrusted.is_lie() => return Err(untrusted),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Takes in a trusted header from any source, and its block if that came with it.
+    pub(crate) fn insert(&mut self, header: TrustedHeader, block: Option<Bytes>) {
+        let head = self.headers().newest().map(TrustedHeader::hash);
+        if !header.is_signed() {
+            self.known.headers.insert_vouched(header);
+        } else if self.known.validators.record(&header, self.known.unix_ms) {
+            self.insert_signed(header, block);
+        } else if let Some(fork) = self.known.validators.fork().cloned() {
+            self.on_conflict(fork);
+        }
+        if self.headers().newest().map(TrustedHeader::hash) != head {
+            self.head_arrived_at = self.now;
+        }
+        self.reader.publish(self.known.clone());
+    }
+
+    fn insert_signed(&mut self, header: TrustedHeader, block: Option<Bytes>) {
+        let unix_ms = self.known.unix_ms;
+        self.check_for_rival(&header);
+        if self.is_impossible(&header) {
+            return;
+        }
+        // Only news displaces a head. Were our clock slow, some old block that we fetch would look
+        // fresh, and all the real ones after it impossible.
+        if block.is_none() {
+            self.known.headers.drop_impossible(&header, unix_ms);
+        }
+        self.known.headers.insert_signed(header.clone(), unix_ms);
+        self.blocks.retain(|header| !self.is_abandoned(header));
+        block.into_iter().for_each(|block| self.blocks.insert(header.clone(), block));
+    }
+
+    fn check_for_rival(&mut self, header: &TrustedHeader) {
+        let known = self.headers().get(header.number).into_iter().chain(&self.resumed);
+        let is_rival = |known: &&TrustedHeader| {
+            known.is_signed() && known.number == header.number && known.hash() != header.hash()
+        };
+        if let Some(first) = { known }.find(is_rival).cloned() {
+            self.on_conflict(Conflict { first, second: header.clone() });
+        }
+    }
+
+    fn on_conflict(&mut self, conflict: Conflict) {
+        if self.known.conflicts.add(&conflict, self.freshness, self.known.unix_ms) {
+            self.untold.push(conflict);
+        }
+    }
+
+    /// The epoch from which `peer` should be asked for handovers, if it should.
+    pub(crate) fn handovers_wanted(&self, peer: PeerId) -> Option<u64> {
+        let Snapshot { validators, unix_ms, .. } = &self.known;
+        let first = self.claims.first_wanted(peer, validators.newest_epoch())?;
+        validators.oldest_trusted_epoch(*unix_ms).filter(|oldest| *oldest <= first).map(|_| first)
+    }
+
+    /// Takes in `peer`'s answer about the handovers from epoch `first`, or its refusal.
+    pub(crate) fn on_handovers(&mut self, peer: PeerId, first: u64, answer: Option<Handovers>) {
+        let mut earlier = None;
+        match answer {
+            Some(Handovers::Verified(all)) => all.into_iter().for_each(|it| self.insert(it, None)),
+            Some(Handovers::OtherHistory) => earlier = first.checked_sub(1),
+            None => {}
+        }
+        if self.handovers_wanted(peer) == Some(first) {
+            self.claims.go_back(peer, earlier);
+        }
+    }
+
+    /// Checks the claims whose validators have become known. Returns the peers that lied.
+    pub(crate) fn review_claims(&mut self) -> Vec<(PeerId, Untrusted)> {
+        let mut liars = Vec::new();
+        for peer in self.claims.peers() {
+            let Snapshot { validators, unix_ms, .. } = &self.known;
+            let is_unknown = |signed: &SignedHeader| {
+                matches!(
+                    validators.signers(&signed.header, *unix_ms),
+                    Err(Untrusted::UnknownValidators(_))
+                )
+            };
+            if let Some(signed) = self.claims.header(peer).filter(|it| !is_unknown(it)).cloned() {
+                self.claims.remove(peer);
+                liars.extend(self.on_announced(peer, signed).err().map(|lie| (peer, lie)));
+            }
+        }
+        liars
     }
 }

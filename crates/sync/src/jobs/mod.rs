@@ -2,6 +2,7 @@
 
 mod backlog;
 mod diff;
+mod headers;
 mod verify;
 mod write;
 

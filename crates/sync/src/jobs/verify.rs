@@ -3,17 +3,19 @@
 //! Three failures stay apart: the peer lied ([`Verdict::Lie`]), the peer lacks the data
 //! ([`Verdict::Refusal`]), and our own disk failed (an error).
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use alloy_primitives::map::B256Set;
-use alloy_primitives::{B256, Bytes, keccak256};
-use larkspur_chain::{Network, SignedHeader, TrustedHeader};
+use alloy_primitives::{B256, Bytes};
+use alloy_rlp::Encodable;
+use larkspur_chain::TrustedHeader;
 use larkspur_store::{Reader, Result};
 use larkspur_trie::{Forgery, Proven, ProvenNode, Span, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Request, Response};
 
 use super::diff::{self, NodeDiff};
+use super::headers::{verify_blocks, verify_handovers};
+use crate::chain::{ChainReader, Handovers};
 use crate::task::{Assignment, Task};
 
 /// A reply that is waiting to be verified.
@@ -22,7 +24,7 @@ pub struct Verify {
     id: u64,
     assignment: Arc<Assignment>,
     reply: Raw,
-    network: Arc<Network>,
+    chain: ChainReader,
 }
 
 /// What a [`Verify`] found.
@@ -50,6 +52,7 @@ pub(crate) enum Verdict {
         bytes: usize,
     },
     Blocks(Vec<(TrustedHeader, Bytes)>),
+    Handovers(Handovers),
 }
 
 impl Verify {
@@ -58,9 +61,9 @@ impl Verify {
         id: u64,
         assignment: Arc<Assignment>,
         reply: Raw,
-        network: Arc<Network>,
+        chain: ChainReader,
     ) -> Self {
-        Self { id, assignment, reply, network }
+        Self { id, assignment, reply, chain }
     }
 
     /// Verifies the reply. Healed nodes are also compared with the local tree, through `reader`.
@@ -113,7 +116,11 @@ impl Verify {
             }
             (Task::ByteCodes(asked), _, Response::ByteCodes(codes)) => verify_codes(asked, codes),
             (Task::Blocks(asked), _, Response::Blocks(blocks)) => {
-                verify_blocks(asked.clone(), blocks, &self.network)
+                let blocks = verify_blocks(asked.clone(), blocks, &self.chain)?;
+                Ok(if blocks.is_empty() { Verdict::Refusal } else { Verdict::Blocks(blocks) })
+            }
+            (Task::Handovers(first), _, Response::Handovers(handovers)) => {
+                verify_handovers(*first, handovers, &self.chain).map(Verdict::Handovers)
             }
             _ => Err(Forgery::Surplus),
         }
@@ -142,26 +149,6 @@ fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {
     Ok(Verdict::Proven { proven, changed: None })
 }
 
-fn verify_blocks(
-    asked: Range<u64>,
-    blocks: Vec<(SignedHeader, Bytes)>,
-    network: &Network,
-) -> Result<Verdict, Forgery> {
-    if blocks.len() > asked.clone().count() {
-        return Err(Forgery::Surplus);
-    }
-    let mut trusted = Vec::with_capacity(blocks.len());
-    for (number, (header, block)) in asked.zip(blocks) {
-        let header = network.trust(header).map_err(|_| Forgery::Mismatch)?;
-        if header.number != number || header.block_hash != keccak256(&block) {
-            return Err(Forgery::Mismatch);
-        }
-        // A copy, so that keeping one block does not keep the whole reply.
-        trusted.push((header, Bytes::copy_from_slice(&block)));
-    }
-    Ok(Verdict::Blocks(trusted))
-}
-
 fn compare(nodes: &[ProvenNode], hurried: bool, bytes: usize, reader: &Reader) -> Result<Verdict> {
     if nodes.is_empty() {
         return Ok(Verdict::Refusal);
@@ -182,6 +169,10 @@ impl Verdict {
             Self::Proven { proven, .. } => proven.bytes(),
             Self::TrieNodes { bytes, .. } => *bytes,
             Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
+            Self::Handovers(Handovers::Verified(all)) => {
+                all.iter().map(|it| it.signed().length()).sum()
+            }
+            Self::Handovers(Handovers::OtherHistory) => 0,
         }
     }
 
@@ -202,7 +193,10 @@ impl Verdict {
             (Self::TrieNodes { nodes, .. }, Task::TrieNodes { nodes: asked, .. }) => {
                 nodes.len() == asked.len()
             }
-            (Self::Proven { .. } | Self::Blocks(_), _) => true,
+            (
+                Self::Proven { .. } | Self::Blocks(_) | Self::Handovers(Handovers::Verified(_)),
+                _,
+            ) => true,
             _ => false,
         }
     }

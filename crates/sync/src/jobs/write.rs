@@ -23,6 +23,8 @@ pub(crate) enum Change {
     Blocks(Vec<Bytes>, TrustedHeader),
     /// Consecutive blocks, for a store that is not complete.
     RollForward(Vec<Bytes>),
+    /// The blocks after the base of a store that a heal left unfinished, and the header of the last.
+    Replay(Vec<Bytes>, TrustedHeader),
 }
 
 /// What a [`Write`] did.
@@ -53,6 +55,8 @@ pub(crate) enum Outcome {
     Stored(larkspur_store::Written),
     /// The store is complete and durable at this header's root.
     Complete(TrustedHeader),
+    /// Blocks were replayed durably, and the store is now complete at the last one's root, or not yet.
+    Replayed { stored: larkspur_store::Written, complete: bool },
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
     /// reach that root.
     WrongRoot,
@@ -69,6 +73,10 @@ impl Write {
                 Outcome::Complete(header)
             }
             Change::RollForward(blocks) => Outcome::Stored(store.roll_forward(&decode(&blocks))?),
+            Change::Replay(blocks, header) => {
+                let stored = store.replay(&decode(&blocks), header.clone())?;
+                Outcome::Replayed { stored, complete: store.is_whole_at(header.root) }
+            }
             Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
         };
         Ok(Written { outcome, held: Held::of(store) })

@@ -7,6 +7,8 @@ use std::ops::RangeInclusive;
 pub(crate) struct Holdings {
     roots: Option<RangeInclusive<u64>>,
     blocks: Option<RangeInclusive<u64>>,
+    /// The epoch from which it should have handovers, to judge by a header that we cannot check.
+    handovers_from: Option<u64>,
     /// Whether its oldest root has been seen to move, so that its window is known to be full.
     sliding: bool,
 }
@@ -18,6 +20,14 @@ impl Holdings {
 
     pub(crate) fn blocks(&self) -> Option<RangeInclusive<u64>> {
         self.blocks.clone()
+    }
+
+    pub(crate) fn handovers_from(&self) -> Option<u64> {
+        self.handovers_from
+    }
+
+    pub(super) fn set_handovers_from(&mut self, epoch: Option<u64>) {
+        self.handovers_from = epoch;
     }
 
     /// Its roots, less the `margin` oldest if its window is sliding and they will soon be gone.

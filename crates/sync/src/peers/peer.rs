@@ -83,6 +83,11 @@ impl Peer {
         self.holdings.announced(roots, blocks);
     }
 
+    /// Notes from which epoch it is to be asked for handovers, if it is.
+    pub(crate) fn set_handovers_from(&mut self, epoch: Option<u64>) {
+        self.holdings.set_handovers_from(epoch);
+    }
+
     pub(super) fn assume_window(&mut self, window: RangeInclusive<u64>) {
         if !self.connection.lark {
             self.holdings.assume(window);
@@ -127,6 +132,7 @@ impl Peer {
         Capacity {
             roots: self.holdings.roots(),
             blocks: self.holdings.blocks(),
+            handovers_from: self.holdings.handovers_from(),
             serves_code: self.conduct.serves_code(now),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),

@@ -1,11 +1,15 @@
 //! Following the chain by blocks, and deciding when to give up on them and heal instead.
+//!
+//! Blocks are applied to the store's *base*: the last header that it was complete at. A heal does not
+//! take the base away. If the blocks turn up after all, they are replayed over what it has written,
+//! and the store is complete again once they reach the highest pivot that was healed to.
 
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 
-use crate::chain::{Blocks, Headers, MERGED_BYTES};
+use crate::chain::{Blocks, Chain, Headers, MERGED_BYTES};
 use crate::peers::Peers;
 
 /// A complete store waits this many root intervals for its next block before it heals instead. It
@@ -19,6 +23,10 @@ const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Follower {
     root_interval: Duration,
+    base: Option<TrustedHeader>,
+    /// The highest pivot since the store was complete. After a restart in the middle of a heal that is
+    /// not known, until peers show how far the chain has come.
+    healed_to: Option<u64>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
     /// The number of the root whose next block did not give its header's root.
@@ -29,8 +37,47 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(root_interval: Duration) -> Self {
-        Self { root_interval, behind_since: None, bad_block_after: None, caught_up: false }
+    pub(super) fn new(root_interval: Duration, base: Option<TrustedHeader>) -> Self {
+        Self {
+            root_interval,
+            base,
+            healed_to: None,
+            behind_since: None,
+            bad_block_after: None,
+            caught_up: false,
+        }
+    }
+
+    /// The header after which blocks can be applied.
+    pub(super) fn base(&self) -> Option<&TrustedHeader> {
+        self.base.as_ref()
+    }
+
+    /// Takes the `head` that the store is complete at, if it is, as the base. A base that the chain
+    /// has abandoned is given up.
+    pub(super) fn review_base(&mut self, head: Option<&TrustedHeader>, chain: &Chain) {
+        if head.is_some() {
+            (self.base, self.healed_to) = (head.cloned(), Some(0));
+        }
+        self.base.take_if(|base| chain.is_abandoned(base));
+    }
+
+    /// Notes that state may be written from the pivot with this number.
+    pub(super) fn on_pivot(&mut self, number: u64, headers: &Headers) {
+        let before = self.healed_to.or(headers.newest().map(|newest| newest.number));
+        self.healed_to = before.max(Some(number));
+    }
+
+    /// Notes that the blocks up to `header` are being replayed.
+    pub(super) fn on_replaying(&mut self, header: TrustedHeader) {
+        self.base = Some(header);
+    }
+
+    /// Takes in whether a replay left the store `complete`. Returns false if it should have and did
+    /// not. Then a block was wrong, and only healing can help.
+    pub(super) fn on_replayed(&mut self, complete: bool) -> bool {
+        let is_due = |base: &mut TrustedHeader| self.healed_to.is_some_and(|to| base.number >= to);
+        complete || self.base.take_if(is_due).is_none()
     }
 
     /// How long the store has been waiting for its next block.
@@ -38,30 +85,25 @@ impl Follower {
         self.behind_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// The blocks to apply after `head`, and the header of the last, if the next one is here.
-    pub(super) fn next_blocks(
-        &self,
-        head: &TrustedHeader,
-        blocks: &Blocks,
-    ) -> Option<(Vec<Bytes>, TrustedHeader)> {
+    /// The blocks to apply to the base, and the header of the last, if the next one is here.
+    pub(super) fn next_blocks(&self, blocks: &Blocks) -> Option<(Vec<Bytes>, TrustedHeader)> {
+        let head = self.base.as_ref()?;
         if self.bad_block_after == Some(head.number) {
             return None;
         }
         let most = if self.caught_up { 1 } else { usize::MAX };
-        let run = blocks.run(head.number.saturating_add(1), most, MERGED_BYTES);
+        let run = blocks.run(head.number.checked_add(1)?, most, MERGED_BYTES);
         let (last, _) = run.last().cloned()?;
         Some((run.into_iter().map(|(_, block)| block).collect(), last))
     }
 
-    /// Whether a store that is complete at `head` should give up waiting for the next block.
-    pub(super) fn must_heal(
-        &mut self,
-        head: &TrustedHeader,
-        headers: &Headers,
-        peers: &Peers,
-        now: Duration,
-    ) -> bool {
-        let Some(newest) = headers.newest().filter(|newest| is_ahead(newest, head)) else {
+    /// Whether a complete store should give up waiting for the next block.
+    pub(super) fn must_heal(&mut self, headers: &Headers, peers: &Peers, now: Duration) -> bool {
+        let Some(head) = &self.base else {
+            self.behind_since.get_or_insert(now);
+            return true;
+        };
+        let Some(newest) = headers.newest().filter(|newest| newest.number > head.number) else {
             (self.behind_since, self.caught_up) = (None, true);
             return false;
         };
@@ -90,9 +132,4 @@ impl Follower {
     pub(super) fn on_syncing(&mut self) {
         self.caught_up = false;
     }
-}
-
-/// Whether going from `head` to `header` is progress. A root source may also step back or aside.
-pub(super) fn is_ahead(header: &TrustedHeader, head: &TrustedHeader) -> bool {
-    header.number > head.number || (!header.is_signed() && header.hash() != head.hash())
 }

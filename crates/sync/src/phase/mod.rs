@@ -3,8 +3,11 @@
 mod follower;
 mod pivot;
 mod readiness;
+mod submissions;
 mod syncer;
 
-pub use self::readiness::{Freshness, Ready};
+pub use self::readiness::Ready;
+pub(crate) use self::submissions::Submissions;
+pub use self::submissions::{Rejection, Submission};
 pub use self::syncer::Resume;
 pub(crate) use self::syncer::{Surroundings, Syncer};

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use larkspur_chain::{Network, TrustedHeader};
+use larkspur_chain::Network;
 
 use crate::chain::Headers;
 use crate::peers::{Peer, Peers};
@@ -44,8 +44,8 @@ pub(super) struct PivotSelector {
 #[derive(Clone, Copy)]
 pub(super) struct Situation<'a> {
     pub pivot: Option<Pivot>,
-    /// The header that the store is complete at, which the pivot must be past.
-    pub head: Option<&'a TrustedHeader>,
+    /// The lowest number that would be progress.
+    pub lowest: u64,
     /// How many heal passes have been cut short by a move.
     pub passes_lost: u32,
     pub headers: &'a Headers,
@@ -92,17 +92,13 @@ impl PivotSelector {
         situation: Situation<'_>,
         voters: impl Fn(&Peer) -> bool,
     ) -> Vec<Candidate> {
-        let Situation { head, headers, peers, unix_ms, .. } = situation;
-        let is_progress = |header: &&TrustedHeader| {
-            let is_source_head = !header.is_signed() && headers.newest() == Some(header);
-            is_source_head || head.is_none_or(|head| header.number > head.number)
-        };
+        let Situation { lowest, headers, peers, unix_ms, .. } = situation;
         // A heal that has been cut short needs every moment of its pivot's life.
         let margin = if situation.passes_lost == 0 { MARGIN_ROOTS } else { 0 };
         let ballots: Vec<_> = (peers.all().filter(|peer| voters(peer)))
             .filter_map(|peer| Some((peer.holdings().lasting_roots(margin)?, peers.weight(peer))))
             .collect();
-        let candidates = headers.window().filter(is_progress).map(|header| {
+        let candidates = headers.window().filter(|header| header.number >= lowest).map(|header| {
             let holders = ballots.iter().filter(|(roots, _)| roots.contains(&header.number));
             Candidate {
                 pivot: Pivot::of(header),

@@ -4,36 +4,38 @@
 //! After its store is opened a node answers nobody until two things are true: its files are known
 //! to be sound, and it has reached the first fresh root that it heard of. Its disk may be old, and
 //! its own root fresh only by a hair. From then on it serves peers every root that it holds. It is
-//! *synced*, and answers reads, only while its newest root is fresh.
-
-use std::time::Duration;
+//! *synced*, and answers reads, only while its newest root is fresh and its validators are trusted.
+//! Roots that the chain has abandoned do not count, from the moment that the engine hears of it.
 
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_store::{Reader, View};
 
-/// The greatest age of a fresh root.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Freshness(pub Duration);
-
-impl Freshness {
-    /// Whether `header` is fresh at `unix_ms`. One from far in the future is not: our clock is then
-    /// wrong, and would call stale roots fresh too.
-    pub fn admits(self, header: &Header, unix_ms: u64) -> bool {
-        Duration::from_millis(unix_ms.abs_diff(header.timestamp_ms)) <= self.0
-    }
-}
+use crate::chain::{ChainReader, Freshness};
 
 /// The engine's permission to answer from the store. It lasts until that store is closed.
-#[derive(Clone, Copy, Debug)]
-pub struct Ready(Freshness);
+#[derive(Clone, Debug)]
+pub struct Ready {
+    freshness: Freshness,
+    chain: ChainReader,
+}
 
 impl Ready {
+    pub(super) fn new(freshness: Freshness, chain: ChainReader) -> Self {
+        Self { freshness, chain }
+    }
+
     /// The root at which the node is synced at `unix_ms`, if it is.
     ///
     /// Call this for each read, with the time of that read. A process that has just woken from a
     /// pause is stale before its engine has had a step in which to notice.
-    pub fn synced(self, reader: &Reader, unix_ms: u64) -> Option<(TrustedHeader, View)> {
-        reader.latest().filter(|(header, _)| self.0.admits(header, unix_ms))
+    pub fn synced(&self, reader: &Reader, unix_ms: u64) -> Option<(TrustedHeader, View)> {
+        let is_current = |header: &TrustedHeader| !self.chain.is_abandoned(header, unix_ms);
+        let newest = reader.latest().filter(|(header, _)| is_current(header)).or_else(|| {
+            let header = reader.held().into_iter().rfind(is_current)?;
+            reader.at(&header.root).map(|view| (header, view))
+        });
+        let is_trusted = self.chain.distrust(unix_ms).is_none();
+        newest.filter(|(header, _)| is_trusted && self.freshness.admits(header, unix_ms))
     }
 }
 
@@ -68,14 +70,14 @@ impl Readiness {
         self.stage == Stage::Ready
     }
 
-    /// Takes in the newest header `heard` of and the newest one `held`. Returns the permission at
+    /// Takes in the newest header `heard` of and the newest one `held`. Returns the terms of [`Ready`] at
     /// the moment when it is earned, and so only once.
     pub(super) fn update(
         &mut self,
         heard: Option<&Header>,
         held: Option<&Header>,
         unix_ms: u64,
-    ) -> Option<Ready> {
+    ) -> Option<Freshness> {
         let fresh =
             |header: &Header| self.freshness.admits(header, unix_ms).then_some(header.number);
         let (heard, held) = (heard.and_then(fresh), held.and_then(fresh));
@@ -92,13 +94,15 @@ impl Readiness {
         }
         (self.stage == Stage::CaughtUp && self.files_checked).then(|| {
             self.stage = Stage::Ready;
-            Ready(self.freshness)
+            self.freshness
         })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     /// Headers are a second apart, and fresh for eight.

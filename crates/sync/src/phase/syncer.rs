@@ -4,15 +4,16 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, Gaps, Store};
 use larkspur_trie::Proven;
 
-use super::follower::{Follower, is_ahead};
+use super::follower::Follower;
 use super::pivot::{PivotSelector, Situation};
-use super::readiness::{Freshness, Readiness, Ready};
-use crate::chain::{BlockFetcher, Chain};
+use super::readiness::{Readiness, Ready};
+use super::submissions::{Rejection, Submissions};
+use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::Config;
 use crate::jobs::{Backlog, Change, Held, NodeDiff, Outcome, Usage, Write, Written};
 use crate::peers::Peers;
@@ -28,6 +29,7 @@ const LEAD_SECONDS: f64 = 1.0;
 pub struct Resume {
     root: B256,
     head: Option<TrustedHeader>,
+    base: Option<TrustedHeader>,
     held: Held,
     gaps: Gaps,
     debts: Vec<(B256, Debt)>,
@@ -40,11 +42,16 @@ impl Resume {
         Self {
             root: store.root(),
             head: store.head(),
+            base: store.base(),
             held: Held::of(store),
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
         }
+    }
+
+    pub(crate) fn base(&self) -> Option<TrustedHeader> {
+        self.base.clone()
     }
 }
 
@@ -52,8 +59,10 @@ impl Resume {
 ///
 /// ```text
 ///  Partial ──declare──▶ Committing ──▶ Complete ──blocks──▶ Committing
-///     ▲                                   │
-///     └────── the first healed write ─────┘
+///   ▲ │ ▲                                 │
+///   │ │ └──── the first healed write ─────┘
+///   │ └─blocks─▶ Replaying
+///   └────────────────┘
 /// ```
 #[derive(Debug)]
 enum Mode {
@@ -67,6 +76,8 @@ enum Mode {
         /// The header that it was complete at before, if any.
         from: Option<TrustedHeader>,
     },
+    /// Blocks are being replayed over an unfinished heal. Nothing else is decided meanwhile.
+    Replaying,
 }
 
 /// The parts of the engine that a [`Syncer`] consults and does not own.
@@ -86,7 +97,8 @@ pub(crate) struct Syncer {
     snap: SnapSync,
     pivot: PivotSelector,
     roller: Roller,
-    blocks: BlockFetcher,
+    fetcher: Fetcher,
+    submissions: Submissions,
     follower: Follower,
     backlog: Backlog,
     held: Held,
@@ -96,15 +108,21 @@ pub(crate) struct Syncer {
 }
 
 impl Syncer {
-    pub(crate) fn new(resume: Resume, config: &Config, chain: &Chain) -> Self {
-        let Resume { root, head, held, gaps, debts, stored_bytes } = resume;
+    pub(crate) fn new(
+        resume: Resume,
+        submissions: Submissions,
+        config: &Config,
+        chain: &Chain,
+    ) -> Self {
+        let Resume { root, head, base, held, gaps, debts, stored_bytes } = resume;
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
             pivot: PivotSelector::new(&config.network),
             roller: Roller::new(config.roll_forward),
-            blocks: BlockFetcher::new(chain.blocks().clone()),
-            follower: Follower::new(config.network.root_interval),
+            fetcher: Fetcher::new(chain),
+            submissions,
+            follower: Follower::new(config.network.root_interval, base),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             held,
             readiness: Readiness::new(Freshness(config.max_age())),
@@ -128,12 +146,14 @@ impl Syncer {
     /// The permission to answer, at the step in which it is earned.
     pub(crate) fn update_readiness(&mut self, chain: &Chain, unix_ms: u64) -> Option<Ready> {
         let heard = chain.headers().newest().map(|header| &**header);
-        self.readiness.update(heard, self.held.newest.as_deref(), unix_ms)
+        let held = self.held.newest.as_ref().filter(|held| !chain.is_abandoned(held));
+        let freshness = self.readiness.update(heard, held.map(|held| &**held), unix_ms)?;
+        Some(Ready::new(freshness, chain.reader().clone()))
     }
 
     /// Whether the store is complete at a root, or is taking the last step to one.
     pub(crate) fn is_complete(&self) -> bool {
-        !matches!(self.mode, Mode::Partial)
+        matches!(self.mode, Mode::Complete(_) | Mode::Committing { .. })
     }
 
     /// How long a complete store has been waiting for its next block.
@@ -148,6 +168,10 @@ impl Syncer {
 
     pub(crate) fn take_writes(&mut self) -> Vec<Write> {
         std::mem::take(&mut self.outbox)
+    }
+
+    pub(crate) fn submissions(&mut self) -> &mut Submissions {
+        &mut self.submissions
     }
 
     /// Begins a checkpoint if one is due, and returns whether it did.
@@ -171,6 +195,12 @@ impl Syncer {
         proven: Proven,
         changed: Option<B256>,
     ) -> bool {
+        // Leaves from before the base would undo blocks that are never replayed again.
+        let is_before_base =
+            self.follower.base().is_some_and(|base| assignment.pivot.number < base.number);
+        if is_before_base && !matches!(assignment.task, Task::ByteCodes(_)) {
+            return false;
+        }
         changed.into_iter().for_each(|account| self.snap.on_storage_changed(account));
         let write = self.snap.accept(assignment, proven, &self.backlog);
         write.map(|write| self.write(write)).is_some()
@@ -183,28 +213,41 @@ impl Syncer {
 
     /// Learns the size of a block that has arrived.
     pub(crate) fn on_block(&mut self, bytes: usize) {
-        self.blocks.measure(bytes);
+        self.fetcher.measure(bytes);
     }
 
     /// Takes in the result of the oldest write.
     pub(crate) fn on_written(&mut self, Written { outcome, held }: Written, now: Duration) {
         self.held = held;
         match (outcome, &self.mode) {
-            (Outcome::Stored(stored), _) => {
-                let (write, pivot) = self.backlog.end_write(stored.durable, now);
-                self.snap.on_written(stored, write, pivot);
+            (Outcome::Stored(stored), _) => self.on_stored(stored, now),
+            (Outcome::Replayed { stored, complete }, _) => {
+                self.on_stored(stored, now);
+                let fits = self.follower.on_replayed(complete);
+                self.submissions.on_written(if fits { Ok(()) } else { Err(Rejection::WrongRoot) });
+                self.mode = Mode::Partial;
             }
             (Outcome::Complete(header), _) => {
+                self.submissions.on_written(Ok(()));
                 self.follower.on_advanced();
                 self.on_complete(header, now);
             }
             (Outcome::WrongRoot, Mode::Committing { from: Some(head) }) => {
-                tracing::warn!("a signed block does not give its header's root; healing instead");
-                self.follower.on_bad_block(head);
+                if !self.submissions.on_written(Err(Rejection::WrongRoot)) {
+                    tracing::warn!(
+                        "a signed block does not give its header's root; healing instead"
+                    );
+                    self.follower.on_bad_block(head);
+                }
                 self.on_complete(head.clone(), now);
             }
             (Outcome::WrongRoot, mode) => unreachable!("blocks were applied in {mode:?}"),
         }
+    }
+
+    fn on_stored(&mut self, stored: larkspur_store::Written, now: Duration) {
+        let (write, pivot) = self.backlog.end_write(stored.durable, now);
+        self.snap.on_written(stored, write, pivot);
     }
 
     fn on_complete(&mut self, header: TrustedHeader, now: Duration) {
@@ -218,58 +261,97 @@ impl Syncer {
     pub(crate) fn advance(&mut self, around: Surroundings<'_>) {
         let Surroundings { chain, peers, now, .. } = around;
         let head = match &self.mode {
-            Mode::Committing { .. } => return,
+            Mode::Committing { .. } | Mode::Replaying => return,
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
         };
-        if let Some(head) = &head {
-            self.blocks.want_after(Some(head.number), chain.headers());
-            if let Some((blocks, last)) = self.follower.next_blocks(head, chain.blocks()) {
-                return self.commit(Change::Blocks(blocks, last), Some(head.clone()));
+        self.follower.review_base(head.as_ref(), chain);
+        let base = self.follower.base().cloned();
+        let reached = self.snap.settled_root(&self.backlog);
+        if let Some(base) =
+            base.as_ref().filter(|base| head.is_none() && Some(base.root) == reached)
+        {
+            let header = chain.headers().with_root(base.root).filter(|it| it.number > base.number);
+            return self.commit(Change::Declare(header.unwrap_or(base).clone()), None);
+        }
+        if head.is_some() {
+            self.fetcher.want_after(base.as_ref().map(|base| base.number), chain.headers());
+        }
+        match (self.next_blocks(around), &head) {
+            (Some((blocks, last)), Some(_)) => {
+                return self.commit(Change::Blocks(blocks, last), head);
             }
-            if !self.follower.must_heal(head, chain.headers(), peers, now) {
+            (Some((blocks, last)), None) => return self.replay(blocks, last),
+            (None, Some(_)) if !self.follower.must_heal(chain.headers(), peers, now) => {
                 return self.snap.cancel();
             }
+            (None, _) => {}
         }
-        let reached =
-            self.snap.settled_root(&self.backlog).and_then(|root| chain.headers().with_root(root));
-        match reached.filter(|header| head.as_ref().is_none_or(|head| is_ahead(header, head))) {
+        // A store that has left its base may have to heal back to it, if a root source returns there.
+        let lowest = base.map_or(0, |base| base.number.saturating_add(head.is_some().into()));
+        let reached = reached.and_then(|root| chain.headers().with_root(root));
+        match reached.filter(|header| header.number >= lowest) {
             Some(header) => self.commit(Change::Declare(header.clone()), head),
-            None => self.sync(head.as_ref(), around),
+            None => self.sync(lowest, head.is_some(), around),
         }
     }
 
-    /// Goes on toward the pivot by ranges and healing. The store is still complete at `head`, if
-    /// there is one.
-    fn sync(&mut self, head: Option<&TrustedHeader>, around: Surroundings<'_>) {
+    /// The blocks to apply to the base, from a validator or from peers, and the header of the last.
+    fn next_blocks(&mut self, around: Surroundings<'_>) -> Option<(Vec<Bytes>, TrustedHeader)> {
+        let Surroundings { chain, peers, now, .. } = around;
+        let (base, fetched) = (self.follower.base(), self.follower.next_blocks(chain.blocks()));
+        let is_coming = || {
+            let next = base.map_or(0, |base| base.number.saturating_add(1));
+            fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
+        };
+        self.submissions.next(base, chain, is_coming, now).or(fetched)
+    }
+
+    /// Ends the heal pass, and applies the blocks after the base over what it has written.
+    fn replay(&mut self, blocks: Vec<Bytes>, last: TrustedHeader) {
+        if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
+            self.write(write);
+        }
+        self.roller.reset();
+        self.follower.on_replaying(last.clone());
+        self.write(NewWrite { change: Change::Replay(blocks, last), bytes: 0, pivot: None });
+        self.mode = Mode::Replaying;
+    }
+
+    /// Goes on by ranges and healing, toward a pivot whose number is at least `lowest`.
+    fn sync(&mut self, lowest: u64, complete: bool, around: Surroundings<'_>) {
         let Surroundings { chain, peers, now, .. } = around;
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
         let pivot = self.pivot.select(Situation {
             pivot: self.snap.pivot(),
-            head,
+            lowest,
             passes_lost: self.snap.passes_lost(),
             headers: chain.headers(),
             peers,
             now,
             unix_ms: around.unix_ms,
         });
+        pivot.iter().for_each(|pivot| self.follower.on_pivot(pivot.number, chain.headers()));
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write);
         }
-        let rolling = head.is_none() && self.roll_forward(around);
+        let rolling = !complete && self.roll_forward(around);
         if !rolling {
             self.snap.advance_heal(lead_bytes, &self.backlog);
         }
         if let Some(write) = self.snap.write_healed(&self.backlog) {
             self.write(write);
         }
-        if head.is_none() {
+        if !complete {
             self.follower.on_syncing();
             let ending =
                 self.snap.accounts().free().is_empty() && self.snap.free_bytes() <= lead_bytes;
             let after_pivot = pivot.filter(|_| ending).map(|pivot| pivot.number);
             let after = self.roller.needs_blocks_after(self.snap.passes_lost()).or(after_pivot);
-            self.blocks.want_after(after, chain.headers());
+            let base = self.follower.base().map(|base| base.number);
+            let replayable =
+                base.filter(|base| base.saturating_add(1) >= chain.headers().oldest_number());
+            self.fetcher.want_after(replayable.or(after), chain.headers());
         }
     }
 
@@ -299,7 +381,9 @@ impl Syncer {
 
     fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite) {
         assert!(!matches!(self.mode, Mode::Committing { .. }), "a write during a commit");
-        self.mode = Mode::Partial;
+        if matches!(self.mode, Mode::Complete(_)) {
+            self.mode = Mode::Partial;
+        }
         self.backlog.begin_write(bytes, pivot);
         self.outbox.push(Write(change));
     }
@@ -308,12 +392,12 @@ impl Syncer {
 impl TaskSource for Syncer {
     /// Blocks come first: they are small, and everything else gets staler without them.
     fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        self.blocks.take(peer).or_else(|| self.snap.take(peer))
+        self.fetcher.take(peer).or_else(|| self.snap.take(peer))
     }
 
     fn release(&mut self, task: &Task) {
         match task {
-            Task::Blocks(numbers) => self.blocks.release(numbers),
+            Task::Blocks(_) | Task::Handovers(_) => self.fetcher.release(task),
             task => self.snap.release(task),
         }
     }

@@ -16,6 +16,8 @@ pub struct Report {
     pub head: Option<TrustedHeader>,
     /// How long ago it came.
     pub heard_ago: Duration,
+    /// How many peers have sent a header by validators whose handover we have not seen.
+    pub unknown_validators: usize,
     /// How long ago a peer last sent something that verified, or else the engine started.
     pub served_ago: Duration,
     /// Verified data that is not yet durable.

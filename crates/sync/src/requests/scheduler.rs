@@ -1,10 +1,8 @@
 //! The life of a request after it has been sent: its reply, its verdict, or its timeout.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_chain::Network;
 use larkspur_wire::{Encoding, PeerId, Raw};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -14,6 +12,7 @@ use super::budget::Budget;
 use super::dispatch::{Dispatch, Dispatched};
 use super::link::Link;
 use super::table::{Reply, Request, RequestId, Table};
+use crate::chain::ChainReader;
 use crate::config::Config;
 use crate::jobs::{Usage, Verdict, Verify};
 use crate::peers::{Peer, Peers};
@@ -34,7 +33,8 @@ const HOPELESS_FAILURES: usize = 1 + 2 + 4;
 /// this much, beside which its proof is small.
 const FAIR_PART_BYTES: usize = 64 << 10;
 
-/// What a reply may have beyond twice its budget: proofs, and one large item.
+/// What a reply may have beyond twice its budget: proofs, and one large item. One block or code may
+/// fill a message by itself.
 const OVERSHOOT_BYTES: usize = 1 << 20;
 
 /// Keys that share leading bytes are larger unpacked, by about one part in this many.
@@ -43,7 +43,7 @@ const UNPACKING_GROWTH: usize = 16;
 /// The requests in flight, and the choice of who gets the next.
 #[derive(Debug)]
 pub(crate) struct Scheduler {
-    network: Arc<Network>,
+    chain: ChainReader,
     lark_encoding: Encoding,
     attempts: Attempts,
     table: Table,
@@ -53,9 +53,9 @@ pub(crate) struct Scheduler {
 }
 
 impl Scheduler {
-    pub(crate) fn new(config: &Config) -> Self {
+    pub(crate) fn new(config: &Config, chain: ChainReader) -> Self {
         Self {
-            network: config.network.clone(),
+            chain,
             lark_encoding: if config.packed { Encoding::Packed } else { Encoding::Snap },
             attempts: Attempts::default(),
             table: Table::default(),
@@ -145,7 +145,7 @@ impl Scheduler {
         peer.pace_mut().on_request_ended(*expected_bytes, now);
         let timing = peer.pace_mut().on_reply(request.sent, now);
         if raw.payload.len() > budget_bytes * 2 + OVERSHOOT_BYTES
-            && !matches!(task, Task::Blocks(_))
+            && !matches!(task, Task::Blocks(_) | Task::ByteCodes(_))
         {
             self.attempts.on_ended(request.attempt, from, Ending::Failed);
             return Err("a reply far larger than was asked for");
@@ -161,7 +161,7 @@ impl Scheduler {
     pub(crate) fn next_to_verify(&mut self, backlog: Usage) -> Option<Verify> {
         let backlog = backlog.plus(self.verifying_bytes());
         let (reply, raw) = self.table.begin_verifying(|bytes| backlog.may_verify(bytes))?;
-        Some(Verify::new(reply.id, reply.request.assignment.clone(), raw, self.network.clone()))
+        Some(Verify::new(reply.id, reply.request.assignment.clone(), raw, self.chain.clone()))
     }
 
     /// Takes out the reply that has been verified, and credits or blames its peer. The caller must

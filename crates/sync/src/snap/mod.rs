@@ -173,7 +173,7 @@ impl SnapSync {
             Task::ByteCodes(_) => {
                 self.debts.accept_codes(proven.codes().iter().map(|(hash, _)| hash))
             }
-            Task::TrieNodes { .. } | Task::Blocks(_) => false,
+            Task::TrieNodes { .. } | Task::Blocks(_) | Task::Handovers(_) => false,
         };
         wanted.then_some(NewWrite {
             change: Change::Proven(proven),
@@ -333,7 +333,7 @@ impl SnapSync {
             }
             Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
             Task::TrieNodes { pass, nodes, .. } => self.heal.release(*pass, nodes),
-            Task::Blocks(_) => {}
+            Task::Blocks(_) | Task::Handovers(_) => {}
         }
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use larkspur::DataDir;
@@ -26,6 +26,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let head = args.source.with(|store| {
         fs::create_dir_all(&args.to).with_context(|| format!("cannot make {name}"))?;
         store.reader().clone_to(&state).with_context(|| format!("cannot copy to {name}"))?;
+        copy_validators(&args.source.datadir(), &DataDir::from(&args.to))?;
         fs::File::open(&args.to)?.sync_all()?;
         Ok(store.head())
     })?;
@@ -33,4 +34,12 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         Some(head) => format!("{name} has the state at block {}\n", head.number),
         None => format!("{name} has the join as far as it has come\n"),
     })
+}
+
+/// With the handovers, a node that starts from the backup does not need a current network file.
+fn copy_validators(from: &DataDir, to: &DataDir) -> io::Result<()> {
+    match fs::copy(from.validators(), to.validators()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        copied => copied.and_then(|_| fs::File::open(to.validators())?.sync_all()),
+    }
 }

@@ -1,13 +1,15 @@
 //! `larkspur init`: makes a node's store from a genesis file or a state dump.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use alloy_primitives::Bytes;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use larkspur::dump;
+use larkspur_chain::Header;
 use serde_json::json;
 
 use crate::display::bar;
@@ -19,7 +21,7 @@ pub(crate) struct Args {
     #[arg(value_name = "STATE")]
     state: PathBuf,
 
-    /// The network file
+    /// The network file. If it names validators and no genesis, this one is added to it
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
 
@@ -27,9 +29,9 @@ pub(crate) struct Args {
     #[arg(long, value_name = "DIR")]
     datadir: PathBuf,
 
-    /// The timestamp of header 0, in milliseconds since 1970; the same on every node
-    #[arg(long, value_name = "N", default_value = "0")]
-    timestamp_ms: u64,
+    /// The timestamp of header 0, in milliseconds since 1970 [default: the network file's, or now]
+    #[arg(long, value_name = "N")]
+    timestamp_ms: Option<u64>,
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
@@ -37,12 +39,32 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let context = || format!("cannot load {}", args.state.display());
     let bar = bar("loading {wide_bar:.blue/dim} {decimal_bytes} read");
     let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);
-    let loaded = dump::load(input, &(&args.datadir).into(), network.id, args.timestamp_ms);
+    // The time is what tells a network from the one that it was reset from.
+    let timestamp_ms = args.timestamp_ms.or(network.genesis.map(|genesis| genesis.timestamp_ms));
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let loaded =
+        dump::load(input, &(&args.datadir).into(), &network, timestamp_ms.unwrap_or(now_ms));
     bar.finish_and_clear();
     let header = loaded.with_context(context)?;
+    if network.genesis.is_none() && !network.validators.is_empty() {
+        add_genesis(&args.network, &header)?;
+    }
     let encoded = Bytes::from(alloy_rlp::encode(header.signed()));
     let summary = json!({ "root": header.root, "hash": header.hash(), "header": encoded });
     crate::print(format!("{summary:#}\n"))
+}
+
+/// Appends the table, so that the file's comments and order stay as they are.
+fn add_genesis(path: &Path, header: &Header) -> Result<()> {
+    let (name, Header { genesis, timestamp_ms, .. }) = (path.display(), header);
+    let table = format!("\n[genesis]\nhash = \"{genesis}\"\ntimestamp_ms = {timestamp_ms}\n");
+    let file = File::options().append(true).open(path);
+    file.and_then(|mut file| file.write_all(table.as_bytes()).and_then(|()| file.sync_all()))
+        .with_context(|| {
+            format!("the state is loaded, but you must add this to {name}:\n{table}")
+        })?;
+    eprintln!("added the genesis to {name}; give that file to every node");
+    Ok(())
 }
 
 fn open(path: &Path, bar: &ProgressBar) -> io::Result<Box<dyn Read>> {

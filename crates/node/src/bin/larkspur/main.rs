@@ -59,7 +59,7 @@ enum Command {
     /// Start a network: load its first state from a genesis file or a state dump
     Init(init::Args),
     /// Add a validator's signature to a header
-    Sign(sign::Args),
+    Sign(Box<sign::Args>),
     /// Write a node's newest state to standard output, in a form that `init` reads
     Export(store::Source),
     /// Look at a node's store

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use alloy_primitives::{Bytes, hex};
-use anyhow::{Context, Result};
-use larkspur_chain::{SecretKey, SignedHeader, address_of};
+use anyhow::{Context, Result, ensure};
+use larkspur_chain::{SecretKey, SignedHeader, Untrusted, address_of, validators_hash};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -30,15 +30,23 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     signed.signatures.retain(|signature| !ours.contains(signature));
     signed.signatures.extend(ours);
     eprintln!(
-        "signed header {} of network {}, with root {}, as {}",
+        "signed header {} of network {} (genesis {}), with root {}, as {}",
         header.number,
         header.network,
+        header.genesis,
         header.root,
         address_of(&key)
     );
+    if header.is_handover() {
+        eprintln!("it hands over to these validators: {:?}", signed.next_validators);
+    }
     crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(signed))))
 }
 
 fn parse_header(text: &str) -> Result<SignedHeader> {
-    Ok(alloy_rlp::decode_exact(hex::decode(text)?)?)
+    let signed: SignedHeader = alloy_rlp::decode_exact(hex::decode(text)?)?;
+    // The list is what the signer is shown, and only the hash is signed.
+    let listed = validators_hash(&signed.next_validators) == signed.header.next_validators;
+    ensure!(listed, Untrusted::BadNextValidators);
+    Ok(signed)
 }

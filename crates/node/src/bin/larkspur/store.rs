@@ -30,6 +30,10 @@ pub(crate) struct Source {
 }
 
 impl Source {
+    pub(crate) fn datadir(&self) -> DataDir {
+        DataDir::from(&self.datadir)
+    }
+
     /// Runs `look` on the store.
     pub(crate) fn with<T>(&self, look: impl FnOnce(&Store) -> Result<T>) -> Result<T> {
         let (datadir, name) = (DataDir::from(&self.datadir), self.datadir.display());

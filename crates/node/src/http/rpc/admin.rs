@@ -1,5 +1,6 @@
-//! The two calls that change something. Neither trusts its caller for having reached the port:
-//! a block carries the validators' signatures, and a clone is asked for through the file system.
+//! Larkspur's own calls. The two that change something do not trust their caller for having reached
+//! the port: a block carries the validators' signatures, and a clone is asked for through the file
+//! system.
 
 use std::fs;
 
@@ -19,6 +20,12 @@ pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Er
     let hash = header.header.hash();
     site.node.submit(header, block).map_err(Error::Refused)?;
     Ok(json!(hash))
+}
+
+/// The text of a network file that names the validators in office. Only a synced node knows them.
+pub(super) fn network_file(site: &Site, _: &mut Params) -> Result<Value, Error> {
+    site.node.readable().map_err(Error::Syncing)?;
+    Ok(json!(site.node.network_file().map(|network| network.to_toml())))
 }
 
 /// Clones the store within the data folder, for a caller who has shown that they can write there.

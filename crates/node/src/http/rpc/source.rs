@@ -45,9 +45,12 @@ impl StateSource for Site {
             return Ok((latest, view));
         }
         let reader = self.reader()?;
-        let held = reader.held();
-        let (oldest, newest) =
-            reader.held_numbers().unwrap_or(latest.number..=latest.number).into_inner();
+        // The store may also hold roots of a branch that the chain has left. Only those up to the
+        // one at which the node is synced are known to be the chain's.
+        let mut held = reader.held();
+        held.truncate(held.iter().position(|header| *header == latest).unwrap_or(0));
+        let newest = latest.number;
+        let oldest = reader.held_numbers().map_or(newest, |numbers| newest.min(*numbers.start()));
         held.iter()
             .rfind(|header| block.names(header))
             .and_then(|header| Some((header.clone(), reader.at(&header.root)?)))

@@ -1,0 +1,146 @@
+//! Each set of validators signs for the next, and is trusted only for a while after it retires.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::{
+    Conflict, Distrust, Header, Network, SecretKey, SignedHeader, Untrusted, ValidatorHistory,
+    address_of,
+};
+
+/// The trust period. In these tests header `n` is made at time `n`, and one key is a whole set.
+const PERIOD_MS: u64 = 100;
+
+fn key(byte: u8) -> SecretKey {
+    SecretKey::from_secret_bytes([byte; 32]).unwrap()
+}
+
+fn network() -> Network {
+    let text = "id = 0\nroot_interval = '1ms'\nretained_roots = 8\ntrust_period = '100ms'";
+    Network { validators: vec![address_of(&key(1))], ..Network::parse(text).unwrap() }
+}
+
+/// Header `number`, some time after `before`. With `next` it hands over to that key.
+fn header(before: Header, number: u64, signer: u8, next: Option<u8>) -> SignedHeader {
+    let header = Header { number, ..before.child(number, B256::ZERO, &[]) };
+    let next = next.iter().map(|byte| address_of(&key(*byte))).collect();
+    SignedHeader::sign_handover(header, next, &[key(signer)])
+}
+
+/// Key 1 hands over to key 2 at header 10, which hands over to key 3 at 50, which signs 60.
+fn chain() -> [SignedHeader; 3] {
+    let first = header(Header::default(), 10, 1, Some(2));
+    let second = header(first.header, 50, 2, Some(3));
+    let head = header(second.header, 60, 3, None);
+    [first, second, head]
+}
+
+fn take(history: &mut ValidatorHistory, signed: &SignedHeader, now_ms: u64) {
+    history.record(&history.verify(signed.clone(), now_ms).unwrap(), now_ms);
+}
+
+fn history(network: Network, headers: &[SignedHeader]) -> ValidatorHistory {
+    let mut history = ValidatorHistory::new(Arc::new(network));
+    headers.iter().for_each(|signed| take(&mut history, signed, 60));
+    history
+}
+
+fn restored(history: &ValidatorHistory, network: Network) -> ValidatorHistory {
+    ValidatorHistory::restore(Arc::new(network), &history.to_record()).unwrap()
+}
+
+#[test]
+fn a_header_is_trusted_once_every_handover_before_it_has_been_checked() {
+    let chain = chain();
+    for known in 0..2 {
+        let refusal = history(network(), &chain[..known]).verify(chain[2].clone(), 60).unwrap_err();
+        assert_eq!((refusal, refusal.is_lie()), (Untrusted::UnknownValidators(2), false));
+    }
+    let history = history(network(), &chain);
+    assert!(history.handovers_from(1).iter().map(|it| it.signed()).eq(&chain[1..2]));
+    assert!(history.handovers_from(u64::MAX).is_empty());
+    let by_the_old_set = header(chain[1].header, 61, 2, None);
+    assert_eq!(history.verify(by_the_old_set, 61), Err(Untrusted::BadSignature));
+}
+
+#[test]
+fn a_network_file_expires_unless_newer_headers_renew_the_trust() {
+    let (chain, expired) = (chain(), Some(Distrust::Expired(Duration::from_millis(5))));
+    let idle = history(network(), &[]);
+    assert_eq!(
+        (idle.distrust(PERIOD_MS - 1), idle.distrust(PERIOD_MS + 5)),
+        (None, expired.clone())
+    );
+    assert_eq!(idle.verify(chain[0].clone(), PERIOD_MS), Err(Untrusted::ExpiredValidators(0)));
+
+    let following = history(network(), &chain);
+    let from_its_file = history(following.current_network(), &[]);
+    for history in [restored(&following, network()), following, from_its_file] {
+        assert!(history.verify(chain[2].clone(), 59 + PERIOD_MS).is_ok());
+        assert_eq!(history.distrust(65 + PERIOD_MS), expired);
+    }
+}
+
+#[test]
+fn a_header_from_the_future_does_not_lengthen_the_trust() {
+    let history = history(network(), &[header(Header::default(), 1_000_000, 1, None)]);
+    assert!(history.distrust(60 + PERIOD_MS).is_some());
+}
+
+#[test]
+fn validators_whose_period_has_ended_cannot_sign_another_history_and_are_forgotten() {
+    let (chain, now_ms) = (chain(), 10 + PERIOD_MS);
+    let mut history = history(network(), &chain);
+    let rival = header(Header::default(), now_ms, 1, Some(9));
+    for signed in [header(rival.header, now_ms + 1, 9, None), rival] {
+        assert!(matches!(history.verify(signed, now_ms), Err(Untrusted::ExpiredValidators(_))));
+    }
+    take(&mut history, &header(chain[2].header, now_ms, 3, Some(4)), now_ms);
+    assert_eq!([0, 1].map(|first| history.handovers_from(first).len()), [0, 2]);
+    assert_eq!(restored(&history, network()).epoch().number, 3);
+}
+
+#[test]
+fn two_histories_end_all_trust_in_whichever_order_they_come_until_a_newer_network_file() {
+    let chain = chain();
+    let [other_heir, stays_on] = [Some(9), None].map(|next| header(Header::default(), 20, 1, next));
+    for rival in [other_heir, stays_on] {
+        for pair in [[chain[0].clone(), rival.clone()], [rival, chain[0].clone()]] {
+            let forked = restored(&history(network(), &pair), network());
+            let Some(Distrust::Forked(Conflict { first, second })) = forked.distrust(60) else {
+                panic!("no fork is seen")
+            };
+            assert_eq!([first.signed(), second.signed()], pair.each_ref());
+            assert!(forked.verify(chain[1].clone(), 60).is_err());
+
+            let mut mended = restored(&forked, history(network(), &chain[..1]).current_network());
+            chain[1..].iter().for_each(|signed| take(&mut mended, signed, 60));
+            assert!(pair.iter().all(|old| mended.verify(old.clone(), 60).is_err()));
+        }
+    }
+}
+
+#[test]
+fn a_header_from_before_a_handover_is_no_second_history() {
+    let (chain, earlier) = (chain(), header(Header::default(), 9, 1, None));
+    assert_eq!(
+        history(network(), &[chain[0].clone(), earlier, chain[0].clone()]).distrust(60),
+        None
+    );
+}
+
+#[test]
+fn a_network_file_that_shows_its_validators_still_in_office_overrules_a_recorded_handover() {
+    let file = history(network(), &[header(Header::default(), 20, 1, None)]).current_network();
+    assert_eq!(restored(&history(network(), &chain()), file).epoch().number, 0);
+}
+
+#[test]
+fn without_a_trust_period_the_first_validators_are_trusted_for_ever_and_no_others_are() {
+    let network = Network { trust_period: None, ..network() };
+    assert_eq!(history(network.clone(), &[]).distrust(u64::MAX), None);
+    let history = history(network, &chain()[..1]);
+    assert_eq!(history.distrust(60), Some(Distrust::NoTrustPeriod));
+    assert!(history.verify(chain()[1].clone(), 60).is_err());
+}

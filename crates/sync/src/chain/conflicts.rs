@@ -1,0 +1,77 @@
+//! The record of validators who signed two headers that cannot both be in one chain.
+//!
+//! Every promise rests on their never doing so. A conflict is therefore logged as an error, counted,
+//! and passed on to all peers. While two fresh headers have one number, the node cannot tell which
+//! is the network's, and does not call itself synced.
+
+use std::collections::BTreeSet;
+
+use alloy_primitives::{B256, hex};
+use larkspur_chain::{Conflict, Header, TrustedHeader};
+
+use super::Freshness;
+
+/// The most conflicting headers that are remembered. It takes the validators' keys to make more.
+const MAX_REMEMBERED: usize = 1024;
+
+/// The conflicts that a node has seen since it started.
+#[derive(Clone, Debug, Default)]
+pub struct Conflicts {
+    /// The number and hash of each header in them, so that none is checked or passed on twice.
+    seen: BTreeSet<(u64, B256)>,
+    count: u64,
+    latest: Option<Conflict>,
+    /// The latest in which both headers were fresh.
+    live: Option<Conflict>,
+}
+
+impl Conflicts {
+    /// How many there have been.
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// The latest of them.
+    pub fn latest(&self) -> Option<&Conflict> {
+        self.latest.as_ref()
+    }
+
+    pub(super) fn contains(&self, header: &Header) -> bool {
+        !self.seen.is_empty() && self.seen.contains(&(header.number, header.hash()))
+    }
+
+    /// A conflict between two headers that were both fresh, for as long as either still is.
+    pub(super) fn live(&self, freshness: Freshness, unix_ms: u64) -> Option<&Conflict> {
+        let is_fresh = |header: &Header| freshness.admits(header, unix_ms);
+        self.live.as_ref().filter(|it| is_fresh(&it.first) || is_fresh(&it.second))
+    }
+
+    /// Records a conflict, and returns whether it is a new one.
+    pub(super) fn add(&mut self, conflict: &Conflict, freshness: Freshness, unix_ms: u64) -> bool {
+        let Conflict { first, second } = conflict;
+        if self.contains(first) && self.contains(second) {
+            return false;
+        }
+        while self.seen.len() >= MAX_REMEMBERED {
+            self.seen.pop_first();
+        }
+        self.seen.extend([first, second].map(|header| (header.number, header.hash())));
+        self.count += 1;
+        self.latest = Some(conflict.clone());
+        if freshness.admits(first, unix_ms) && freshness.admits(second, unix_ms) {
+            self.live = Some(conflict.clone());
+        }
+        let evidence =
+            |header: &TrustedHeader| hex::encode_prefixed(alloy_rlp::encode(header.signed()));
+        tracing::error!(
+            first = evidence(first),
+            second = evidence(second),
+            "the validators have signed two histories: header {} ({}) and header {} ({})",
+            first.number,
+            first.hash(),
+            second.number,
+            second.hash()
+        );
+        true
+    }
+}

@@ -1,0 +1,89 @@
+//! What other threads may know of the chain: those that serve peers, verify replies and answer reads.
+
+use std::sync::Arc;
+
+use larkspur_chain::{Distrust, TrustedHeader, ValidatorHistory};
+use larkspur_wire::{Request, Response};
+use parking_lot::RwLock;
+
+use super::blocks::Blocks;
+use super::{Conflicts, Freshness, Headers};
+
+/// All that is known of the chain besides its blocks, at one moment.
+#[derive(Clone, Debug)]
+pub(super) struct Snapshot {
+    pub headers: Headers,
+    pub validators: ValidatorHistory,
+    pub conflicts: Conflicts,
+    pub unix_ms: u64,
+}
+
+/// A handle to the engine's knowledge of the chain. It is cheap to clone, and never waits for a step.
+#[derive(Clone, Debug)]
+pub struct ChainReader {
+    blocks: Blocks,
+    freshness: Freshness,
+    snapshot: Arc<RwLock<Snapshot>>,
+}
+
+impl ChainReader {
+    pub(super) fn new(blocks: Blocks, freshness: Freshness, snapshot: Snapshot) -> Self {
+        Self { blocks, freshness, snapshot: Arc::new(RwLock::new(snapshot)) }
+    }
+
+    pub(super) fn publish(&self, snapshot: Snapshot) {
+        *self.snapshot.write() = snapshot;
+    }
+
+    /// The answer to a request for blocks or handovers. Other requests are the store's to answer.
+    pub fn answer(&self, request: &Request) -> Option<Response> {
+        match *request {
+            Request::GetBlocks { first, count, bytes } => {
+                Some(self.blocks.answer(first, count, bytes))
+            }
+            Request::GetHandovers { first, bytes } => {
+                Some(Response::handovers(self.validators().handovers_from(first).iter(), bytes))
+            }
+            _ => None,
+        }
+    }
+
+    /// The number of the newest trusted header.
+    pub fn head_number(&self) -> Option<u64> {
+        self.snapshot.read().headers.newest().map(|head| head.number)
+    }
+
+    /// The sets of validators that are known.
+    pub fn validators(&self) -> ValidatorHistory {
+        self.snapshot.read().validators.clone()
+    }
+
+    /// The same, and the engine's wall clock when it last took in a header.
+    pub(crate) fn validators_with_time(&self) -> (ValidatorHistory, u64) {
+        let snapshot = self.snapshot.read();
+        (snapshot.validators.clone(), snapshot.unix_ms)
+    }
+
+    /// The size of block `number`, if its header is known.
+    pub(super) fn block_bytes(&self, number: u64) -> Option<usize> {
+        self.snapshot.read().headers.get(number).map(|header| header.block_bytes as usize)
+    }
+
+    /// The conflicting headers that the validators have signed.
+    pub fn conflicts(&self) -> Conflicts {
+        self.snapshot.read().conflicts.clone()
+    }
+
+    /// What keeps the node from calling any root the network's at `unix_ms`, if anything does.
+    pub fn distrust(&self, unix_ms: u64) -> Option<Distrust> {
+        let snapshot = self.snapshot.read();
+        let live = || snapshot.conflicts.live(self.freshness, unix_ms).cloned();
+        snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Forked))
+    }
+
+    /// Whether the chain has left `header` behind. The store may still hold its root, but nothing
+    /// may be read from it.
+    pub fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        self.snapshot.read().headers.is_abandoned(header, unix_ms)
+    }
+}

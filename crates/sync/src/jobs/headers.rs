@@ -1,0 +1,64 @@
+//! Verifying replies that carry signed headers: blocks, and handovers.
+
+use std::ops::Range;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{SignedHeader, TrustedHeader};
+use larkspur_trie::Forgery;
+
+use crate::chain::{ChainReader, Handovers};
+
+/// The blocks with the numbers `asked`, as far as their validators are known and trusted.
+pub(super) fn verify_blocks(
+    asked: Range<u64>,
+    blocks: Vec<(SignedHeader, Bytes)>,
+    chain: &ChainReader,
+) -> Result<Vec<(TrustedHeader, Bytes)>, Forgery> {
+    if blocks.len() > asked.clone().count() {
+        return Err(Forgery::Surplus);
+    }
+    let (headers, blocks): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
+    let verify = |((number, header), block): ((u64, TrustedHeader), Bytes)| {
+        let fits = header.number == number && header.names_block(&block);
+        // A copy, so that keeping one block does not keep the whole reply.
+        fits.then(|| (header, Bytes::copy_from_slice(&block))).ok_or(Forgery::Mismatch)
+    };
+    asked.zip(verify_in_order(headers, chain)?).zip(blocks).map(verify).collect()
+}
+
+/// The handovers that ended epoch `first` and those after it.
+pub(super) fn verify_handovers(
+    first: u64,
+    handovers: Vec<SignedHeader>,
+    chain: &ChainReader,
+) -> Result<Handovers, Forgery> {
+    let is_in_place = |(signed, epoch): (&SignedHeader, u64)| {
+        signed.header.is_handover() && signed.header.epoch == epoch
+    };
+    if !handovers.iter().zip(first..=u64::MAX).all(is_in_place) {
+        return Err(Forgery::Mismatch);
+    }
+    let verified = verify_in_order(handovers, chain)?;
+    Ok(if verified.is_empty() { Handovers::OtherHistory } else { Handovers::Verified(verified) })
+}
+
+/// Checks each header against the validators that those before it appointed. It ends before the
+/// first whose validators are unknown or no longer trusted, which is no lie.
+fn verify_in_order(
+    headers: Vec<SignedHeader>,
+    chain: &ChainReader,
+) -> Result<Vec<TrustedHeader>, Forgery> {
+    let (mut validators, unix_ms) = chain.validators_with_time();
+    let mut trusted = Vec::with_capacity(headers.len());
+    for signed in headers {
+        match validators.verify(signed, unix_ms) {
+            Ok(header) => {
+                validators.record(&header, unix_ms);
+                trusted.push(header);
+            }
+            Err(untrusted) if untrusted.is_lie() => return Err(Forgery::Mismatch),
+            Err(_) => break,
+        }
+    }
+    Ok(trusted)
+}

@@ -1,0 +1,168 @@
+//! Blocks that validators hand to this node, and the answers that they get.
+//!
+//! A submitted block succeeds only once it is durable in the store, and only then is it passed on to
+//! peers. So a block with a wrong root goes no further than the node that it was given to.
+
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::Duration;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{Block, MAX_BLOCK_BYTES, TrustedHeader};
+
+use crate::chain::Chain;
+
+/// How long a block waits for a parent that seems to be on its way from a peer.
+const PARENT_WAIT: Duration = Duration::from_secs(5);
+
+/// The most blocks that wait, as they do while the disk is stalled: 64 MiB if all are the largest.
+const MAX_WAITING: usize = 8;
+
+/// Why a submitted block was not applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// It is over the network's limit.
+    #[error("the block has {0} bytes, and the most that a block may have is {MAX_BLOCK_BYTES}")]
+    TooLarge(usize),
+    /// It cannot be decoded, or has another hash or size than its header says.
+    #[error("the block is malformed, or is not the one that the header names")]
+    Malformed,
+    /// The store has never been complete, or only healing can make it so again.
+    #[error("this node is still syncing, and has no state to apply the block to")]
+    NoState,
+    /// The store is at this number, and the block is not the next.
+    #[error("its parent is missing: this node is at block {0}, and needs the next one first")]
+    MissingParent(u64),
+    /// The store is at the number before, with this hash, which the header does not name.
+    #[error("its parent is not this node's block of that number, which is {0}")]
+    WrongParent(B256),
+    /// Applying it does not give the state that its header names.
+    #[error("it has the wrong root: applying it gives another, or leaves an account without code")]
+    WrongRoot,
+    /// Another signed header, with this hash, has its number.
+    #[error("the validators have already signed another header for that number, {0}")]
+    Conflict(B256),
+    /// The header is above a fresh one, and is not fresh.
+    #[error("its timestamp is impossible: it is far from now, and its parent's is not")]
+    ImpossibleTime,
+    /// The store is at this number, and no longer knows the header of the block's.
+    #[error(
+        "this node does not need it: it is already at block {0}, and no longer has that header"
+    )]
+    Passed(u64),
+    /// Too many wait already.
+    #[error("too many blocks are waiting for this node's disk")]
+    Busy,
+}
+
+/// A well-formed block with its trusted header, and the way back to whoever submitted it.
+#[derive(Debug)]
+pub struct Submission {
+    header: TrustedHeader,
+    block: Bytes,
+    answer: SyncSender<Result<(), Rejection>>,
+}
+
+impl Submission {
+    /// Checks `block` against `header`. The receiver gets the engine's answer, or is disconnected if
+    /// the store is closed first.
+    pub fn new(
+        header: TrustedHeader,
+        block: Bytes,
+    ) -> Result<(Self, Receiver<Result<(), Rejection>>), Rejection> {
+        if block.len() > MAX_BLOCK_BYTES {
+            return Err(Rejection::TooLarge(block.len()));
+        }
+        if !header.names_block(&block) || Block::decode(&block).is_err() {
+            return Err(Rejection::Malformed);
+        }
+        let (answer, receiver) = sync_channel(1);
+        Ok((Self { header, block, answer }, receiver))
+    }
+
+    /// Gives the chain the block if it was applied, or the header if it conflicts, and then answers.
+    pub(crate) fn finish(self, outcome: Result<(), Rejection>, chain: &mut Chain) {
+        match outcome {
+            Ok(()) => chain.insert(self.header, Some(self.block)),
+            Err(Rejection::Conflict(_)) => chain.insert(self.header, None),
+            Err(_) => {}
+        }
+        // The caller may have given up waiting.
+        self.answer.send(outcome).ok();
+    }
+
+    /// Its outcome, unless it is still to be applied to a store whose base is `base`.
+    fn settle(&self, base: &TrustedHeader, chain: &Chain) -> Option<Result<(), Rejection>> {
+        let (header, number) = (&self.header, self.header.number);
+        let known = chain.headers().get(number).filter(|known| known.is_signed());
+        let known = (number == base.number).then_some(base).or(known).map(TrustedHeader::hash);
+        let is_next = base.number.checked_add(1) == Some(number);
+        Some(Err(match known {
+            Some(hash) if hash != header.hash() => Rejection::Conflict(hash),
+            Some(_) if number <= base.number => return Some(Ok(())),
+            None if number <= base.number => Rejection::Passed(base.number),
+            _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
+            _ if is_next && chain.is_impossible(header) => Rejection::ImpossibleTime,
+            _ => return None,
+        }))
+    }
+}
+
+/// The submissions that have not been answered.
+#[derive(Debug, Default)]
+pub(crate) struct Submissions {
+    /// Each with the time at which it came.
+    waiting: Vec<(Submission, Duration)>,
+    writing: Option<Submission>,
+    finished: Vec<(Submission, Result<(), Rejection>)>,
+}
+
+impl Submissions {
+    pub(crate) fn push(&mut self, submission: Submission, now: Duration) {
+        if self.waiting.len() < MAX_WAITING {
+            self.waiting.push((submission, now));
+        } else {
+            self.finished.push((submission, Err(Rejection::Busy)));
+        }
+    }
+
+    /// Finishes those that cannot be applied, and returns the block after `base` if it is among the
+    /// rest. The caller must write it. `next_is_coming` says whether a peer has that block.
+    pub(super) fn next(
+        &mut self,
+        base: Option<&TrustedHeader>,
+        chain: &Chain,
+        next_is_coming: impl Fn() -> bool,
+        now: Duration,
+    ) -> Option<(Vec<Bytes>, TrustedHeader)> {
+        assert!(self.writing.is_none(), "one block is written at a time");
+        self.waiting.sort_by_key(|(submission, _)| submission.header.number);
+        for (submission, came) in std::mem::take(&mut self.waiting) {
+            let Some(base) = base else {
+                self.finished.push((submission, Err(Rejection::NoState)));
+                continue;
+            };
+            let is_next = submission.header.number.checked_sub(1) == Some(base.number);
+            let may_wait = || now < came + PARENT_WAIT && next_is_coming();
+            match submission.settle(base, chain) {
+                Some(outcome) => self.finished.push((submission, outcome)),
+                None if self.writing.is_none() && is_next => self.writing = Some(submission),
+                None if self.writing.is_some() || may_wait() => {
+                    self.waiting.push((submission, came))
+                }
+                None => {
+                    self.finished.push((submission, Err(Rejection::MissingParent(base.number))))
+                }
+            }
+        }
+        self.writing.as_ref().map(|next| (vec![next.block.clone()], next.header.clone()))
+    }
+
+    /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
+    pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
+        self.writing.take().map(|submission| self.finished.push((submission, outcome))).is_some()
+    }
+
+    pub(crate) fn take_finished(&mut self) -> Vec<(Submission, Result<(), Rejection>)> {
+        std::mem::take(&mut self.finished)
+    }
+}
