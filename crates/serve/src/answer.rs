@@ -113,9 +113,9 @@ fn diffs(
     for (tree, sketch) in sketches.iter().take(MAX_BLOBS) {
         let mut encoded = Vec::new();
         if let Ok(theirs) = Fingerprints::decode(sketch) {
-            let may_read = |leaf_bytes| {
+            let may_read = || {
                 budget.looked_up();
-                !budget.is_spent_after(leaf_bytes)
+                !budget.is_spent()
             };
             let diff = theirs.answer(&mut cursor, *tree, salt, may_read)?;
             encoded = diff.encode(tree.kind(), theirs.path());

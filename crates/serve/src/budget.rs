@@ -72,13 +72,7 @@ impl Budget {
     /// servers, the item that passes the limit is the last.
     #[inline]
     pub(crate) fn is_spent(&self) -> bool {
-        self.is_spent_after(0)
-    }
-
-    /// Whether it would have to end after `bytes` more.
-    #[inline]
-    pub(crate) fn is_spent_after(&self, bytes: usize) -> bool {
-        self.bytes + bytes > self.limit || self.tired
+        self.bytes > self.limit || self.tired
     }
 
     /// Whether even a tree that has been begun must be cut. One that ends within a tenth more is

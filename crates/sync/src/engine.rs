@@ -124,13 +124,18 @@ impl Engine {
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
+            (Event::Sketched(sketches), Some(syncer)) => syncer.on_sketched(sketches),
             (Event::Written(written), Some(syncer)) => syncer.on_written(written, now),
             (Event::Checkpointed, Some(syncer)) => {
                 syncer.on_checkpointed();
                 self.recorder.on_checkpoint();
             }
             (
-                Event::FilesChecked | Event::Verified(_) | Event::Written(_) | Event::Checkpointed,
+                Event::FilesChecked
+                | Event::Verified(_)
+                | Event::Sketched(_)
+                | Event::Written(_)
+                | Event::Checkpointed,
                 None,
             ) => {}
         }
@@ -260,18 +265,22 @@ impl Engine {
                 self.on_offers_changed();
             }
             (Verdict::Refusal, _) => syncer.reconsider_pivot(),
-            (Verdict::Proven { proven, changed }, _) => {
+            (Verdict::Proven(proven), _) => {
                 let (span, bytes) =
                     (proven.ranges().first().map(|range| range.span), proven.bytes());
-                if syncer.accept(assignment, proven, changed) {
+                if syncer.accept(assignment, proven) {
                     self.recorder.on_accepted(reply, span, bytes, syncer.snap());
                 }
             }
-            (Verdict::TrieNodes { nodes, bytes }, Task::TrieNodes { pass, .. }) => {
-                syncer.accept_nodes(*pass, nodes, bytes);
-                self.recorder.on_healed(bytes);
+            (Verdict::Healed(mut healed), Task::Heal { pass, .. }) => {
+                let liars = std::mem::take(&mut healed.liars);
+                syncer.accept_healed(*pass, healed, reply.peer());
+                self.recorder.on_healed(reply.bytes());
+                liars
+                    .into_iter()
+                    .for_each(|liar| self.on_lie(liar, &"the true nodes refute its diff"));
             }
-            (verdict @ (Verdict::TrieNodes { .. } | Verdict::Handovers(_)), task) => {
+            (verdict @ (Verdict::Healed(_) | Verdict::Handovers(_)), task) => {
                 unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {
@@ -300,6 +309,8 @@ impl Engine {
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
         let unix_ms = self.clock.unix_ms();
         syncer.advance(Surroundings { chain, peers, requests, now, unix_ms });
+        let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
+        self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
         self.actions.extend(syncer.take_writes().into_iter().map(Job::Write).map(Action::Run));
         self.actions.extend(syncer.update_readiness(chain, unix_ms).map(Action::Ready));
     }

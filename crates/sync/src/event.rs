@@ -6,7 +6,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_store::{Result, Store};
 use larkspur_wire::{PeerId, Raw, Reputation};
 
-use crate::jobs::{Checkpoint, Verified, Verify, Write, Written};
+use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, Written};
 use crate::peers::Connection;
 use crate::phase::{Ready, Resume, Submission};
 
@@ -34,6 +34,8 @@ pub enum Event {
     Submitted(Submission),
     /// A [`Job::Verify`] is done.
     Verified(Verified),
+    /// A [`Job::Sketch`] is done.
+    Sketched(Sketches),
     /// The oldest [`Job::Write`] is done.
     Written(Written),
     /// The [`Job::Checkpoint`] is done.
@@ -73,6 +75,8 @@ pub enum Offence {
 pub enum Job {
     /// Verifies a reply. Any number may run at once, in any order.
     Verify(Verify),
+    /// Reads the store for a heal. Any number may run at once, in any order.
+    Sketch(ReadSketches),
     /// Changes the store. Writes must run one at a time, in the order given.
     Write(Write),
     /// Makes the finished writes durable. Later writes may run meanwhile.
@@ -84,7 +88,8 @@ impl Job {
     /// that kind's own `run` instead.
     pub fn run(self, store: &mut Store) -> Result<Event> {
         match self {
-            Self::Verify(verify) => verify.run(&store.reader()).map(Event::Verified),
+            Self::Verify(verify) => Ok(Event::Verified(verify.run())),
+            Self::Sketch(sketch) => sketch.run(&store.reader()).map(Event::Sketched),
             Self::Write(write) => write.run(store).map(Event::Written),
             Self::Checkpoint(checkpoint) => {
                 checkpoint.run(&store.reader()).map(|()| Event::Checkpointed)

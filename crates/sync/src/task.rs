@@ -1,11 +1,12 @@
 //! The pieces of work that a request can carry.
 
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::{NodeRef, Path, Span, Tree};
-use larkspur_wire::Request;
+use larkspur_trie::{Diff, Malformed, NodeRef, Path, Span, Target, Tree};
+use larkspur_wire::{Encoding, PeerId, Request};
 
 /// A reply may be at most this many times as large as expected, beyond a size that always passes.
 /// Deadlines and the cost of copies rest on the expected size, and a batch may hide a giant tree.
@@ -13,7 +14,7 @@ const MAX_SURPRISE: usize = 4;
 const MIN_BUDGET_BYTES: usize = 64 << 10;
 
 /// A trusted root that state is asked for at.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Pivot {
     pub number: u64,
     pub root: B256,
@@ -28,25 +29,64 @@ impl Pivot {
 /// A node that healing needs, and how its parent names it.
 pub(crate) type MissingNode = (Tree, Path, NodeRef);
 
+/// Where a node is.
+pub(crate) type Place = (Tree, Path);
+
+/// A missing node that is ready to be asked for.
+#[derive(Clone, Debug)]
+pub(crate) struct HealNode {
+    pub target: Arc<Target>,
+    pub dispute: Option<Dispute>,
+}
+
+/// A diff that did not give its node's hash. Either two fingerprints were equal by chance, or the
+/// peer lied. The node is fetched again as plain trie nodes, which also show which it was.
+#[derive(Clone, Debug)]
+pub(crate) struct Dispute {
+    pub peer: PeerId,
+    /// The encoded diff, unless it was too long to keep.
+    pub claim: Option<Bytes>,
+}
+
+impl HealNode {
+    pub(crate) fn place(&self) -> Place {
+        (self.target.tree, self.target.path)
+    }
+
+    pub(crate) fn decode(&self, diff: &[u8]) -> Result<Diff, Malformed> {
+        Diff::decode(self.target.tree.kind(), self.target.path, diff)
+    }
+
+    /// The disputed diff, and who sent it.
+    pub(crate) fn claim(&self) -> Option<(PeerId, Diff)> {
+        let Dispute { peer, claim } = self.dispute.as_ref()?;
+        Some((*peer, self.decode(claim.as_ref()?).ok()?))
+    }
+
+    /// The paths that it takes in a `GetTrieNodes`.
+    pub(crate) fn paths(&self) -> Vec<Path> {
+        match self.claim() {
+            Some((_, claim)) => self.target.paths_to_judge(&claim),
+            None => self.target.paths(),
+        }
+    }
+}
+
 /// What one request is for.
 #[derive(Debug)]
 pub(crate) enum Task {
     /// A range of accounts.
     AccountRange(Span),
-    /// One account again, to learn its storage root at a newer pivot.
-    AccountProof(B256),
     /// Whole storage trees, or a span of one.
     StorageRanges {
-        /// Each account, and the storage root that it was last proven to have.
+        /// Each account, and the storage root that it has at the request's pivot.
         trees: Vec<(B256, B256)>,
         span: Span,
-        /// Whether that was at the request's own pivot. If not, a mismatch is no lie.
-        proven: bool,
     },
     /// Code, by its hashes.
     ByteCodes(Vec<B256>),
-    /// Nodes of one heal pass, and whether round trips now matter more to it than bytes.
-    TrieNodes { pass: u64, nodes: Vec<MissingNode>, hurried: bool },
+    /// Nodes of one heal pass. Either all are disputed, or none.
+    Heal { pass: u64, nodes: Vec<HealNode> },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
     /// Consecutive handovers, from the one that ended this epoch.
@@ -112,7 +152,7 @@ pub(crate) trait TaskSource {
 pub(crate) struct Assignment {
     pub task: Task,
     /// A pivot belongs to a request: its reply counts however far the sync has moved on.
-    /// Code, blocks and handovers have no use for one.
+    /// Blocks and handovers have no use for one.
     pub pivot: Pivot,
     /// About how large the whole answer is.
     pub expected_bytes: usize,
@@ -134,21 +174,46 @@ impl Assignment {
         if matches!(self.task, Task::Blocks(_)) { 0 } else { self.expected_bytes }
     }
 
-    pub(crate) fn request(&self) -> Request {
+    /// The salt of its fingerprints, if it is part of a heal. It is the same throughout one pass.
+    pub(crate) fn salt(&self) -> u8 {
+        let Task::Heal { pass, .. } = self.task else { return 0 };
+        self.pivot.root[0].wrapping_add(pass as u8)
+    }
+
+    /// The request for a peer that is spoken to in `encoding`.
+    pub(crate) fn request(&self, encoding: Encoding) -> Request {
         let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
         match &self.task {
             Task::AccountRange(span) => Request::GetAccountRange { root, span: *span, bytes },
-            Task::AccountProof(account) => {
-                Request::GetAccountRange { root, span: Span::only(*account), bytes }
-            }
-            Task::StorageRanges { trees, span, .. } => {
+            Task::StorageRanges { trees, span } => {
                 let accounts = trees.iter().map(|(account, _)| *account).collect();
                 Request::GetStorageRanges { root, accounts, span: storage_span(*span), bytes }
             }
             Task::ByteCodes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
-            Task::TrieNodes { nodes, .. } => {
-                let paths = nodes.iter().map(|(tree, path, _)| Some((*tree, *path))).collect();
-                Request::GetTrieNodes { root, paths, bytes }
+            Task::Heal { nodes, .. }
+                if encoding == Encoding::Packed && nodes[0].dispute.is_none() =>
+            {
+                let salt = self.salt();
+                let sketch = |HealNode { target, .. }: &HealNode| {
+                    (target.tree, target.fingerprints(salt).encode().into())
+                };
+                Request::GetTrieDiffs {
+                    root,
+                    salt,
+                    sketches: nodes.iter().map(sketch).collect(),
+                    bytes,
+                }
+            }
+            Task::Heal { nodes, .. } => {
+                let places = |node: &HealNode| {
+                    let tree = node.target.tree;
+                    node.paths().into_iter().map(move |path| Some((tree, path)))
+                };
+                Request::GetTrieNodes {
+                    root,
+                    paths: nodes.iter().flat_map(places).collect(),
+                    bytes,
+                }
             }
             Task::Handovers(first) => Request::GetHandovers { first: *first, bytes },
             Task::Blocks(numbers) => {
@@ -161,6 +226,6 @@ impl Assignment {
 
 /// go-ethereum leaves out the proof of a storage range that starts at zero and stops at its limit,
 /// so a range that starts at zero is asked for without one.
-fn storage_span(span: Span) -> Span {
+pub(crate) fn storage_span(span: Span) -> Span {
     if span.first.is_zero() { Span::ALL } else { span }
 }

@@ -10,7 +10,7 @@ mod oracle;
 
 use arbitrary::Arbitrary;
 use larkspur_fuzz::{Edit, Key, Value, edited};
-use larkspur_trie::{Diff, Entry, Fingerprints, NodeSet, Target, Tree};
+use larkspur_trie::{Diff, Entry, Fingerprints, NodeSet, Sketch, Target, Tree};
 
 use oracle::Oracle;
 
@@ -61,7 +61,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
 
     let sketch = edited(&target.fingerprints(salt).encode(), &input.edits);
     if let Ok(theirs) = Fingerprints::decode(&sketch) {
-        let diff = theirs.answer(&mut &new, tree, salt, |_| true).unwrap();
+        let diff = theirs.answer(&mut &new, tree, salt, || true).unwrap();
         let encoded = diff.encode(tree.kind(), theirs.path());
         assert_eq!(Diff::decode(tree.kind(), theirs.path(), &encoded), Ok(diff));
     }
@@ -75,7 +75,7 @@ fn check_nodes(new: &Oracle, target: &Target) {
     nodes.finish().unwrap();
 }
 
-/// A diff that fails and is not refuted must be true once its "same" entries are spelled out.
+/// A diff that fails and is not refuted must be true in all but its "same" entries.
 fn assert_collides(new: &Oracle, target: &Target, diff: &Diff) {
     let spelled_out = diff.0.iter().map(|(path, entry)| match entry {
         Entry::Same => {
@@ -84,5 +84,6 @@ fn assert_collides(new: &Oracle, target: &Target, diff: &Diff) {
         }
         entry => (*path, entry.clone()),
     });
-    assert!(matches!(target.verify_diff(&Diff(spelled_out.collect())), Ok(Some(_))));
+    let unsketched = Target { local: Sketch::default(), ..target.clone() };
+    assert!(matches!(unsketched.verify_diff(&Diff(spelled_out.collect())), Ok(Some(_))));
 }

@@ -46,7 +46,7 @@ fn assert_proves_nothing(response: Response) {
         }
         Response::StorageRanges { slots, counts, proof } => {
             let trees = [1, 2, 3].map(|account| (B256::repeat_byte(account), ROOT));
-            if let Ok((proven, _)) = verify_storage(&trees, Span::ALL, slots, &counts, &proof) {
+            if let Ok(proven) = verify_storage(&trees, Span::ALL, slots, &counts, &proof) {
                 assert!(proven.ranges().is_empty());
             }
         }

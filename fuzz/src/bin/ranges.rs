@@ -130,7 +130,7 @@ fn check_in_batch(oracle: &Oracle, reply: &Reply) {
     for trees in [[&oracle.leaves[..], &reply.leaves], [&reply.leaves, &oracle.leaves]] {
         let (slots, counts) = (list(&trees.concat()), trees.map(|tree| tree.len() as u32));
         let checked = verify_storage(&asked, reply.span, slots, &counts, &reply.proof);
-        let Ok((proven, _)) = checked else { continue };
+        let Ok(proven) = checked else { continue };
         for range in proven.ranges() {
             if range.tree == oracle.tree { oracle } else { &twin }.assert_true(&proven, range);
         }

@@ -85,8 +85,7 @@ fn fits(request: &Request, response: &Response, storage_root: &mut Option<B256>)
             if root == EMPTY_ROOT {
                 return slots.is_empty();
             }
-            let checked = verify_storage(&[(accounts[0], root)], *span, slots, &counts, &proof);
-            checked.is_ok_and(|(_, mismatched)| mismatched.is_empty())
+            verify_storage(&[(accounts[0], root)], *span, slots, &counts, &proof).is_ok()
         }),
         (Request::GetTrieNodes { root, .. }, Response::TrieNodes(nodes)) => {
             let hash = |node: &[u8]| if node.is_empty() { EMPTY_ROOT } else { keccak256(node) };

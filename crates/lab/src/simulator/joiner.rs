@@ -220,7 +220,9 @@ impl Process {
         let (mut jobs, mut rest) = (Vec::new(), Vec::new());
         for action in self.engine.step(now, self.inbox.drain(..)) {
             match action {
-                Action::Run(check @ larkspur_sync::Job::Verify(_)) => {
+                Action::Run(
+                    check @ (larkspur_sync::Job::Verify(_) | larkspur_sync::Job::Sketch(_)),
+                ) => {
                     self.checks.push(check);
                     jobs.push(Job::Check);
                 }

@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use larkspur_net::{Network, PeerId};
-use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK, Verify};
+use larkspur_store::{Reader, Result};
+use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK};
 
 use super::inbox::{Input, Lines};
 use super::shared::Shared;
@@ -67,7 +68,12 @@ impl Pump<'_> {
     fn act(&self, action: Action) {
         match (action, &self.lines) {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
-            (Action::Run(Job::Verify(verify)), _) => spawn_verify(verify, self.shared.clone()),
+            (Action::Run(Job::Verify(verify)), _) => {
+                spawn_job(self.shared.clone(), |_| Ok(Event::Verified(verify.run())));
+            }
+            (Action::Run(Job::Sketch(sketch)), _) => {
+                spawn_job(self.shared.clone(), |reader| sketch.run(reader).map(Event::Sketched));
+            }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
             (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),
             (Action::Blame(peer, offence), _) => self.blame(peer, offence),
@@ -93,11 +99,12 @@ impl Pump<'_> {
     }
 }
 
-fn spawn_verify(verify: Verify, shared: Arc<Shared>) {
+/// Runs a job on any thread, unless the store has been closed by then.
+fn spawn_job(shared: Arc<Shared>, job: impl FnOnce(&Reader) -> Result<Event> + Send + 'static) {
     rayon::spawn_fifo(move || {
         let Some(reader) = shared.reader() else { return };
-        match verify.run(&reader) {
-            Ok(verified) => shared.tell(Event::Verified(verified)),
+        match job(&reader) {
+            Ok(event) => shared.tell(event),
             Err(error) => shared.fail(error),
         }
     });

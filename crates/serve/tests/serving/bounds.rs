@@ -5,7 +5,7 @@ use std::time::Duration;
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_serve::{answer_within, cost};
-use larkspur_trie::{Path, Span, Tree};
+use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree};
 use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
 
 use crate::world::{CODES, ROOMY, World, all_leaves};
@@ -53,10 +53,16 @@ fn diffs_are_cut_short_and_charged_for_the_nodes_that_they_read() {
 }
 
 #[test]
-fn one_diff_stops_taking_leaves_at_the_limit() {
-    let world = World::new(&[0; 600]);
-    let size = |bytes| world.ask(&all_leaves(world.root(), 1, bytes), Encoding::Packed).bytes();
-    assert!(size(1000) < 4000 && size(ROOMY) > 20_000);
+fn one_diff_stops_reading_when_time_is_up_and_sends_hashes() {
+    let world = World::new(&[0; 70]);
+    let leaves_sent = |time| {
+        let request = all_leaves(world.root(), 1, ROOMY);
+        let response = answer_within(&world.reader(), &request, Encoding::Packed, time).unwrap();
+        let Response::TrieDiffs(diffs) = response else { panic!() };
+        let diff = Diff::decode(Kind::Account, Path::ROOT, &diffs[0]).unwrap();
+        diff.0.iter().any(|(_, entry)| matches!(entry, Entry::Leaves(_)))
+    };
+    assert!(leaves_sent(Duration::MAX) && !leaves_sent(Duration::ZERO));
 }
 
 #[test]
@@ -64,9 +70,7 @@ fn no_answer_is_much_over_two_mebibytes_whatever_is_asked() {
     let world = World::new(&[&[70_000], &[250; 300][..]].concat());
     let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
     let storage = Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes };
-    for request in
-        [storage, Request::GetAccountRange { root, span, bytes }, all_leaves(root, 999, bytes)]
-    {
+    for request in [storage, Request::GetAccountRange { root, span, bytes }] {
         let size = world.ask(&request, Encoding::Packed).bytes();
         assert!((2 << 20..(2 << 20) * 12 / 10).contains(&size), "{size}");
     }

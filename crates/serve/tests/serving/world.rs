@@ -105,8 +105,7 @@ impl World {
         let none = Leaves::default();
         let root = |key| larkspur_trie::root(Kind::Slot, self.storage.get(key).unwrap_or(&none));
         let trees: Vec<_> = accounts.iter().map(|key| (*key, root(key))).collect();
-        let (_, failed) = verify_storage(&trees, span, slots, &counts, &proof).unwrap();
-        assert_eq!(failed, [B256::ZERO; 0]);
+        verify_storage(&trees, span, slots, &counts, &proof).unwrap();
         (counts, !proof.is_empty())
     }
 

@@ -8,7 +8,8 @@ use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Options, Store, View};
 use larkspur_trie::{
-    Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Proven, ProvenNode, Span, Tree, verify_range,
+    Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeSet, Proven, Sketch, Span, Target, Tree,
+    verify_range,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -294,8 +295,9 @@ impl World {
         verify_range(tree, root, span, leaves, &cursor.prove(tree, &ends).unwrap()).unwrap()
     }
 
-    /// What every node of the source's head says, in one write.
-    pub(crate) fn heal(&self, source: &Store) -> Proven {
+    /// All that healing finds to differ between `store` and the source's head, in one write.
+    pub(crate) fn heal(&self, source: &Store, store: &Store) -> Proven {
+        let local = store.reader().working();
         let view = source.reader().latest().unwrap().1;
         let (mut cursor, mut facts) = (view.cursor(), Vec::new());
         let storage = self
@@ -309,10 +311,13 @@ impl World {
             .map(|(tree, root)| (tree, larkspur_trie::Path::ROOT, root.into()))
             .collect();
         while let Some((tree, path, hash)) = wanted.pop() {
-            let node = cursor.node(tree, &path).unwrap().unwrap();
-            let node = ProvenNode::verify_all(&[(tree, path, hash)], &[&node]).unwrap().remove(0);
-            wanted.extend(node.children().iter().map(|&(path, child)| (tree, path, child)));
-            facts.extend(node.healed_spans());
+            let local = Sketch::read(&mut local.cursor(), tree, path).unwrap();
+            let items = [cursor.node(tree, &path).unwrap().unwrap()];
+            let mut nodes = NodeSet::new(&items, 1).unwrap();
+            let target = Target { tree, path, node: hash, local };
+            let diff = target.verify_nodes(vec![path], &mut nodes).unwrap().unwrap();
+            wanted.extend(diff.missing.iter().map(|&(path, child)| (tree, path, child)));
+            facts.extend(diff.healed);
         }
         Proven::from_healed(facts)
     }

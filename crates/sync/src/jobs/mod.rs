@@ -1,13 +1,15 @@
 //! The work that the engine hands to other threads, and the bound on how much is outstanding.
 
 mod backlog;
-mod diff;
 mod headers;
+mod heal;
+mod sketch;
 mod verify;
 mod write;
 
 pub(crate) use self::backlog::{Backlog, Usage};
-pub(crate) use self::diff::NodeDiff;
+pub(crate) use self::heal::HealReply;
+pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
 pub(crate) use self::write::{Change, Held, Outcome};

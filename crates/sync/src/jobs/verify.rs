@@ -1,7 +1,7 @@
 //! Verifying a reply against its request. This is where hashing happens, off the engine's thread.
 //!
-//! Three failures stay apart: the peer lied ([`Verdict::Lie`]), the peer lacks the data
-//! ([`Verdict::Refusal`]), and our own disk failed (an error).
+//! A peer that lied ([`Verdict::Lie`]) stays apart from one that lacks the data
+//! ([`Verdict::Refusal`]). The store is not read, so nothing here can fail by our own fault.
 
 use std::sync::Arc;
 
@@ -9,14 +9,13 @@ use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Reader, Result};
-use larkspur_trie::{Forgery, Proven, ProvenNode, Span, verify_accounts, verify_storage};
-use larkspur_wire::{Inline, Raw, Request, Response};
+use larkspur_trie::{Forgery, Proven, Span, verify_accounts, verify_storage};
+use larkspur_wire::{Inline, Raw, Response};
 
-use super::diff::{self, NodeDiff};
 use super::headers::{verify_blocks, verify_handovers};
+use super::heal::HealReply;
 use crate::chain::{ChainReader, Handovers};
-use crate::task::{Assignment, Task};
+use crate::task::{Assignment, Task, storage_span};
 
 /// A reply that is waiting to be verified.
 #[derive(Debug)]
@@ -41,16 +40,8 @@ pub(crate) enum Verdict {
     /// The peer says that it lacks the root, the code or the blocks.
     Refusal,
     /// Ranges or code.
-    Proven {
-        proven: Proven,
-        /// An account whose storage turned out not to be as last proven.
-        changed: Option<B256>,
-    },
-    /// Healed nodes, and their size.
-    TrieNodes {
-        nodes: Vec<NodeDiff>,
-        bytes: usize,
-    },
+    Proven(Proven),
+    Healed(HealReply),
     Blocks(Vec<(TrustedHeader, Bytes)>),
     Handovers(Handovers),
 }
@@ -66,60 +57,47 @@ impl Verify {
         Self { id, assignment, reply, chain }
     }
 
-    /// Verifies the reply. Healed nodes are also compared with the local tree, through `reader`.
-    pub fn run(self, reader: &Reader) -> Result<Verified> {
-        let verdict = match (&self.assignment.task, Response::decode(&self.reply)) {
-            (_, Err(malformed)) => Err(malformed.into()),
-            (Task::StorageRanges { trees, proven: false, .. }, Ok(reply)) if reply.is_refusal() => {
-                // An honest peer says the same if the first account is gone.
-                let changed = trees.first().map(|(account, _)| *account);
-                Ok(Verdict::Proven { proven: Proven::default(), changed })
-            }
-            (_, Ok(reply)) if reply.is_refusal() => Ok(Verdict::Refusal),
-            (Task::TrieNodes { nodes: wanted, hurried, .. }, Ok(Response::TrieNodes(nodes))) => {
-                let nodes: Vec<&[u8]> = nodes.iter().map(|node| &node[..]).collect();
-                match ProvenNode::verify_all(wanted, &nodes) {
-                    Ok(proven) => Ok(compare(&proven, *hurried, self.reply.payload.len(), reader)?),
-                    Err(forgery) => Err(forgery),
-                }
-            }
-            (_, Ok(reply)) => self.verify(reply),
-        };
-        Ok(Verified { id: self.id, verdict: verdict.unwrap_or_else(Verdict::Lie) })
+    /// Verifies the reply.
+    pub fn run(self) -> Verified {
+        Verified { id: self.id, verdict: self.verify().unwrap_or_else(Verdict::Lie) }
     }
 
-    fn verify(&self, reply: Response) -> Result<Verdict, Forgery> {
-        match (&self.assignment.task, self.assignment.request(), reply) {
+    fn verify(&self) -> Result<Verdict, Forgery> {
+        match (&self.assignment.task, Response::decode(&self.reply)?) {
+            (_, reply) if reply.is_refusal() => Ok(Verdict::Refusal),
             (
-                _,
-                Request::GetAccountRange { root, span, .. },
+                Task::AccountRange(span),
                 Response::AccountRange { accounts, inline, slots, proof },
             ) => {
                 let inline: Vec<_> =
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
-                let proven = verify_accounts(root, span, &accounts, &inline, slots, &proof)?;
-                refuse_overrun(&proven, span)?;
-                Ok(Verdict::Proven { proven, changed: None })
+                let root = self.assignment.pivot.root;
+                let proven = verify_accounts(root, *span, &accounts, &inline, slots, &proof)?;
+                refuse_overrun(&proven, *span)?;
+                Ok(Verdict::Proven(proven))
             }
             (
-                Task::StorageRanges { trees, proven: sure, .. },
-                Request::GetStorageRanges { span, .. },
+                Task::StorageRanges { trees, span },
                 Response::StorageRanges { slots, counts, proof },
             ) => {
-                let (proven, failed) = verify_storage(trees, span, slots, &counts, &proof)?;
+                let span = storage_span(*span);
+                let proven = verify_storage(trees, span, slots, &counts, &proof)?;
                 refuse_overrun(&proven, span)?;
-                if *sure && !failed.is_empty() {
-                    return Err(Forgery::Mismatch);
-                }
-                // Only the first is suspect: a server that leaves out a tree shifts the rest.
-                Ok(Verdict::Proven { proven, changed: failed.first().copied() })
+                Ok(Verdict::Proven(proven))
             }
-            (Task::ByteCodes(asked), _, Response::ByteCodes(codes)) => verify_codes(asked, codes),
-            (Task::Blocks(asked), _, Response::Blocks(blocks)) => {
+            (Task::ByteCodes(asked), Response::ByteCodes(codes)) => verify_codes(asked, codes),
+            (Task::Heal { nodes, .. }, Response::TrieDiffs(diffs)) => {
+                HealReply::of_diffs(nodes, &diffs).map(Verdict::Healed)
+            }
+            (Task::Heal { nodes, .. }, Response::TrieNodes(items)) => {
+                let reply = HealReply::of_nodes(nodes, self.assignment.salt(), &items)?;
+                Ok(if reply.len() == 0 { Verdict::Refusal } else { Verdict::Healed(reply) })
+            }
+            (Task::Blocks(asked), Response::Blocks(blocks)) => {
                 let blocks = verify_blocks(asked.clone(), blocks, &self.chain)?;
                 Ok(if blocks.is_empty() { Verdict::Refusal } else { Verdict::Blocks(blocks) })
             }
-            (Task::Handovers(first), _, Response::Handovers(handovers)) => {
+            (Task::Handovers(first), Response::Handovers(handovers)) => {
                 verify_handovers(*first, handovers, &self.chain).map(Verdict::Handovers)
             }
             _ => Err(Forgery::Surplus),
@@ -146,19 +124,7 @@ fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {
     if proven.codes().iter().any(|(hash, _)| !asked.contains(hash)) {
         return Err(Forgery::Mismatch);
     }
-    Ok(Verdict::Proven { proven, changed: None })
-}
-
-fn compare(nodes: &[ProvenNode], hurried: bool, bytes: usize, reader: &Reader) -> Result<Verdict> {
-    if nodes.is_empty() {
-        return Ok(Verdict::Refusal);
-    }
-    let local = reader.working();
-    let mut nodes = diff::nodes(nodes, &mut local.cursor())?;
-    if hurried {
-        diff::take_shortcuts(&mut nodes, &mut local.cursor())?;
-    }
-    Ok(Verdict::TrieNodes { nodes, bytes })
+    Ok(Verdict::Proven(proven))
 }
 
 impl Verdict {
@@ -166,8 +132,8 @@ impl Verdict {
     pub(crate) fn bytes(&self) -> usize {
         match self {
             Self::Lie(_) | Self::Refusal => 0,
-            Self::Proven { proven, .. } => proven.bytes(),
-            Self::TrieNodes { bytes, .. } => *bytes,
+            Self::Proven(proven) => proven.bytes(),
+            Self::Healed(reply) => reply.bytes,
             Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
             Self::Handovers(Handovers::Verified(all)) => {
                 all.iter().map(|it| it.signed().length()).sum()
@@ -179,24 +145,16 @@ impl Verdict {
     /// Whether it proves all that `task` asked for.
     pub(crate) fn completes(&self, task: &Task) -> bool {
         match (self, task) {
-            (Self::Proven { proven, .. }, Task::AccountRange(span)) => {
+            (Self::Proven(proven), Task::AccountRange(span)) => {
                 proven.ranges().first().is_some_and(|range| range.span.last >= span.last)
             }
-            (Self::Proven { proven, changed }, Task::StorageRanges { trees, span, .. }) => {
-                let all = proven.ranges().len() == trees.len()
-                    && proven.ranges().iter().all(|range| range.span.last >= span.last);
-                all || changed.is_some()
+            (Self::Proven(proven), Task::StorageRanges { trees, span }) => {
+                proven.ranges().len() == trees.len()
+                    && proven.ranges().iter().all(|range| range.span.last >= span.last)
             }
-            (Self::Proven { proven, .. }, Task::ByteCodes(asked)) => {
-                proven.codes().len() == asked.len()
-            }
-            (Self::TrieNodes { nodes, .. }, Task::TrieNodes { nodes: asked, .. }) => {
-                nodes.len() == asked.len()
-            }
-            (
-                Self::Proven { .. } | Self::Blocks(_) | Self::Handovers(Handovers::Verified(_)),
-                _,
-            ) => true,
+            (Self::Proven(proven), Task::ByteCodes(asked)) => proven.codes().len() == asked.len(),
+            (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
+            (Self::Blocks(_) | Self::Handovers(Handovers::Verified(_)), _) => true,
             _ => false,
         }
     }

@@ -8,6 +8,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Debt, Gaps, Store};
 use larkspur_trie::Proven;
+use larkspur_wire::PeerId;
 
 use super::follower::Follower;
 use super::pivot::{PivotSelector, Situation};
@@ -15,7 +16,9 @@ use super::readiness::{Readiness, Ready};
 use super::submissions::{Rejection, Submissions};
 use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::Config;
-use crate::jobs::{Backlog, Change, Held, NodeDiff, Outcome, Usage, Write, Written};
+use crate::jobs::{
+    Backlog, Change, HealReply, Held, Outcome, ReadSketches, Sketches, Usage, Write, Written,
+};
 use crate::peers::Peers;
 use crate::requests::Scheduler;
 use crate::snap::{NewWrite, Roll, Roller, SnapSync};
@@ -189,26 +192,29 @@ impl Syncer {
     }
 
     /// Writes what is still needed of verified ranges or code. Returns whether any was.
-    pub(crate) fn accept(
-        &mut self,
-        assignment: &Assignment,
-        proven: Proven,
-        changed: Option<B256>,
-    ) -> bool {
+    pub(crate) fn accept(&mut self, assignment: &Assignment, proven: Proven) -> bool {
         // Leaves from before the base would undo blocks that are never replayed again.
         let is_before_base =
             self.follower.base().is_some_and(|base| assignment.pivot.number < base.number);
         if is_before_base && !matches!(assignment.task, Task::ByteCodes(_)) {
             return false;
         }
-        changed.into_iter().for_each(|account| self.snap.on_storage_changed(account));
         let write = self.snap.accept(assignment, proven, &self.backlog);
         write.map(|write| self.write(write)).is_some()
     }
 
-    /// Takes in the comparison of fetched trie nodes with ours.
-    pub(crate) fn accept_nodes(&mut self, pass: u64, nodes: Vec<NodeDiff>, bytes: usize) {
-        self.snap.accept_nodes(pass, nodes, bytes);
+    /// Takes in what `from` has answered for nodes of heal pass `pass`.
+    pub(crate) fn accept_healed(&mut self, pass: u64, reply: HealReply, from: PeerId) {
+        self.snap.accept_healed(pass, reply, from);
+    }
+
+    /// The next job that reads the store for the heal pass, if there is one.
+    pub(crate) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
+        self.snap.next_to_sketch()
+    }
+
+    pub(crate) fn on_sketched(&mut self, sketches: Sketches) {
+        self.snap.on_sketched(sketches);
     }
 
     /// Learns the size of a block that has arrived.
@@ -336,10 +342,8 @@ impl Syncer {
             self.write(write);
         }
         let rolling = !complete && self.roll_forward(around);
-        if !rolling {
-            self.snap.advance_heal(lead_bytes, &self.backlog);
-        }
-        if let Some(write) = self.snap.write_healed(&self.backlog) {
+        let heal_lead = Some(lead_bytes).filter(|_| !rolling);
+        while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write);
         }
         if !complete {

@@ -195,7 +195,7 @@ impl Recorder {
 
 /// The largest trees that are being downloaded, largest first.
 fn giants(snap: &SnapSync) -> Vec<Giant> {
-    let giants = snap.debts().large().filter_map(|(account, ranges)| {
+    let giants = snap.debts().downloads().filter_map(|(account, ranges)| {
         let bytes = ranges.total_bytes().filter(|bytes| *bytes >= GIANT_BYTES)? as u64;
         Some(Giant { account: *account, done: 1.0 - ranges.open().share() as f32, bytes })
     });

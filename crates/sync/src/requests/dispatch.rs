@@ -181,7 +181,7 @@ impl Dispatch<'_> {
             now + late_after(peer.pace_mut().on_request(assignment.expected_bytes, now) - now);
         self.backlog = self.backlog.plus(assignment.backlog_bytes());
         self.attempts.on_asked(attempt, to);
-        let message = assignment.request();
+        let message = assignment.request(encoding);
         let id = self.table.insert(Request { peer: to, attempt, assignment, sent: now, late_at });
         self.result.requests.push((to, message.encode(id, encoding)));
     }

@@ -230,8 +230,6 @@ fn score(peer: &mut Peer, reply: &Reply, verdict: &Verdict, ending: Ending, now:
             peer.on_root_refused(assignment.pivot.number);
             return peer.conduct_mut().on_failure(*sent, now);
         }
-        // An account that may have changed is neither to the peer's credit nor its fault.
-        Verdict::Proven { changed: Some(_), .. } if verdict.bytes() == 0 => return,
         _ if ending == Ending::Failed && !is_code => peer.conduct_mut().on_failure(*sent, now),
         _ => peer.conduct_mut().on_success(),
     }

@@ -1,4 +1,8 @@
 //! The code that is owed. Many accounts can name one code, which is fetched once.
+//!
+//! A node keeps only the code that its roots name. So code is asked of a peer only if that holds a
+//! pivot at which an account is confirmed to name it, and code that the chain has dropped is never
+//! waited for.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,72 +19,90 @@ const CODE_BYTES: f64 = 6000.0;
 
 /// The missing codes, by their hashes.
 #[derive(Debug, Default)]
-pub(crate) struct ByteCodes {
-    /// How many accounts name each.
-    named: BTreeMap<B256, usize>,
-    /// Not yet accepted.
-    open: BTreeSet<B256>,
-    /// Those of them that nobody is counted on to send.
-    free: BTreeSet<B256>,
+pub(super) struct ByteCodes {
+    missing: BTreeMap<B256, Code>,
+    /// Those that nobody is counted on to send, each under its pivot.
+    free: BTreeSet<(Option<Pivot>, B256)>,
     code_bytes: Ewma,
+}
+
+#[derive(Debug, Default)]
+struct Code {
+    /// How many accounts name it.
+    accounts: usize,
+    /// The pivot at which one of them was last confirmed.
+    confirmed: Option<Pivot>,
+    is_accepted: bool,
 }
 
 impl ByteCodes {
     /// About how many bytes have yet to be asked for.
-    pub(crate) fn free_bytes(&self) -> f64 {
+    pub(super) fn free_bytes(&self) -> f64 {
         self.free.len() as f64 * self.code_bytes.get().unwrap_or(CODE_BYTES)
     }
 
     /// Notes that an account which owed the code `old` now owes `new`.
-    pub(crate) fn rename(&mut self, old: Option<B256>, new: Option<B256>) {
-        if let Some(code) = new {
-            let accounts = self.named.entry(code).or_default();
-            *accounts += 1;
-            if *accounts == 1 {
-                self.open.insert(code);
-                self.free.insert(code);
+    pub(super) fn rename(&mut self, old: Option<B256>, new: Option<B256>) {
+        if let Some(hash) = new {
+            let code = self.missing.entry(hash).or_default();
+            code.accounts += 1;
+            if code.accounts == 1 {
+                self.free.insert((None, hash));
             }
         }
-        if let Some(code) = old
-            && let Some(accounts) = self.named.get_mut(&code)
+        if let Some(hash) = old
+            && let Some(code) = self.missing.get_mut(&hash)
         {
-            *accounts -= 1;
-            if *accounts == 0 {
-                self.named.remove(&code);
-                self.accept([&code]);
+            code.accounts -= 1;
+            if code.accounts == 0 {
+                self.free.remove(&(code.confirmed, hash));
+                self.missing.remove(&hash);
             }
+        }
+    }
+
+    /// Notes that an account names the code `hash` at `pivot`.
+    pub(super) fn confirm(&mut self, hash: B256, pivot: Pivot) {
+        if let Some(code) = self.missing.get_mut(&hash)
+            && self.free.remove(&(code.confirmed.replace(pivot), hash))
+        {
+            self.free.insert((Some(pivot), hash));
         }
     }
 
     /// Code for `peer` to send.
-    pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let size = peer.bytes;
-        if self.free.is_empty() || !peer.serves_code {
-            return None;
+    pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let (pivot, hashes) = super::first_held(&self.free, peer).filter(|_| peer.serves_code)?;
+        let (count, each) = self.code_bytes.fit(peer.bytes, CODE_BYTES, MAX_CODES);
+        let hashes: Vec<_> = hashes.take(count).collect();
+        hashes.iter().for_each(|hash| _ = self.free.remove(&(Some(pivot), *hash)));
+        let expected = hashes.len() * each;
+        Some(Assignment::new(Task::ByteCodes(hashes), pivot, expected, peer.bytes))
+    }
+
+    /// Frees those of `hashes` that are still open.
+    pub(super) fn release(&mut self, hashes: &[B256]) {
+        for hash in hashes {
+            if let Some(code) = self.missing.get(hash).filter(|code| !code.is_accepted) {
+                self.free.insert((code.confirmed, *hash));
+            }
         }
-        let (count, each) = self.code_bytes.fit(size, CODE_BYTES, MAX_CODES);
-        let codes: Vec<_> = std::iter::from_fn(|| self.free.pop_first()).take(count).collect();
-        let expected = codes.len() * each;
-        Some(Assignment::new(Task::ByteCodes(codes), Pivot::default(), expected, size))
     }
 
-    /// Frees those of `codes` that are still open.
-    pub(crate) fn release(&mut self, codes: &[B256]) {
-        self.free.extend(codes.iter().filter(|code| self.open.contains(*code)));
-    }
-
-    /// Closes `codes`. False if none of them was open.
-    pub(crate) fn accept<'a>(&mut self, codes: impl IntoIterator<Item = &'a B256>) -> bool {
+    /// Closes `hashes`. False if none of them was open.
+    pub(super) fn accept<'a>(&mut self, hashes: impl IntoIterator<Item = &'a B256>) -> bool {
         let mut wanted = false;
-        for code in codes {
-            self.free.remove(code);
-            wanted |= self.open.remove(code);
+        for hash in hashes {
+            if let Some(code) = self.missing.get_mut(hash) {
+                self.free.remove(&(code.confirmed, *hash));
+                wanted |= !std::mem::replace(&mut code.is_accepted, true);
+            }
         }
         wanted
     }
 
     /// Learns how large the codes of a reply were.
-    pub(crate) fn measure(&mut self, codes: usize, bytes: usize) {
+    pub(super) fn measure(&mut self, codes: usize, bytes: usize) {
         self.code_bytes.add(bytes as f64, codes as f64);
     }
 }

@@ -1,108 +1,273 @@
-//! A heal pass: making the local tree equal one pivot's, from the top down.
+//! Heal passes: making the local trie equal a pivot's, from the top down.
 //!
-//! Each fetched node is compared with the local tree (`jobs/diff.rs`), and the children that differ are
-//! fetched in turn. Nodes themselves are never stored, so a pass can be dropped at any moment: the
-//! next one finds equal hashes wherever this one finished.
+//! A peer says how each open node differs from ours. Leaves that differ are written, and inner
+//! nodes that differ are opened in turn. Nodes themselves are never stored, so a pass can be dropped
+//! at any moment: the next one finds equal hashes wherever this one finished, and in `known.rs` the
+//! nodes that it had fetched and not finished.
+//!
+//! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). While the
+//! download goes on, passes do only that, and visit only the paths that lead to those accounts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
 
-use alloy_primitives::B256;
-use larkspur_trie::{NodeRef, Path, Tree};
-
+use super::debts::DebtQueue;
+use super::frontier::Frontier;
+use super::known::KnownNodes;
 use crate::ewma::Ewma;
-use crate::task::{Assignment, MissingNode, Pivot, Task};
+use crate::jobs::{Backlog, ReadSketches};
+use crate::task::{Assignment, Dispute, HealNode, Pivot, Place, Task};
 
-/// go-ethereum looks up at most this many nodes for one request.
-const MAX_NODES: usize = 1024;
+/// A server reads about four nodes for each diff, and 4,096 for one request. This leaves it room
+/// for denser changes, so that few sketches are sent in vain.
+const MAX_NODES: usize = 768;
 
-/// The most nodes asked for at once. Each can add 16 to the frontier, so this bounds its memory;
-/// at 300 bytes a node it fills 1 Gbit/s at 80 ms.
-const MAX_ASKED: usize = 32_768;
+/// A guess for the first request: the top nodes are full branches in which every child differs.
+const NODE_BYTES: f64 = 500.0;
 
-/// A guess for the first request: most healed nodes are branches.
-const NODE_BYTES: f64 = 400.0;
+/// A branch with this many missing children has dozens of leaves or more. If we have none of them,
+/// ranges are cheaper.
+const RANGE_CHILDREN: usize = 14;
 
-/// The nodes that the current pass still needs.
+/// Which of the nodes that differ a pass visits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Scope {
+    /// Those of the account tree that lead to an account which is being confirmed.
+    Debts,
+    /// All, in every tree.
+    Everything,
+}
+
+/// The pass that is under way, if any, and what outlasts it.
 #[derive(Debug, Default)]
 pub(crate) struct Heal {
-    /// Counts the passes, so that a reply to an earlier one is known for what it is.
-    pass: u64,
-    /// The pivot of the pass that is under way.
-    pivot: Option<Pivot>,
-    open: BTreeMap<(Tree, Path), NodeRef>,
-    free: BTreeSet<(Tree, Path)>,
+    pass: Option<Pass>,
+    /// Counts all passes, so that a reply to an earlier one is known for what it is.
+    last_id: u64,
+    full_passes: u64,
+    known: KnownNodes,
     node_bytes: Ewma,
 }
 
+#[derive(Debug)]
+struct Pass {
+    pivot: Pivot,
+    scope: Scope,
+    frontier: Frontier,
+    /// Healed leaves that gather while the last ones are being written, and their size.
+    unwritten: Vec<HealedSpan>,
+    unwritten_bytes: usize,
+    /// What the store will have once a write is done.
+    progress: Option<Progress>,
+}
+
+/// Where a pass had got to when it last handed out its healed leaves.
+#[derive(Clone, Copy, Debug)]
+struct Progress {
+    /// The last write that had been handed out. Every write that a sketch may have seen is at most
+    /// this one, so by the time that it is reported the debts are up to date with those sketches.
+    write: u64,
+    /// The account keys in which the pass had nothing left to change.
+    passed: Option<Span>,
+    is_finished: bool,
+}
+
 impl Heal {
-    /// How many passes have begun.
+    /// How many passes over everything have begun.
     pub(crate) fn passes(&self) -> u64 {
-        self.pass
+        self.full_passes
     }
 
-    /// The pivot of the pass that is under way, if one is.
+    /// The pivot of the pass over everything, if one is under way.
     pub(crate) fn pivot(&self) -> Option<Pivot> {
-        self.pivot
+        self.pass.as_ref().filter(|pass| pass.scope == Scope::Everything).map(|pass| pass.pivot)
     }
 
-    pub(crate) fn start(&mut self, pivot: Pivot) {
-        self.pass += 1;
-        self.pivot = Some(pivot);
+    pub(super) fn scope(&self) -> Option<Scope> {
+        self.pass.as_ref().map(|pass| pass.scope)
     }
 
-    pub(crate) fn stop(&mut self) {
-        *self = Self { pass: self.pass, node_bytes: self.node_bytes, ..Self::default() };
-    }
-
+    /// How many nodes are open.
     pub(crate) fn pending(&self) -> usize {
-        self.open.len()
+        self.pass.as_ref().map_or(0, |pass| pass.frontier.len())
     }
 
     /// The share of the account keys that the pass has been through.
     pub(crate) fn share_done(&self) -> f64 {
-        let accounts = self.open.keys().take_while(|(tree, _)| *tree == Tree::Accounts);
-        1.0 - accounts.map(|(_, path)| 16f64.powi(-(path.depth() as i32))).sum::<f64>()
+        let open = self.pass.iter().flat_map(|pass| pass.frontier.account_paths());
+        1.0 - open.map(|path| 16f64.powi(-(path.depth() as i32))).sum::<f64>()
     }
 
-    pub(crate) fn want(&mut self, (tree, path, node): MissingNode) {
-        self.open.insert((tree, path), node);
-        self.free.insert((tree, path));
+    /// The size of the healed leaves that wait in memory for their write.
+    pub(super) fn unwritten_bytes(&self) -> usize {
+        self.pass.as_ref().map_or(0, |pass| pass.unwritten_bytes)
     }
 
-    /// Takes the first free nodes: depth first, and storage before accounts, which open more debts.
-    /// A heal that is `outrun` while all that it can ask for is one short request lacks round trips
-    /// and not bandwidth: its trees are too deep for the window.
-    pub(crate) fn take(&mut self, size: usize, outrun: bool) -> Option<Assignment> {
-        let pivot = self.pivot.filter(|_| self.open.len() - self.free.len() < MAX_ASKED)?;
+    /// Starts a pass at the top of the account tree. There is nothing to visit if it `is_equal`.
+    pub(super) fn start(&mut self, pivot: Pivot, scope: Scope, is_equal: bool) {
+        assert!(self.pass.is_none(), "one pass at a time");
+        self.last_id += 1;
+        self.full_passes += u64::from(scope == Scope::Everything);
+        let (frontier, unwritten, unwritten_bytes, progress) = Default::default();
+        let pass =
+            self.pass.insert(Pass { pivot, scope, frontier, unwritten, unwritten_bytes, progress });
+        match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
+            _ if is_equal => {}
+            Some(empty) => pass.add_healed([empty]),
+            None => pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into())),
+        }
+    }
+
+    /// Ends the pass, and returns the healed leaves that have yet to be written.
+    pub(super) fn stop(&mut self, debts: &mut DebtQueue) -> Option<Healed> {
+        let mut pass = self.pass.take()?;
+        debts.stop_healing();
+        pass.take_healed()
+    }
+
+    /// Takes the pass as far as it can go without a reply, and ends it if it is done. Returns the
+    /// healed leaves that have to be the next write.
+    pub(super) fn advance(&mut self, debts: &mut DebtQueue, backlog: &Backlog) -> Option<Healed> {
+        self.catch_up(debts, backlog);
+        let pass = self.pass.as_mut().filter(|pass| pass.progress.is_none())?;
+        let healed = pass.take_healed();
+        pass.progress = Some(Progress {
+            write: backlog.next_write() - u64::from(healed.is_none()),
+            passed: pass.frontier.accounts_passed(),
+            is_finished: pass.frontier.len() == 0,
+        });
+        self.catch_up(debts, backlog);
+        healed
+    }
+
+    /// Acts on what the store has reported: confirms the accounts that the pass is through with,
+    /// and opens the storage that can then be healed.
+    fn catch_up(&mut self, debts: &mut DebtQueue, backlog: &Backlog) {
+        let Some(pass) = &mut self.pass else { return };
+        let written = pass.progress.take_if(|progress| backlog.is_written(progress.write));
+        if let Some(passed) = written.and_then(|written| written.passed) {
+            debts.confirm(passed, pass.pivot);
+        }
+        if pass.scope == Scope::Everything {
+            for (account, root) in debts.start_healing(pass.pivot) {
+                pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
+            }
+        }
+        let is_idle = pass.frontier.len() == 0 && pass.unwritten.is_empty();
+        if is_idle && written.is_some_and(|written| written.is_finished) {
+            self.stop(debts);
+        }
+    }
+
+    /// Forgets the known nodes, once the store is complete.
+    pub(super) fn forget(&mut self) {
+        self.known = KnownNodes::default();
+    }
+
+    /// The next job that reads the store for open nodes, if there is room for one.
+    pub(super) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
+        let nodes = self.pass.as_mut()?.frontier.next_to_sketch();
+        (!nodes.is_empty()).then(|| ReadSketches::new(self.last_id, nodes))
+    }
+
+    /// Makes sketched nodes ready to be asked for, and returns the answers for those that are known.
+    pub(super) fn on_sketched(
+        &mut self,
+        pass: u64,
+        targets: Vec<Target>,
+    ) -> Vec<(Place, ProvenDiff)> {
+        let Some(pass) = self.pass.as_mut().filter(|_| pass == self.last_id) else {
+            return Vec::new();
+        };
+        let mut answers = Vec::new();
+        for target in targets {
+            answers
+                .extend(self.known.recall(&target).map(|diff| ((target.tree, target.path), diff)));
+            pass.frontier.on_sketched(target);
+        }
+        answers
+    }
+
+    /// Nodes whose reply should have about `size` bytes.
+    pub(super) fn take(&mut self, size: usize) -> Option<Assignment> {
+        let pass = self.pass.as_mut()?;
         let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
-        let storage = (Tree::Storage(B256::ZERO), Path::ROOT);
-        let places = self.free.range(storage..).chain(self.free.range(..storage)).take(count);
-        let nodes: Vec<_> =
-            places.map(|&(tree, path)| (tree, path, self.open[&(tree, path)])).collect();
-        for (tree, path, _) in &nodes {
-            self.free.remove(&(*tree, *path));
-        }
+        let nodes = pass.frontier.take(count);
         let expected = nodes.len() * each;
-        let hurried = outrun && self.open.len() == nodes.len() && nodes.len() < count;
-        let task = Task::TrieNodes { pass: self.pass, nodes, hurried };
-        (expected > 0).then(|| Assignment::new(task, pivot, expected, size))
+        let task = (!nodes.is_empty()).then_some(Task::Heal { pass: self.last_id, nodes })?;
+        Some(Assignment::new(task, pass.pivot, expected, size))
     }
 
-    pub(crate) fn release(&mut self, pass: u64, nodes: &[MissingNode]) {
-        let places = nodes.iter().map(|(tree, path, _)| (*tree, *path));
-        self.free.extend(places.filter(|place| pass == self.pass && self.open.contains_key(place)));
-    }
-
-    /// Closes a node of pass `pass`. False if it was not open.
-    pub(crate) fn accept(&mut self, pass: u64, place: (Tree, Path)) -> bool {
-        if pass != self.pass {
-            return false;
+    pub(super) fn release(&mut self, pass: u64, nodes: &[HealNode]) {
+        if let Some(pass) = self.current(pass) {
+            nodes.iter().for_each(|node| pass.frontier.release(node));
         }
-        self.free.remove(&place);
-        self.open.remove(&place).is_some()
     }
 
-    pub(crate) fn measure(&mut self, nodes: usize, bytes: usize) {
+    /// Learns how large the answers for some nodes were.
+    pub(super) fn measure(&mut self, nodes: usize, bytes: usize) {
         self.node_bytes.add(bytes as f64, nodes as f64);
+    }
+
+    /// Closes a node of pass `pass` if it is open, and opens what follows from it. Returns true if
+    /// its keys are to be downloaded as a range instead.
+    pub(super) fn accept(
+        &mut self,
+        pass: u64,
+        place @ (tree, _): Place,
+        diff: ProvenDiff,
+        debts: &DebtQueue,
+    ) -> bool {
+        let ProvenDiff { healed, missing, known, .. } = diff;
+        let is_current = self.current(pass).is_some();
+        if !missing.is_empty() || !is_current {
+            self.known.insert(known);
+        }
+        let Some(pass) = self.current(pass) else { return false };
+        let Some(target) = pass.frontier.close(place) else { return false };
+        if target.local.is_empty() && missing.len() >= RANGE_CHILDREN {
+            return true;
+        }
+        let is_full = pass.scope == Scope::Everything;
+        let in_scope = |span| is_full || debts.is_confirming(span);
+        pass.add_healed(healed.into_iter().filter(|healed| in_scope(healed.place().1)));
+        for (path, node) in missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
+            pass.frontier.open((tree, path, node));
+        }
+        false
+    }
+
+    /// Has a node of pass `pass` fetched again, because a diff of it did not verify.
+    pub(super) fn dispute(&mut self, pass: u64, place: Place, dispute: Dispute) {
+        if let Some(pass) = self.current(pass) {
+            pass.frontier.dispute(place, dispute);
+        }
+    }
+
+    fn current(&mut self, id: u64) -> Option<&mut Pass> {
+        self.pass.as_mut().filter(|_| id == self.last_id)
+    }
+}
+
+/// Healed leaves that are ready to be written.
+#[derive(Debug)]
+pub(super) struct Healed {
+    pub spans: Vec<HealedSpan>,
+    pub bytes: usize,
+    pub pivot: Pivot,
+}
+
+impl Pass {
+    fn add_healed(&mut self, spans: impl IntoIterator<Item = HealedSpan>) {
+        for span in spans {
+            // A span without leaves is counted as one key, since it takes memory too.
+            self.unwritten_bytes += span.leaves().bytes().max(32);
+            self.unwritten.push(span);
+        }
+    }
+
+    fn take_healed(&mut self) -> Option<Healed> {
+        let spans = std::mem::take(&mut self.unwritten);
+        let bytes = std::mem::take(&mut self.unwritten_bytes);
+        (!spans.is_empty()).then_some(Healed { spans, bytes, pivot: self.pivot })
     }
 }

@@ -1,35 +1,34 @@
 //! Snap sync: everything that the store lacks of the pivot's state.
 //!
 //! Accounts are fetched as ranges. Each account that names storage or code becomes a debt, which is
-//! paid by more ranges and by bytecodes. Once the accounts are in, a heal pass fetches the trie
-//! nodes whose hashes differ from ours. This module hands out that work and accepts what verifies.
-//! It knows nothing of who is asked.
+//! paid by more ranges and by bytecodes. Heal passes find where the local trie differs from the
+//! pivot's: around the debts whenever the pivot has moved, and everywhere once the download is in.
+//! This module hands out that work and accepts what verifies. It knows nothing of who is asked.
 
 mod bytecodes;
+mod debts;
+mod frontier;
 mod heal;
+mod known;
 mod ranges;
 mod roll_forward;
-mod storage;
+
+use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Debt, DebtChange, Gaps, Written};
-use larkspur_trie::{HealedSpan, Path, Proven, Tree};
+use larkspur_trie::{Proven, ProvenDiff, Tree};
+use larkspur_wire::PeerId;
 
-use self::heal::Heal;
+use self::debts::DebtQueue;
+use self::heal::{Heal, Healed, Scope};
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, Roller};
-use self::storage::DebtQueue;
-use crate::jobs::{Backlog, Change, NodeDiff};
-use crate::task::{Assignment, Capacity, Pivot, Task};
+use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
+use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 
 /// Accounts stop running ahead at this many debts, which take about 60 MB in all.
 const MAX_DEBTS: usize = 100_000;
-
-/// Healing looks for shortcuts after losing this many pivots: one more than blocks get to help.
-const HURRY_PASSES: u32 = 3;
-
-/// What a healed leaf is counted as in the backlog.
-const HEALED_SPAN_BYTES: usize = 100;
 
 /// A change for the store. The caller must make it the backlog's next write.
 #[derive(Debug)]
@@ -52,11 +51,14 @@ pub(crate) struct SnapSync {
     heal: Heal,
     /// The heal passes that moves of the pivot have cut short since the store was last complete.
     passes_lost: u32,
-    /// Healed leaves that gather while the last ones are being written.
-    healed: Vec<HealedSpan>,
-    /// The numbers of the last writes of account ranges, and of healed leaves.
+    /// Whether some debt may not be confirmed at the pivot, and no pass has begun to confirm it.
+    has_unconfirmed: bool,
+    /// Whether healing or the debts get the next request. They take turns, so that debts stay few
+    /// and yet no debt can keep a heal waiting.
+    is_heals_turn: bool,
+    /// The number of the last write that may have changed accounts. A pass over everything starts
+    /// after it, or it would fetch what that write is about to mend.
     last_accounts_write: u64,
-    last_healed_write: u64,
 }
 
 impl SnapSync {
@@ -80,9 +82,9 @@ impl SnapSync {
             debts,
             heal: Heal::default(),
             passes_lost: 0,
-            healed: Vec::new(),
+            has_unconfirmed: false,
+            is_heals_turn: true,
             last_accounts_write: 0,
-            last_healed_write: 0,
         }
     }
 
@@ -123,7 +125,7 @@ impl SnapSync {
 
     /// The size of the healed leaves that wait in memory for their write.
     pub(crate) fn unwritten_bytes(&self) -> usize {
-        self.healed.len() * HEALED_SPAN_BYTES
+        self.heal.unwritten_bytes()
     }
 
     /// Whether any range is open.
@@ -133,11 +135,8 @@ impl SnapSync {
 
     /// The store's root, if nothing is owed under it and nothing is waiting to be written.
     pub(crate) fn settled_root(&self, backlog: &Backlog) -> Option<B256> {
-        (self.is_settled(backlog) && self.debts.len() == 0).then_some(self.root)
-    }
-
-    fn is_settled(&self, backlog: &Backlog) -> bool {
-        !backlog.is_writing() && self.healed.is_empty()
+        let is_written = !backlog.is_writing() && self.heal.unwritten_bytes() == 0;
+        (is_written && self.debts.len() == 0).then_some(self.root)
     }
 
     /// Closes what is open of `proven`, and returns the write of it, unless none was open.
@@ -159,10 +158,6 @@ impl SnapSync {
                 }
                 wanted
             }
-            // At an older pivot it could undo what the heal pass has done.
-            Task::AccountProof(account) => {
-                self.pivot == Some(assignment.pivot) && self.debts.accept_reprove(*account)
-            }
             Task::StorageRanges { .. } => {
                 proven.retain(|range, bytes| {
                     let account = range.tree.account().unwrap_or_default();
@@ -173,7 +168,7 @@ impl SnapSync {
             Task::ByteCodes(_) => {
                 self.debts.accept_codes(proven.codes().iter().map(|(hash, _)| hash))
             }
-            Task::TrieNodes { .. } | Task::Blocks(_) | Task::Handovers(_) => false,
+            Task::Heal { .. } | Task::Blocks(_) | Task::Handovers(_) => false,
         };
         wanted.then_some(NewWrite {
             change: Change::Proven(proven),
@@ -182,65 +177,62 @@ impl SnapSync {
         })
     }
 
-    /// Notes that an account's storage is not what the account was last proven to have.
-    pub(crate) fn on_storage_changed(&mut self, account: B256) {
-        self.debts.reprove(account);
+    /// Takes in what `from` has answered for nodes of heal pass `pass`.
+    pub(crate) fn accept_healed(&mut self, pass: u64, reply: HealReply, from: PeerId) {
+        self.heal.measure(reply.proven.len(), reply.bytes);
+        self.accept_diffs(pass, reply.proven);
+        for (place, claim) in reply.disputed {
+            self.heal.dispute(pass, place, Dispute { peer: from, claim });
+        }
     }
 
-    /// Closes the healed nodes that are open, and opens what follows from them.
-    pub(crate) fn accept_nodes(&mut self, pass: u64, nodes: Vec<NodeDiff>, bytes: usize) {
-        self.heal.measure(nodes.len(), bytes);
-        for NodeDiff { place, missing, healed, range } in nodes {
-            if !self.heal.accept(pass, place) {
-                continue;
-            }
-            missing.into_iter().for_each(|node| self.heal.want(node));
-            self.healed.extend(healed);
-            let ((tree, _), Some(span)) = (place, range) else { continue };
-            match tree {
-                Tree::Accounts => self.accounts.add(span),
-                Tree::Storage(account) => self.debts.add_range(account, span),
+    fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) {
+        for (place @ (tree, path), diff) in diffs {
+            match (self.heal.accept(pass, place, diff, &self.debts), tree) {
+                (true, Tree::Accounts) => self.accounts.add(path.span()),
+                (true, Tree::Storage(account)) => self.debts.add_range(account, path.span()),
+                (false, _) => {}
             }
         }
     }
 
-    /// The write of the healed leaves that have gathered, once the last such write is done.
-    pub(crate) fn write_healed(&mut self, backlog: &Backlog) -> Option<NewWrite> {
-        backlog.is_written(self.last_healed_write).then(|| self.flush_healed(backlog))?
+    /// The next job that reads the store for the heal pass, if there is one.
+    pub(crate) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
+        self.heal.next_to_sketch()
     }
 
-    fn flush_healed(&mut self, backlog: &Backlog) -> Option<NewWrite> {
-        if self.healed.is_empty() {
-            return None;
-        }
-        self.last_healed_write = backlog.next_write();
-        let (bytes, pivot) = (self.unwritten_bytes(), self.heal.pivot());
-        Some(NewWrite { change: Change::Healed(std::mem::take(&mut self.healed)), bytes, pivot })
+    pub(crate) fn on_sketched(&mut self, Sketches { pass, targets }: Sketches) {
+        let known = self.heal.on_sketched(pass, targets);
+        self.accept_diffs(pass, known);
     }
 
-    /// The write of blocks to a store that is not complete. No heal pass starts before it is done.
+    /// The write of blocks to a store that is not complete. No full heal starts before it is done.
     pub(crate) fn roll_forward(&mut self, blocks: Vec<Bytes>, backlog: &Backlog) -> NewWrite {
-        self.last_healed_write = backlog.next_write();
+        self.last_accounts_write = backlog.next_write();
         NewWrite { change: Change::RollForward(blocks), bytes: 0, pivot: None }
     }
 
     /// Takes in the result of write number `write`, whose data was verified against `pivot`.
     pub(crate) fn on_written(&mut self, written: Written, write: u64, pivot: Option<Pivot>) {
         (self.root, self.stored_bytes) = (written.root, written.stored_bytes);
-        written.debts.into_iter().for_each(|change| self.debts.update(change, pivot, write));
+        for change in written.debts {
+            let account = change.account;
+            self.debts.update(change, pivot, write);
+            self.has_unconfirmed |= self.debts.is_unconfirmed(&account, self.pivot);
+        }
     }
 
     /// Closes all work, which a complete store does not need, so that no late reply is written.
     pub(crate) fn cancel(&mut self) {
         assert_eq!(self.debts.len(), 0, "a complete store has no debts");
-        self.healed.clear();
         (self.pivot, self.accounts) = (None, Ranges::default());
-        self.heal.stop();
+        self.heal.stop(&mut self.debts);
     }
 
     /// Notes that the store is complete at `root`.
     pub(crate) fn on_complete(&mut self, root: B256) {
         (self.root, self.passes_lost) = (root, 0);
+        self.heal.forget();
     }
 
     /// Aims new requests at `pivot`. Ranges and replies on their way all still count. Only the heal
@@ -253,87 +245,98 @@ impl SnapSync {
         if self.pivot == pivot {
             return None;
         }
-        self.pivot = pivot;
+        (self.pivot, self.has_unconfirmed) = (pivot, true);
         if self.heal.pivot().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
         }
-        let write = self.flush_healed(backlog);
-        self.end_pass();
-        write
+        self.heal.stop(&mut self.debts).map(|healed| self.write_healed(healed, backlog))
     }
 
-    /// Starts a pass, at the top of the account tree unless that is the pivot's already.
-    fn start_pass(&mut self, pivot: Pivot) {
-        self.heal.start(pivot);
-        if self.root == pivot.root {
-            return;
+    /// Starts, continues or ends a heal pass, and returns the write of the leaves that it has
+    /// healed. Call it again after a write.
+    ///
+    /// A pass over everything starts when the accounts are in and large trees have at most
+    /// `lead_bytes` left to ask for, so that the link stays busy through its first, narrow levels.
+    /// With `None` it does not start. Until then, passes keep the debts confirmed, so that each is
+    /// either payable or found to be void.
+    pub(crate) fn advance_heal(
+        &mut self,
+        lead_bytes: Option<f64>,
+        backlog: &Backlog,
+    ) -> Option<NewWrite> {
+        let pivot = self.pivot?;
+        if let Some(healed) = self.heal.advance(&mut self.debts, backlog) {
+            return Some(self.write_healed(healed, backlog));
         }
-        match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
-            Some(empty) => self.healed.push(empty),
-            None => self.heal.want((Tree::Accounts, Path::ROOT, pivot.root.into())),
+        let is_equal = self.root == pivot.root;
+        let is_due = (!is_equal || self.debts.needs_healing())
+            && self.accounts.open().is_empty()
+            && backlog.is_written(self.last_accounts_write)
+            && lead_bytes.is_some_and(|lead| self.debts.large_tree_bytes() <= lead);
+        let scope = match self.heal.scope() {
+            None | Some(Scope::Debts) if is_due => Scope::Everything,
+            None if self.has_unconfirmed => Scope::Debts,
+            _ => return None,
+        };
+        if let Some(healed) = self.heal.stop(&mut self.debts) {
+            self.has_unconfirmed = true;
+            return Some(self.write_healed(healed, backlog));
         }
+        self.has_unconfirmed = false;
+        let is_full = scope == Scope::Everything;
+        if self.debts.begin_confirming(pivot, is_full) || is_full {
+            self.heal.start(pivot, scope, is_equal);
+        }
+        self.heal.advance(&mut self.debts, backlog).map(|healed| self.write_healed(healed, backlog))
     }
 
-    fn end_pass(&mut self) {
-        assert!(self.healed.is_empty(), "healed leaves are written with their pass's pivot");
-        self.heal.stop();
-        self.debts.stop_healing();
+    fn write_healed(&mut self, healed: Healed, backlog: &Backlog) -> NewWrite {
+        let Healed { spans, bytes, pivot } = healed;
+        self.last_accounts_write = backlog.next_write();
+        NewWrite { change: Change::Healed(spans), bytes, pivot: Some(pivot) }
     }
 
-    /// Starts, widens or ends the heal pass. It starts when the accounts are in and at most
-    /// `lead_bytes` of storage is left to ask for, so that the link stays busy through its first,
-    /// narrow levels.
-    pub(crate) fn advance_heal(&mut self, lead_bytes: f64, backlog: &Backlog) {
-        let Some(pivot) = self.pivot else { return };
-        let accounts_written =
-            self.accounts.open().is_empty() && backlog.is_written(self.last_accounts_write);
-        if self.heal.pivot().is_some()
-            && self.heal.pending() == 0
-            && self.is_settled(backlog)
-            && !self.is_downloading()
-        {
-            self.end_pass();
-        }
-        if self.heal.pivot().is_none() {
-            let differs = self.root != pivot.root || self.debts.needs_healing();
-            let ready = accounts_written && backlog.is_written(self.last_healed_write);
-            if !(differs && ready && self.debts.free_bytes() <= lead_bytes) {
-                return;
-            }
-            self.start_pass(pivot);
-        }
-        let all_proven = self.root == pivot.root && accounts_written;
-        for (account, root) in self.debts.start_healing(pivot, all_proven) {
-            self.heal.want((Tree::Storage(account), Path::ROOT, root.into()));
-        }
-    }
-
-    /// Work for `peer`. Debts come first, so that they stay few.
+    /// Work for `peer`. Accounts come last, so that debts stay few.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
-        if let Some(assignment) = self.debts.take(peer, pivot) {
+        let (heal, debts) = (&mut self.heal, &mut self.debts);
+        let assignment = match self.is_heals_turn {
+            true => heal.take(peer.urgent_bytes).or_else(|| debts.take(peer)),
+            false => debts.take(peer).or_else(|| heal.take(peer.urgent_bytes)),
+        };
+        if let Some(assignment) = assignment {
+            self.is_heals_turn = !matches!(assignment.task, Task::Heal { .. });
             return Some(assignment);
         }
-        if self.debts.payable() < MAX_DEBTS
-            && let Some((span, expected)) = self.accounts.take(peer.bytes)
-        {
-            return Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes));
+        if self.debts.payable() >= MAX_DEBTS {
+            return None;
         }
-        let outrun = self.passes_lost >= HURRY_PASSES && !self.is_downloading();
-        self.heal.take(peer.urgent_bytes, outrun)
+        let (span, expected) = self.accounts.take(peer.bytes)?;
+        Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
     }
 
     /// Frees what is still open of a task.
     pub(crate) fn release(&mut self, task: &Task) {
         match task {
             Task::AccountRange(span) => self.accounts.release(*span),
-            Task::AccountProof(account) => self.debts.release_reprove(*account),
-            Task::StorageRanges { trees, span, .. } => {
+            Task::StorageRanges { trees, span } => {
                 trees.iter().for_each(|(account, _)| self.debts.release_storage(*account, *span));
             }
             Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
-            Task::TrieNodes { pass, nodes, .. } => self.heal.release(*pass, nodes),
+            Task::Heal { pass, nodes } => self.heal.release(*pass, nodes),
             Task::Blocks(_) | Task::Handovers(_) => {}
         }
     }
+}
+
+/// Of work that is sorted by the pivot at which it can be asked for, that of the oldest pivot which
+/// `peer` holds. An old pivot's work goes first, since it would otherwise need confirming again.
+fn first_held<'a>(
+    work: &'a BTreeSet<(Option<Pivot>, B256)>,
+    peer: &Capacity,
+) -> Option<(Pivot, impl Iterator<Item = B256> + Clone + use<'a>)> {
+    let oldest = Pivot { number: *peer.roots.as_ref()?.start(), root: B256::ZERO };
+    let from_oldest = work.range((Some(oldest), B256::ZERO)..);
+    let pivot = from_oldest.clone().next()?.0.filter(|pivot| peer.holds(*pivot))?;
+    Some((pivot, from_oldest.take_while(move |key| key.0 == Some(pivot)).map(|key| key.1)))
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use larkspur_sync::Phase;
 use larkspur_trie::{Path, Tree};
-use larkspur_wire::{Encoding, Request};
+use larkspur_wire::Encoding;
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, State, hashed, leaves};
-use crate::joiner::{Exchange, Joiner};
+use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
 
 /// Heals over each of `edits` in turn, once as a node that is whole and serves its old root, and
 /// once as one that still owed code and so never was.
@@ -29,14 +29,10 @@ fn clustered(number: u16) -> B256 {
     B256::right_padding_from(&[0xcc, 0xcc]) | B256::left_padding_from(&number.to_be_bytes())
 }
 
-/// The nodes that were served.
+/// The nodes that were served, as they are or as diffs.
 fn nodes_served(joiner: &Joiner) -> Vec<(Tree, Path)> {
     let served = joiner.answered.iter().filter(|exchange| !exchange.response.is_refusal());
-    let paths = served.filter_map(|exchange| match &exchange.request {
-        Request::GetTrieNodes { paths, .. } => Some(paths.iter().flatten().copied()),
-        _ => None,
-    });
-    paths.flatten().collect()
+    served.flat_map(Exchange::nodes_asked).collect()
 }
 
 /// Heals until `count` accounts are as they are at root `number`, having not been at root 0.
@@ -141,10 +137,17 @@ fn a_heal_pass_keeps_its_root_for_as_long_as_that_is_served() {
 
 /// A whole node behind a thin link, and a chain on which all of its 3,000 accounts have changed.
 /// That is many times more nodes than its peers' pipelines hold.
-fn far_behind() -> (Chain, Joiner) {
+fn far_behind(encoding: Encoding) -> (Chain, Joiner) {
     let more = (1000..3558).map(|number| (hashed(number), Contents::default()));
     let mut chain = Chain::with(|state| state.extend(more));
-    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    // Diffs take a third of the bytes, so their link is thinner by as much.
+    let is_packed = encoding == Encoding::Packed;
+    let mut joiner = Joiner::with(&chain, 2, |config| {
+        config.packed = is_packed;
+        config.max_request_bytes = if is_packed { REQUEST_BYTES / 3 } else { REQUEST_BYTES };
+    });
+    joiner.finish(&chain);
+    joiner.answered.clear();
     joiner.answers_per_turn = 2;
     chain.change_every(1);
     (chain, joiner)
@@ -152,32 +155,36 @@ fn far_behind() -> (Chain, Joiner) {
 
 #[test]
 fn the_next_pass_skips_the_subtrees_that_the_last_one_finished() {
-    let (mut chain, mut joiner) = far_behind();
-    heal_accounts(&mut joiner, &chain, 1, 1500);
-    chain.change(|state| state.last_entry().unwrap().get_mut().nonce += 1);
-    joiner.answered.clear();
-    joiner.finish(&chain);
-    assert!(!nodes_served(&joiner).is_empty(), "there was no second pass");
-    let again = nodes_served(&joiner)
-        .into_iter()
-        .filter(|(_, path)| path.depth() > 0 && path.nibble(0) < 4);
-    assert_eq!(again.count(), 0);
+    for encoding in ENCODINGS {
+        let (mut chain, mut joiner) = far_behind(encoding);
+        heal_accounts(&mut joiner, &chain, 1, 1500);
+        chain.change(|state| state.last_entry().unwrap().get_mut().nonce += 1);
+        joiner.answered.clear();
+        joiner.finish(&chain);
+        assert!(!nodes_served(&joiner).is_empty(), "there was no second pass");
+        let again = nodes_served(&joiner)
+            .into_iter()
+            .filter(|(_, path)| path.depth() > 0 && path.nibble(0) < 4);
+        assert_eq!(again.count(), 0);
+    }
 }
 
 #[test]
 fn healing_converges_on_a_root_that_keeps_moving_and_says_how_far_it_is() {
-    let (mut chain, mut joiner) = far_behind();
-    joiner.run(&chain, |_| true, |joiner| joiner.engine.report().progress.heal_pending > 1);
+    for encoding in ENCODINGS {
+        let (mut chain, mut joiner) = far_behind(encoding);
+        joiner.run(&chain, |_| true, |joiner| joiner.engine.report().progress.heal_pending > 1);
 
-    let mut shares = Vec::new();
-    while joiner.store().head().is_none_or(|head| head.number == 0) {
-        assert!(chain.head().number < 20, "healing does not converge: {shares:?}");
-        chain.change_every(150);
-        joiner.run_for(&chain, chain.network.root_interval, |_| true);
-        let progress = joiner.engine.report().progress;
-        shares.extend((progress.phase == Phase::Heal).then_some(progress.heal_share));
+        let mut shares = Vec::new();
+        while joiner.store().head().is_none_or(|head| head.number == 0) {
+            assert!(chain.head().number < 20, "healing does not converge: {shares:?}");
+            chain.change_every(150);
+            joiner.run_for(&chain, chain.network.root_interval, |_| true);
+            let progress = joiner.engine.report().progress;
+            shares.extend((progress.phase == Phase::Heal).then_some(progress.heal_share));
+        }
+        assert!(shares.len() > 2 && shares.first() < shares.last(), "{shares:?}");
     }
-    assert!(shares.len() > 2 && shares.first() < shares.last(), "{shares:?}");
 }
 
 #[test]

@@ -10,7 +10,7 @@ use larkspur_store::{Options, Store};
 use larkspur_sync::{
     Action, Config, Connection, Engine, Event, Job, Now, PeerId, Reputation, Resume, Subnet,
 };
-use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Kind, Tree};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Fingerprints, Kind, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -56,8 +56,20 @@ impl Exchange {
         true
     }
 
+    /// The places of the trie nodes or diffs that it asks for.
+    pub(crate) fn nodes_asked(&self) -> Vec<(Tree, larkspur_trie::Path)> {
+        match &self.request {
+            Request::GetTrieNodes { paths, .. } => paths.iter().flatten().copied().collect(),
+            Request::GetTrieDiffs { sketches, .. } => {
+                let path = |sketch| Fingerprints::decode(sketch).unwrap().path();
+                sketches.iter().map(|(tree, sketch)| (*tree, path(sketch))).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     pub(crate) fn is_nodes(&self) -> bool {
-        matches!(self.request, Request::GetTrieNodes { .. })
+        matches!(self.request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. })
     }
 }
 

@@ -7,6 +7,8 @@
 mod chain;
 mod crashes;
 mod damage;
+mod debts;
+mod diffs;
 mod healing;
 mod joiner;
 mod peers;

@@ -3,11 +3,11 @@
 use super::{Diff, Entry, Fingerprints, ReadTrie, fingerprint, only, read_node, under};
 use crate::{Leaves, Node, NodeRef, Path, Tree};
 
-/// Where the asker has something else, a subtree of up to this many leaves is sent in place of its
-/// hash. That takes no more bytes than the hash and a second request would.
+/// A subtree of up to this many leaves is sent in place of its hash. That takes
+/// no more bytes than the hash and a second request would.
 const FEW_CHANGED_LEAVES: usize = 2;
 
-/// Where the asker has nothing it needs every leaf, and up to this many are sent at once.
+/// An asker whose sketch is empty needs every leaf, and up to this many are sent at once.
 const FEW_NEW_LEAVES: usize = 64;
 
 /// A diff with this many entries opens no more nodes. The nodes that are open by then cannot take
@@ -21,24 +21,23 @@ struct Walk<'a, R, F> {
     theirs: &'a [(Path, u8)],
     salt: u8,
     may_read: F,
-    leaf_bytes: usize,
     entries: Vec<(Path, Entry)>,
 }
 
 impl Fingerprints {
     /// The diff from these fingerprints to `trie`. It is empty if no node starts at their path.
     ///
-    /// `may_read` is asked before each read below the top node, and is told the size of the leaves
-    /// so far. Once it says no, the rest of the diff is hashes.
+    /// `may_read` is asked before each read below the top node. Once it says no, the rest of the
+    /// diff is hashes.
     pub fn answer<R: ReadTrie>(
         &self,
         trie: &mut R,
         tree: Tree,
         salt: u8,
-        may_read: impl FnMut(usize) -> bool,
+        may_read: impl FnMut() -> bool,
     ) -> Result<Diff, R::Error> {
         let (theirs, entries) = (&self.parts[..], Vec::new());
-        let mut walk = Walk { trie, tree, theirs, salt, may_read, leaf_bytes: 0, entries };
+        let mut walk = Walk { trie, tree, theirs, salt, may_read, entries };
         if !(self.parts.is_empty() && walk.add_leaves(self.path, FEW_NEW_LEAVES)?) {
             walk.open(self.path)?;
         }
@@ -46,7 +45,7 @@ impl Fingerprints {
     }
 }
 
-impl<R: ReadTrie, F: FnMut(usize) -> bool> Walk<'_, R, F> {
+impl<R: ReadTrie, F: FnMut() -> bool> Walk<'_, R, F> {
     /// Describes the node at `path` by what it holds.
     fn open(&mut self, path: Path) -> Result<(), R::Error> {
         match read_node(self.trie, self.tree, path)? {
@@ -73,12 +72,11 @@ impl<R: ReadTrie, F: FnMut(usize) -> bool> Walk<'_, R, F> {
         if node.embedded().is_some() {
             return self.add_leaves(path, FEW_NEW_LEAVES).map(drop);
         }
-        if self.entries.len() < ENOUGH_ENTRIES && (self.may_read)(self.leaf_bytes) {
+        if self.entries.len() < ENOUGH_ENTRIES && (self.may_read)() {
             if theirs.is_none() && !below.is_empty() {
                 return self.open(path);
             }
-            let is_new = below.is_empty() && !self.theirs.iter().any(|(at, _)| at.leads_to(&path));
-            if self.add_leaves(path, if is_new { FEW_NEW_LEAVES } else { FEW_CHANGED_LEAVES })? {
+            if self.add_leaves(path, FEW_CHANGED_LEAVES)? {
                 return Ok(());
             }
         }
@@ -92,7 +90,6 @@ impl<R: ReadTrie, F: FnMut(usize) -> bool> Walk<'_, R, F> {
             return Ok(false);
         };
         if !leaves.is_empty() {
-            self.leaf_bytes += leaves.bytes();
             self.entries.push((path, Entry::Leaves(leaves)));
         }
         Ok(true)

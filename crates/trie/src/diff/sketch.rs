@@ -107,9 +107,16 @@ impl Sketch {
         hasher.finish().top(0)
     }
 
+    /// Whether any part has a longer path that starts with `path`.
+    pub(crate) fn has_parts_below(&self, path: &Path) -> bool {
+        under(&self.0, path).iter().any(|(at, _)| at != path)
+    }
+
     /// Whether `span` may have local leaves.
     pub(crate) fn overlaps(&self, span: &Span) -> bool {
-        self.0.iter().any(|(path, _)| path.span().overlaps(span))
+        let up_to_end =
+            &self.0[..self.0.partition_point(|(path, _)| *path.first_key() <= span.last)];
+        up_to_end.last().is_some_and(|(path, _)| path.span().last >= span.first)
     }
 }
 

@@ -3,6 +3,8 @@
 //! Ranges and healed nodes come to the same kind of statement: *under a trusted root, these keys of
 //! this tree hold exactly these leaves*. A [`Proven`] is a list of such statements.
 
+mod diffs;
+mod healed;
 mod nodes;
 mod ranges;
 mod target;
@@ -11,9 +13,11 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 
-pub use self::nodes::{HealedSpan, ProvenNode};
+pub use self::healed::HealedSpan;
+pub use self::nodes::NodeSet;
 pub use self::ranges::{verify_accounts, verify_range, verify_storage};
-pub use self::target::{NodeSet, ProvenDiff, Target};
+use self::target::ProvenNode;
+pub use self::target::{KnownNode, ProvenDiff, Target};
 use crate::{Hashed, Leaves, SMALL_SUBTREE, Span, Subtree, Tree, keccak_all};
 
 /// Verified leaves and code. Its ranges ascend by tree and key, and do not overlap.

@@ -1,119 +1,112 @@
-//! Checking healed nodes, and what they show about the leaves under them.
+//! Checking snap/1's trie nodes, by following hashes down from a node that healing needs.
 
-use alloy_primitives::B256;
+use alloy_primitives::Bytes;
 use alloy_primitives::map::B256Map;
 
-use super::{Proven, ProvenRange};
-use crate::{EMPTY_ROOT, Forgery, Leaves, Node, NodeRef, Path, Span, Tree, keccak_all};
+use super::{ProvenDiff, ProvenNode, Target};
+use crate::{Forgery, Kind, Node, NodeRef, Path, keccak_all};
 
-/// A node that has the hash which its parent, or a trusted root, gives for it.
+/// The nodes of a `TrieNodes` reply. They are found by hash, since servers differ in how they leave
+/// one out.
 #[derive(Debug)]
-pub struct ProvenNode {
-    tree: Tree,
-    path: Path,
-    node: Node,
+pub struct NodeSet<'a> {
+    /// Each node, and whether a trusted hash has led to it.
+    by_hash: B256Map<(&'a [u8], bool)>,
+    /// How many of them may be true although no trusted hash leads to them.
+    excused: usize,
 }
 
-/// That a span holds exactly these leaves, perhaps none, as a verified node shows.
-#[derive(Clone, Debug)]
-pub struct HealedSpan {
-    pub(super) tree: Tree,
-    pub(super) span: Span,
-    pub(super) leaves: Leaves,
-}
+impl Target {
+    /// What a snap/1 peer is asked for: the node itself, and those below it that are likely to
+    /// differ. With hashed keys there are seldom any. Where keys share long prefixes, they take
+    /// healing down a long, narrow stretch of the trie in one round trip.
+    pub fn paths(&self) -> Vec<Path> {
+        let mut paths = vec![self.path];
+        self.local.likely_paths(self.path, &mut paths);
+        paths.dedup();
+        paths
+    }
 
-impl ProvenNode {
-    /// Finds among `nodes` those that are `wanted`, by hash, since servers differ in how they leave
-    /// one out. An empty item stands for no node; any other that was not wanted is a forgery.
-    pub fn verify_all(
-        wanted: &[(Tree, Path, NodeRef)],
-        nodes: &[&[u8]],
-    ) -> Result<Vec<Self>, Forgery> {
-        let nodes: Vec<_> = nodes.iter().copied().filter(|node| !node.is_empty()).collect();
-        let mut by_hash: B256Map<_> =
-            keccak_all(&nodes).into_iter().zip(nodes.iter().map(|node| (*node, false))).collect();
-        let mut found = Vec::with_capacity(nodes.len());
-        for &(tree, path, node) in wanted {
-            if let Some((encoded, used)) = by_hash.get_mut(&node.hash()) {
-                *used = true;
-                found.push(Self { tree, path, node: Node::decode(tree.kind(), path, encoded)? });
+    /// Follows hashes down from the node through `nodes`, the reply to a request that had these
+    /// `paths` for it. `None` if the node is not among them.
+    pub fn verify_nodes(
+        &self,
+        mut paths: Vec<Path>,
+        nodes: &mut NodeSet<'_>,
+    ) -> Result<Option<ProvenDiff>, Forgery> {
+        let Some(top) = nodes.open(self.tree.kind(), self.path, &self.node)? else {
+            return Ok(None);
+        };
+        let mut proven = ProvenNode::default();
+        self.unfold((self.path, top), &mut paths, nodes, &mut proven)?;
+        // Where the peer's trie has another shape, a path can bring a node without its parent.
+        nodes.excused += paths.len();
+        Ok(Some(self.compare(proven)))
+    }
+
+    /// Adds to `proven` what the verified `node` at `path` holds, and takes the paths of that node
+    /// and of those opened below it out of `asked`.
+    fn unfold(
+        &self,
+        (path, node): (Path, Node),
+        asked: &mut Vec<Path>,
+        nodes: &mut NodeSet<'_>,
+        proven: &mut ProvenNode,
+    ) -> Result<(), Forgery> {
+        asked.retain(|other| *other != path);
+        let (kind, children) = match node {
+            Node::Inner(children) => (self.tree.kind(), children),
+            Node::Leaf(key, value) => {
+                proven.leaves.push(key, &value);
+                return Ok(());
+            }
+        };
+        for (child, node) in children {
+            // An embedded node cannot be asked for later.
+            let is_needed =
+                node.embedded().is_some() && self.local.node(kind, &child) != Some(node);
+            if (is_needed || asked.contains(&child))
+                && let Some(opened) = nodes.open(kind, child, &node)?
+            {
+                self.unfold((child, opened), asked, nodes, proven)?;
+            } else {
+                proven.subtrees.push((child, node));
             }
         }
-        if nodes.len() > wanted.len() {
+        Ok(())
+    }
+}
+
+impl<'a> NodeSet<'a> {
+    /// Hashes the items of the reply to a request for `asked` paths. An empty item is no node.
+    pub fn new(items: &'a [Bytes], asked: usize) -> Result<Self, Forgery> {
+        let nodes: Vec<_> = items.iter().map(|it| &it[..]).filter(|it| !it.is_empty()).collect();
+        if nodes.len() > asked {
             return Err(Forgery::Surplus);
         }
-        if by_hash.values().any(|(_, used)| !used) {
+        let unused = nodes.iter().map(|node| (*node, false));
+        Ok(Self { by_hash: keccak_all(&nodes).into_iter().zip(unused).collect(), excused: 0 })
+    }
+
+    /// Ends the check, once every target has been looked for, and returns the size of the nodes
+    /// that verified. Nodes that are left over are forged.
+    pub fn finish(self) -> Result<usize, Forgery> {
+        let (used, unused): (Vec<_>, Vec<_>) = self.by_hash.into_values().partition(|node| node.1);
+        if unused.len() > self.excused {
             return Err(Forgery::Mismatch);
         }
-        Ok(found)
+        Ok(used.iter().map(|(node, _)| node.len()).sum())
     }
 
-    /// The node's tree and path.
-    pub fn place(&self) -> (Tree, Path) {
-        (self.tree, self.path)
-    }
-
-    /// Its children. A leaf has none.
-    pub fn children(&self) -> &[(Path, NodeRef)] {
-        match &self.node {
-            Node::Inner(children) => children,
-            Node::Leaf(..) => &[],
-        }
-    }
-
-    /// What it says of the keys under its path that are under none of its children.
-    pub fn healed_spans(&self) -> Vec<HealedSpan> {
-        let mut spans = Vec::new();
-        let mut rest = Some(self.path.span());
-        for child in self.children().iter().map(|(path, _)| path.span()) {
-            spans.extend(rest.and_then(|rest| rest.before(&child.first)));
-            rest = rest.and_then(|rest| rest.after(&child.last));
-        }
-        let leaf = match &self.node {
-            Node::Leaf(key, value) => Some((*key, value.clone())),
-            Node::Inner(_) => None,
-        };
-        let healed =
-            |span| HealedSpan { tree: self.tree, span, leaves: leaf.clone().into_iter().collect() };
-        spans.into_iter().chain(rest).map(healed).collect()
-    }
-}
-
-impl HealedSpan {
-    /// That a tree with this root has no leaves, if that is so.
-    pub fn empty_tree(tree: Tree, root: B256) -> Option<Self> {
-        (root == EMPTY_ROOT).then_some(Self { tree, span: Span::ALL, leaves: Leaves::default() })
-    }
-
-    /// The tree and keys that it speaks for.
-    pub fn place(&self) -> (Tree, Span) {
-        (self.tree, self.span)
-    }
-
-    /// The leaf there.
-    pub fn leaf(&self) -> Option<(&B256, &[u8])> {
-        self.leaves.iter().next()
-    }
-
-    /// The leaves there.
-    pub fn leaves(&self) -> &Leaves {
-        &self.leaves
-    }
-}
-
-impl Proven {
-    /// What healed nodes have shown. Of spans that overlap, one is kept.
-    pub fn from_healed(mut spans: Vec<HealedSpan>) -> Self {
-        spans.sort_by_key(|healed| (healed.tree, healed.span));
-        spans.dedup_by(|next, kept| next.tree == kept.tree && next.span.overlaps(&kept.span));
-        let mut proven = Self::default();
-        for HealedSpan { tree, span, leaves: healed } in spans {
-            let leaves = proven.leaves_mut(tree);
-            let start = leaves.len();
-            healed.iter().for_each(|(key, value)| leaves.push(*key, value));
-            let at = start..leaves.len();
-            proven.ranges.push(ProvenRange::new(tree, span, at));
-        }
-        proven
+    pub(super) fn open(
+        &mut self,
+        kind: Kind,
+        path: Path,
+        node: &NodeRef,
+    ) -> Result<Option<Node>, Forgery> {
+        let mut sent = self.by_hash.get_mut(&node.hash());
+        sent.iter_mut().for_each(|(_, used)| *used = true);
+        let encoded = node.embedded().or(sent.map(|(encoded, _)| *encoded));
+        Ok(encoded.map(|encoded| Node::decode(kind, path, encoded)).transpose()?)
     }
 }

@@ -66,16 +66,14 @@ pub fn verify_accounts(
 
 /// Checks the storage of the first of `trees`, each an account's key and storage root, ascending.
 ///
-/// `span` bounds the first tree and `proof` belongs to the last one sent. Returns the trees that
-/// hold, and the accounts of those that do not: whether that is a lie depends on whether the
-/// storage root is known to be the account's at the root that the peer was asked for.
+/// `span` bounds the first tree and `proof` belongs to the last one sent.
 pub fn verify_storage(
     trees: &[(B256, B256)],
     span: Span,
     slots: Leaves,
     counts: &[u32],
     proof: &[Bytes],
-) -> Result<(Proven, Vec<B256>), Forgery> {
+) -> Result<Proven, Forgery> {
     // A proof alone speaks for the first tree: it has no slots in the span.
     let counts = if counts.is_empty() && !proof.is_empty() { &[0] } else { counts };
     if counts.len() > trees.len() || !trees.is_sorted_by(|a, b| a.0 < b.0) {
@@ -84,11 +82,11 @@ pub fn verify_storage(
     let mut whole = cut(&slots, counts.iter().copied())?;
     let partial = whole.pop_if(|_| !proof.is_empty() || counts.len() == 1);
     let hashed = hash_whole(&slots, &whole)?;
-    let (mut ranges, mut failed) = (Vec::with_capacity(counts.len()), Vec::new());
+    let mut ranges = Vec::with_capacity(counts.len());
     for (index, (at, &(account, root))) in whole.into_iter().zip(trees).enumerate() {
         let tree = Tree::Storage(account);
         if hashed.root(index) != root {
-            failed.push(account);
+            return Err(Forgery::Mismatch);
         } else if index == 0 && span != Span::ALL {
             ranges.push(check_range(tree, root, span, &slots, at, &[])?);
         } else {
@@ -99,13 +97,9 @@ pub fn verify_storage(
     if let Some(at) = partial {
         let (account, root) = trees[counts.len() - 1];
         let span = if counts.len() == 1 { span } else { Span::ALL };
-        match check_range(Tree::Storage(account), root, span, &slots, at, proof) {
-            Ok(range) => ranges.push(range),
-            Err(Forgery::Mismatch | Forgery::Incomplete) => failed.push(account),
-            Err(forgery) => return Err(forgery),
-        }
+        ranges.push(check_range(Tree::Storage(account), root, span, &slots, at, proof)?);
     }
-    Ok((Proven { slots, ranges, ..Proven::default() }, failed))
+    Ok(Proven { slots, ranges, ..Proven::default() })
 }
 
 /// The indexes of each tree in a list of several.

@@ -12,7 +12,7 @@ use proptest::sample::Index;
 
 use crate::oracle::Oracle;
 use crate::properties::{keys, trees};
-use crate::{deep, hashed_tree, tree_of};
+use crate::{deep, hashed_tree, key, tree_of};
 
 /// A tree, and an older one that lacks some of its leaves or subtrees, has others, or other values.
 fn pairs() -> impl Strategy<Value = (Oracle, Oracle)> {
@@ -93,7 +93,7 @@ proptest! {
     fn a_diff_that_the_server_cut_short_is_still_true((old, new) in pairs(), reads in 0..4) {
         heal(&old, &new, |target| {
             let mut left = reads;
-            let may_read = |_| { left -= 1; left >= 0 };
+            let may_read = || { left -= 1; left >= 0 };
             let diff = target.fingerprints(0).answer(&mut &new, new.tree, 0, may_read).unwrap();
             target.verify_diff(&diff).unwrap().unwrap_or_else(|| by_nodes(&new, target))
         });
@@ -143,12 +143,11 @@ fn each_way_of_lying_in_a_diff_is_refuted_by_the_true_node() {
     let (new, target) = one_change();
     let invented = Leaves::from_iter([(new.leaves[0].0, [2])]);
     type Lie<'a> = &'a dyn Fn(&mut Vec<(Path, Entry)>);
-    let lies: [(&str, Lie<'_>); 5] = [
+    let lies: [(&str, Lie<'_>); 4] = [
         ("a change is hidden", &|diff| diff[0].1 = Entry::Same),
         ("a hash is wrong", &|diff| diff[0].1 = Entry::Hash(B256::ZERO)),
         ("leaves are left out", &|diff| diff[0].1 = Entry::Leaves(invented.clone())),
         ("a subtree is left out", &|diff| drop(diff.pop())),
-        ("a subtree is moved down", &|diff| diff[0].0 = diff[0].0.child(0)),
     ];
     for (what, lie) in lies {
         let mut diff = new.diff(&target, 0);
@@ -177,6 +176,30 @@ fn a_diff_that_no_collision_explains_is_a_forgery_at_once() {
 }
 
 #[test]
+fn a_true_diff_that_spells_out_what_the_sketch_covers_is_refused() {
+    let (new, target) = one_change();
+    let (changed, same) = (Path::ROOT.child(0), Path::ROOT.child(15));
+    let hash = |path: Path| (path, Entry::Hash(keccak256(&new.nodes[&path])));
+    let leaves = |tree: &Oracle, path: Path| {
+        let under = tree.leaves.iter().filter(|(key, _)| path.covers(key));
+        (path, Entry::Leaves(under.cloned().collect()))
+    };
+    let children = (0..16).map(|nibble| same.child(nibble)).filter(|it| new.nodes.contains_key(it));
+    for padding in [vec![hash(same)], children.map(hash).collect(), vec![leaves(&new, changed)]] {
+        let mut diff = new.diff(&target, 0);
+        diff.0.retain(|(path, _)| !path.leads_to(&padding[0].0));
+        diff.0.extend(padding);
+        diff.0.sort_by_key(|(path, _)| *path);
+        assert_eq!(target.verify_diff(&diff).err(), Some(Forgery::Surplus));
+    }
+
+    let old = tree_of([key("1"), key("2")]);
+    let new = tree_of([key("1"), key("3")]);
+    let both = Diff([1, 3].map(|nibble| leaves(&new, Path::ROOT.child(nibble))).into());
+    assert_eq!(new.target(Path::ROOT, &old).verify_diff(&both).err(), Some(Forgery::Surplus));
+}
+
+#[test]
 fn a_trie_node_is_accepted_only_where_its_hash_is_wanted() {
     let tree = hashed_tree(500);
     let [here, there] = [1, 2].map(|nibble| tree.nodes[&Path::ROOT.child(nibble)].clone());
@@ -184,7 +207,7 @@ fn a_trie_node_is_accepted_only_where_its_hash_is_wanted() {
     let found = |items: &[Bytes]| {
         let mut nodes = NodeSet::new(items, 1)?;
         let proven = target.verify_nodes(target.paths(), &mut nodes)?;
-        nodes.finish().map(|()| proven.is_some())
+        nodes.finish().map(|_| proven.is_some())
     };
     assert_eq!(found(std::slice::from_ref(&here)), Ok(true));
     assert_eq!(found(&[Bytes::new()]), Ok(false));

@@ -1,8 +1,8 @@
 //! One test for each way to lie about a range, a key or a node.
 
-use alloy_primitives::{B256, Bytes, U256, hex, keccak256};
+use alloy_primitives::{B256, Bytes, U256, hex};
 use larkspur_trie::{
-    Account, EMPTY_CODE, EMPTY_ROOT, Forgery, Kind, Node, Path, ProvenNode, Span, Tree, verify_key,
+    Account, EMPTY_CODE, EMPTY_ROOT, Forgery, Kind, Node, Path, Span, Tree, verify_key,
 };
 
 use crate::oracle::{Oracle, Reply};
@@ -196,19 +196,6 @@ fn a_key_is_not_shown_absent_by_a_proof_cut_short_or_by_that_of_another_key() {
     for len in 0..proof.len() {
         assert_eq!(verify(&proof[..len]), Err(Forgery::Incomplete));
     }
-}
-
-#[test]
-fn a_healed_node_is_accepted_only_where_its_hash_is_wanted() {
-    let tree = hashed_tree(500);
-    let [here, there] = [1, 2].map(|nibble| &tree.nodes[&Path::ROOT.child(nibble)][..]);
-    let wanted = [(tree.tree, Path::ROOT.child(1), keccak256(here).into())];
-    let found = |nodes: &[&[u8]]| ProvenNode::verify_all(&wanted, nodes).map(|found| found.len());
-    assert_eq!(found(&[here]), Ok(1));
-    assert_eq!(found(&[&[]]), Ok(0));
-    assert_eq!(found(&[there]), Err(Forgery::Mismatch));
-    assert_eq!(found(&[&here[1..]]), Err(Forgery::Mismatch));
-    assert_eq!(found(&[here, here]), Err(Forgery::Surplus));
 }
 
 #[test]

@@ -92,7 +92,7 @@ impl Oracle {
     /// The honest diff for `target`, as it arrives.
     pub(crate) fn diff(mut self: &Self, target: &Target, salt: u8) -> Diff {
         let sent = Fingerprints::decode(&target.fingerprints(salt).encode()).unwrap();
-        let diff = sent.answer(&mut self, target.tree, salt, |_| true).unwrap();
+        let diff = sent.answer(&mut self, target.tree, salt, || true).unwrap();
         let kind = self.tree.kind();
         assert_eq!(Diff::decode(kind, target.path, &diff.encode(kind, target.path)).unwrap(), diff);
         diff

@@ -3,10 +3,7 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::{B256, Bytes, U256};
-use larkspur_trie::{
-    Account, EMPTY_CODE, EMPTY_ROOT, Hasher, NodeRef, Parts, Path, Proven, ProvenNode, Span, Tree,
-    verify_key,
-};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Hasher, Parts, Path, Span, Tree, verify_key};
 use proptest::collection::vec;
 use proptest::option;
 use proptest::prelude::*;
@@ -129,27 +126,5 @@ proptest! {
             let shown = verify_key(tree.tree.kind(), tree.root, &key, &tree.proof(&[key]));
             prop_assert_eq!(shown, Ok(value));
         }
-    }
-
-    #[test]
-    fn the_facts_of_all_nodes_are_true_and_cover_every_key_once(tree in trees()) {
-        let mut wanted = vec![(Path::ROOT, NodeRef::from(tree.root))];
-        let mut facts = Vec::new();
-        while let Some((path, reference)) = wanted.pop() {
-            let place = [(tree.tree, path, reference)];
-            let node = ProvenNode::verify_all(&place, &[&tree.nodes[&path]]).unwrap().remove(0);
-            wanted.extend(node.children());
-            facts.extend(node.healed_spans());
-        }
-        let count = facts.len();
-        let proven = Proven::from_healed(facts);
-        prop_assert_eq!(proven.ranges().len(), count);
-        let mut rest = Some(Span::ALL);
-        for range in proven.ranges() {
-            tree.assert_true(&proven, range);
-            prop_assert_eq!(rest.map(|rest| rest.first), Some(range.span.first));
-            rest = Span::ALL.after(&range.span.last);
-        }
-        prop_assert_eq!(rest, None);
     }
 }

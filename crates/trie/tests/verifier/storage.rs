@@ -34,16 +34,11 @@ fn sizes(proven: &Proven) -> Vec<usize> {
     proven.ranges().iter().map(size).collect()
 }
 
-/// The sizes of the ranges accepted, and the accounts whose storage was not.
-fn batch(
-    span: Span,
-    trees: &[&[Leaf]],
-    proof: &[Bytes],
-) -> Result<(Vec<usize>, Vec<B256>), Forgery> {
+/// The sizes of the ranges accepted.
+fn batch(span: Span, trees: &[&[Leaf]], proof: &[Bytes]) -> Result<Vec<usize>, Forgery> {
     let asked: Vec<_> = (1..).map(account_key).zip(contracts().map(|tree| tree.root)).collect();
     let (slots, counts) = joined(trees);
-    let (proven, failed) = verify_storage(&asked, span, slots, &counts, proof)?;
-    Ok((sizes(&proven), failed))
+    verify_storage(&asked, span, slots, &counts, proof).map(|proven| sizes(&proven))
 }
 
 #[test]
@@ -51,20 +46,20 @@ fn whole_trees_need_no_proof_and_only_the_last_may_be_partial() {
     let [a, b, c] = contracts();
     let part = b.reply(Span::ALL, 150);
     let all = batch(Span::ALL, &[&a.leaves, &b.leaves, &c.leaves], &[]);
-    assert_eq!(all, Ok((vec![3, 200, 10], vec![])));
+    assert_eq!(all, Ok(vec![3, 200, 10]));
     let cut = batch(Span::ALL, &[&a.leaves, &part.leaves], &part.proof);
-    assert_eq!(cut, Ok((vec![3, 150], vec![])));
+    assert_eq!(cut, Ok(vec![3, 150]));
     let unproven = batch(Span::ALL, &[&a.leaves, &part.leaves], &[]);
-    assert_eq!(unproven, Ok((vec![3], vec![account_key(2)])));
+    assert_eq!(unproven, Err(Forgery::Mismatch));
     let early = batch(Span::ALL, &[&a.leaves, &part.leaves, &c.leaves], &part.proof);
-    assert_eq!(early, Ok((vec![3], vec![account_key(2), account_key(3)])));
+    assert_eq!(early, Err(Forgery::Mismatch));
 }
 
 #[test]
 fn a_tree_in_the_place_of_another_or_claimed_to_be_empty_is_not_accepted() {
     let [a, _, c] = contracts();
-    let failed = [1, 2, 3].map(account_key).to_vec();
-    assert_eq!(batch(Span::ALL, &[&c.leaves, &[], &a.leaves], &[]), Ok((vec![], failed)));
+    assert_eq!(batch(Span::ALL, &[&c.leaves], &[]), Err(Forgery::Mismatch));
+    assert_eq!(batch(Span::ALL, &[&a.leaves, &[], &c.leaves], &[]), Err(Forgery::Mismatch));
 }
 
 #[test]
@@ -82,15 +77,15 @@ fn surplus_lists_and_slots_are_refused() {
 #[test]
 fn an_empty_tail_verifies_with_an_empty_list_or_with_none() {
     let tail = contracts()[0].reply(from(key("ffff")), 1);
-    assert_eq!(batch(tail.span, &[], &tail.proof), Ok((vec![0], vec![])));
-    assert_eq!(batch(tail.span, &[&[]], &tail.proof), Ok((vec![0], vec![])));
+    assert_eq!(batch(tail.span, &[], &tail.proof), Ok(vec![0]));
+    assert_eq!(batch(tail.span, &[&[]], &tail.proof), Ok(vec![0]));
 }
 
 #[test]
 fn a_reply_never_speaks_for_more_of_the_first_tree_than_was_asked() {
     let [a, b, _] = contracts();
     let span = Span { last: a.leaves[0].0, ..Span::ALL };
-    assert_eq!(batch(span, &[&a.leaves, &b.leaves], &[]), Ok((vec![1, 200], vec![])));
+    assert_eq!(batch(span, &[&a.leaves, &b.leaves], &[]), Ok(vec![1, 200]));
     assert!(batch(from(a.leaves[1].0), &[&a.leaves, &b.leaves], &[]).is_err());
 }
 

@@ -1,0 +1,70 @@
+//! Verifying the replies of a heal: lark/1's diffs, and snap/1's trie nodes.
+
+use alloy_primitives::Bytes;
+use larkspur_trie::{Diff, Forgery, NodeSet, ProvenDiff};
+use larkspur_wire::PeerId;
+
+use crate::task::{HealNode, Place};
+
+/// The longest diff that is kept to be judged later. Nearly all are a tenth of this, and it bounds
+/// the memory that liars can tie up.
+const MAX_CLAIM_BYTES: usize = 2048;
+
+/// What a reply has shown of the nodes that it was asked for.
+#[derive(Debug, Default)]
+pub(crate) struct HealReply {
+    pub proven: Vec<(Place, ProvenDiff)>,
+    /// The size of the part of the reply that proved those.
+    pub bytes: usize,
+    /// The nodes whose diffs failed in a way that may be chance, each with its diff if that is short.
+    pub disputed: Vec<(Place, Option<Bytes>)>,
+    /// Peers whose earlier diffs this reply shows to have been lies.
+    pub liars: Vec<PeerId>,
+}
+
+impl HealReply {
+    /// How many nodes it answers. A diff that can be judged later counts as an answer until then.
+    pub(crate) fn len(&self) -> usize {
+        self.proven.len() + self.disputed.iter().filter(|(_, claim)| claim.is_some()).count()
+    }
+
+    /// Verifies one diff for each of the first of `nodes`.
+    pub(super) fn of_diffs(nodes: &[HealNode], diffs: &[Bytes]) -> Result<Self, Forgery> {
+        if diffs.len() > nodes.len() || nodes.iter().any(|node| node.dispute.is_some()) {
+            return Err(Forgery::Surplus);
+        }
+        let mut reply = Self::default();
+        for (node, encoded) in nodes.iter().zip(diffs) {
+            match node.target.verify_diff(&node.decode(encoded)?)? {
+                Some(proven) => {
+                    reply.bytes += encoded.len();
+                    reply.proven.push((node.place(), proven));
+                }
+                // A copy, so that keeping one diff does not keep the whole reply.
+                None => {
+                    let claim = (encoded.len() <= MAX_CLAIM_BYTES).then(|| encoded.to_vec().into());
+                    reply.disputed.push((node.place(), claim));
+                }
+            }
+        }
+        Ok(reply)
+    }
+
+    /// Verifies trie nodes, and judges by them the diffs that were answered under `salt` before.
+    pub(super) fn of_nodes(nodes: &[HealNode], salt: u8, items: &[Bytes]) -> Result<Self, Forgery> {
+        let paths: Vec<_> = nodes.iter().map(HealNode::paths).collect();
+        let mut sent = NodeSet::new(items, paths.iter().map(Vec::len).sum())?;
+        let mut reply = Self::default();
+        for (node, paths) in nodes.iter().zip(paths) {
+            let Some(proven) = node.target.verify_nodes(paths, &mut sent)? else { continue };
+            reply.proven.push((node.place(), proven));
+            let mut is_lie =
+                |(_, claim): &(PeerId, Diff)| node.target.refutes(claim, salt, &mut sent);
+            reply.liars.extend(node.claim().filter(&mut is_lie).map(|(peer, _)| peer));
+        }
+        reply.bytes = sent.finish()?;
+        reply.liars.sort();
+        reply.liars.dedup();
+        Ok(reply)
+    }
+}

@@ -1,0 +1,37 @@
+//! Reading what the store has in the places of the nodes that healing needs.
+
+use larkspur_store::{Reader, Result};
+use larkspur_trie::{Sketch, Target};
+
+use crate::task::MissingNode;
+
+/// Nodes of a heal pass that are waiting to be sketched.
+#[derive(Debug)]
+pub struct ReadSketches {
+    pass: u64,
+    nodes: Vec<MissingNode>,
+}
+
+/// What a [`ReadSketches`] found.
+#[derive(Debug)]
+pub struct Sketches {
+    pub(crate) pass: u64,
+    pub(crate) targets: Vec<Target>,
+}
+
+impl ReadSketches {
+    pub(crate) fn new(pass: u64, nodes: Vec<MissingNode>) -> Self {
+        Self { pass, nodes }
+    }
+
+    /// Reads the store as it is now.
+    pub fn run(self, reader: &Reader) -> Result<Sketches> {
+        let view = reader.working();
+        let mut cursor = view.cursor();
+        let target = |(tree, path, node)| {
+            Ok(Target { tree, path, node, local: Sketch::read(&mut cursor, tree, path)? })
+        };
+        let targets = self.nodes.into_iter().map(target).collect::<Result<_>>()?;
+        Ok(Sketches { pass: self.pass, targets })
+    }
+}

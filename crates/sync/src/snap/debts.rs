@@ -1,0 +1,306 @@
+//! Paying debts: which storage and code to ask for next.
+//!
+//! A debt is only asked for at a pivot at which its account is *confirmed*: known to have the same
+//! storage root and code as in the store. So a storage reply that does not match is always a lie,
+//! and a peer that holds the pivot has the code. An account is confirmed when it is written from that
+//! pivot, or when a heal pass has been past its key and found nothing to change. That is also how a
+//! debt that the chain has made void goes away: the pass rewrites or deletes the account.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::B256;
+use larkspur_store::DebtChange;
+use larkspur_trie::Span;
+
+use super::bytecodes::ByteCodes;
+use super::ranges::Ranges;
+use crate::ewma::Ewma;
+use crate::task::{Assignment, Capacity, Pivot, Task};
+
+/// More trees would make a request of more than 100 KB.
+const MAX_TREES: usize = 3072;
+
+/// A guess for the first request, from Ethereum's main network.
+const TREE_BYTES: f64 = 1000.0;
+
+/// An account under the pivot at which it is confirmed, so that one pivot's accounts sort together.
+type Key = (Option<Pivot>, B256);
+
+/// All that is owed, and what of it has been asked for.
+#[derive(Debug, Default)]
+pub(crate) struct DebtQueue {
+    entries: BTreeMap<B256, Entry>,
+    /// Accounts that have storage ranges which nobody is counted on to send.
+    requestable: BTreeSet<Key>,
+    /// Accounts whose storage has no gaps, does not match, and is not being healed.
+    unhealed: BTreeSet<Key>,
+    /// The accounts that the heal pass will confirm, unless they change first.
+    confirming: BTreeSet<B256>,
+    codes: ByteCodes,
+    tree_bytes: Ewma,
+    /// How many accounts have open ranges.
+    downloading: usize,
+    /// What is requestable: the bytes in trees whose size a reply has shown, and how many trees
+    /// there are besides.
+    measured_bytes: usize,
+    unmeasured_trees: usize,
+}
+
+/// One account's debt, and how far its payment has got.
+#[derive(Debug, Default)]
+struct Entry {
+    storage_root: B256,
+    code: Option<B256>,
+    /// The last pivot at which the account is known to name those. A restart forgets it.
+    confirmed: Option<Pivot>,
+    ranges: Ranges,
+    /// The number of the last write of its storage. Reports of earlier ones are out of date.
+    last_write: u64,
+    /// Whether the store's last report left nothing to download, and yet the wrong storage.
+    mismatched: bool,
+    /// Whether its storage is in the current heal pass.
+    healing: bool,
+}
+
+impl Entry {
+    fn is_downloading(&self) -> bool {
+        !self.ranges.open().is_empty()
+    }
+
+    fn is_untouched(&self) -> bool {
+        self.ranges.free().spans() == [Span::ALL]
+    }
+}
+
+impl DebtQueue {
+    pub(crate) fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// How many debts are not just waiting for a heal pass.
+    pub(crate) fn payable(&self) -> usize {
+        self.entries.len() - self.unhealed.len()
+    }
+
+    /// Whether any storage range is open.
+    pub(crate) fn is_downloading(&self) -> bool {
+        self.downloading > 0
+    }
+
+    /// Whether any storage waits for a heal pass.
+    pub(crate) fn needs_healing(&self) -> bool {
+        !self.unhealed.is_empty()
+    }
+
+    /// The trees that are being downloaded.
+    pub(crate) fn downloads(&self) -> impl Iterator<Item = (&B256, &Ranges)> {
+        let downloading = self.entries.iter().filter(|(_, entry)| entry.is_downloading());
+        downloading.map(|(account, entry)| (account, &entry.ranges))
+    }
+
+    /// About how many bytes have yet to be asked for.
+    pub(crate) fn free_bytes(&self) -> f64 {
+        let unmeasured = self.unmeasured_trees as f64 * self.tree_bytes.get().unwrap_or(TREE_BYTES);
+        self.large_tree_bytes() + unmeasured + self.codes.free_bytes()
+    }
+
+    /// The part of that which is in trees that have proved too large for one reply.
+    pub(crate) fn large_tree_bytes(&self) -> f64 {
+        self.measured_bytes as f64
+    }
+
+    /// Takes in what the store says that an account owes after write number `write`, whose data was
+    /// verified against `pivot`.
+    pub(crate) fn update(&mut self, change: DebtChange, pivot: Option<Pivot>, write: u64) {
+        let DebtChange { account, debt, proven } = change;
+        let entry = self.entries.entry(account).or_default();
+        let is_same = debt.as_ref().is_some_and(|debt| {
+            debt.storage_root == entry.storage_root
+                && (debt.code.is_none() || debt.code == entry.code)
+        });
+        self.codes.rename(entry.code, debt.as_ref().and_then(|debt| debt.code));
+        if !is_same {
+            self.confirming.remove(&account);
+        }
+        let Some(debt) = debt else {
+            self.edit(account, std::mem::take);
+            self.entries.remove(&account);
+            return;
+        };
+        self.edit(account, |entry| {
+            let confirmed = entry.confirmed.filter(|_| is_same);
+            if !debt.owes_storage() {
+                *entry = Entry::default();
+            } else if !entry.is_downloading() && write >= entry.last_write {
+                debt.gaps.spans().iter().for_each(|gap| entry.ranges.add(*gap));
+                entry.mismatched = debt.gaps.is_empty();
+            }
+            (entry.storage_root, entry.code) = (debt.storage_root, debt.code);
+            entry.confirmed = confirmed;
+        });
+        if let Some(pivot) = pivot.filter(|_| proven) {
+            self.confirm_account(account, pivot);
+        }
+    }
+
+    fn confirm_account(&mut self, account: B256, pivot: Pivot) {
+        let code = self.edit(account, |entry| {
+            entry.confirmed = Some(pivot);
+            entry.code
+        });
+        code.flatten().into_iter().for_each(|code| self.codes.confirm(code, pivot));
+    }
+
+    /// Whether `account` has a debt, and is not confirmed at `pivot`.
+    pub(crate) fn is_unconfirmed(&self, account: &B256, pivot: Option<Pivot>) -> bool {
+        self.entries.get(account).is_some_and(|entry| entry.confirmed != pivot)
+    }
+
+    /// Changes an account's entry, and keeps the sets and sums that depend on it right.
+    fn edit<R>(&mut self, account: B256, change: impl FnOnce(&mut Entry) -> R) -> Option<R> {
+        self.index(account, false)?;
+        let result = change(self.entries.get_mut(&account)?);
+        self.index(account, true);
+        Some(result)
+    }
+
+    /// Adds an account's entry to the sets and sums, or takes it out of them.
+    fn index(&mut self, account: B256, add: bool) -> Option<()> {
+        let entry = self.entries.get(&account)?;
+        let key = (entry.confirmed, account);
+        let file = |set: &mut BTreeSet<Key>| if add { set.insert(key) } else { set.remove(&key) };
+        let count = |sum: &mut usize, own| *sum = if add { *sum + own } else { *sum - own };
+        if entry.is_downloading() {
+            count(&mut self.downloading, 1);
+        } else if entry.mismatched && !entry.healing {
+            file(&mut self.unhealed);
+        }
+        if !entry.ranges.free().is_empty() {
+            file(&mut self.requestable);
+            count(&mut self.measured_bytes, entry.ranges.free_bytes() as usize);
+            count(&mut self.unmeasured_trees, entry.ranges.total_bytes().is_none().into());
+        }
+        Some(())
+    }
+
+    /// Work for `peer`: code, or storage at a pivot that it holds.
+    pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        self.codes.take(peer).or_else(|| self.take_storage(peer))
+    }
+
+    /// A batch of trees that nothing has been asked of, or else the next span of one tree.
+    fn take_storage(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let (pivot, accounts) = super::first_held(&self.requestable, peer)?;
+        let first = accounts.clone().next()?;
+        let tree = |account: B256| (account, self.entries[&account].storage_root);
+        let (trees, span, expected) = if self.entries[&first].is_untouched() {
+            let (count, each) = self.tree_bytes.fit(peer.bytes, TREE_BYTES, MAX_TREES);
+            let untouched = accounts.filter(|account| self.entries[account].is_untouched());
+            let trees: Vec<_> = untouched.take(count).map(tree).collect();
+            for (account, _) in &trees {
+                self.edit(*account, |entry| entry.ranges.take_all());
+            }
+            let expected = trees.len() * each;
+            (trees, Span::ALL, expected)
+        } else {
+            let trees = vec![tree(first)];
+            drop(accounts);
+            let (span, expected) = self.edit(first, |entry| entry.ranges.take(peer.bytes))??;
+            (trees, span, expected)
+        };
+        Some(Assignment::new(Task::StorageRanges { trees, span }, pivot, expected, peer.bytes))
+    }
+
+    pub(crate) fn release_codes(&mut self, hashes: &[B256]) {
+        self.codes.release(hashes);
+    }
+
+    /// Closes the code with these hashes. False if none of it was open.
+    pub(crate) fn accept_codes<'a>(&mut self, hashes: impl IntoIterator<Item = &'a B256>) -> bool {
+        self.codes.accept(hashes)
+    }
+
+    pub(crate) fn release_storage(&mut self, account: B256, span: Span) {
+        self.edit(account, |entry| entry.ranges.release(span));
+    }
+
+    /// Accepts a span of storage into write number `write`. False if none of it was open.
+    pub(crate) fn accept_storage(
+        &mut self,
+        account: B256,
+        span: Span,
+        bytes: usize,
+        old: bool,
+        write: u64,
+    ) -> bool {
+        let accept = |entry: &mut Entry| {
+            let wanted = entry.ranges.accept(span, bytes, old);
+            if wanted {
+                (entry.last_write, entry.mismatched) = (write, false);
+            }
+            wanted
+        };
+        self.edit(account, accept) == Some(true)
+    }
+
+    /// Learns how large the trees of a batch and the codes of a reply were.
+    pub(crate) fn measure(&mut self, task: &Task, items: usize, bytes: usize) {
+        match task {
+            Task::StorageRanges { span: Span::ALL, .. } => {
+                self.tree_bytes.add(bytes as f64, items as f64)
+            }
+            Task::ByteCodes(_) => self.codes.measure(items, bytes),
+            _ => {}
+        }
+    }
+
+    /// Has a subtree that healing found to be missing downloaded as ranges.
+    pub(crate) fn add_range(&mut self, account: B256, span: Span) {
+        self.edit(account, |entry| entry.ranges.add(span));
+    }
+
+    /// Begins to confirm at `pivot` the accounts that have something to download, or with `all`
+    /// every account. Returns whether any needs that.
+    pub(crate) fn begin_confirming(&mut self, pivot: Pivot, all: bool) -> bool {
+        // Another account with the same code may have moved it to another pivot.
+        let confirmed = self.entries.values().filter(|entry| entry.confirmed == Some(pivot));
+        confirmed.filter_map(|entry| entry.code).for_each(|code| self.codes.confirm(code, pivot));
+        let stale = self.entries.iter().filter(|(_, entry)| entry.confirmed != Some(pivot));
+        let wanted =
+            stale.filter(|(_, entry)| all || entry.is_downloading() || entry.code.is_some());
+        self.confirming = wanted.map(|(account, _)| *account).collect();
+        !self.confirming.is_empty()
+    }
+
+    /// Whether any account in `span` is being confirmed.
+    pub(crate) fn is_confirming(&self, span: Span) -> bool {
+        self.confirming.range(span.first..=span.last).next().is_some()
+    }
+
+    /// Confirms the accounts in `span`, where the heal pass at `pivot` has no more to change. They
+    /// have named the same storage and code since the pass began, so those are the pivot's.
+    pub(crate) fn confirm(&mut self, span: Span, pivot: Pivot) {
+        let passed: Vec<_> = self.confirming.extract_if(span.first..=span.last, |_| true).collect();
+        passed.into_iter().for_each(|account| self.confirm_account(account, pivot));
+    }
+
+    /// Takes into the heal pass the storage that is confirmed at its pivot, and gives its roots.
+    pub(crate) fn start_healing(&mut self, pivot: Pivot) -> Vec<(B256, B256)> {
+        let confirmed = (Some(pivot), Span::ALL.first)..=(Some(pivot), Span::ALL.last);
+        let accounts: Vec<_> = self.unhealed.range(confirmed).map(|key| key.1).collect();
+        let start = |entry: &mut Entry| {
+            entry.healing = true;
+            entry.storage_root
+        };
+        accounts.into_iter().filter_map(|it| Some((it, self.edit(it, start)?))).collect()
+    }
+
+    /// The heal pass is over: what it did not finish waits for the next.
+    pub(crate) fn stop_healing(&mut self) {
+        self.confirming.clear();
+        let healing = self.entries.iter().filter(|(_, entry)| entry.healing);
+        for account in healing.map(|(account, _)| *account).collect::<Vec<_>>() {
+            self.edit(account, |entry| entry.healing = false);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The trie nodes that a heal pass knows to differ, and has yet to hear about from a peer.
+//!
+//! ```text
+//!  unread ──▶ being sketched ──▶ free ◀──▶ asked for ──▶ closed
+//!                                 ▲           │
+//!                                 └─ disputed ┘
+//! ```
+//!
+//! A node is *sketched* before it is asked for: a job reads what the store has in its place. Nodes
+//! are taken depth first, and storage before accounts, which would open more debts. So the frontier
+//! stays small, and a pass that is cut short has finished whole subtrees.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use alloy_primitives::B256;
+use larkspur_trie::{NodeRef, Path, Span, Target, Tree};
+
+use crate::task::{Dispute, HealNode, MissingNode, Place};
+
+/// The most nodes that are sketched or asked for at once. A sketch takes up to a kilobyte, and each
+/// node can add 16 to the frontier, so this bounds its memory. At a round trip of 100 ms it is more
+/// nodes a second than four cores can compare and write.
+const MAX_SKETCHED: usize = 16_384;
+
+/// The nodes that one job sketches. That takes a few milliseconds, so even a narrow level of the
+/// trie is spread over the cores.
+const NODES_PER_JOB: usize = 128;
+
+/// The open nodes of one heal pass.
+#[derive(Debug, Default)]
+pub(super) struct Frontier {
+    open: BTreeMap<Place, Open>,
+    /// Those that no job has been given yet.
+    unread: BTreeSet<Place>,
+    /// Those that are sketched, and that nobody is counted on to answer.
+    free: BTreeSet<Place>,
+    /// The same for disputed nodes, which cannot share a request with the others.
+    disputed: BTreeSet<Place>,
+}
+
+#[derive(Debug)]
+enum Open {
+    Unsketched(NodeRef),
+    Sketched(HealNode),
+}
+
+impl Frontier {
+    pub(super) fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    /// The paths of the open nodes of the account tree, in order.
+    pub(super) fn account_paths(&self) -> impl Iterator<Item = &Path> {
+        self.open.keys().take_while(|(tree, _)| *tree == Tree::Accounts).map(|(_, path)| path)
+    }
+
+    /// The account keys that come before every open node.
+    pub(super) fn accounts_passed(&self) -> Option<Span> {
+        self.account_paths().next().map_or(Some(Span::ALL), |it| Span::ALL.before(it.first_key()))
+    }
+
+    pub(super) fn open(&mut self, (tree, path, node): MissingNode) {
+        self.close((tree, path));
+        self.open.insert((tree, path), Open::Unsketched(node));
+        self.unread.insert((tree, path));
+    }
+
+    /// Closes a node, and returns what it was asked for with, if it was open and sketched.
+    pub(super) fn close(&mut self, place: Place) -> Option<Arc<Target>> {
+        for set in [&mut self.unread, &mut self.free, &mut self.disputed] {
+            set.remove(&place);
+        }
+        match self.open.remove(&place)? {
+            Open::Sketched(node) => Some(node.target),
+            Open::Unsketched(_) => None,
+        }
+    }
+
+    /// The nodes for the next job to sketch, if there is room for any.
+    pub(super) fn next_to_sketch(&mut self) -> Vec<MissingNode> {
+        let room = MAX_SKETCHED.saturating_sub(self.open.len() - self.unread.len());
+        if room < NODES_PER_JOB {
+            return Vec::new();
+        }
+        let missing = |place @ (tree, path): Place| match self.open[&place] {
+            Open::Unsketched(node) => (tree, path, node),
+            Open::Sketched(_) => unreachable!("an unread node has no sketch"),
+        };
+        pop_first(&mut self.unread, NODES_PER_JOB).into_iter().map(missing).collect()
+    }
+
+    pub(super) fn on_sketched(&mut self, target: Target) {
+        let place = (target.tree, target.path);
+        if let Some(open @ Open::Unsketched(_)) = self.open.get_mut(&place) {
+            *open = Open::Sketched(HealNode { target: Arc::new(target), dispute: None });
+            self.unread.remove(&place);
+            self.free.insert(place);
+        }
+    }
+
+    /// Takes up to `most` nodes for one request. Disputed ones are a round trip late, and go first.
+    pub(super) fn take(&mut self, most: usize) -> Vec<HealNode> {
+        let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
+        let sketched = |place| match &self.open[&place] {
+            Open::Sketched(node) => node.clone(),
+            Open::Unsketched(_) => unreachable!("a free node has a sketch"),
+        };
+        pop_first(set, most).into_iter().map(sketched).collect()
+    }
+
+    /// Frees a node that was asked for, unless it has been closed or disputed since.
+    pub(super) fn release(&mut self, asked: &HealNode) {
+        let place = asked.place();
+        match (self.open.get(&place), &asked.dispute) {
+            (Some(Open::Sketched(HealNode { dispute: None, .. })), _) => self.free.insert(place),
+            (Some(Open::Sketched(_)), Some(_)) => self.disputed.insert(place),
+            _ => false,
+        };
+    }
+
+    /// Has a node asked for again as plain trie nodes, because a diff of it did not verify.
+    pub(super) fn dispute(&mut self, place: Place, dispute: Dispute) {
+        if let Some(Open::Sketched(node @ HealNode { dispute: None, .. })) =
+            self.open.get_mut(&place)
+        {
+            node.dispute = Some(dispute);
+            self.free.remove(&place);
+            self.disputed.insert(place);
+        }
+    }
+}
+
+/// Removes the first `most` places, counting storage before accounts.
+fn pop_first(places: &mut BTreeSet<Place>, most: usize) -> Vec<Place> {
+    let storage = (Tree::Storage(B256::ZERO), Path::ROOT);
+    let mut first: Vec<_> = places.extract_if(storage.., |_| true).take(most).collect();
+    first.extend(places.extract_if(..storage, |_| true).take(most - first.len()));
+    first
+}

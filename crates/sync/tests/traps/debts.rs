@@ -1,0 +1,96 @@
+//! A join is resumed with debts that the chain has changed or made void meanwhile.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_trie::Tree;
+use larkspur_wire::{Encoding, Request, Response};
+
+use crate::chain::{Chain, Contents, GIANT, hashed};
+use crate::joiner::{ENCODINGS, Exchange, Joiner};
+
+/// The accounts that these tests add to the state.
+fn added() -> impl Iterator<Item = B256> {
+    (1000..1100).map(hashed)
+}
+
+/// A node that was stopped when it had all accounts, and had paid none of their debts.
+fn stopped(chain: &Chain, encoding: Encoding) -> Joiner {
+    let mut joiner = Joiner::new(chain, encoding);
+    // Until the accounts are written, it does not know what they owe.
+    joiner.disk_stalled = true;
+    joiner.run_for(chain, Duration::from_secs(10), |_| true);
+    joiner.disk_stalled = false;
+    joiner.run(chain, |_| false, |joiner| joiner.store().gaps().is_empty());
+    joiner.store().reader().checkpoint().unwrap();
+    joiner.crash();
+    joiner.answered.clear();
+    assert!(joiner.store().debts().len() >= 100);
+    joiner
+}
+
+#[test]
+fn a_resumed_join_never_asks_for_code_that_the_chain_has_dropped() {
+    for encoding in ENCODINGS {
+        let own_code = |code| Contents { code: Some(code), ..Contents::default() };
+        let mut chain = Chain::with(|state| state.extend(added().zip((100..).map(own_code))));
+        let mut joiner = stopped(&chain, encoding);
+        chain.change(|state| {
+            added().take(30).for_each(|key| drop(state.remove(&key)));
+            state.extend(added().skip(30).take(30).map(|key| (key, own_code(2))));
+        });
+        let dropped: Vec<_> = (100..160).map(|byte| keccak256([byte; 50])).collect();
+        joiner.finish_with(&chain, |exchange| {
+            if let Request::GetByteCodes { hashes, .. } = &exchange.request {
+                assert!(hashes.iter().all(|hash| !dropped.contains(hash)));
+            }
+            true
+        });
+    }
+}
+
+#[test]
+fn a_resumed_join_whose_owed_trees_have_all_changed_fetches_no_more_than_an_empty_node() {
+    for encoding in ENCODINGS {
+        // These trees are too large to travel with their accounts.
+        let mut chain =
+            Chain::with(|state| state.extend(added().map(|key| (key, Contents::contract(260)))));
+        let mut joiner = stopped(&chain, encoding);
+        chain.change(|state| {
+            added().for_each(|key| _ = state.get_mut(&key).unwrap().slots.insert(hashed(1), 0xff));
+        });
+        let mut empty = Joiner::new(&chain, encoding);
+        joiner.finish(&chain);
+        empty.finish(&chain);
+        assert!(
+            joiner.received() <= empty.received(),
+            "{} of {}",
+            joiner.received(),
+            empty.received()
+        );
+        let is_accounts = |it: &Exchange| matches!(it.request, Request::GetAccountRange { .. });
+        assert!(!joiner.answered.iter().any(is_accounts), "verified accounts were fetched again");
+    }
+}
+
+#[test]
+fn the_slots_of_a_half_downloaded_tree_are_kept_when_it_changes() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::new(&chain, encoding);
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(GIANT)) > 1000);
+        joiner.store().reader().checkpoint().unwrap();
+        joiner.crash();
+        joiner.answered.clear();
+        let kept = joiner.stored(Tree::Storage(GIANT));
+        chain.change_slots(GIANT, |slots| slots.values_mut().step_by(100).for_each(|it| *it += 1));
+        joiner.finish(&chain);
+        let slots_sent = |exchange: &Exchange| match &exchange.response {
+            Response::StorageRanges { slots, .. } if exchange.is_storage_of(GIANT) => slots.len(),
+            _ => 0,
+        };
+        // Each range also brings the first slot past its end.
+        let fetched: usize = joiner.answered.iter().map(slots_sent).sum();
+        assert!(fetched < 2000 - kept + 100, "{fetched} after {kept}");
+    }
+}

@@ -1,0 +1,146 @@
+//! Checking a lark/1 diff against the hash of its node, and judging one that fails.
+
+use super::{NodeSet, ProvenDiff, ProvenNode, Target};
+use crate::diff::{children, fingerprint, inner_paths, only, under};
+use crate::path::precedes;
+use crate::{
+    Diff, Entry, Fingerprints, Forgery, Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Subtree,
+};
+
+/// The most leaves in one entry of a diff, unless the sketch is empty. An embedded node, which
+/// can only be sent as leaves, has at most six.
+const MAX_SKETCHED_LEAVES: usize = 8;
+
+impl Target {
+    /// What a lark/1 peer is sent.
+    pub fn fingerprints(&self, salt: u8) -> Fingerprints {
+        self.local.fingerprints(self.path, salt)
+    }
+
+    /// Checks a diff. `None` means that it does not give the node's hash, and that a fingerprint
+    /// which matched by chance would explain that. [`Self::refutes`] can tell whether one did.
+    pub fn verify_diff(&self, diff: &Diff) -> Result<Option<ProvenDiff>, Forgery> {
+        let kind = self.tree.kind();
+        let (leaves, subtrees) = self.parts(diff)?;
+        let mut hasher = Hasher::with_capacity(2 * leaves.len());
+        hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &leaves) }, self.path.depth());
+        // Leaves that the sketch has a part for are also hashed by themselves, to compare the two.
+        let mut replaced = Vec::new();
+        for (path, entry) in &diff.0 {
+            if let (Entry::Leaves(sent), Some(ours)) = (entry, self.sent_part(path)) {
+                hasher.add(Parts::of(kind, sent), path.depth());
+                replaced.push(ours);
+            }
+        }
+        let hashed = hasher.finish();
+        if (1..).zip(replaced).any(|(index, ours)| hashed.top(index) == Some(ours)) {
+            return Err(Forgery::Surplus);
+        }
+        if hashed.top(0).is_some_and(|top| top.hash() == self.node.hash()) {
+            let subtrees = subtrees.iter().map(|subtree| (subtree.path, subtree.node)).collect();
+            return Ok(Some(self.compare(ProvenNode { subtrees, leaves })));
+        }
+        let may_be_chance = diff.0.iter().any(|(_, entry)| *entry == Entry::Same);
+        if may_be_chance { Ok(None) } else { Err(Forgery::Mismatch) }
+    }
+
+    /// The leaves and subtrees that a diff says the node is made of.
+    ///
+    /// A diff may not spell out what the sketch covers. A true one that did would cost us bytes, and
+    /// send healing down subtrees that are right already.
+    fn parts(&self, diff: &Diff) -> Result<(Leaves, Vec<Subtree>), Forgery> {
+        let (mut leaves, mut subtrees) = (Leaves::default(), Vec::with_capacity(diff.0.len()));
+        let mut previous: Option<Path> = None;
+        for &(path, ref entry) in &diff.0 {
+            let follows = previous.replace(path).is_none_or(|it| it < path && !it.leads_to(&path));
+            if !follows || !self.path.leads_to(&path) {
+                return Err(Forgery::Disorder);
+            }
+            let node = match entry {
+                Entry::Leaves(sent)
+                    if sent.len() > MAX_SKETCHED_LEAVES && self.sent_any(&self.path) =>
+                {
+                    return Err(Forgery::Surplus);
+                }
+                Entry::Leaves(sent) => {
+                    check_leaves(self.tree.kind(), &path, sent)?;
+                    sent.iter().for_each(|(key, value)| leaves.push(*key, value));
+                    continue;
+                }
+                // Repeating the hash that was asked for would pass, and bring healing no further.
+                _ if path == self.path => return Err(Forgery::Incomplete),
+                Entry::Hash(hash) if self.sent_part(&path) == Some((*hash).into()) => {
+                    return Err(Forgery::Surplus);
+                }
+                Entry::Hash(hash) => (*hash).into(),
+                Entry::Same => self.sent_part(&path).ok_or(Forgery::Surplus)?,
+            };
+            subtrees.push(Subtree { path, node, kept: false });
+        }
+        let opened = self.paths_to_judge(diff);
+        if opened[1..].iter().any(|path| self.sent_any(path) && !self.local.has_parts_below(path)) {
+            return Err(Forgery::Surplus);
+        }
+        Ok((leaves, subtrees))
+    }
+
+    /// The local node at `path`, if the peer was sent its fingerprint.
+    fn sent_part(&self, path: &Path) -> Option<NodeRef> {
+        self.local.part(path).filter(|_| *path != self.path)
+    }
+
+    /// Whether the peer was sent a fingerprint that covers any key under `path`.
+    fn sent_any(&self, path: &Path) -> bool {
+        self.local.has_parts_below(&self.path) && self.local.overlaps(&path.span())
+    }
+
+    /// The paths of the nodes that show whether `claim` was an honest answer.
+    pub fn paths_to_judge(&self, claim: &Diff) -> Vec<Path> {
+        let mut paths = vec![self.path];
+        inner_paths(&claim.0, self.path, 1, &mut paths);
+        paths.dedup();
+        paths
+    }
+
+    /// Whether the true nodes among `nodes` show that no honest peer could have answered
+    /// [`Self::fingerprints`] under `salt` with `claim`, for which [`Self::verify_diff`] gave `None`.
+    pub fn refutes(&self, claim: &Diff, salt: u8, nodes: &mut NodeSet<'_>) -> bool {
+        let (kind, mut unchecked) = (self.tree.kind(), vec![(self.path, self.node)]);
+        while let Some((path, truth)) = unchecked.pop() {
+            let claimed = under(&claim.0, &path);
+            let is_false = match only(claimed, &path) {
+                Some(Entry::Same) => {
+                    let sent = self.local.part(&path).map(|ours| fingerprint(&ours, salt));
+                    sent != Some(fingerprint(&truth, salt))
+                }
+                Some(Entry::Hash(hash)) => *hash != truth.hash(),
+                Some(Entry::Leaves(leaves)) => {
+                    let mut hasher = Hasher::with_capacity(leaves.len());
+                    hasher.add(Parts::of(kind, leaves), path.depth());
+                    hasher.finish().root(0) != truth.hash()
+                }
+                None => match nodes.open(kind, path, &truth) {
+                    Ok(Some(Node::Inner(real))) => {
+                        unchecked.extend(&real);
+                        children(claimed, path).map(|it| it.0).ne(real.iter().map(|it| it.0))
+                    }
+                    Ok(Some(Node::Leaf(..))) => true,
+                    Ok(None) | Err(_) => false,
+                },
+            };
+            if is_false {
+                return true;
+            }
+        }
+        false
+    }
+}
+
+/// Checks what the hasher relies on: that there are leaves, in order, under `path`, well formed.
+fn check_leaves(kind: Kind, path: &Path, leaves: &Leaves) -> Result<(), Forgery> {
+    if !leaves.keys().is_sorted_by(precedes) || !leaves.keys().iter().all(|key| path.covers(key)) {
+        return Err(Forgery::Disorder);
+    }
+    let admitted = !leaves.is_empty() && leaves.iter().all(|(_, value)| kind.admits(value));
+    if admitted { Ok(()) } else { Err(Forgery::Malformed) }
+}
