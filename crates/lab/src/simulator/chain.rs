@@ -1,6 +1,6 @@
 //! The simulated chain, and the real stores from which its peers answer.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use alloy_primitives::B256;
@@ -27,6 +27,10 @@ pub(crate) struct Chain {
     pub(crate) headers: Vec<TrustedHeader>,
     /// Every account that has ever been deleted.
     pub(crate) departed: BTreeSet<B256>,
+    /// The code that no account names any more, with the number of the first such state. Nothing is
+    /// entered if peers never forget code.
+    dropped_code: BTreeMap<B256, u64>,
+    forgets_code: bool,
     /// The newest header as a root source tells it: unsigned, and perhaps under another number.
     pub(crate) vouched: TrustedHeader,
     /// The size of the first state, as a store counts it.
@@ -72,6 +76,8 @@ impl Chain {
             states: vec![state],
             headers: vec![first.clone()],
             departed: BTreeSet::new(),
+            dropped_code: BTreeMap::new(),
+            forgets_code: setup.peers_forget_code,
             vouched: first,
             first_bytes,
             recorded: VecDeque::new(),
@@ -134,6 +140,7 @@ impl Chain {
         let block = state.since(&self.states[self.states.len() - 1], &mut self.dice);
         let deleted = block.accounts.iter().filter(|change| change.state.is_none());
         self.departed.extend(deleted.map(|change| change.key));
+        self.note_dropped_code(&block, &state);
         let root = self.honest.root_after(&block).expect("a block can be prepared");
         let header = self.validators.next(self.head(), timestamp_ms, root, &block.encode());
         own(&mut self.honest)
@@ -146,6 +153,25 @@ impl Chain {
         self.vouch(&header, calm);
         self.states.push(state);
         self.headers.push(header);
+    }
+
+    /// Notes the code that `block`, which leads to `state`, drops or brings back.
+    fn note_dropped_code(&mut self, block: &Block, state: &State) {
+        for code in &block.codes {
+            self.dropped_code.remove(&keccak256(code));
+        }
+        let before = &self.states[self.states.len() - 1];
+        let changed = block.accounts.iter().filter_map(|change| before.0.get(&change.key));
+        for old in changed.filter(|_| self.forgets_code) {
+            if state.0.values().all(|holder| holder.code != old.code) {
+                self.dropped_code.insert(keccak256(&old.code), self.states.len() as u64);
+            }
+        }
+    }
+
+    /// Whether a peer whose oldest root has the number `oldest` has forgotten this code.
+    pub(crate) fn is_forgotten(&self, code: &B256, oldest: u64) -> bool {
+        self.dropped_code.get(code).is_some_and(|since| *since <= oldest)
     }
 
     /// A source that reorganises now and then steps back, aside or ahead, to a block whose parent

@@ -68,7 +68,11 @@ impl Peer {
         if self.is_honest() && !has {
             return vec![asked.reply(&Response::refusal(&asked.request))].into();
         }
+        let mut asked = asked.clone();
+        if let Request::GetByteCodes { hashes, .. } = &mut asked.request {
+            hashes.retain(|code| !chain.is_forgotten(code, *self.window().start()));
+        }
         let victim = Victim { nearly_done, patience: REPLY_TIMEOUT };
-        self.liar.answer(asked, victim, chain.replica(self.liar.behaviour()))
+        self.liar.answer(&asked, victim, chain.replica(self.liar.behaviour()))
     }
 }

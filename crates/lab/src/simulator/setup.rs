@@ -33,6 +33,10 @@ const BAD: [Behaviour; 13] = [
     Behaviour::Hoarder,
 ];
 
+/// Stream 0 of a seed's dice draws the setup, and stream 1 the order of events. A setting that is
+/// added later takes a stream of its own, so that every seed keeps the network that it had.
+const FORGET_CODE_STREAM: u64 = 2;
+
 /// One simulated network.
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
@@ -53,6 +57,9 @@ pub(crate) struct Setup {
     pub(crate) job_time: Duration,
     /// The first is honest, and fast enough to outrun the chain.
     pub(crate) peers: Vec<PeerSetup>,
+    /// Whether they have only the code that the roots in their windows name, as a node does that
+    /// joined later or has collected its garbage.
+    pub(crate) peers_forget_code: bool,
     /// What those of them that are a gang do.
     pub(crate) gang: Strategy,
     /// When each joiner starts. They are each other's peers too.
@@ -153,6 +160,7 @@ impl Setup {
             faults: (1..spread(1..12, dice)).map(|_| Fault::draw(&joiners, calm, dice)).collect(),
             joiners,
             calm,
+            peers_forget_code: own_dice(seed, FORGET_CODE_STREAM).random(),
             gang: Strategy::default(),
             timed: None,
         };
@@ -163,12 +171,17 @@ impl Setup {
         if dice.random_ratio(1, 32) {
             setup.shape.accounts += 2_500;
             setup.shape.giant_slots += 2_500;
-            // Or nearly all of the traffic would be proofs.
-            setup.max_request_bytes += 4_000;
-            setup.checkpoint_bytes += 100_000;
+            // This keeps for each seed the way of rolling forward that it has always had.
+            setup.checkpoint_bytes += 1;
         }
         setup
     }
+}
+
+fn own_dice(seed: u64, stream: u64) -> Dice {
+    let mut dice = Dice::seed_from_u64(seed);
+    dice.set_stream(stream);
+    dice
 }
 
 impl PeerSetup {

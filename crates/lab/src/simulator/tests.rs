@@ -1,4 +1,5 @@
 use larkspur_simfs::Survives;
+use larkspur_sync::RollForward;
 
 use super::setup::{Fault, Kind, PeerSetup};
 use super::state::Shape;
@@ -18,8 +19,15 @@ fn random_networks_keep_every_promise_and_converge() {
     let seeds = if std::env::var_os("CI").is_some() { 0..4_000 } else { 0..400 };
     let summary = sweep(seeds, None, run_seed);
     assert_passed(&summary);
-    let work =
-        ["repairs", "writes cut short", "liars dropped", "heal passes", "altered trie nodes"];
+    let work = [
+        "repairs",
+        "writes cut short",
+        "liars dropped",
+        "heal passes",
+        "altered trie nodes",
+        "altered diffs",
+        "changes hidden",
+    ];
     for what in work.into_iter().chain(["roots reached by blocks", "requests hoarded"]) {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
     }
@@ -151,6 +159,44 @@ fn a_silent_peer_that_is_asked_for_a_block_holds_up_nothing_else() {
     });
     // In virtual time: four heals, each after waiting five seconds for the block.
     assert!(slowest < Duration::from_secs(23), "{slowest:?}");
+}
+
+#[test]
+fn a_resumed_join_does_not_wait_for_code_that_every_peer_has_forgotten() {
+    passes_with(|setup| {
+        (setup.shape.giants, setup.shape.contracts, setup.shape.changes) = (0, 1.0, 15);
+        (setup.peers_forget_code, setup.peers[0].bytes_per_second) = (true, 300_000);
+        (setup.checkpoint_bytes, setup.calm) = (999_999, Duration::from_secs(60));
+        // The stall has all accounts written at once, so that all of their code is owed.
+        let fault = |kind, from_ms, to_ms: u64| Fault {
+            at: Duration::from_millis(from_ms),
+            lasts: Duration::from_millis(to_ms - from_ms),
+            joiner: 0,
+            kind,
+        };
+        setup.faults = vec![
+            fault(Kind::DiskStall, 1, 4_000),
+            fault(Kind::Cut, 3_900, 10_000),
+            fault(Kind::PowerLoss, 9_000, 60_000),
+        ];
+    });
+}
+
+/// Half of its keys share long prefixes, and a root lasts about fifteen round trips. It is run as it
+/// is drawn, and as it was found: with larger requests, a larger checkpoint limit, and no code lost.
+#[test]
+fn a_heal_of_deep_trees_converges_in_a_window_of_two_seconds() {
+    let drawn = Setup::draw(128_407);
+    let Shape { accounts, giant_slots, clustered, .. } = drawn.shape;
+    assert_eq!((accounts, giant_slots, clustered), (3076, 2764, 0.5));
+    assert_eq!((drawn.root_interval.as_millis(), drawn.store.retained_roots), (507, 4));
+    assert_eq!((drawn.peers.len(), drawn.roll_forward()), (3, RollForward::Never));
+    let (max_request_bytes, checkpoint_bytes) = (23_582, 1_687_797);
+    let found =
+        Setup { max_request_bytes, checkpoint_bytes, peers_forget_code: false, ..drawn.clone() };
+    let plain = Setup { packed: false, ..drawn.clone() };
+    let setups = [drawn, found, plain];
+    assert_passed(&sweep(0..3, None, |at| simulate(setups[at as usize].clone(), false)));
 }
 
 /// In both, a heal needs most of a short window, and converges if the honest peer is alone. These

@@ -208,6 +208,7 @@ impl Course {
         let members = strategy.map_or(0, |_| gang as usize);
         peers.extend(vec![peer(Behaviour::Gang, GANG_ROUND_TRIP_MS, fast, 0); members]);
         Setup {
+            peers_forget_code: false,
             seed,
             shape: self.shape(),
             root_interval: ROOT_INTERVAL,
