@@ -272,9 +272,8 @@ impl Engine {
                     self.recorder.on_accepted(reply, span, bytes, syncer.snap());
                 }
             }
-            (Verdict::Healed(mut healed), Task::Heal { pass, .. }) => {
-                let liars = std::mem::take(&mut healed.liars);
-                syncer.accept_healed(*pass, healed, reply.peer());
+            (Verdict::Healed(healed), Task::Heal { pass, .. }) => {
+                let liars = syncer.accept_healed(*pass, healed, reply.peer());
                 self.recorder.on_healed(reply.bytes());
                 liars
                     .into_iter()

@@ -85,8 +85,8 @@ pub(crate) enum Task {
     },
     /// Code, by its hashes.
     ByteCodes(Vec<B256>),
-    /// Nodes of one heal pass. Either all are disputed, or none.
-    Heal { pass: u64, nodes: Vec<HealNode> },
+    /// Nodes of one heal pass, and the salt of its fingerprints. Either all are disputed, or none.
+    Heal { pass: u64, salt: u8, nodes: Vec<HealNode> },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
     /// Consecutive handovers, from the one that ended this epoch.
@@ -174,12 +174,6 @@ impl Assignment {
         if matches!(self.task, Task::Blocks(_)) { 0 } else { self.expected_bytes }
     }
 
-    /// The salt of its fingerprints, if it is part of a heal. It is the same throughout one pass.
-    pub(crate) fn salt(&self) -> u8 {
-        let Task::Heal { pass, .. } = self.task else { return 0 };
-        self.pivot.root[0].wrapping_add(pass as u8)
-    }
-
     /// The request for a peer that is spoken to in `encoding`.
     pub(crate) fn request(&self, encoding: Encoding) -> Request {
         let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
@@ -190,10 +184,10 @@ impl Assignment {
                 Request::GetStorageRanges { root, accounts, span: storage_span(*span), bytes }
             }
             Task::ByteCodes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
-            Task::Heal { nodes, .. }
+            Task::Heal { salt, nodes, .. }
                 if encoding == Encoding::Packed && nodes[0].dispute.is_none() =>
             {
-                let salt = self.salt();
+                let salt = *salt;
                 let sketch = |HealNode { target, .. }: &HealNode| {
                     (target.tree, target.fingerprints(salt).encode().into())
                 };

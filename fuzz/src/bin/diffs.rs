@@ -10,7 +10,7 @@ mod oracle;
 
 use arbitrary::Arbitrary;
 use larkspur_fuzz::{Edit, Key, Value, edited};
-use larkspur_trie::{Diff, Entry, Fingerprints, NodeSet, Sketch, Target, Tree};
+use larkspur_trie::{Diff, Fingerprints, NodeSet, Target, Tree};
 
 use oracle::Oracle;
 
@@ -48,14 +48,15 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         Some(proven) => new.assert_true_diff(&proven),
         None => assert!(!new.refutes(&target, &honest, salt)),
     }
+    let collides = matches!(target.verify_diff(&honest), Ok(None));
     check_nodes(&new, &target);
 
     let forged = edited(&honest.encode(tree.kind(), *path), &input.edits);
     if let Ok(diff) = Diff::decode(tree.kind(), *path, &forged) {
         match target.verify_diff(&diff) {
             Ok(Some(proven)) => new.assert_true_diff(&proven),
-            Ok(None) if !new.refutes(&target, &diff, salt) => assert_collides(&new, &target, &diff),
-            Ok(None) | Err(_) => {}
+            Ok(None) => assert!(collides || new.refutes(&target, &diff, salt)),
+            Err(_) => {}
         }
     }
 
@@ -73,17 +74,4 @@ fn check_nodes(new: &Oracle, target: &Target) {
     let mut nodes = NodeSet::new(&items, items.len()).unwrap();
     new.assert_true_diff(&target.verify_nodes(target.paths(), &mut nodes).unwrap().unwrap());
     nodes.finish().unwrap();
-}
-
-/// A diff that fails and is not refuted must be true in all but its "same" entries.
-fn assert_collides(new: &Oracle, target: &Target, diff: &Diff) {
-    let spelled_out = diff.0.iter().map(|(path, entry)| match entry {
-        Entry::Same => {
-            let leaves = new.leaves.iter().filter(|(key, _)| path.covers(key)).cloned();
-            (*path, Entry::Leaves(leaves.collect()))
-        }
-        entry => (*path, entry.clone()),
-    });
-    let unsketched = Target { local: Sketch::default(), ..target.clone() };
-    assert!(matches!(unsketched.verify_diff(&Diff(spelled_out.collect())), Ok(Some(_))));
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use alloy_primitives::B256;
-use larkspur_chain::{Header, Network, TrustedHeader};
+use alloy_primitives::{B256, keccak256};
+use larkspur_chain::{Block, Header, Network, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::Options;
 use rand::{Rng, SeedableRng};

@@ -122,7 +122,7 @@ fn a_heal_that_is_large_enough_for_all_cores_ends_at_the_same_root() {
     world.large_block(300, 3_000, 0x17);
     let source = world.import(&disks[1], options());
 
-    store.write(&world.heal(&source)).unwrap();
+    store.write(&world.heal(&source, &store)).unwrap();
     world::assert_consistent(&store);
     store.declare(world.header()).unwrap();
     world.state.assert_read_by(&store.reader().latest().unwrap().1);
@@ -139,7 +139,7 @@ fn a_heal_keeps_the_held_roots_unless_that_takes_more_memory_than_it_may() {
         let source = world.import(&disks[1], options());
 
         // The slots that it deletes are larger than either limit, but whole pages are only let go.
-        store.write(&world.heal(&source)).unwrap();
+        store.write(&world.heal(&source, &store)).unwrap();
         assert_eq!(store.reader().latest().is_some(), keeps_roots);
         store.reader().latest().inspect(|(_, view)| before.assert_read_by(view));
         world::assert_consistent(&store);

@@ -1,8 +1,7 @@
 //! Verifying the replies of a heal: lark/1's diffs, and snap/1's trie nodes.
 
 use alloy_primitives::Bytes;
-use larkspur_trie::{Diff, Forgery, NodeSet, ProvenDiff};
-use larkspur_wire::PeerId;
+use larkspur_trie::{Forgery, NodeSet, ProvenDiff};
 
 use crate::task::{HealNode, Place};
 
@@ -18,8 +17,6 @@ pub(crate) struct HealReply {
     pub bytes: usize,
     /// The nodes whose diffs failed in a way that may be chance, each with its diff if that is short.
     pub disputed: Vec<(Place, Option<Bytes>)>,
-    /// Peers whose earlier diffs this reply shows to have been lies.
-    pub liars: Vec<PeerId>,
 }
 
 impl HealReply {
@@ -50,21 +47,16 @@ impl HealReply {
         Ok(reply)
     }
 
-    /// Verifies trie nodes, and judges by them the diffs that were answered under `salt` before.
-    pub(super) fn of_nodes(nodes: &[HealNode], salt: u8, items: &[Bytes]) -> Result<Self, Forgery> {
+    /// Verifies trie nodes.
+    pub(super) fn of_nodes(nodes: &[HealNode], items: &[Bytes]) -> Result<Self, Forgery> {
         let paths: Vec<_> = nodes.iter().map(HealNode::paths).collect();
         let mut sent = NodeSet::new(items, paths.iter().map(Vec::len).sum())?;
         let mut reply = Self::default();
         for (node, paths) in nodes.iter().zip(paths) {
-            let Some(proven) = node.target.verify_nodes(paths, &mut sent)? else { continue };
-            reply.proven.push((node.place(), proven));
-            let mut is_lie =
-                |(_, claim): &(PeerId, Diff)| node.target.refutes(claim, salt, &mut sent);
-            reply.liars.extend(node.claim().filter(&mut is_lie).map(|(peer, _)| peer));
+            let proven = node.target.verify_nodes(paths, &mut sent)?;
+            reply.proven.extend(proven.map(|proven| (node.place(), proven)));
         }
         reply.bytes = sent.finish()?;
-        reply.liars.sort();
-        reply.liars.dedup();
         Ok(reply)
     }
 }

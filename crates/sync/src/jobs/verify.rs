@@ -90,7 +90,7 @@ impl Verify {
                 HealReply::of_diffs(nodes, &diffs).map(Verdict::Healed)
             }
             (Task::Heal { nodes, .. }, Response::TrieNodes(items)) => {
-                let reply = HealReply::of_nodes(nodes, self.assignment.salt(), &items)?;
+                let reply = HealReply::of_nodes(nodes, &items)?;
                 Ok(if reply.len() == 0 { Verdict::Refusal } else { Verdict::Healed(reply) })
             }
             (Task::Blocks(asked), Response::Blocks(blocks)) => {

@@ -1,6 +1,7 @@
 //! Taking an open store to the next root: by blocks if it is complete and they can be had, and
 //! otherwise by ranges and healing toward a pivot.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -203,9 +204,14 @@ impl Syncer {
         write.map(|write| self.write(write)).is_some()
     }
 
-    /// Takes in what `from` has answered for nodes of heal pass `pass`.
-    pub(crate) fn accept_healed(&mut self, pass: u64, reply: HealReply, from: PeerId) {
-        self.snap.accept_healed(pass, reply, from);
+    /// Takes in what `from` has answered for nodes of heal pass `pass`, and returns the liars found.
+    pub(crate) fn accept_healed(
+        &mut self,
+        pass: u64,
+        reply: HealReply,
+        from: PeerId,
+    ) -> BTreeSet<PeerId> {
+        self.snap.accept_healed(pass, reply, from)
     }
 
     /// The next job that reads the store for the heal pass, if there is one.

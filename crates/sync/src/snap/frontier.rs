@@ -66,13 +66,13 @@ impl Frontier {
         self.unread.insert((tree, path));
     }
 
-    /// Closes a node, and returns what it was asked for with, if it was open and sketched.
-    pub(super) fn close(&mut self, place: Place) -> Option<Arc<Target>> {
+    /// Closes a node, and returns it if it was open and sketched.
+    pub(super) fn close(&mut self, place: Place) -> Option<HealNode> {
         for set in [&mut self.unread, &mut self.free, &mut self.disputed] {
             set.remove(&place);
         }
         match self.open.remove(&place)? {
-            Open::Sketched(node) => Some(node.target),
+            Open::Sketched(node) => Some(node),
             Open::Unsketched(_) => None,
         }
     }

@@ -8,7 +8,10 @@
 //! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). While the
 //! download goes on, passes do only that, and visit only the paths that lead to those accounts.
 
+use std::collections::BTreeSet;
+
 use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
+use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
 use super::frontier::Frontier;
@@ -52,6 +55,9 @@ pub(crate) struct Heal {
 struct Pass {
     pivot: Pivot,
     scope: Scope,
+    /// Which byte of a hash is its fingerprint. It changes with the pass, and nobody can know it
+    /// before the pivot's root exists.
+    salt: u8,
     frontier: Frontier,
     /// Healed leaves that gather while the last ones are being written, and their size.
     unwritten: Vec<HealedSpan>,
@@ -107,9 +113,17 @@ impl Heal {
         assert!(self.pass.is_none(), "one pass at a time");
         self.last_id += 1;
         self.full_passes += u64::from(scope == Scope::Everything);
+        let salt = pivot.root[0].wrapping_add(self.last_id as u8);
         let (frontier, unwritten, unwritten_bytes, progress) = Default::default();
-        let pass =
-            self.pass.insert(Pass { pivot, scope, frontier, unwritten, unwritten_bytes, progress });
+        let pass = self.pass.insert(Pass {
+            pivot,
+            scope,
+            salt,
+            frontier,
+            unwritten,
+            unwritten_bytes,
+            progress,
+        });
         match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
             _ if is_equal => {}
             Some(empty) => pass.add_healed([empty]),
@@ -193,7 +207,11 @@ impl Heal {
         let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
         let nodes = pass.frontier.take(count);
         let expected = nodes.len() * each;
-        let task = (!nodes.is_empty()).then_some(Task::Heal { pass: self.last_id, nodes })?;
+        let task = (!nodes.is_empty()).then_some(Task::Heal {
+            pass: self.last_id,
+            salt: pass.salt,
+            nodes,
+        })?;
         Some(Assignment::new(task, pass.pivot, expected, size))
     }
 
@@ -208,32 +226,33 @@ impl Heal {
         self.node_bytes.add(bytes as f64, nodes as f64);
     }
 
-    /// Closes a node of pass `pass` if it is open, and opens what follows from it. Returns true if
-    /// its keys are to be downloaded as a range instead.
+    /// Closes a node of pass `pass` if it is open, and opens what follows from it.
     pub(super) fn accept(
         &mut self,
         pass: u64,
-        place @ (tree, _): Place,
-        diff: ProvenDiff,
+        (place @ (tree, path), diff): (Place, ProvenDiff),
         debts: &DebtQueue,
-    ) -> bool {
-        let ProvenDiff { healed, missing, known, .. } = diff;
-        let is_current = self.current(pass).is_some();
-        if !missing.is_empty() || !is_current {
-            self.known.insert(known);
+        findings: &mut Findings,
+    ) {
+        let current = self.pass.as_mut().filter(|_| pass == self.last_id);
+        let Some((node, pass)) = current.and_then(|it| Some((it.frontier.close(place)?, it)))
+        else {
+            return self.known.insert(diff.known);
+        };
+        let lie = node.claim().filter(|(_, claim)| node.target.refutes(claim, pass.salt, &diff));
+        findings.liars.extend(lie.map(|(peer, _)| peer));
+        if !diff.missing.is_empty() {
+            self.known.insert(diff.known);
         }
-        let Some(pass) = self.current(pass) else { return false };
-        let Some(target) = pass.frontier.close(place) else { return false };
-        if target.local.is_empty() && missing.len() >= RANGE_CHILDREN {
-            return true;
+        if node.target.local.is_empty() && diff.missing.len() >= RANGE_CHILDREN {
+            return findings.ranges.push((tree, path.span()));
         }
         let is_full = pass.scope == Scope::Everything;
         let in_scope = |span| is_full || debts.is_confirming(span);
-        pass.add_healed(healed.into_iter().filter(|healed| in_scope(healed.place().1)));
-        for (path, node) in missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
+        pass.add_healed(diff.healed.into_iter().filter(|healed| in_scope(healed.place().1)));
+        for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
             pass.frontier.open((tree, path, node));
         }
-        false
     }
 
     /// Has a node of pass `pass` fetched again, because a diff of it did not verify.
@@ -246,6 +265,15 @@ impl Heal {
     fn current(&mut self, id: u64) -> Option<&mut Pass> {
         self.pass.as_mut().filter(|_| id == self.last_id)
     }
+}
+
+/// What accepted nodes mean for others than the heal.
+#[derive(Debug, Default)]
+pub(super) struct Findings {
+    /// Subtrees of which we have nothing, and which are to be downloaded as ranges.
+    pub ranges: Vec<(Tree, Span)>,
+    /// Peers whose earlier diffs have turned out to be lies.
+    pub liars: BTreeSet<PeerId>,
 }
 
 /// Healed leaves that are ready to be written.

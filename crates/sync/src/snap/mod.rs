@@ -21,7 +21,7 @@ use larkspur_trie::{Proven, ProvenDiff, Tree};
 use larkspur_wire::PeerId;
 
 use self::debts::DebtQueue;
-use self::heal::{Heal, Healed, Scope};
+use self::heal::{Findings, Heal, Healed, Scope};
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, Roller};
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
@@ -177,23 +177,31 @@ impl SnapSync {
         })
     }
 
-    /// Takes in what `from` has answered for nodes of heal pass `pass`.
-    pub(crate) fn accept_healed(&mut self, pass: u64, reply: HealReply, from: PeerId) {
+    /// Takes in what `from` has answered for nodes of heal pass `pass`. Returns the peers whose
+    /// earlier answers that shows to have been lies.
+    pub(crate) fn accept_healed(
+        &mut self,
+        pass: u64,
+        reply: HealReply,
+        from: PeerId,
+    ) -> BTreeSet<PeerId> {
         self.heal.measure(reply.proven.len(), reply.bytes);
-        self.accept_diffs(pass, reply.proven);
         for (place, claim) in reply.disputed {
             self.heal.dispute(pass, place, Dispute { peer: from, claim });
         }
+        self.accept_diffs(pass, reply.proven)
     }
 
-    fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) {
-        for (place @ (tree, path), diff) in diffs {
-            match (self.heal.accept(pass, place, diff, &self.debts), tree) {
-                (true, Tree::Accounts) => self.accounts.add(path.span()),
-                (true, Tree::Storage(account)) => self.debts.add_range(account, path.span()),
-                (false, _) => {}
+    fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) -> BTreeSet<PeerId> {
+        let mut findings = Findings::default();
+        diffs.into_iter().for_each(|diff| self.heal.accept(pass, diff, &self.debts, &mut findings));
+        for (tree, span) in findings.ranges {
+            match tree {
+                Tree::Accounts => self.accounts.add(span),
+                Tree::Storage(account) => self.debts.add_range(account, span),
             }
         }
+        findings.liars
     }
 
     /// The next job that reads the store for the heal pass, if there is one.
@@ -323,7 +331,7 @@ impl SnapSync {
                 trees.iter().for_each(|(account, _)| self.debts.release_storage(*account, *span));
             }
             Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
-            Task::Heal { pass, nodes } => self.heal.release(*pass, nodes),
+            Task::Heal { pass, nodes, .. } => self.heal.release(*pass, nodes),
             Task::Blocks(_) | Task::Handovers(_) => {}
         }
     }

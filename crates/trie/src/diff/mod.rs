@@ -15,7 +15,7 @@ use alloy_primitives::{B256, Bytes};
 
 pub use self::sketch::{Fingerprints, Sketch};
 use crate::path::shared_nibbles;
-use crate::{Leaves, Malformed, Node, NodeRef, Path, Tree};
+use crate::{Hasher, Kind, Leaves, Malformed, Node, NodeRef, Parts, Path, Subtree, Tree};
 
 /// The reads that sketches and diffs are made from.
 pub trait ReadTrie {
@@ -60,6 +60,20 @@ fn read_node<R: ReadTrie>(trie: &mut R, tree: Tree, path: Path) -> Result<Option
     Ok(encoded.map(|encoded| Node::decode(tree.kind(), path, &encoded)).transpose()?)
 }
 
+/// The node that `subtrees` and `leaves`, which lie under `path`, make there.
+pub(crate) fn top_node(
+    kind: Kind,
+    path: &Path,
+    subtrees: &[(Path, NodeRef)],
+    leaves: &Leaves,
+) -> Option<NodeRef> {
+    let subtree = |&(path, node): &(Path, NodeRef)| Subtree { path, node };
+    let subtrees: Vec<_> = subtrees.iter().map(subtree).collect();
+    let mut hasher = Hasher::default();
+    hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, leaves) }, path.depth());
+    hasher.finish().top(0)
+}
+
 /// Those of the disjoint, ascending `parts` that are at `path` or under it.
 pub(crate) fn under<'a, T>(parts: &'a [(Path, T)], path: &Path) -> &'a [(Path, T)] {
     let rest = &parts[parts.partition_point(|(at, _)| at < path)..];
@@ -67,7 +81,7 @@ pub(crate) fn under<'a, T>(parts: &'a [(Path, T)], path: &Path) -> &'a [(Path, T
 }
 
 /// The part at exactly `path`, if that is all of `parts`.
-pub(crate) fn only<'a, T>(parts: &'a [(Path, T)], path: &Path) -> Option<&'a T> {
+fn only<'a, T>(parts: &'a [(Path, T)], path: &Path) -> Option<&'a T> {
     match parts {
         [(at, part)] if at == path => Some(part),
         _ => None,
@@ -76,10 +90,7 @@ pub(crate) fn only<'a, T>(parts: &'a [(Path, T)], path: &Path) -> Option<&'a T> 
 
 /// The children of the node at `path` in a trie made of `parts`, which must lie below it, each with
 /// its own parts. An extension has one child, and a branch several.
-pub(crate) fn children<T>(
-    parts: &[(Path, T)],
-    path: Path,
-) -> impl Iterator<Item = (Path, &[(Path, T)])> {
+fn children<T>(parts: &[(Path, T)], path: Path) -> impl Iterator<Item = (Path, &[(Path, T)])> {
     let shared = parts.first().zip(parts.last()).map_or(0, |((first, _), (last, _))| {
         shared_nibbles(first.first_key(), last.first_key()).min(first.depth())
     });

@@ -2,9 +2,9 @@
 
 use alloy_primitives::B256;
 
-use super::{ReadTrie, fingerprint, inner_paths, only, read_node, under};
+use super::{ReadTrie, fingerprint, inner_paths, only, read_node, top_node, under};
 use crate::path::shared_nibbles;
-use crate::{Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Span, Subtree, Tree};
+use crate::{Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Span, Tree};
 
 /// A subtree of up to this many leaves is sketched leaf by leaf, and so is healed in one round trip
 /// however deep it is. More would save few round trips, and lengthen requests, which often have the
@@ -100,11 +100,7 @@ impl Sketch {
         if parts.len() < 2 {
             return self.part(path);
         }
-        let subtree = |&(path, node): &(Path, NodeRef)| Subtree { path, node };
-        let (subtrees, none) = (parts.iter().map(subtree).collect::<Vec<_>>(), Leaves::default());
-        let mut hasher = Hasher::default();
-        hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &none) }, path.depth());
-        hasher.finish().top(0)
+        top_node(kind, path, parts, &Leaves::default())
     }
 
     /// Whether any part has a longer path that starts with `path`.

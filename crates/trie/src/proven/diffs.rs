@@ -1,10 +1,10 @@
 //! Checking a lark/1 diff against the hash of its node, and judging one that fails.
 
-use super::{NodeSet, ProvenDiff, ProvenNode, Target};
-use crate::diff::{children, fingerprint, inner_paths, only, under};
+use super::{ProvenDiff, ProvenNode, Target};
+use crate::diff::{fingerprint, inner_paths, top_node, under};
 use crate::path::precedes;
 use crate::{
-    Diff, Entry, Fingerprints, Forgery, Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Subtree,
+    Diff, Entry, Fingerprints, Forgery, Hasher, Kind, Leaves, NodeRef, Parts, Path, Subtree,
 };
 
 /// The most leaves in one entry of a diff, unless the sketch is empty. An embedded node, which
@@ -75,7 +75,7 @@ impl Target {
                 Entry::Hash(hash) => (*hash).into(),
                 Entry::Same => self.sent_part(&path).ok_or(Forgery::Surplus)?,
             };
-            subtrees.push(Subtree { path, node, kept: false });
+            subtrees.push(Subtree { path, node });
         }
         let opened = self.paths_to_judge(diff);
         if opened[1..].iter().any(|path| self.sent_any(path) && !self.local.has_parts_below(path)) {
@@ -102,37 +102,26 @@ impl Target {
         paths
     }
 
-    /// Whether the true nodes among `nodes` show that no honest peer could have answered
-    /// [`Self::fingerprints`] under `salt` with `claim`, for which [`Self::verify_diff`] gave `None`.
-    pub fn refutes(&self, claim: &Diff, salt: u8, nodes: &mut NodeSet<'_>) -> bool {
-        let (kind, mut unchecked) = (self.tree.kind(), vec![(self.path, self.node)]);
-        while let Some((path, truth)) = unchecked.pop() {
-            let claimed = under(&claim.0, &path);
-            let is_false = match only(claimed, &path) {
-                Some(Entry::Same) => {
-                    let sent = self.local.part(&path).map(|ours| fingerprint(&ours, salt));
-                    sent != Some(fingerprint(&truth, salt))
-                }
-                Some(Entry::Hash(hash)) => *hash != truth.hash(),
-                Some(Entry::Leaves(leaves)) => {
-                    let mut hasher = Hasher::with_capacity(leaves.len());
-                    hasher.add(Parts::of(kind, leaves), path.depth());
-                    hasher.finish().root(0) != truth.hash()
-                }
-                None => match nodes.open(kind, path, &truth) {
-                    Ok(Some(Node::Inner(real))) => {
-                        unchecked.extend(&real);
-                        children(claimed, path).map(|it| it.0).ne(real.iter().map(|it| it.0))
-                    }
-                    Ok(Some(Node::Leaf(..))) => true,
-                    Ok(None) | Err(_) => false,
-                },
-            };
-            if is_false {
-                return true;
+    /// Whether `claim`, for which [`Self::verify_diff`] gave `None`, is shown by `truth` to be a lie.
+    /// It is, unless a fingerprint under `salt` has matched by chance where it says "same".
+    pub fn refutes(&self, claim: &Diff, salt: u8, truth: &ProvenDiff) -> bool {
+        let (kind, opened) = (self.tree.kind(), self.paths_to_judge(claim));
+        let ProvenNode { subtrees, leaves } = &truth.known.contents;
+        let may_collide = |path: &Path| {
+            if let Some((above, _)) =
+                subtrees.iter().find(|(at, _)| at != path && at.leads_to(path))
+            {
+                // We cannot tell, but an honest peer would have opened that node on its way.
+                return opened.contains(above);
             }
-        }
-        false
+            let leaves = leaves.iter().filter(|(key, _)| path.covers(key));
+            let leaves = leaves.map(|(key, value)| (*key, value)).collect();
+            let theirs = top_node(kind, path, under(subtrees, path), &leaves);
+            theirs.zip(self.sent_part(path)).is_some_and(|(theirs, ours)| {
+                theirs != ours && fingerprint(&theirs, salt) == fingerprint(&ours, salt)
+            })
+        };
+        !claim.0.iter().any(|(path, entry)| *entry == Entry::Same && may_collide(path))
     }
 }
 

@@ -98,12 +98,7 @@ impl<'a> NodeSet<'a> {
         Ok(used.iter().map(|(node, _)| node.len()).sum())
     }
 
-    pub(super) fn open(
-        &mut self,
-        kind: Kind,
-        path: Path,
-        node: &NodeRef,
-    ) -> Result<Option<Node>, Forgery> {
+    fn open(&mut self, kind: Kind, path: Path, node: &NodeRef) -> Result<Option<Node>, Forgery> {
         let mut sent = self.by_hash.get_mut(&node.hash());
         sent.iter_mut().for_each(|(_, used)| *used = true);
         let encoded = node.embedded().or(sent.map(|(encoded, _)| *encoded));

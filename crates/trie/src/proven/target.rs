@@ -43,7 +43,7 @@ pub struct ProvenDiff {
 pub struct KnownNode {
     path: Path,
     node: NodeRef,
-    contents: ProvenNode,
+    pub(super) contents: ProvenNode,
 }
 
 impl KnownNode {

@@ -106,6 +106,8 @@ proptest! {
     ) {
         let (target, kind) = (new.target(Path::ROOT, &old), new.tree.kind());
         let honest = new.diff(&target, 0);
+        // Beside a real collision, a lie may go unnoticed.
+        prop_assume!(target.verify_diff(&honest).unwrap().is_some());
         for flip in flips {
             let mut bytes = honest.encode(kind, Path::ROOT);
             let bit = flip.index(bytes.len() * 8);
@@ -113,7 +115,7 @@ proptest! {
             let Ok(diff) = Diff::decode(kind, Path::ROOT, &bytes) else { continue };
             match target.verify_diff(&diff) {
                 Ok(Some(proven)) => new.assert_true_diff(&proven),
-                Ok(None) => prop_assert!(diff == honest || new.refutes(&target, &diff, 0)),
+                Ok(None) => prop_assert!(new.refutes(&target, &diff, 0)),
                 Err(_) => prop_assert!(diff != honest),
             }
         }
@@ -136,6 +138,11 @@ fn a_fingerprint_that_matches_by_chance_proves_nothing_and_blames_nobody() {
     assert!(target.verify_diff(&diff).unwrap().is_none());
     assert!(!new.refutes(&target, &diff, salt));
     assert!(new.refutes(&target, &diff, salt + 1));
+
+    // Another peer cannot make it look like a lie by giving the hash of the node that collides.
+    let mut framing = diff.clone();
+    framing.0[0].1 = Entry::Hash(keccak256(&new.nodes[&first]));
+    assert!(!target.refutes(&diff, salt, &target.verify_diff(&framing).unwrap().unwrap()));
 }
 
 #[test]

@@ -100,8 +100,10 @@ impl Oracle {
 
     /// Whether the true nodes show `claim` to be a lie.
     pub(crate) fn refutes(&self, target: &Target, claim: &Diff, salt: u8) -> bool {
-        let items = self.nodes_at(&target.paths_to_judge(claim));
-        target.refutes(claim, salt, &mut NodeSet::new(&items, items.len()).unwrap())
+        let paths = target.paths_to_judge(claim);
+        let items = self.nodes_at(&paths);
+        let truth = target.verify_nodes(paths, &mut NodeSet::new(&items, items.len()).unwrap());
+        target.refutes(claim, salt, &truth.unwrap().unwrap())
     }
 
     /// The honest reply to a request for the nodes at `paths`.
