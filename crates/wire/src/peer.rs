@@ -22,12 +22,17 @@ impl Subnet {
     pub fn of(ip: IpAddr) -> Self {
         Self(prefix(ip, Self::IPV4_BITS, Self::IPV6_BITS))
     }
+
+    /// Its first address, and how many leading bits all its addresses share.
+    pub fn prefix(self) -> (IpAddr, u32) {
+        (self.0, if self.0.is_ipv4() { Self::IPV4_BITS } else { Self::IPV6_BITS })
+    }
 }
 
 impl fmt::Display for Subnet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bits = if self.0.is_ipv4() { Self::IPV4_BITS } else { Self::IPV6_BITS };
-        write!(f, "{}/{bits}", self.0)
+        let (first, bits) = self.prefix();
+        write!(f, "{first}/{bits}")
     }
 }
 
@@ -42,6 +47,11 @@ impl Host {
     /// The host of `ip`.
     pub fn of(ip: IpAddr) -> Self {
         Self(prefix(ip, Ipv4Addr::BITS, Self::IPV6_BITS))
+    }
+
+    /// Its first address, and how many leading bits all its addresses share.
+    pub fn prefix(self) -> (IpAddr, u32) {
+        (self.0, if self.0.is_ipv4() { Ipv4Addr::BITS } else { Self::IPV6_BITS })
     }
 
     /// The subnet that it lies in.

@@ -8,6 +8,7 @@
 //! | `crawl`, `schedule` | whom to ask for nodes, and when |
 //! | `record`, `scope` | which addresses in a record we may use |
 //! | `table` | whom we list to those who ask us |
+//! | `flood`, `socket_filter` | whose packets we read |
 //!
 //! | about us | |
 //! |---|---|
@@ -18,6 +19,7 @@
 mod bootnodes;
 mod crawl;
 mod dial_back;
+mod flood;
 mod local_node;
 mod own_address;
 mod reachability;
@@ -25,6 +27,7 @@ mod record;
 mod schedule;
 mod scope;
 mod service;
+mod socket_filter;
 mod table;
 mod votes;
 
@@ -36,6 +39,7 @@ use parking_lot::Mutex;
 use tracing::error;
 
 use self::bootnodes::Bootnodes;
+use self::flood::PacedExecutor;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
 pub use self::record::record;
@@ -122,7 +126,9 @@ fn keep_static_peer(hub: &Arc<Hub>, url: NodeUrl, families: IpMode) -> Result<()
 
 fn settings(sockets: UdpSockets) -> discv5::Config {
     let (ipv4, ipv6) = (sockets.ipv4.map(Arc::new), sockets.ipv6.map(Arc::new));
+    let executor = PacedExecutor::start(ipv4.iter().chain(&ipv6));
     ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6 })
+        .executor(Box::new(executor))
         .max_nodes_response(table::RECORDS_PER_ANSWER)
         .ping_interval(ROTATION_INTERVAL)
         .request_timeout(REQUEST_TIMEOUT)

@@ -1,12 +1,13 @@
 //! Finding peers.
 
 use std::collections::HashSet;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
+use aes::cipher::{KeyIvInit, StreamCipher};
 use discv5::{ConfigBuilder, Discv5, IpMode, Key, ListenConfig, NodeContact};
 use enr::{CombinedKey, EnrPublicKey};
-use larkspur_net::{Config, Enr, Reputation, random_key, record};
+use larkspur_net::{Config, Contact, Enr, Reputation, random_key, record};
 use larkspur_wire::eth;
 
 use crate::support::{Node, PATIENCE, config, until};
@@ -236,4 +237,35 @@ async fn a_node_on_an_ethereum_chain_says_so_and_dials_only_nodes_of_that_chain(
 /// `[[fork_hash, 0]]` in RLP.
 fn eth_entry(fork_hash: [u8; 4]) -> Vec<u8> {
     [&[0xc7, 0xc6, 0x84], &fork_hash[..], &[0x80]].concat()
+}
+
+/// A discv5 packet for `node` from a new id, which `node` can only answer with a challenge.
+fn first_packet_of_a_stranger(node: &Contact) -> Vec<u8> {
+    let (iv, nonce, sender): ([u8; 16], [u8; 12], [u8; 32]) = rand::random();
+    let mut header = [b"discv5\x00\x01\x00", &nonce[..], &[0, 32], &sender].concat();
+    let mask = ctr::Ctr128BE::<aes::Aes128>::new_from_slices(&node.id()[..16], &iv);
+    mask.unwrap().apply_keystream(&mut header);
+    [&iv[..], &header, &[0; 44]].concat()
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_address_that_floods_discovery_is_ignored_and_its_neighbour_is_not() {
+    let node = Node::start(config());
+    let (contact, flooder) = (node.contact(), UdpSocket::bind("127.5.0.1:0").unwrap());
+    flooder.connect(contact.addr).unwrap();
+    flooder.set_nonblocking(true).unwrap();
+    let is_challenged = || std::iter::from_fn(|| flooder.recv(&mut [0]).ok()).count() > 0;
+    let (start, mut last_challenge) = (Instant::now(), Instant::now());
+    while last_challenge.elapsed() < Duration::from_secs(2) {
+        assert!(start.elapsed() < PATIENCE, "it still answers the flood");
+        (0..100).for_each(|_| _ = flooder.send(&first_packet_of_a_stranger(&contact)));
+        if is_challenged() {
+            last_challenge = Instant::now();
+        }
+    }
+    // The node reads packets in order, so it has seen this one by the time that it answers the next.
+    flooder.send(&first_packet_of_a_stranger(&contact)).unwrap();
+    introduce(&node, [127, 5, 0, 2], |_, _| {}).await;
+    assert!(!is_challenged());
 }

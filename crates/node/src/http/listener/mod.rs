@@ -9,7 +9,6 @@ mod table;
 mod turns;
 
 use std::convert::Infallible;
-use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,6 +22,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use jsonrpsee::server::http::response::too_large;
+use larkspur_wire::Host;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -52,7 +52,7 @@ pub(super) struct Listener {
 /// and answers count against the same limits as those sent by POST.
 #[derive(Clone)]
 pub(super) struct Caller {
-    client: IpAddr,
+    client: Host,
     tracker: Tracker,
     turns: Arc<Turns>,
 }
@@ -83,7 +83,7 @@ impl Listener {
                 _ = checks.tick() => table.lock().expire(Instant::now()),
                 accepted = tcp.accept() => match accepted {
                     Ok((stream, from)) => {
-                        let client = client_of(from.ip());
+                        let client = Host::of(from.ip());
                         let (socket, closed) = Socket::open(table.clone(), client, stream);
                         tokio::spawn(this.clone().serve(client, socket, closed));
                     }
@@ -96,7 +96,7 @@ impl Listener {
         }
     }
 
-    async fn serve(self: Arc<Self>, client: IpAddr, socket: Socket, closed: oneshot::Receiver<()>) {
+    async fn serve(self: Arc<Self>, client: Host, socket: Socket, closed: oneshot::Receiver<()>) {
         let tracker = socket.tracker();
         let service = service_fn(|request| async {
             let response = self.respond(client, &tracker, request).await;
@@ -119,7 +119,7 @@ impl Listener {
 
     async fn respond(
         &self,
-        client: IpAddr,
+        client: Host,
         tracker: &Tracker,
         request: Request<Incoming>,
     ) -> Response {
@@ -163,13 +163,5 @@ impl Listener {
                 None => return Ok(bytes),
             }
         }
-    }
-}
-
-/// What counts as one client: an IPv4 address, or the /64 that one IPv6 machine is given.
-fn client_of(ip: IpAddr) -> IpAddr {
-    match ip.to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
     }
 }

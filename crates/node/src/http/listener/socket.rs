@@ -4,12 +4,13 @@
 //! the HTTP server. Removing the entry shuts the socket down, which ends whatever task uses it.
 
 use std::io::{self, IoSlice};
-use std::net::{IpAddr, Shutdown};
+use std::net::Shutdown;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
+use larkspur_wire::Host;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -68,7 +69,7 @@ impl Socket {
     /// Adds `stream` to the table. The receiver wakes when the table closes the connection.
     pub(super) fn open(
         table: SharedTable,
-        client: IpAddr,
+        client: Host,
         stream: TcpStream,
     ) -> (Self, oneshot::Receiver<()>) {
         // Without it a call is only slower.

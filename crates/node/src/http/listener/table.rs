@@ -7,8 +7,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
 use std::time::{Duration, Instant};
+
+use larkspur_wire::Host;
 
 /// Many times what a pool of RPC clients keeps open.
 const MAX_CONNECTIONS: usize = 512;
@@ -47,7 +48,7 @@ pub(super) enum State {
 
 struct Entry<S> {
     _socket: S,
-    client: IpAddr,
+    client: Host,
     state: State,
     since: Instant,
     buffered_bytes: usize,
@@ -65,7 +66,7 @@ impl<S> Entry<S> {
 
     /// A client's WebSockets are counted apart from its other connections, so that a flood of one
     /// kind does not close those of the other.
-    fn group(&self) -> (IpAddr, bool) {
+    fn group(&self) -> (Host, bool) {
         (self.client, self.state == State::Upgraded)
     }
 }
@@ -82,7 +83,7 @@ impl<S> Table<S> {
     }
 
     /// Adds a connection, and closes another if there is no room for it.
-    pub(super) fn open(&mut self, now: Instant, client: IpAddr, socket: S) -> ConnectionId {
+    pub(super) fn open(&mut self, now: Instant, client: Host, socket: S) -> ConnectionId {
         if self.entries.len() >= MAX_CONNECTIONS {
             self.evict(|_| 1);
         }
@@ -150,10 +151,15 @@ impl<S> Table<S> {
 mod tests {
     use super::*;
 
-    const HONEST: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 1));
-    const GREEDY: IpAddr = IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 2));
+    fn honest() -> Host {
+        Host::of([192, 0, 2, 1].into())
+    }
 
-    fn open(table: &mut Table<()>, client: IpAddr, state: State, bytes: usize) -> ConnectionId {
+    fn greedy() -> Host {
+        Host::of([192, 0, 2, 2].into())
+    }
+
+    fn open(table: &mut Table<()>, client: Host, state: State, bytes: usize) -> ConnectionId {
         let id = table.open(Instant::now(), client, ());
         table.set(Instant::now(), id, state, bytes);
         id
@@ -163,9 +169,9 @@ mod tests {
     fn a_flood_of_connections_closes_only_its_own_kind_from_its_own_address() {
         for (flood, other) in [(State::Idle, State::Upgraded), (State::Upgraded, State::Idle)] {
             let table = &mut Table::new();
-            let kept = [(HONEST, flood), (GREEDY, other), (GREEDY, State::Answering)]
+            let kept = [(honest(), flood), (greedy(), other), (greedy(), State::Answering)]
                 .map(|(client, state)| open(table, client, state, 0));
-            (0..2 * MAX_CONNECTIONS).for_each(|_| _ = open(table, GREEDY, flood, 0));
+            (0..2 * MAX_CONNECTIONS).for_each(|_| _ = open(table, greedy(), flood, 0));
             assert_eq!(table.entries.len(), MAX_CONNECTIONS);
             assert!(kept.iter().all(|&id| table.state(id).is_some()));
         }
@@ -174,10 +180,12 @@ mod tests {
     #[test]
     fn unfinished_bodies_and_unread_responses_share_one_budget() {
         let table = &mut Table::new();
-        let kept =
-            [open(table, HONEST, State::Sending, 16 << 20), open(table, GREEDY, State::Idle, 0)];
+        let kept = [
+            open(table, honest(), State::Sending, 16 << 20),
+            open(table, greedy(), State::Idle, 0),
+        ];
         for state in [State::Receiving, State::Sending].repeat(50) {
-            open(table, GREEDY, state, 8 << 20);
+            open(table, greedy(), state, 8 << 20);
             assert!(table.buffered_bytes() <= MAX_BUFFERED_BYTES);
         }
         assert!(kept.iter().all(|&id| table.state(id).is_some()));
@@ -186,7 +194,7 @@ mod tests {
     #[test]
     fn a_trickle_of_bytes_does_not_move_the_deadline_but_a_steady_upload_does() {
         let (mut table, start) = (Table::new(), Instant::now());
-        let [trickle, steady] = [(); 2].map(|()| table.open(start, HONEST, ()));
+        let [trickle, steady] = [(); 2].map(|()| table.open(start, honest(), ()));
         for second in 1..=60 {
             let now = start + Duration::from_secs(second as u64);
             table.set(now, trickle, State::Receiving, second);
@@ -201,7 +209,7 @@ mod tests {
     fn idle_connections_and_unread_responses_expire_and_websockets_do_not() {
         let table = &mut Table::new();
         let ids =
-            [State::Sending, State::Idle, State::Upgraded].map(|it| open(table, HONEST, it, 0));
+            [State::Sending, State::Idle, State::Upgraded].map(|it| open(table, honest(), it, 0));
         let mut open_after = |time| {
             table.expire(Instant::now() + time);
             ids.map(|id| table.state(id).is_some())

@@ -1,9 +1,9 @@
 //! Bounds how many JSON-RPC requests are answered at once, and shares those turns between clients.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
+use larkspur_wire::Host;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -16,7 +16,7 @@ const MAX_TURNS_PER_CLIENT: usize = MAX_TURNS / 2;
 pub(super) struct Turns {
     all: Arc<Semaphore>,
     /// Only clients with a request in progress or waiting are kept.
-    clients: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
+    clients: Mutex<HashMap<Host, Weak<Semaphore>>>,
 }
 
 impl Turns {
@@ -26,13 +26,13 @@ impl Turns {
 
     /// Waits for a turn, which lasts until the result is dropped. A client's surplus requests wait
     /// in a queue of its own, so they are not ahead of anyone else's.
-    pub(super) async fn take(&self, client: IpAddr) -> [OwnedSemaphorePermit; 2] {
+    pub(super) async fn take(&self, client: Host) -> [OwnedSemaphorePermit; 2] {
         let own = self.semaphore_of(client).acquire_owned().await;
         let shared = self.all.clone().acquire_owned().await;
         [own, shared].map(|permit| permit.expect("the semaphores are never closed"))
     }
 
-    fn semaphore_of(&self, client: IpAddr) -> Arc<Semaphore> {
+    fn semaphore_of(&self, client: Host) -> Arc<Semaphore> {
         let mut clients = self.clients.lock();
         clients.get(&client).and_then(Weak::upgrade).unwrap_or_else(|| {
             clients.retain(|_, semaphore| semaphore.strong_count() > 0);
