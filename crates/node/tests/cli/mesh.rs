@@ -63,13 +63,25 @@ impl Host {
 
 const UNREACHABLE: &str = "Other nodes cannot connect to this one";
 
+fn bridge_or_skip(test: &str) -> Option<Bridge> {
+    let bridge = Bridge::new();
+    if bridge.is_none() {
+        // The test runner hides what `eprintln!` prints.
+        writeln!(io::stderr(), "SKIPPED, as network namespaces need root: {test}").ok();
+    }
+    bridge
+}
+
+/// Names `host` as the only bootnode in the network file.
+fn publish_as_bootnode(place: &Place, host: &Host) {
+    let status = host.wait_until("answers", |_| true);
+    let bootnodes = vec![status["enr"].as_str().unwrap().to_owned()];
+    place.write("network.toml", &Network { bootnodes, ..common::network() }.to_toml());
+}
+
 #[test]
 fn default_nodes_form_a_mesh_from_one_bootnode_and_outlive_it() {
-    let Some(mut bridge) = Bridge::new() else {
-        // The test runner hides what `eprintln!` prints.
-        let notice = "SKIPPED: the test of a mesh in network namespaces needs root";
-        return writeln!(io::stderr(), "{notice}").unwrap();
-    };
+    let Some(mut bridge) = bridge_or_skip("a mesh of default nodes") else { return };
     let place = Place::new();
     place.write("network.toml", &common::network().to_toml());
     common::genesis(&place.path(&format!("data{BOOTNODE}/state")));
@@ -82,9 +94,7 @@ fn default_nodes_form_a_mesh_from_one_bootnode_and_outlive_it() {
     let bootnode = Host::start(&place, BOOTNODE, bridge.machine(BOOTNODE));
     bootnode.wait_until("has opened its store", |status| status["number"] == 0);
     submit_block_to(&bootnode);
-    let status = bootnode.wait_until("is synced", |status| status["state"] == "synced");
-    let bootnodes = vec![status["enr"].as_str().unwrap().to_owned()];
-    place.write("network.toml", &Network { bootnodes, ..common::network() }.to_toml());
+    publish_as_bootnode(&place, &bootnode);
 
     let mut join = |number| {
         let machine = match number {
@@ -94,7 +104,7 @@ fn default_nodes_form_a_mesh_from_one_bootnode_and_outlive_it() {
         };
         Host::start(&place, number, machine)
     };
-    // The first has only the bootnode to learn its public address from.
+    // This one must be there before the others, to be sure that some of them dial it.
     let mut hosts = vec![join(BEHIND_FORWARDED_PORT)];
     hosts[0].wait_until_it_knows_its_address();
     hosts.extend((BEHIND_FORWARDED_PORT + 1..=HOSTS).map(join));
@@ -115,4 +125,22 @@ fn default_nodes_form_a_mesh_from_one_bootnode_and_outlive_it() {
     last.wait_until_meshed_at(1);
     submit_block_to(&last);
     hosts.iter().for_each(|host| host.wait_until_meshed_at(2));
+}
+
+/// As in a cloud, where no machine has its public address on an interface.
+#[test]
+fn nodes_that_can_learn_their_addresses_only_from_the_bootnode_find_each_other_through_it() {
+    let Some(mut bridge) = bridge_or_skip("nodes that are all behind NAT") else { return };
+    let place = Place::new();
+    place.write("network.toml", &common::network().to_toml());
+    let bootnode = Host::start(&place, BOOTNODE, bridge.machine(BOOTNODE));
+    publish_as_bootnode(&place, &bootnode);
+    let hosts = [11, 12, 13]
+        .map(|number| Host::start(&place, number, bridge.machine_behind_nat(number, Some(30303))));
+    for host in &hosts {
+        host.wait_until("has all the others", |status| {
+            status["peers"].as_array().unwrap().len() == 3
+        });
+        host.wait_until_it_knows_its_address();
+    }
 }
