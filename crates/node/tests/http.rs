@@ -209,7 +209,7 @@ fn a_block_that_is_not_held_is_an_error_and_never_a_default() {
 }
 
 #[test]
-fn reads_are_refused_from_the_moment_that_the_node_is_not_synced() {
+fn every_endpoint_refuses_while_the_node_says_that_it_is_not_synced() {
     let node = Served::new();
     assert_eq!(node.get("/ready").0, 200);
     *node.node.reason.lock() = Reason::NoFreshRoot { age: None };

@@ -35,9 +35,9 @@ const REDIAL: Duration = Duration::from_millis(50);
 /// How many headers go in one write. Each is a message, as a victim stops at a message's first lie.
 const HEADERS_A_WRITE: usize = 200;
 
-/// What a connection of the focus sends before it makes way for a new identity: about as much as a
-/// node can be expected to queue for one peer.
-const FOCUS_BYTES: usize = 3 << 20;
+/// What a connection of the focus sends before it makes way for a new identity: little enough that a
+/// node will queue it all, and see the connection end, without having looked at any of it.
+const FOCUS_BYTES: usize = 2 << 20;
 /// How long it then leaves the victim to read the last of that.
 const LAST_BYTES_WAIT: Duration = Duration::from_secs(1);
 

@@ -24,10 +24,10 @@ fn machines_run_their_shares_one_resumes_after_dying_and_only_all_parts_make_a_p
     };
     let mut labs = [0, 1, 2, 3].map(machine);
 
-    labs[3].wait_for("the last machine's joiner to have something to lose", || {
+    labs[3].wait_for("the last machine's joiner to have several checkpoints to lose", || {
         let status = status(json(folder.join("3/nodes.json"))?[0]["rpc"].as_str()?)?;
         let saved = &json(folder.join("3/lab/part.json"))?["nodes"][0]["starts"];
-        (status["verified_bytes"].as_u64()? > 0 && saved == 1).then_some(())
+        (status["verified_bytes"].as_u64()? > 3_000_000 && saved == 1).then_some(())
     });
     labs[3].stop(Signal::KILL);
     labs[3] = machine(3);

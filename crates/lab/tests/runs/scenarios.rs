@@ -22,6 +22,11 @@ fn pass(name: &str) -> Value {
     for fault in report["faults"].as_array().unwrap() {
         assert!(fault["strikes"][0].is_object(), "{fault} never struck");
     }
+    // Promise 3 is judged where a fault strikes a joiner, and its limit must be able to bite.
+    if report["joiners"].as_array().unwrap().iter().any(|joiner| joiner["restarts"] != 0) {
+        let limit = report["scenario"]["node"]["checkpoint_bytes"].as_f64().unwrap_or(f64::MAX);
+        assert!(limit < number(&report["flat_bytes"]) / 3.0, "starting over would pass {name}");
+    }
     report
 }
 
@@ -62,6 +67,15 @@ fn without_a_fresh_root_a_joiner_stays_syncing_and_says_why() {
     let joiner = &pass("no-fresh-root")["joiners"][0];
     assert_eq!(joiner["synced"], false);
     assert!(joiner["reason"].as_str().is_some_and(|reason| !reason.is_empty()));
+}
+
+#[test]
+fn a_joiner_that_has_downloaded_all_of_a_stale_root_stays_syncing() {
+    let report = pass("stale-root");
+    let joiner = &report["joiners"][0];
+    assert_eq!(joiner["synced"], false);
+    assert!(number(&joiner["verified_bytes"]) > 0.9 * number(&report["flat_bytes"]), "{joiner}");
+    assert!(joiner["reason"].as_str().unwrap().starts_with("no fresh root"), "{joiner}");
 }
 
 #[test]

@@ -103,6 +103,11 @@ pub(crate) struct Running {
 }
 
 impl Running {
+    pub(crate) fn status(&self) -> Value {
+        let mut response = agent().get(format!("http://{}/status", self.http)).call().unwrap();
+        response.body_mut().read_json().unwrap()
+    }
+
     /// Its `/status`, once that has this `reason_code`.
     pub(crate) fn wait_for(&self, reason: &str) -> Value {
         self.wait_until(reason, |status| status["reason_code"] == reason)
@@ -116,8 +121,7 @@ impl Running {
     pub(crate) fn wait_until(&self, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let mut response = agent().get(format!("http://{}/status", self.http)).call().unwrap();
-            let status: Value = response.body_mut().read_json().unwrap();
+            let status = self.status();
             if holds(&status) {
                 return status;
             }

@@ -4,6 +4,7 @@ mod bad_input;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
+mod freshness;
 mod habits;
 mod harness;
 mod mesh;
