@@ -51,6 +51,7 @@ Figures are of the code as it was then.
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
 - [The promises, checked from outside](outside-check.md)
 - [A review of the store, the engine and the driver](review-of-the-core.md)
+- [The tests of the promises were made to fail](planted-bugs.md)
 
 ## The lab
 

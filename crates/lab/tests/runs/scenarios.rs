@@ -87,6 +87,24 @@ fn a_node_that_returns_from_a_backup_after_the_window_fetches_only_what_changed(
 }
 
 #[test]
+fn a_few_addresses_can_neither_shut_a_joiner_out_nor_exhaust_a_node() {
+    let report = pass("siege");
+    assert!(number(&report["honest_peak_rss_bytes"]) <= f64::from(512 << 20));
+    // Any further behind, and a server would have stopped being synced.
+    assert!(number(&report["serving_max_lag_roots"]) < 8.0);
+    let peers = report["peers"].as_array().unwrap();
+    for deed in [
+        "places by dialling",
+        "places by being dialled",
+        "answers at 1 kB a second",
+        "floods of forged headers",
+        "floods of the largest messages",
+    ] {
+        assert!(peers.iter().any(|peer| peer["deeds"][deed].is_u64()), "no {deed}");
+    }
+}
+
+#[test]
 fn a_network_on_one_address_joins_and_every_peer_serves() {
     let report = pass("one-address");
     // A node that rationed its places by address would be served by a few of them only.

@@ -11,5 +11,6 @@ mod debts;
 mod diffs;
 mod healing;
 mod joiner;
+mod lies;
 mod peers;
 mod pivots;

@@ -1,0 +1,91 @@
+//! One value of an otherwise true answer is altered.
+//!
+//! Healing would put a wrong leaf right in the end, so a join that merely finishes shows nothing.
+//! These tests look at the store after every turn, and at who is blamed.
+
+use alloy_primitives::Bytes;
+use larkspur_sync::Reputation;
+use larkspur_trie::{Account, Leaves, Tree};
+use larkspur_wire::Response;
+
+use crate::chain::{Chain, GIANT, SMALL, leaves};
+use crate::joiner::{ENCODINGS, Joiner};
+
+/// Changes the last of `leaves` to another well-formed value, and says whether there was one.
+fn alter_last(leaves: &mut Leaves, alter: impl Fn(&[u8]) -> Vec<u8>) -> bool {
+    let last = leaves.keys().last().copied();
+    let value = |key, value: &[u8]| if Some(key) == last { alter(value) } else { value.to_vec() };
+    *leaves = leaves.iter().map(|(key, old)| (*key, value(*key, old))).collect();
+    last.is_some()
+}
+
+fn alter_slot(slots: &mut Leaves) -> bool {
+    alter_last(slots, |value| [value, &[1]].concat())
+}
+
+/// Joins, and lets `spoil` alter one answer. Only its sender may be blamed, and no leaf that is not
+/// the chain's may ever be stored.
+fn assert_caught(spoil: impl Fn(&mut Response) -> bool) {
+    let (chain, mut lies) = (Chain::new(), 0);
+    for encoding in ENCODINGS {
+        let (mut joiner, mut liar) = (Joiner::new(&chain, encoding), None);
+        let is_complete_and_true = |joiner: &Joiner| {
+            for tree in [Tree::Accounts, Tree::Storage(SMALL), Tree::Storage(GIANT)] {
+                let real = leaves(&chain.view(0), tree);
+                let stored = leaves(&joiner.store().reader().working(), tree);
+                let mut rest = real.iter();
+                assert!(stored.iter().all(|leaf| rest.any(|real| real == leaf)), "{tree:?}");
+            }
+            joiner.store().head().is_some()
+        };
+        joiner.run(
+            &chain,
+            |exchange| {
+                liar = liar.or_else(|| spoil(&mut exchange.response).then_some(exchange.peer));
+                true
+            },
+            is_complete_and_true,
+        );
+        let accused = joiner.judged.iter().filter(|(_, judged)| *judged == Reputation::Liar);
+        assert!(accused.map(|(peer, _)| *peer).eq(liar), "{:?}", joiner.judged);
+        lies += usize::from(liar.is_some());
+    }
+    assert!(lies > 0, "no answer of that kind was asked for");
+}
+
+#[test]
+fn an_altered_account_is_never_stored() {
+    assert_caught(|response| {
+        let Response::AccountRange { accounts, .. } = response else { return false };
+        alter_last(accounts, |slim| {
+            let account = Account::from_slim(slim).unwrap();
+            Account { nonce: account.nonce + 1, ..account }.slim()
+        })
+    });
+}
+
+#[test]
+fn an_altered_slot_that_comes_with_its_account_is_never_stored() {
+    assert_caught(|response| {
+        let Response::AccountRange { slots, .. } = response else { return false };
+        alter_slot(slots)
+    });
+}
+
+#[test]
+fn an_altered_slot_of_a_whole_tree_or_of_a_range_is_never_stored() {
+    for whole in [true, false] {
+        assert_caught(|response| {
+            let Response::StorageRanges { slots, proof, .. } = response else { return false };
+            proof.is_empty() == whole && alter_slot(slots)
+        });
+    }
+}
+
+#[test]
+fn altered_code_is_a_lie() {
+    assert_caught(|response| {
+        let Response::ByteCodes(codes) = response else { return false };
+        codes.last_mut().map(|code| *code = Bytes::from([code, &[0][..]].concat())).is_some()
+    });
+}
