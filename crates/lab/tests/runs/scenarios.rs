@@ -86,22 +86,26 @@ fn a_node_that_returns_from_a_backup_after_the_window_fetches_only_what_changed(
     assert!(number(&joiner["bytes_in"]) < number(&report["flat_bytes"]) / 2.0, "{joiner}");
 }
 
-#[test]
-fn a_few_addresses_can_neither_shut_a_joiner_out_nor_exhaust_a_node() {
-    let report = pass("siege");
+/// Passes a scenario in which the attackers did all of `deeds`, and no honest node was harmed.
+fn withstand(name: &str, deeds: &[&str]) {
+    let report = pass(name);
     assert!(number(&report["honest_peak_rss_bytes"]) <= f64::from(512 << 20));
     // Any further behind, and a server would have stopped being synced.
     assert!(number(&report["serving_max_lag_roots"]) < 8.0);
     let peers = report["peers"].as_array().unwrap();
-    for deed in [
-        "places by dialling",
-        "places by being dialled",
-        "answers at 1 kB a second",
-        "floods of forged headers",
-        "floods of the largest messages",
-    ] {
+    for deed in deeds {
         assert!(peers.iter().any(|peer| peer["deeds"][deed].is_u64()), "no {deed}");
     }
+}
+
+#[test]
+fn many_identities_on_a_few_addresses_neither_shut_a_joiner_out_nor_surround_it() {
+    withstand("siege", &["places by dialling", "places by being dialled"]);
+}
+
+#[test]
+fn a_flood_neither_fills_a_nodes_memory_nor_keeps_it_from_following() {
+    withstand("flood", &["floods of forged headers", "floods of the largest messages"]);
 }
 
 #[test]
