@@ -5,6 +5,7 @@
 //! Every connection has a new identity, and so whatever budget a victim gives to one.
 
 use std::io;
+use std::iter::repeat_n;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -22,10 +23,10 @@ use super::connection::{Connection, Introduction};
 use crate::lies::{Deed, Liar};
 
 /// Every node has one connection of each kind, which stays until it is dropped. Spread evenly, the
-/// uplink would harm none of them much, so one node at a time is the *focus*, and gets this
-/// many more of each kind...
-const FOCUS_CONNECTIONS: usize = 16;
-/// ...for this long, which is more than the eight intervals of 2 s in which a root goes stale.
+/// uplink would harm none of them much, so one node at a time is the *focus*, and gets these too. A
+/// third of the bytes is enough headers to keep one thread busy.
+const FOCUS: [(Kind, usize); 2] = [(Kind::ForgedHeaders, 8), (Kind::LargestMessages, 24)];
+/// How long a node is the focus: more than the eight intervals of 2 s in which a root goes stale.
 const FOCUS_TIME: Duration = Duration::from_secs(20);
 
 /// The least time from one dial to the next that replaces it. A victim that is down, or refuses at
@@ -98,7 +99,7 @@ impl Attacker {
             tokio::spawn(self.clone().keep_flooding(victim, kind, usize::MAX));
         }
         for victim in victims.iter().cycle() {
-            for kind in KINDS.repeat(FOCUS_CONNECTIONS) {
+            for kind in FOCUS.into_iter().flat_map(|(kind, count)| repeat_n(kind, count)) {
                 tokio::spawn(timeout(
                     FOCUS_TIME,
                     self.clone().keep_flooding(*victim, kind, FOCUS_BYTES),
