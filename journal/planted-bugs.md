@@ -14,7 +14,7 @@ stop applying at the next rewrite.
 
 | bug | why it was missed | now caught by |
 |---|---|---|
-| The roots of an abandoned branch stay held. | Every test chain was a straight line. | `store/tests/held_roots.rs` |
+| The roots of an abandoned branch stay held. | Every test chain was a straight line. | `store/tests/store/held_roots.rs` |
 | A block is committed although its code is missing. | No test block introduced code without carrying it. | the same |
 | A block is committed under a header with another root. | Tests compared the root themselves before committing. | the same |
 | A root is declared with no check at all. | The engine checks first, so the store's own check was never reached. | the same |

@@ -21,7 +21,8 @@ fn balance(node: &Running, block: &str) -> Value {
 /// Hands the node blocks until it answers a read. Returns when the last of them goes stale.
 fn make_fresh(node: &Running, validator: &mut Store) -> SystemTime {
     for _ in 0..60 {
-        let (header, block) = common::advance(validator);
+        let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let (header, block) = common::advance_at(validator, now_ms);
         node.submit(header.signed(), &block.encode());
         let stale_at = UNIX_EPOCH + Duration::from_millis(header.timestamp_ms) + 8 * ROOT_INTERVAL;
         // On a slow machine the root may go stale before it is applied.

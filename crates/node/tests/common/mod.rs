@@ -54,12 +54,17 @@ pub(crate) fn genesis(dir: &Path) -> Store {
         import.account(keccak256(address), 3, U256::from(100), code_hash).unwrap();
     }
     let root = import.finish().unwrap();
-    store.declare(sign(Header { root, ..Header::default() })).unwrap();
+    store.declare(sign(Header { root, timestamp_ms: started_ms(), ..Header::default() })).unwrap();
     store
 }
 
 /// Applies the next block to `store`, and returns it.
 pub(crate) fn advance(store: &mut Store) -> (TrustedHeader, Block) {
+    advance_at(store, started_ms())
+}
+
+/// The same, for a block that was made at `timestamp_ms`.
+pub(crate) fn advance_at(store: &mut Store, timestamp_ms: u64) -> (TrustedHeader, Block) {
     let parent = store.head().unwrap();
     let number = parent.number + 1;
     let state = AccountState { nonce: 3, balance: U256::from(100 + number), code_hash: EMPTY_CODE };
@@ -71,15 +76,18 @@ pub(crate) fn advance(store: &mut Store) -> (TrustedHeader, Block) {
     };
     let block = Block { accounts: vec![change], codes: Vec::new() };
     let prepared = store.prepare(std::slice::from_ref(&block)).unwrap();
-    let header = sign(parent.child(0, prepared.root(), &block.encode()));
+    let header = sign(parent.child(timestamp_ms, prepared.root(), &block.encode()));
     store.commit(prepared, header.clone()).unwrap();
     (header, block)
 }
 
-/// All headers have one timestamp, so that every store made here is of the same chain.
-fn sign(header: Header) -> TrustedHeader {
+/// The timestamp of all headers by default, so that every store made here is of the same chain.
+fn started_ms() -> u64 {
     static STARTED: LazyLock<Duration> = LazyLock::new(|| UNIX_EPOCH.elapsed().unwrap());
-    let (timestamp_ms, genesis) = (STARTED.as_millis() as u64, network().genesis_hash());
-    let header = Header { network: 7, timestamp_ms, genesis, ..header };
+    STARTED.as_millis() as u64
+}
+
+fn sign(header: Header) -> TrustedHeader {
+    let header = Header { network: 7, genesis: network().genesis_hash(), ..header };
     network().trust(SignedHeader::sign(header, &[validator()])).unwrap()
 }
