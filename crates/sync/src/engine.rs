@@ -5,7 +5,7 @@ use std::fmt::Display;
 use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::chain::{Announcer, Chain, ChainReader};
+use crate::chain::{Announcer, Chain, ChainReader, Handovers};
 use crate::clock::{Clock, Now};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
@@ -258,10 +258,10 @@ impl Engine {
             (Verdict::Lie(forgery), _) => self.on_lie(reply.peer(), &forgery),
             (Verdict::Refusal, Task::ByteCodes(_)) => {}
             (Verdict::Refusal, Task::Handovers(first)) => {
-                self.chain.on_handovers(reply.peer(), *first, None)
+                self.chain.on_handovers(reply.peer(), *first, &Handovers::Verified(Vec::new()))
             }
             (Verdict::Handovers(answer), Task::Handovers(first)) => {
-                self.chain.on_handovers(reply.peer(), *first, Some(answer));
+                self.chain.on_handovers(reply.peer(), *first, &answer);
                 self.on_offers_changed();
             }
             (Verdict::Refusal, _) => syncer.reconsider_pivot(),

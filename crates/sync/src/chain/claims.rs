@@ -1,14 +1,17 @@
 //! Headers that peers have sent and that we cannot check yet, for lack of a handover.
 //!
-//! Such a header is only a claim: anybody can make one up. It earns its sender one question, for the
-//! handovers that lead to it. Usually those follow on from our newest. If they do not, the sender is
-//! asked for one epoch earlier each time, until its history meets ours. The handover that it shows
+//! Such a header is only a claim: anybody can make one up. It earns its sender a request for the
+//! handovers that lead to it. Usually those follow on from our newest. If they do not, we look by
+//! bisection for the epoch at which the sender's history parts from ours. The handover that it shows
 //! there is either a forgery or proof of two histories.
 
 use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 
 use larkspur_chain::SignedHeader;
 use larkspur_wire::PeerId;
+
+use super::Handovers;
 
 /// At most one header for each peer.
 #[derive(Debug, Default)]
@@ -17,18 +20,16 @@ pub(super) struct Claims(BTreeMap<PeerId, Claim>);
 #[derive(Debug)]
 struct Claim {
     header: SignedHeader,
-    next: Question,
+    search: Search,
 }
 
-/// What a peer is asked next.
-#[derive(Clone, Copy, Debug)]
-enum Question {
-    /// The handovers from the newest epoch that both we and its header know of.
+#[derive(Clone, Debug)]
+enum Search {
+    /// The peer is asked from the newest epoch that comes before its header and that we know.
     Forward,
-    /// Those from this epoch, because its later ones did not follow on from ours.
-    Back(u64),
-    /// Nothing until it sends another header, because its last answer led nowhere.
-    None,
+    /// Its history parts from ours at the end of one of these epochs. Once there are none left, it
+    /// is asked nothing until it sends another header.
+    Bisecting(Range<u64>),
 }
 
 impl Claims {
@@ -44,33 +45,43 @@ impl Claims {
         self.0.get(&peer).map(|claim| &claim.header)
     }
 
-    /// Takes in a newer header from `peer`, without starting a search in its history again.
+    /// Takes in a newer header from `peer`. A search that is under way goes on.
     pub(super) fn insert(&mut self, peer: PeerId, header: SignedHeader) {
-        let next = match self.0.get(&peer).map(|claim| claim.next) {
-            Some(Question::Back(epoch)) => Question::Back(epoch),
-            _ => Question::Forward,
+        let search = match self.0.remove(&peer).map(|claim| claim.search) {
+            Some(Search::Bisecting(epochs)) if !epochs.is_empty() => Search::Bisecting(epochs),
+            _ => Search::Forward,
         };
-        self.0.insert(peer, Claim { header, next });
+        self.0.insert(peer, Claim { header, search });
     }
 
     pub(super) fn remove(&mut self, peer: PeerId) {
         self.0.remove(&peer);
     }
 
-    /// The epoch from which to ask `peer` for handovers, when `newest` is the last that we know.
-    pub(super) fn first_wanted(&self, peer: PeerId, newest: u64) -> Option<u64> {
-        let claim = self.0.get(&peer)?;
-        match claim.next {
-            Question::Forward => Some(claim.header.header.epoch.checked_sub(1)?.min(newest)),
-            Question::Back(epoch) => Some(epoch),
-            Question::None => None,
-        }
+    /// The epoch from which to ask `peer` for handovers, given the epochs that are `trusted`.
+    pub(super) fn first_wanted(&self, peer: PeerId, trusted: &RangeInclusive<u64>) -> Option<u64> {
+        let Claim { header, search } = self.0.get(&peer)?;
+        let first = match search {
+            Search::Forward => header.header.epoch.checked_sub(1)?.min(*trusted.end()),
+            Search::Bisecting(epochs) => {
+                let start = epochs.start.max(*trusted.start());
+                (start < epochs.end).then(|| start.midpoint(epochs.end))?
+            }
+        };
+        trusted.contains(&first).then_some(first)
     }
 
-    /// Asks `peer` from the epoch `earlier` next, or stops asking it.
-    pub(super) fn go_back(&mut self, peer: PeerId, earlier: Option<u64>) {
-        if let Some(claim) = self.0.get_mut(&peer) {
-            claim.next = earlier.map_or(Question::None, Question::Back);
-        }
+    /// Narrows the search by what `peer` answered when asked from epoch `first`. Call it only if the
+    /// peer would otherwise be asked the same again.
+    pub(super) fn narrow(&mut self, peer: PeerId, first: u64, answer: &Handovers) {
+        let Some(Claim { search, .. }) = self.0.get_mut(&peer) else { return };
+        let Range { start, end } = match search {
+            Search::Forward => 0..first,
+            Search::Bisecting(epochs) => epochs.clone(),
+        };
+        *search = Search::Bisecting(match answer {
+            Handovers::OtherHistory => start..first,
+            Handovers::Verified(same) => first + same.len().max(1) as u64..end,
+        });
     }
 }

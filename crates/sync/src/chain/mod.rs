@@ -36,7 +36,7 @@ pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 /// What a peer sent when it was asked for handovers.
 #[derive(Debug)]
 pub(crate) enum Handovers {
-    /// These, each signed by the validators that the one before appointed.
+    /// These, each signed by the validators that the one before appointed. A refusal has none.
     Verified(Vec<TrustedHeader>),
     /// The first is by validators of another history than ours.
     OtherHistory,
@@ -204,20 +204,17 @@ impl Chain {
     /// The epoch from which `peer` should be asked for handovers, if it should.
     pub(crate) fn handovers_wanted(&self, peer: PeerId) -> Option<u64> {
         let Snapshot { validators, unix_ms, .. } = &self.known;
-        let first = self.claims.first_wanted(peer, validators.newest_epoch())?;
-        validators.oldest_trusted_epoch(*unix_ms).filter(|oldest| *oldest <= first).map(|_| first)
+        let trusted = validators.oldest_trusted_epoch(*unix_ms)?..=validators.newest_epoch();
+        self.claims.first_wanted(peer, &trusted)
     }
 
-    /// Takes in `peer`'s answer about the handovers from epoch `first`, or its refusal.
-    pub(crate) fn on_handovers(&mut self, peer: PeerId, first: u64, answer: Option<Handovers>) {
-        let mut earlier = None;
-        match answer {
-            Some(Handovers::Verified(all)) => all.into_iter().for_each(|it| self.insert(it, None)),
-            Some(Handovers::OtherHistory) => earlier = first.checked_sub(1),
-            None => {}
+    /// Takes in `peer`'s answer about the handovers from epoch `first`.
+    pub(crate) fn on_handovers(&mut self, peer: PeerId, first: u64, answer: &Handovers) {
+        if let Handovers::Verified(handovers) = answer {
+            handovers.iter().for_each(|handover| self.insert(handover.clone(), None));
         }
         if self.handovers_wanted(peer) == Some(first) {
-            self.claims.go_back(peer, earlier);
+            self.claims.narrow(peer, first, answer);
         }
     }
 

@@ -12,7 +12,7 @@ use super::budget::Budget;
 use super::dispatch::{Dispatch, Dispatched};
 use super::link::Link;
 use super::table::{Reply, Request, RequestId, Table};
-use crate::chain::ChainReader;
+use crate::chain::{ChainReader, Handovers};
 use crate::config::Config;
 use crate::jobs::{Usage, Verdict, Verify};
 use crate::peers::{Peer, Peers};
@@ -230,6 +230,8 @@ fn score(peer: &mut Peer, reply: &Reply, verdict: &Verdict, ending: Ending, now:
             peer.on_root_refused(assignment.pivot.number);
             return peer.conduct_mut().on_failure(*sent, now);
         }
+        // The search for where two histories part takes a dozen such answers from an honest peer.
+        Verdict::Handovers(Handovers::OtherHistory) => return,
         _ if ending == Ending::Failed && !is_code => peer.conduct_mut().on_failure(*sent, now),
         _ => peer.conduct_mut().on_success(),
     }

@@ -48,6 +48,8 @@ pub(crate) fn hashed(number: u64) -> B256 {
 pub(crate) struct Chain {
     pub network: Network,
     pub headers: Vec<TrustedHeader>,
+    /// The encoded block of each header.
+    pub blocks: Vec<Bytes>,
     /// The roots that peers say they hold, and do not refuse.
     pub window: RangeInclusive<u64>,
     /// Every key that each tree has ever had.
@@ -79,9 +81,18 @@ impl Chain {
                 B256::ZERO,
             ))
             .unwrap();
-        let (headers, keys, state) = Default::default();
-        let mut chain =
-            Self { network, headers, window: 0..=0, keys, state, validator, store, _dir: dir };
+        let (headers, blocks, keys, state) = Default::default();
+        let mut chain = Self {
+            network,
+            headers,
+            blocks,
+            window: 0..=0,
+            keys,
+            state,
+            validator,
+            store,
+            _dir: dir,
+        };
         chain.change(|state| {
             state.extend((0..400).map(|number| (hashed(number), Contents::default())));
             state.extend((400..440).map(|number| (hashed(number), Contents::contract(number % 9))));
@@ -95,6 +106,10 @@ impl Chain {
         self.headers.last().unwrap()
     }
 
+    pub(crate) fn sign(&self, header: Header) -> TrustedHeader {
+        self.network.trust(SignedHeader::sign(header, &[self.validator])).unwrap()
+    }
+
     /// Makes the next root. Peers then hold that one alone, so the pivot is lost.
     pub(crate) fn change(&mut self, edit: impl FnOnce(&mut State)) {
         let before = self.state.clone();
@@ -104,11 +119,13 @@ impl Chain {
             self.keys.entry(Tree::Accounts).or_default().insert(change.key);
             self.keys.entry(Tree::Storage(change.key)).or_default().extend(change.slots.keys());
         }
-        let (number, block_hash) = (self.headers.len() as u64, keccak256(block.encode()));
+        let (number, encoded) = (self.headers.len() as u64, block.encode());
         let prepared = self.store.prepare(&[block]).unwrap();
+        let parent = self.headers.last().map_or(B256::ZERO, TrustedHeader::hash);
         let header =
-            Header { network: 1, number, root: prepared.root(), block_hash, ..Header::default() };
-        let header = self.network.trust(SignedHeader::sign(header, &[self.validator])).unwrap();
+            Header { network: 1, number, parent, root: prepared.root(), ..Header::default() };
+        let header = self.sign(header.with_block(&encoded));
+        self.blocks.push(encoded);
         self.store.commit(prepared, header.clone()).unwrap();
         self.headers.push(header);
         self.window = number..=number;

@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Options, Store};
 use larkspur_sync::{
-    Action, Config, Connection, Engine, Event, Job, Now, PeerId, Reputation, Resume, Subnet,
+    Action, Config, Connection, Engine, Event, Job, Now, PeerId, Ready, Reputation, Resume, Subnet,
 };
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Fingerprints, Kind, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, MAX_HEADERS, Raw, Request, Response};
@@ -88,6 +89,11 @@ pub(crate) struct Joiner {
     pub judged: Vec<(PeerId, Reputation)>,
     /// Peers that claim other roots than the chain's window.
     pub claims: BTreeMap<PeerId, RangeInclusive<u64>>,
+    /// The wall clock. The chain's headers are all of time zero.
+    pub unix_ms: u64,
+    /// The headers that it has announced, and to whom.
+    pub announced: Vec<(PeerId, Header)>,
+    ready: Option<Ready>,
     pub disk_stalled: bool,
     /// How many answers its link carries in a turn.
     pub answers_per_turn: usize,
@@ -118,6 +124,9 @@ impl Joiner {
             withheld: Vec::new(),
             judged: Vec::new(),
             claims: BTreeMap::new(),
+            unix_ms: 0,
+            announced: Vec::new(),
+            ready: None,
             disk_stalled: false,
             answers_per_turn: usize::MAX,
             peers: (0..peers).map(|peer| (peer, None)).collect(),
@@ -155,8 +164,9 @@ impl Joiner {
         self.disk.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
         self.store = Some(reopen(&self.disk));
         self.engine = Engine::new(self.config.clone());
-        (self.asked, self.events, self.for_disk) = Default::default();
+        (self.asked, self.events, self.for_disk, self.ready) = Default::default();
         self.handle(Event::Opened(Resume::of(self.store())));
+        self.handle(Event::FilesChecked);
         for peer in Vec::from_iter(self.peers.keys().copied()) {
             self.connect(peer);
         }
@@ -164,8 +174,22 @@ impl Joiner {
 
     pub(crate) fn connect(&mut self, peer: PeerId) {
         self.peers.insert(peer, None);
+        self.connect_quietly(peer);
+    }
+
+    /// Connects a peer that announces only what the test has it announce.
+    pub(crate) fn connect_quietly(&mut self, peer: PeerId) {
         let subnet = Subnet::of([10, 0, peer as u8, 1].into());
         self.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled: true }));
+    }
+
+    pub(crate) fn gossip(&mut self, peer: PeerId, gossip: &Gossip) {
+        self.handle(Event::Message(peer, gossip.encode()));
+    }
+
+    /// The header that it answers reads at, if it is synced.
+    pub(crate) fn synced_at(&self) -> Option<TrustedHeader> {
+        Some(self.ready.as_ref()?.synced(&self.store().reader(), self.unix_ms)?.0)
     }
 
     pub(crate) fn disconnect(&mut self, peer: PeerId) {
@@ -280,7 +304,7 @@ impl Joiner {
         assert!(store.debts().map(|(key, _)| key).eq(owing.map(|(key, _)| key)));
     }
 
-    fn handle(&mut self, event: Event) {
+    pub(crate) fn handle(&mut self, event: Event) {
         self.events.push(event);
     }
 
@@ -301,7 +325,7 @@ impl Joiner {
     /// Does what the engine says, until it has no more to say.
     fn act(&mut self, chain: &Chain) {
         loop {
-            let now = Now { monotonic: self.now, unix_ms: 0 };
+            let now = Now { monotonic: self.now, unix_ms: self.unix_ms };
             let mut actions = self.engine.step(now, self.events.drain(..));
             if !self.disk_stalled {
                 actions.splice(..0, self.for_disk.drain(..));
@@ -321,7 +345,13 @@ impl Joiner {
             Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
                 self.asked.push((peer, raw))
             }
-            Action::Send(..) | Action::Blame(..) | Action::NeedPeers(_) | Action::Ready(_) => {}
+            Action::Send(peer, raw) => {
+                if let Ok(Gossip::Headers(headers)) = Gossip::decode(&raw) {
+                    self.announced.extend(headers.iter().map(|signed| (peer, signed.header)));
+                }
+            }
+            Action::Ready(ready) => self.ready = Some(ready),
+            Action::Blame(..) | Action::NeedPeers(_) => {}
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Run(job) => {
                 let event = job.run(self.store.as_mut().unwrap()).unwrap();

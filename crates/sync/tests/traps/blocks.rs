@@ -1,0 +1,150 @@
+//! Blocks that validators submit, and blocks that turn up after a heal has begun.
+
+use std::time::Duration;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{Header, MAX_BLOCK_BYTES, TrustedHeader};
+use larkspur_sync::{Event, Rejection, Submission};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
+
+use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
+use crate::joiner::{Exchange, Joiner};
+
+fn submit(joiner: &mut Joiner, chain: &Chain, header: TrustedHeader) -> Result<(), Rejection> {
+    let block = chain.blocks[header.number as usize].clone();
+    let (submission, answer) = Submission::new(header, block)?;
+    joiner.handle(Event::Submitted(submission));
+    joiner.turn(chain, |_| false);
+    answer.try_recv().expect("it is answered once the disk has done its work")
+}
+
+fn submit_real(joiner: &mut Joiner, chain: &Chain, number: usize) -> Result<(), Rejection> {
+    submit(joiner, chain, chain.headers[number].clone())
+}
+
+/// A node that is complete at block 0 and has no peers, and a chain that has gone on to block 4.
+fn left_behind() -> (Joiner, Chain) {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    chain.change_every(2);
+    chain.change(|state| {
+        state.remove(&SMALL);
+        state.insert(hashed(1_000), Contents { code: Some(2), ..Contents::contract(600) });
+    });
+    chain.change_slots(GIANT, |slots| slots.values_mut().step_by(3).for_each(|value| *value += 1));
+    chain.change_every(3);
+    (joiner, chain)
+}
+
+/// The same, but the node has healed toward block 4 for `writes` changes of its root or debts.
+/// Nothing if that is enough to finish.
+fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
+    let (mut joiner, chain) = left_behind();
+    joiner.connect(0);
+    joiner.answers_per_turn = 1;
+    let state = |joiner: &Joiner| (joiner.store().root(), joiner.store().debts().len());
+    for _ in 0..writes {
+        let before = state(&joiner);
+        let is_done = |joiner: &Joiner| joiner.store().is_whole_at(chain.head().root);
+        joiner.run(&chain, |_| true, |joiner| state(joiner) != before || is_done(joiner));
+        if is_done(&joiner) {
+            return None;
+        }
+    }
+    joiner.disconnect(0);
+    Some((joiner, chain))
+}
+
+#[test]
+fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitted_blocks() {
+    let halves: Vec<_> = (1..).map_while(half_healed).collect();
+    assert!(halves.len() > 2, "the heal is over too soon to be interrupted");
+    for (index, (mut joiner, chain)) in halves.into_iter().enumerate() {
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::MissingParent(0)));
+        for number in 1..=4 {
+            // What was reported as applied must outlast a power cut.
+            if index % 2 == 0 {
+                joiner.crash();
+            }
+            assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+        }
+        joiner.finish(&chain);
+        assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    }
+}
+
+#[test]
+fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
+    let (mut joiner, chain) = half_healed(2).unwrap();
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4) });
+    joiner.finish_with(&chain, |exchange: &mut Exchange| {
+        let Request::GetBlocks { first, count, bytes } = exchange.request else { return false };
+        let all = chain.headers.iter().map(|it| it.signed().clone()).zip(chain.blocks.clone());
+        exchange.response = Response::blocks(all.skip(first as usize), count, bytes);
+        true
+    });
+}
+
+#[test]
+fn a_wrong_block_that_is_replayed_over_a_heal_is_reported_and_healed_away() {
+    let (mut joiner, mut chain) = half_healed(2).unwrap();
+    // The validators sign block 3 with the changes of block 1, and so leave out its own.
+    chain.blocks[3] = chain.blocks[1].clone();
+    chain.headers[3] = chain.sign(chain.headers[3].with_block(&chain.blocks[3]));
+    chain.headers[4] = chain.sign(Header { parent: chain.headers[3].hash(), ..*chain.headers[4] });
+    joiner.crash();
+    joiner.connect(0);
+    joiner.run_for(&chain, Duration::from_millis(100), |_| false);
+    (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    assert_eq!(submit_real(&mut joiner, &chain, 4), Err(Rejection::WrongRoot));
+    joiner.finish(&chain);
+}
+
+#[test]
+fn a_block_that_is_not_applied_is_refused_with_the_reason_and_is_not_passed_on() {
+    let (mut joiner, chain) = left_behind();
+    joiner.connect_quietly(5);
+    let (first, other) = (*chain.headers[1], B256::repeat_byte(1));
+    for (header, rejection) in [
+        (Header { root: other, ..first }, Rejection::WrongRoot),
+        (Header { parent: other, ..first }, Rejection::WrongParent(first.parent)),
+        (Header { timestamp_ms: u64::MAX, ..first }, Rejection::ImpossibleTime),
+        (Header { block_bytes: 1, ..first }, Rejection::Malformed),
+        (*chain.headers[2], Rejection::MissingParent(0)),
+    ] {
+        assert_eq!(submit(&mut joiner, &chain, chain.sign(header)), Err(rejection));
+    }
+    assert!(joiner.announced.iter().all(|(_, header)| header.number == 0));
+
+    (0..2).for_each(|_| assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(())));
+    assert!(joiner.announced.contains(&(5, first)));
+    let rival = chain.sign(Header { timestamp_ms: 1, ..first });
+    assert_eq!(submit(&mut joiner, &chain, rival), Err(Rejection::Conflict(first.hash())));
+    assert_eq!(joiner.engine.chain().conflicts().count(), 1);
+
+    let too_large = Bytes::from(vec![0; MAX_BLOCK_BYTES + 1]);
+    let refused = Submission::new(chain.sign(first.with_block(&too_large)), too_large);
+    assert_eq!(refused.err(), Some(Rejection::TooLarge(MAX_BLOCK_BYTES + 1)));
+}
+
+#[test]
+fn a_node_without_a_state_refuses_a_block_and_one_with_a_stalled_disk_does_not_answer_yet() {
+    let (mut joiner, chain) = left_behind();
+    let mut empty = Joiner::with(&chain, 0, |_| {});
+    assert_eq!(submit_real(&mut empty, &chain, 1), Err(Rejection::NoState));
+
+    joiner.disk_stalled = true;
+    let answers = [2, 1].map(|at| {
+        let submitted = Submission::new(chain.headers[at].clone(), chain.blocks[at].clone());
+        let (submission, answer) = submitted.unwrap();
+        joiner.handle(Event::Submitted(submission));
+        answer
+    });
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    assert!(answers.iter().all(|answer| answer.try_recv().is_err()));
+    joiner.disk_stalled = false;
+    joiner.turn(&chain, |_| true);
+    assert!(answers.iter().all(|answer| answer.try_recv() == Ok(Ok(()))));
+}

@@ -1,0 +1,155 @@
+//! Fetching the handovers since the network file, from peers that may lie, stall or know better.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur_chain::{Distrust, Header, SecretKey, SignedHeader, address_of};
+use larkspur_sync::{PeerId, Reputation};
+use larkspur_wire::{Gossip, Request, Response};
+
+use crate::chain::{Chain, hashed};
+use crate::joiner::{Exchange, Joiner};
+
+const TRUST_PERIOD: Duration = Duration::from_secs(1_000);
+
+/// Sixteen answers' worth: more than the budget for copies of requests could make up for.
+const HANDOVERS: usize = 1_000;
+
+/// Key 1 is the one in the network file.
+fn key(number: usize) -> SecretKey {
+    let bytes = if number == 1 { [1; 32] } else { hashed(number as u64).0 };
+    SecretKey::from_secret_bytes(bytes).unwrap()
+}
+
+/// The handovers that a peer has, and then its head. Key `n + 1` signs epoch `n`, and the state
+/// never changes.
+#[derive(Clone)]
+struct History(Vec<SignedHeader>);
+
+impl History {
+    fn real(chain: &Chain) -> Self {
+        Self(Vec::new()).continued(chain, 1, 0)
+    }
+
+    /// Goes on until it has all its handovers. `signer` signs the first that is added, and `mark`
+    /// makes them differ from those of another history.
+    fn continued(mut self, chain: &Chain, mut signer: usize, mark: u64) -> Self {
+        while self.0.len() <= HANDOVERS {
+            let parent = self.0.last().map_or(**chain.head(), |last| last.header);
+            let heir = self.0.len() + 2;
+            let next = Vec::from_iter((self.0.len() < HANDOVERS).then(|| address_of(&key(heir))));
+            let header = parent.child(mark, parent.root, &[]);
+            self.0.push(SignedHeader::sign_handover(header, next, &[key(signer)]));
+            signer = heir;
+        }
+        self
+    }
+
+    fn branch(&self, chain: &Chain, epoch: usize, signer: usize) -> Self {
+        Self(self.0[..epoch].to_vec()).continued(chain, signer, 1)
+    }
+
+    fn head(&self) -> Header {
+        self.0[HANDOVERS].header
+    }
+
+    fn announce(&self, joiner: &mut Joiner, peer: PeerId) {
+        joiner.connect_quietly(peer);
+        joiner.gossip(peer, &Gossip::Headers(vec![self.0[HANDOVERS].clone()]));
+        joiner.gossip(peer, &Gossip::Holding { roots: Some(0..=u64::MAX), blocks: None });
+    }
+
+    /// Answers with `most` handovers, if that is what was asked for.
+    fn answer(&self, exchange: &mut Exchange, most: usize) -> bool {
+        if let Request::GetHandovers { first, .. } = exchange.request {
+            let wanted = self.0[..HANDOVERS].iter().skip(first as usize).take(most);
+            exchange.response = Response::Handovers(wanted.cloned().collect());
+        }
+        true
+    }
+}
+
+fn joiner(chain: &Chain) -> Joiner {
+    Joiner::with(chain, 0, |config| {
+        Arc::make_mut(&mut config.network).trust_period = Some(TRUST_PERIOD);
+    })
+}
+
+fn is_synced_at(history: &History) -> impl Fn(&Joiner) -> bool {
+    |joiner| joiner.synced_at().is_some_and(|header| *header == history.head())
+}
+
+#[test]
+fn a_joiner_follows_the_handovers_to_the_head_and_only_the_peer_that_forged_one_is_a_liar() {
+    let chain = Chain::new();
+    let (real, mut joiner) = (History::real(&chain), joiner(&chain));
+    let forged = real.branch(&chain, 150, 0);
+    forged.announce(&mut joiner, 0);
+    real.announce(&mut joiner, 1);
+    let send =
+        |exchange: &mut Exchange| [&forged, &real][exchange.peer as usize].answer(exchange, 64);
+    joiner.run(&chain, send, |joiner| {
+        is_synced_at(&real)(joiner) && joiner.has_judged(Reputation::Liar)
+    });
+    assert!(!joiner.judged.contains(&(1, Reputation::Liar)));
+    assert_eq!(joiner.engine.chain().conflicts().count(), 0);
+}
+
+#[test]
+fn peers_that_answer_one_handover_at_a_time_or_never_do_not_set_the_pace() {
+    let chain = Chain::new();
+    let real = History::real(&chain);
+    for answers in [true, false] {
+        let mut joiner = joiner(&chain);
+        (0..48).for_each(|peer| real.announce(&mut joiner, peer));
+        // The gang is twice as quick to answer, and so is always the first choice.
+        let send = |exchange: &mut Exchange| match exchange.peer {
+            ..16 => answers && real.answer(exchange, 1),
+            _ => !real.answer(exchange, 64),
+        };
+        let mut turns = 0;
+        while joiner.engine.head().is_none_or(|head| **head != real.head()) {
+            let mut slow = std::mem::take(&mut joiner.withheld);
+            slow.retain(|exchange| exchange.peer >= 16);
+            slow.into_iter().for_each(|exchange| joiner.deliver(exchange));
+            joiner.turn(&chain, send);
+            turns += 1;
+            assert!(turns < HANDOVERS / 4, "the gang sets the pace");
+        }
+    }
+}
+
+#[test]
+fn a_second_valid_history_is_found_wherever_it_parts_and_leaves_the_node_syncing() {
+    let chain = Chain::new();
+    let real = History::real(&chain);
+    for epoch in [0, 120, HANDOVERS - 1] {
+        let (other, mut joiner) = (real.branch(&chain, epoch, epoch + 1), joiner(&chain));
+        let send =
+            |exchange: &mut Exchange| [&real, &other][exchange.peer as usize].answer(exchange, 64);
+        real.announce(&mut joiner, 0);
+        joiner.run(&chain, send, is_synced_at(&real));
+        other.announce(&mut joiner, 1);
+        joiner.run(&chain, send, |joiner| joiner.synced_at().is_none());
+
+        let Some(Distrust::Forked(fork)) = joiner.engine.chain().distrust(100_000) else {
+            panic!("the fork must outlast the freshness of its headers")
+        };
+        assert_eq!([fork.first.signed(), fork.second.signed()], [&real.0[epoch], &other.0[epoch]]);
+        assert!(joiner.announced.contains(&(0, *fork.second)));
+        assert!(!joiner.has_judged(Reputation::Liar));
+    }
+}
+
+#[test]
+fn with_an_expired_network_file_nothing_is_believed_and_nobody_is_called_a_liar() {
+    let (chain, now_ms) = (Chain::new(), TRUST_PERIOD.as_millis() as u64);
+    let (real, mut joiner) = (History::real(&chain), joiner(&chain));
+    joiner.unix_ms = now_ms;
+    real.announce(&mut joiner, 0);
+    let fresh = chain.sign(chain.head().child(now_ms, chain.head().root, &[]));
+    joiner.gossip(0, &Gossip::Headers(vec![fresh.signed().clone()]));
+    joiner.run_for(&chain, Duration::from_secs(5), |exchange| real.answer(exchange, 64));
+    assert_eq!(joiner.engine.head(), None);
+    assert!(joiner.answered.is_empty() && !joiner.has_judged(Reputation::Liar));
+}
