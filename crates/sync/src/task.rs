@@ -121,7 +121,7 @@ impl Capacity {
             Task::Blocks(numbers) => {
                 self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
             }
-            Task::Handovers(first) => self.handovers_from == Some(*first),
+            Task::Handovers(first) => self.handovers_from >= Some(*first),
             Task::ByteCodes(_) => self.roots.is_some() && self.serves_code,
             _ => pivot.is_some_and(|pivot| self.holds(pivot)),
         }

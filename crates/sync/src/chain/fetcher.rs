@@ -1,6 +1,6 @@
 //! Which blocks and handovers are to be fetched, and which of them have been asked for.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use larkspur_chain::MAX_BLOCK_BYTES;
@@ -15,8 +15,12 @@ const BLOCK_BYTES: f64 = 200_000.0;
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
 
-/// A guess at an answer with handovers: one of them, as a follower needs, from 30 validators.
-const HANDOVER_BYTES: usize = 2_000;
+/// What is expected of an answer with handovers: the smallest one, since a follower needs only one
+/// and a longer run can be neither known nor demanded.
+const HANDOVER_BYTES: usize = 400;
+
+/// The most that is asked for at once: 64 handovers between 20 validators, or 7 between 256.
+const MAX_HANDOVERS_BYTES: usize = 128 << 10;
 
 /// The source of `GetBlocks` and `GetHandovers` tasks.
 #[derive(Debug)]
@@ -28,8 +32,9 @@ pub(crate) struct Fetcher {
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
     block_bytes: Ewma,
-    /// The epochs from which some peer is counted on to send handovers.
-    asked_epochs: BTreeSet<u64>,
+    /// The epochs from which some peer is counted on to send handovers, and for each whether it was
+    /// the newest that we knew.
+    asked_epochs: BTreeMap<u64, bool>,
 }
 
 impl Fetcher {
@@ -41,7 +46,7 @@ impl Fetcher {
             wanted: 0..0,
             asked: BTreeSet::new(),
             block_bytes: Ewma::default(),
-            asked_epochs: BTreeSet::new(),
+            asked_epochs: BTreeMap::new(),
         }
     }
 
@@ -63,11 +68,24 @@ impl Fetcher {
 
     /// Handovers come first, because no newer header can be checked without them.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let Some(first) = peer.handovers_from.filter(|first| self.asked_epochs.insert(*first))
-        else {
-            return self.take_blocks(peer);
-        };
-        Some(Assignment::new(Task::Handovers(first), Pivot::default(), HANDOVER_BYTES, peer.bytes))
+        self.take_handovers(peer).or_else(|| self.take_blocks(peer))
+    }
+
+    /// All that follows our newest epoch is one task, however far a reply has advanced it. So the
+    /// rest of it goes by lot, and a quick peer cannot keep it by sending one handover at a time.
+    fn take_handovers(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let first = peer.handovers_from.filter(|first| !self.asked_epochs.contains_key(first))?;
+        let is_newest = first == self.chain.validators().newest_epoch();
+        if is_newest && self.asked_epochs.values().any(|was_newest| *was_newest) {
+            return None;
+        }
+        self.asked_epochs.insert(first, is_newest);
+        Some(Assignment {
+            task: Task::Handovers(first),
+            pivot: Pivot::default(),
+            expected_bytes: HANDOVER_BYTES,
+            budget_bytes: peer.bytes.min(MAX_HANDOVERS_BYTES),
+        })
     }
 
     fn take_blocks(&mut self, peer: &Capacity) -> Option<Assignment> {
@@ -95,7 +113,7 @@ impl Fetcher {
     pub(crate) fn release(&mut self, task: &Task) {
         match task {
             Task::Blocks(numbers) => self.asked.retain(|number| !numbers.contains(number)),
-            Task::Handovers(first) => self.asked_epochs.retain(|epoch| epoch != first),
+            Task::Handovers(first) => self.asked_epochs.retain(|epoch, _| epoch != first),
             _ => unreachable!("{task:?} is not a task of the chain"),
         }
     }

@@ -186,11 +186,11 @@ impl Chain {
     }
 
     fn check_for_rival(&mut self, header: &TrustedHeader) {
-        let known = self.headers().get(header.number).into_iter().chain(&self.resumed);
+        let mut known = self.headers().get(header.number).into_iter().chain(&self.resumed);
         let is_rival = |known: &&TrustedHeader| {
             known.is_signed() && known.number == header.number && known.hash() != header.hash()
         };
-        if let Some(first) = { known }.find(is_rival).cloned() {
+        if let Some(first) = known.find(is_rival).cloned() {
             self.on_conflict(Conflict { first, second: header.clone() });
         }
     }

@@ -154,7 +154,8 @@ impl Verdict {
             }
             (Self::Proven(proven), Task::ByteCodes(asked)) => proven.codes().len() == asked.len(),
             (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
-            (Self::Blocks(_) | Self::Handovers(Handovers::Verified(_)), _) => true,
+            (Self::Blocks(_), _) => true,
+            // That includes handovers: there may always be more of them.
             _ => false,
         }
     }

@@ -278,34 +278,34 @@ impl Syncer {
             Mode::Partial => None,
         };
         self.follower.review_base(head.as_ref(), chain);
-        let base = self.follower.base().cloned();
-        let reached = self.snap.settled_root(&self.backlog);
-        if let Some(base) =
-            base.as_ref().filter(|base| head.is_none() && Some(base.root) == reached)
-        {
-            let header = chain.headers().with_root(base.root).filter(|it| it.number > base.number);
-            return self.commit(Change::Declare(header.unwrap_or(base).clone()), None);
-        }
-        if head.is_some() {
-            self.fetcher.want_after(base.as_ref().map(|base| base.number), chain.headers());
-        }
-        match (self.next_blocks(around), &head) {
-            (Some((blocks, last)), Some(_)) => {
-                return self.commit(Change::Blocks(blocks, last), head);
-            }
-            (Some((blocks, last)), None) => return self.replay(blocks, last),
-            (None, Some(_)) if !self.follower.must_heal(chain.headers(), peers, now) => {
-                return self.snap.cancel();
-            }
-            (None, _) => {}
-        }
+        let base = self.follower.base().map(|base| base.number);
         // A store that has left its base may have to heal back to it, if a root source returns there.
-        let lowest = base.map_or(0, |base| base.number.saturating_add(head.is_some().into()));
-        let reached = reached.and_then(|root| chain.headers().with_root(root));
-        match reached.filter(|header| header.number >= lowest) {
-            Some(header) => self.commit(Change::Declare(header.clone()), head),
-            None => self.sync(lowest, head.is_some(), around),
+        let lowest = base.map_or(0, |base| base.saturating_add(head.is_some().into()));
+        let reached = self.reached(lowest, chain);
+        if head.is_some() {
+            self.fetcher.want_after(base, chain.headers());
+        } else if let Some(header) = reached {
+            return self.commit(Change::Declare(header), None);
         }
+        match (self.next_blocks(around), head) {
+            (Some((blocks, last)), None) => self.replay(blocks, last),
+            (Some((blocks, last)), head) => self.commit(Change::Blocks(blocks, last), head),
+            (None, Some(_)) if !self.follower.must_heal(chain.headers(), peers, now) => {
+                self.snap.cancel();
+            }
+            (None, head) => match reached {
+                Some(header) => self.commit(Change::Declare(header), head),
+                None => self.sync(lowest, head.is_some(), around),
+            },
+        }
+    }
+
+    /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
+    /// may be a base that blocks were replayed to, and that is older than the window.
+    fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
+        let root = self.snap.settled_root(&self.backlog)?;
+        let mut headers = chain.headers().with_root(root).into_iter().chain(self.follower.base());
+        headers.find(|header| header.root == root && header.number >= lowest).cloned()
     }
 
     /// The blocks to apply to the base, from a validator or from peers, and the header of the last.

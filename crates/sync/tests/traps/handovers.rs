@@ -114,7 +114,7 @@ fn peers_that_answer_one_handover_at_a_time_or_never_do_not_set_the_pace() {
             slow.into_iter().for_each(|exchange| joiner.deliver(exchange));
             joiner.turn(&chain, send);
             turns += 1;
-            assert!(turns < HANDOVERS / 4, "the gang sets the pace");
+            assert!(turns < HANDOVERS / 10, "the gang sets the pace");
         }
     }
 }
