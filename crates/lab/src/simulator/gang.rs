@@ -39,7 +39,7 @@ struct Victim {
 
 impl Gangs {
     pub(super) fn new(setup: &Setup) -> Self {
-        let is_member = |peer: &usize| setup.peers[*peer].behaviour == Behaviour::Gang;
+        let is_member = |peer: &usize| setup.peers[*peer].is_in_gang();
         let peers: Vec<_> = (0..setup.peers.len()).filter(is_member).collect();
         let victim = |joiner| Victim {
             gang: Gang::new(setup.gang.clone(), peers.len(), setup.seed ^ joiner as u64),

@@ -37,6 +37,10 @@ const BAD: [Behaviour; 13] = [
 /// added later takes a stream of its own, so that every seed keeps the network that it had.
 const FORGET_CODE_STREAM: u64 = 2;
 
+/// The seeds before this have no gang, so that those which tests and the journal name keep their
+/// networks.
+pub(crate) const FIRST_SEED_WITH_GANGS: u64 = 1_000_000;
+
 /// One simulated network.
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
@@ -174,7 +178,20 @@ impl Setup {
             // This keeps for each seed the way of rolling forward that it has always had.
             setup.checkpoint_bytes += 1;
         }
+        if seed >= FIRST_SEED_WITH_GANGS && dice.random_ratio(1, 3) {
+            setup.add_gang(dice);
+        }
         setup
+    }
+
+    fn add_gang(&mut self, dice: &mut Dice) {
+        self.gang = Strategy::draw(dice);
+        for _ in 0..dice.random_range(0..4) {
+            self.gang.mutate(&Strategy::of_the_lab(), dice);
+        }
+        let member = PeerSetup::draw(true, self.store.retained_roots, dice);
+        let member = PeerSetup { behaviour: Behaviour::Gang, lark: !self.reorganises, ..member };
+        self.peers.extend(vec![member; spread(1..16, dice) as usize]);
     }
 }
 
@@ -185,6 +202,10 @@ fn own_dice(seed: u64, stream: u64) -> Dice {
 }
 
 impl PeerSetup {
+    pub(crate) fn is_in_gang(&self) -> bool {
+        self.behaviour == Behaviour::Gang
+    }
+
     fn draw(first: bool, retained_roots: u32, dice: &mut Dice) -> Self {
         let honest = first || dice.random_ratio(1, 4);
         Self {

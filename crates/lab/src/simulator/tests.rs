@@ -1,7 +1,7 @@
 use larkspur_simfs::Survives;
 use larkspur_sync::RollForward;
 
-use super::setup::{Fault, Kind, PeerSetup};
+use super::setup::{FIRST_SEED_WITH_GANGS, Fault, Kind, PeerSetup};
 use super::state::Shape;
 use super::*;
 use crate::scenario::Behaviour;
@@ -31,6 +31,18 @@ fn random_networks_keep_every_promise_and_converge() {
     for what in work.into_iter().chain(["roots reached by blocks", "requests hoarded"]) {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
     }
+}
+
+#[test]
+fn random_networks_with_gangs_keep_every_promise_and_converge() {
+    let count = if std::env::var_os("CI").is_some() { 1_000 } else { 100 };
+    let has_gang = |seed: &u64| Setup::draw(*seed).peers.iter().any(PeerSetup::is_in_gang);
+    let seeds: Vec<_> = (FIRST_SEED_WITH_GANGS..).filter(has_gang).take(count).collect();
+    let summary = sweep(0..seeds.len() as u64, None, |index| {
+        let seed = seeds[index as usize];
+        run_seed(seed).map_err(|why| format!("seed {seed}: {why}"))
+    });
+    assert_passed(&summary);
 }
 
 #[test]
