@@ -28,13 +28,18 @@ type Chain struct {
 	traffic *traffic
 }
 
-// StartChain starts a node in dir, at a genesis of the given size.
+// StartChain starts a node in dir, at a genesis of the given size. It only listens for peers.
 func StartChain(dir string, size Size) (*Chain, error) {
+	return StartChainWith(dir, size, p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, MaxPeers: 50})
+}
+
+// StartChainWith is StartChain with other settings for its peers.
+func StartChainWith(dir string, size Size, peers p2p.Config) (*Chain, error) {
 	stack, err := node.New(&node.Config{
 		DataDir:     dir,
 		HTTPHost:    "127.0.0.1",
 		HTTPModules: []string{"eth", "net", "web3"},
-		P2P:         p2p.Config{ListenAddr: "127.0.0.1:0", NoDiscovery: true, MaxPeers: 50},
+		P2P:         peers,
 	})
 	if err != nil {
 		return nil, err
@@ -52,6 +57,7 @@ func (c *Chain) start() (err error) {
 	config := ethconfig.Defaults
 	config.Genesis = c.Genesis
 	config.SyncMode = ethconfig.FullSync
+	config.EthDiscoveryURLs, config.SnapDiscoveryURLs = nil, nil // no lookups in the DNS
 	config.Preimages = true // without them a state dump leaves storage out
 	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = 64, 32, 32
 	config.Miner.GasCeil = c.Genesis.GasLimit

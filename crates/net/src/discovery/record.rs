@@ -166,6 +166,11 @@ impl Node {
         self.record.get_raw_rlp(LARK_ENTRY).is_some()
     }
 
+    /// Whether it is an Ethereum client, which drops a peer that does not speak eth.
+    pub(super) fn needs_eth(&self) -> bool {
+        self.record.get_raw_rlp(ETH_ENTRY).is_some() && !self.is_larkspur()
+    }
+
     /// Whether it may be a peer on the Ethereum chain `ours`. Only the hash is compared: a node that
     /// has not passed the same forks does not have the state of our roots.
     pub(super) fn may_be_on(&self, ours: ForkId) -> bool {

@@ -241,8 +241,9 @@ impl Service {
         }
     }
 
+    /// Until a root source has said which chain is ours, no Ethereum client is dialled.
     fn offer_if_on_our_chain(&self, node: &Node) {
-        if self.local.fork_id().is_none_or(|ours| node.may_be_on(ours)) {
+        if self.local.fork_id().map_or_else(|| !node.needs_eth(), |ours| node.may_be_on(ours)) {
             self.offer(node.discovered());
         }
     }
