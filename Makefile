@@ -5,7 +5,7 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
-.PHONY: build demo test test-ops package test-package interop outside bench-geth lint doc reference fuzz setup setup-go
+.PHONY: build demo test test-tutorial test-ops package test-package interop outside bench-geth lint doc reference fuzz setup setup-go
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -22,6 +22,11 @@ test: build
 	@# These watch how a link is shared in real time, which the simulator would disturb.
 	cargo test $(ALL) --lib link::tests
 	target/release/examples/embed
+
+## test-tutorial: the commands of docs/tutorial.md, as they are written
+test-tutorial: build
+	@scripts/need curl iproute2
+	scripts/tutorial
 
 ## test-ops: a join watched by Prometheus and Chromium
 test-ops: build

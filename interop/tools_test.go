@@ -68,7 +68,6 @@ func (t test) tool(name string, args ...string) *exec.Cmd {
 	command := exec.CommandContext(t.ctx, path, args...)
 	command.Dir = "clients"
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + t.TempDir(), "CI=true"}
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return command
 }
 
@@ -85,11 +84,20 @@ func (t test) cast(url string, args ...string) string {
 // fork runs anvil or Hardhat with these arguments until the test ends, and returns its URL.
 func (t test) fork(name string, args ...string) string {
 	t.Helper()
+	return t.serve(name, func(address string) *exec.Cmd {
+		_, port, _ := net.SplitHostPort(address)
+		return t.tool(name, append(args, "--port", port)...)
+	})
+}
+
+// serve runs a JSON-RPC server until the test ends, and returns its URL once it answers.
+func (t test) serve(name string, at func(address string) *exec.Cmd) string {
+	t.Helper()
 	addresses, err := larkspur.FreeAddresses(1)
 	t.check(err)
-	_, port, _ := net.SplitHostPort(addresses[0])
 	var output bytes.Buffer
-	command := t.tool(name, append(args, "--port", port)...)
+	command := at(addresses[0])
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Stdout, command.Stderr = &output, &output
 	t.check(command.Start())
 	exited := make(chan struct{})
@@ -207,4 +215,27 @@ func TestFoundryAndHardhatWorkWithANodeThatFollowsGeth(tt *testing.T) {
 	t.await(node, larkspur.SyncedAt(head.Root))
 	t.equal("cast's block", t.cast(node.URL, "block", "--full"), t.cast(chain.URL(), "block", "--full"))
 	t.forksExecute(node.URL, token)
+}
+
+func TestFoundryAndHardhatForkAPinnedBackupAfterItsNodeAndItsSourceHaveGone(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	token := t.deployToken(chain)
+	head := t.mine(chain, 1)
+	config := t.followerOf(chain, chain.URL())
+	node := t.startNode(config)
+	t.await(node, larkspur.SyncedAt(head.Root))
+	backup := t.newPath("backup")
+	_, err := larkspur.Command("backup", "--datadir", config.DataDir, "--to", backup)
+	t.check(err)
+	node.Stop()
+	t.check(chain.Close())
+
+	url := t.serve("larkspur pin", func(address string) *exec.Cmd {
+		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address)
+	})
+	header, err := t.dial(url).HeaderByNumber(t.ctx, nil)
+	t.check(err)
+	t.equal("the pinned header", header.Hash(), head.Hash())
+	t.forksExecute(url, token)
 }

@@ -40,6 +40,8 @@ Figures are of the code as it was then.
 
 - [Each node is one process with a whole copy](one-process-one-copy.md)
 - [Ordinary tools: what a block must have, and a WebSocket of our own](ordinary-tools.md)
+- [A network from the command line, and a pinned state that is not a node](command-line-and-pinning.md)
+- [A reason must say what happened](true-reasons.md)
 - [The time left, and what limits a join](time-left.md)
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 

@@ -28,10 +28,10 @@ pub struct Network {
     /// it, `validators` are trusted for ever, and nobody whom they hand over to is.
     #[serde(default, with = "humantime_serde")]
     pub trust_period: Option<Duration>,
-    /// Node records (`enr:…`) from which discovery starts.
+    /// Nodes (`enode://…` or `enr:…`) from which discovery starts.
     #[serde(default)]
     pub bootnodes: Vec<String>,
-    /// Nodes (`enode://…`) to stay connected to.
+    /// Nodes, in the same forms, to stay connected to.
     #[serde(default)]
     pub static_peers: Vec<String>,
     /// What to say to Ethereum clients, if any are to be our peers.
@@ -135,7 +135,9 @@ impl Network {
         let rule = |holds: bool, key, must| {
             if holds { Ok(()) } else { Err(NetworkError::Value { key, must }) }
         };
-        let all_start = |list: &[String], with| list.iter().all(|item| item.starts_with(with));
+        // The node parses them in full. This crate knows nothing of discovery.
+        let is_node = |url: &String| url.starts_with("enr:") || url.starts_with("enode://");
+        let node_rule = "must each start with `enode://` or `enr:`";
         // Timestamps count milliseconds, and no sum of intervals may come near an overflow.
         let intervals = Duration::from_millis(1)..=Duration::from_secs(24 * 60 * 60);
         let distinct = self.validators.iter().collect::<HashSet<_>>().len();
@@ -152,11 +154,7 @@ impl Network {
             "epoch",
             "has a `handover` unless it is epoch 0",
         )?;
-        rule(all_start(&self.bootnodes, "enr:"), "bootnodes", "must each start with `enr:`")?;
-        rule(
-            all_start(&self.static_peers, "enode://"),
-            "static_peers",
-            "must each start with `enode://`",
-        )
+        rule(self.bootnodes.iter().all(is_node), "bootnodes", node_rule)?;
+        rule(self.static_peers.iter().all(is_node), "static_peers", node_rule)
     }
 }

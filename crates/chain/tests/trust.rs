@@ -148,7 +148,7 @@ fn a_network_file_reads_back_as_it_was_written() {
     network.trust_period = Some(Duration::from_secs(86_400));
     network.genesis = Some(Genesis::new(7, 1, B256::ZERO));
     network.epoch = Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2 });
-    network.bootnodes.push("enr:-abc".into());
+    network.bootnodes.extend(["enr:-abc".into(), "enode://abc@localhost:1".into()]);
     assert_eq!(Network::parse(&network.to_toml()).unwrap(), network);
 }
 
@@ -165,7 +165,7 @@ fn a_broken_network_file_is_refused_with_the_name_of_the_key() {
         "trust_period = '1s'",
         &format!("epoch = {{ number = 1, handover = '{}', timestamp_ms = 1 }}", B256::ZERO),
         "bootnodes = ['127.0.0.1']",
-        "static_peers = ['enr:-abc']",
+        "static_peers = ['localhost:30303']",
         "colour = 'blue'",
     ] {
         let key = line.split(' ').next().unwrap();

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::config::Config;
+use crate::endings::Endings;
 use crate::event::{Event, PeerInfo};
 use crate::identity::node_id;
 use crate::limits::{Budgets, Throttle};
@@ -32,6 +33,7 @@ pub(crate) struct Hub {
     pub(crate) download: Throttle,
     pub(crate) upload: Throttle,
     pub(crate) budgets: Arc<Budgets>,
+    pub(crate) endings: Mutex<Endings>,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
     manager: Mutex<PeerManager>,
     manager_changed: Notify,
@@ -50,6 +52,7 @@ impl Hub {
             download: Throttle::new(config.download_rate),
             upload: Throttle::new(config.upload_rate),
             budgets: Budgets::new(config.memory_bytes),
+            endings: Mutex::default(),
             config,
             on_event,
             manager: Mutex::new(manager),
@@ -114,9 +117,10 @@ impl Hub {
         {
             return;
         }
-        let link = self.link(peer);
+        let liar = self.link(peer).filter(|_| reputation == Reputation::Liar);
+        liar.iter().for_each(|link| link.has_lied.store(true, Ordering::SeqCst));
         self.update(|manager, now| manager.report_peer(now, peer, reputation));
-        if let Some(link) = link.filter(|_| reputation == Reputation::Liar) {
+        if let Some(link) = liar {
             link.account.charge_lie();
             link.outbox.close(DisconnectReason::PROTOCOL_BREACH);
         }

@@ -11,6 +11,7 @@ use tokio::runtime::{self, Runtime};
 
 use crate::config::{Config, Error};
 use crate::discovery::Discovery;
+use crate::endings::Ending;
 use crate::event::{Event, PeerInfo};
 use crate::hub::Hub;
 use crate::identity::Contact;
@@ -131,6 +132,11 @@ impl Network {
             let layout = link.layout.clone();
             link.outbox.close_with(Box::new(move |sealer| final_bytes(sealer, &layout)));
         }
+    }
+
+    /// How the latest dials and connections ended, each with its number of nodes, commonest first.
+    pub fn endings(&self) -> Vec<(Ending, usize)> {
+        self.hub.endings.lock().tally()
     }
 
     /// Who is connected, oldest first.

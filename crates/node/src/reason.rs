@@ -6,6 +6,9 @@
 use std::fmt;
 use std::time::Duration;
 
+use larkspur_chain::Untrusted;
+use larkspur_net::Ending;
+
 use crate::{Equivocation, units};
 
 /// What a node is doing or waiting for. It is synced exactly when this is [`Reason::Following`].
@@ -14,14 +17,23 @@ pub enum Reason {
     /// The store is being opened.
     #[default]
     Starting,
-    /// Nobody is connected.
-    NoPeers,
+    /// The network file names no validators, and there is no root source.
+    NoValidators,
+    /// Nobody is connected, and no node has answered. This and the next two say how the latest
+    /// attempts ended, and for how many nodes.
+    NoPeers(Vec<(Ending, usize)>),
+    /// Nobody is connected, because nodes answer and then disconnect.
+    DroppedByPeers(Vec<(Ending, usize)>),
+    /// Nobody is connected, because the nodes that answer are of no use to us.
+    UnsuitablePeers(Vec<(Ending, usize)>),
+    /// Peers' headers fail the check against our network file, the last one for this cause.
+    HeadersRejected(Untrusted),
     /// The newest trusted root is too old, or none has been heard of.
     NoFreshRoot {
         /// The age of the newest trusted root by our clock.
         age: Option<Duration>,
     },
-    /// New roots keep arriving, but their timestamps are far from our clock.
+    /// New roots keep arriving, and even the promptest had a timestamp far from our clock.
     ClockOff {
         /// How far.
         by: Duration,
@@ -65,7 +77,11 @@ impl Reason {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Starting => "starting",
-            Self::NoPeers => "no_peers",
+            Self::NoValidators => "no_validators",
+            Self::NoPeers(_) => "no_peers",
+            Self::DroppedByPeers(_) => "dropped_by_peers",
+            Self::UnsuitablePeers(_) => "unsuitable_peers",
+            Self::HeadersRejected(_) => "headers_rejected",
             Self::NoFreshRoot { .. } => "no_fresh_root",
             Self::ClockOff { .. } => "clock_off",
             Self::TrustExpired(_) | Self::NoTrustPeriod => "trust_expired",
@@ -88,7 +104,22 @@ impl Reason {
     /// What the operator can do. There is advice exactly when the node is stuck.
     pub fn advice(&self) -> Option<&'static str> {
         Some(match self {
-            Self::NoPeers => {
+            Self::NoValidators => {
+                "Get the network file from whoever runs the network. To follow an Ethereum chain, \
+                 set --root-source."
+            }
+            Self::DroppedByPeers(_) => {
+                "Nodes can be reached, and this one keeps trying. If they are full, name others \
+                 with --peer. If they hang up, check that the enode URLs have their current keys."
+            }
+            Self::UnsuitablePeers(_) => {
+                "Check that the network file's id, its bootnodes and --peer are all of one network."
+            }
+            Self::HeadersRejected(_) => {
+                "Either those peers lie, or the network file is out of date or for another \
+                 network. Compare it with one from a node that you trust: larkspur network current."
+            }
+            Self::NoPeers(_) => {
                 "Check that the network file's bootnodes can be reached by TCP and UDP, or name a \
                  node with --peer."
             }
@@ -136,7 +167,22 @@ impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Starting => f.write_str("opening the store"),
-            Self::NoPeers => f.write_str("no peers are connected"),
+            Self::NoValidators => {
+                f.write_str("no root can be trusted: the network file names no validators")
+            }
+            Self::NoPeers(endings) if endings.is_empty() => {
+                f.write_str("no peers are connected, and none has been found yet")
+            }
+            Self::NoPeers(endings) => write!(f, "no peers are connected: {}", listed(endings)),
+            Self::DroppedByPeers(endings) => {
+                write!(f, "peers connect and then drop us: {}", listed(endings))
+            }
+            Self::UnsuitablePeers(endings) => {
+                write!(f, "we have dropped the peers that were found: {}", listed(endings))
+            }
+            Self::HeadersRejected(why) => {
+                write!(f, "peers send headers that our network file rejects: {why}")
+            }
             Self::NoFreshRoot { age: None } => f.write_str("no fresh root: none has been heard of"),
             Self::NoFreshRoot { age: Some(age) } => {
                 write!(f, "no fresh root: the newest is {} old", units::time(*age))
@@ -177,4 +223,12 @@ impl fmt::Display for Reason {
             Self::Following => f.write_str("following the chain"),
         }
     }
+}
+
+/// The commonest endings, such as "3 nodes stopped answering; 1 node named another network".
+fn listed(endings: &[(Ending, usize)]) -> String {
+    let phrase = |(ending, count): &(Ending, usize)| {
+        format!("{count} {} {ending}", if *count == 1 { "node" } else { "nodes" })
+    };
+    endings.iter().take(3).map(phrase).collect::<Vec<_>>().join("; ")
 }

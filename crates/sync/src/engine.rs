@@ -12,7 +12,7 @@ use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Checkpoint, Verdict, Verified};
 use crate::peers::{Connection, Peers};
 use crate::phase::{Submissions, Surroundings, Syncer};
-use crate::report::{Recorder, Report};
+use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
 use crate::task::Task;
 
@@ -98,7 +98,6 @@ impl Engine {
         let backlog = syncer.map(|syncer| syncer.backlog().plus(self.requests.verifying_bytes()));
         Report {
             head: self.head().cloned(),
-            heard_ago: now - self.chain.head_arrived_at(),
             unknown_validators: self.chain.claims(),
             undurable_bytes: backlog.map_or(0, |backlog| backlog.bytes() as u64),
             ..self.recorder.report(syncer.map(|it| (it.snap(), it.is_complete())), &self.peers, now)
@@ -198,7 +197,10 @@ impl Engine {
         let newest = headers.last().map(|signed| signed.header.number);
         let taken =
             headers.into_iter().try_for_each(|signed| self.chain.on_announced(from, signed));
-        taken.unwrap_or_else(|untrusted| self.on_lie(from, &untrusted));
+        if let Err(untrusted) = taken {
+            self.recorder.on_rejected_header(untrusted);
+            self.on_lie(from, &untrusted);
+        }
         self.announcer.on_header(from, newest, self.chain.headers());
         self.on_offers_changed();
     }
@@ -266,10 +268,9 @@ impl Engine {
             }
             (Verdict::Refusal, _) => syncer.reconsider_pivot(),
             (Verdict::Proven(proven), _) => {
-                let (span, bytes) =
-                    (proven.ranges().first().map(|range| range.span), proven.bytes());
+                let contents = Contents::of(&proven);
                 if syncer.accept(assignment, proven) {
-                    self.recorder.on_accepted(reply, span, bytes, syncer.snap());
+                    self.recorder.on_accepted(reply, contents, syncer.snap());
                 }
             }
             (Verdict::Healed(healed), Task::Heal { pass, .. }) => {

@@ -18,7 +18,7 @@ use crate::hub::{Admission, Hub};
 use crate::identity::{Contact, node_id};
 use crate::limits::{Account, MessageKind};
 use crate::link::Link;
-use crate::rlpx::{Breach, DISCONNECT, DisconnectReason, Frame, HELLO, Hello, Layout};
+use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
 
 /// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
 /// the same work again.
@@ -129,7 +129,7 @@ impl<'a> Handshake<'a> {
 
     async fn take_slot(&mut self, link: &Arc<Link>) -> Result<Admission, End> {
         if link.layout.version(Protocol::Snap).is_none() {
-            return Err(End::Refused(DisconnectReason::USELESS_PEER));
+            return Err(End::NoSnap);
         }
         let hub = self.hub;
         let admit = || hub.admit(link).map_err(End::Refused);
@@ -156,7 +156,7 @@ impl<'a> Handshake<'a> {
             let Some(raw) = layout.raw(frame)? else { continue };
             awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
             if !self.is_our_network(&raw)? {
-                return Err(End::Refused(DisconnectReason::USELESS_PEER));
+                return Err(End::OtherNetwork);
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use larkspur_wire::{Class, PeerId, Protocol, Raw, Reputation, eth};
@@ -22,6 +23,7 @@ use tracing::debug;
 use self::end::End;
 use self::handshake::Established;
 use self::socket::{Reader, Writer};
+use crate::endings::Ending;
 use crate::event::Event;
 use crate::hub::Hub;
 use crate::identity::Contact;
@@ -38,7 +40,10 @@ pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
     hub.update(|manager, now| manager.dial_ended(now, contact.id()));
     match established {
         Ok(established) => run(hub, established).await,
-        Err(end) => debug!(addr = %contact.addr, %end, "a dial failed"),
+        Err(end) => {
+            debug!(addr = %contact.addr, %end, "a dial failed");
+            hub.endings.lock().record(contact.id(), end.ending_of_dial());
+        }
     }
 }
 
@@ -71,6 +76,8 @@ async fn run(hub: Arc<Hub>, established: Established) {
     if matches!(end, End::Breach(_)) {
         hub.report_peer(peer, Reputation::Liar);
     }
+    let has_lied = link.has_lied.load(Ordering::SeqCst);
+    hub.endings.lock().record(link.info.node, if has_lied { Ending::Lied } else { end.ending() });
     drop(admission);
     hub.emit(Event::Disconnected { peer });
 

@@ -4,6 +4,7 @@ mod outbox;
 mod traffic;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use larkspur_wire::{Class, Raw};
 
@@ -20,6 +21,8 @@ pub(crate) struct Link {
     pub(crate) outbox: Outbox,
     pub(crate) traffic: Arc<Traffic>,
     pub(crate) account: Arc<Account>,
+    /// Whether the network's owner has reported it as a liar.
+    pub(crate) has_lied: AtomicBool,
 }
 
 impl Link {
@@ -29,7 +32,8 @@ impl Link {
         traffic: Arc<Traffic>,
         account: Arc<Account>,
     ) -> Self {
-        Self { info, layout, outbox: Outbox::new(account.clone()), traffic, account }
+        let outbox = Outbox::new(account.clone());
+        Self { info, layout, outbox, traffic, account, has_lied: AtomicBool::new(false) }
     }
 
     /// Queues `raw`, unless the peer does not speak its protocol.

@@ -1,5 +1,7 @@
 //! The base protocol: Hello, Disconnect, Ping and Pong, and how capabilities share the other ids.
 
+use std::fmt;
+
 use alloy_primitives::B512;
 use alloy_rlp::{Decodable, Header, RlpEncodable};
 use larkspur_wire::{Protocol, Raw, eth};
@@ -120,6 +122,28 @@ impl DisconnectReason {
     /// Clients send the reason in a list, bare, or not at all. Its last byte serves for all three.
     pub fn decode(payload: &[u8]) -> Self {
         payload.last().filter(|&&byte| byte < 0x80).map_or(Self::REQUESTED, |&byte| Self(byte))
+    }
+}
+
+/// The names that devp2p's specification gives.
+impl fmt::Display for DisconnectReason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self.0 {
+            0x00 => "disconnect requested",
+            0x01 => "network error",
+            0x02 => "breach of protocol",
+            0x03 => "useless peer",
+            0x04 => "too many peers",
+            0x05 => "already connected",
+            0x06 => "incompatible p2p protocol version",
+            0x07 => "invalid node identity",
+            0x08 => "client quitting",
+            0x09 => "unexpected identity",
+            0x0a => "connected to self",
+            0x0b => "ping timeout",
+            0x10 => "subprotocol error",
+            code => return write!(f, "code {code}"),
+        })
     }
 }
 

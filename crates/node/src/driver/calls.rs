@@ -78,7 +78,7 @@ impl Backend for Node {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        self.shared.synced().ok_or_else(|| why::not_synced(&self.shared))
+        self.shared.synced().ok_or_else(|| why::not_synced(&self.shared, &self.net))
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {

@@ -10,6 +10,7 @@
 //! `/status`.
 
 mod calls;
+mod clock;
 mod config;
 mod folder;
 mod inbox;
@@ -107,8 +108,7 @@ impl Node {
             ValidatorsFile::open(datadir.validators(), config.network.clone());
         let (freshness, engine) =
             (Freshness(config.max_age()), Engine::with_validators(history, config));
-        let shared =
-            Arc::new(Shared::new(engine.chain().clone(), freshness, network.root_interval));
+        let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
         let unread_bytes = config::unread_bytes(&settings);
         let server = Arc::new(Server::new(shared.clone(), log, unread_bytes));
         let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());

@@ -1,23 +1,21 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use larkspur_net::{Network, PeerId};
 use larkspur_store::{Reader, Result};
-use larkspur_sync::{Action, Engine, Event, Job, Now, Offence, TICK};
+use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
 
 use super::inbox::{Input, Lines};
 use super::shared::Shared;
 
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine) {
-    let started = Instant::now();
-    let mut pump = Pump { shared, net, engine, lines: None, reported: started, first_head: None };
+    let mut pump = Pump { shared, net, engine, lines: None, reported: Instant::now() };
     while !shared.is_stopping() {
         let events = shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut pump.lines));
-        for action in pump.engine.step(Now::since(started), events) {
+        for action in pump.engine.step(shared.now(), events) {
             pump.act(action);
         }
         if pump.reported.elapsed() >= TICK {
@@ -33,8 +31,6 @@ struct Pump<'a> {
     /// Present while the store is open.
     lines: Option<Lines>,
     reported: Instant,
-    /// The number of the first head reported, and when that was.
-    first_head: Option<(u64, Instant)>,
 }
 
 /// The engine's event for `input`. Notes on the way whether the store is open.
@@ -59,9 +55,7 @@ impl Pump<'_> {
         self.net.report_rates(report.peers.iter().filter_map(|it| Some((it.id, it.rate? as u64))));
         *self.shared.report.lock() = report;
         if let Some(head) = self.engine.head() {
-            let (number, at) = *self.first_head.get_or_insert((head.number, self.reported));
-            let moves = head.number > number && at.elapsed() > self.shared.root_interval;
-            self.shared.chain_moves.store(moves, Relaxed);
+            self.shared.clock.lock().observe(self.shared.now(), head.timestamp_ms);
         }
     }
 

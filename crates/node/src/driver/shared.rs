@@ -2,29 +2,32 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_store::{Error, Reader, View};
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Ready, Report};
 use parking_lot::{Mutex, RwLock};
 
+use super::clock::ClockCheck;
 use super::inbox::{Inbox, Input};
 use super::offenders::Offenders;
+use crate::Settings;
 
 pub(super) struct Shared {
     pub inbox: Inbox,
     pub chain: ChainReader,
-    freshness: Freshness,
-    pub root_interval: Duration,
+    pub freshness: Freshness,
+    /// Whether there are validators or a root source.
+    pub trusts_anyone: bool,
     pub disk: RwLock<DiskState>,
     /// The engine's last report.
     pub report: Mutex<Report>,
-    /// Whether new headers have been seen to keep coming.
-    pub chain_moves: AtomicBool,
+    pub clock: Mutex<ClockCheck>,
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
+    started: Instant,
     stopping: AtomicBool,
 }
 
@@ -61,19 +64,29 @@ impl DiskState {
 }
 
 impl Shared {
-    pub(super) fn new(chain: ChainReader, freshness: Freshness, root_interval: Duration) -> Self {
+    pub(super) fn new(
+        chain: ChainReader,
+        freshness: Freshness,
+        network: &Network,
+        settings: &Settings,
+    ) -> Self {
         Self {
             inbox: Inbox::new(),
             chain,
             freshness,
-            root_interval,
+            trusts_anyone: !network.validators.is_empty() || settings.root_source.is_some(),
             disk: RwLock::default(),
             report: Mutex::default(),
-            chain_moves: AtomicBool::new(false),
+            clock: Mutex::new(ClockCheck::new(network.root_interval)),
             offenders: Mutex::default(),
             source_trouble: Mutex::default(),
+            started: Instant::now(),
             stopping: AtomicBool::new(false),
         }
+    }
+
+    pub(super) fn now(&self) -> Now {
+        Now::since(self.started)
     }
 
     pub(super) fn tell(&self, event: Event) {

@@ -1,9 +1,9 @@
 //! Why a node is not synced: the first thing, from the disk outward, that stands in its way.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use larkspur_chain::Distrust;
+use larkspur_chain::{Distrust, Header, Untrusted};
+use larkspur_net::{Ending, Network};
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};
 
@@ -19,7 +19,7 @@ const STALLED_WRITE: Duration = Duration::from_secs(30);
 /// Nothing useful for this long is more than a change of peers or pivot.
 const UNSERVED: Duration = Duration::from_secs(5);
 
-pub(super) fn not_synced(shared: &Shared) -> Reason {
+pub(super) fn not_synced(shared: &Shared, net: &Network) -> Reason {
     let checked = {
         let disk = shared.disk.read();
         if let Some(reason) = disk_trouble(&disk) {
@@ -27,35 +27,27 @@ pub(super) fn not_synced(shared: &Shared) -> Reason {
         }
         disk.checked
     };
-    if let Some(why) = shared.source_trouble.lock().clone() {
-        return Reason::RootSource(why);
-    }
-    match shared.chain.distrust(Now::unix_ms()) {
-        Some(Distrust::Expired(ago)) => return Reason::TrustExpired(ago),
-        Some(Distrust::NoTrustPeriod) => return Reason::NoTrustPeriod,
-        Some(Distrust::Forked(conflict)) => return Reason::TwoHistories((&conflict).into()),
-        None => {}
+    if let Some(reason) = trust_trouble(shared) {
+        return reason;
     }
     let report = shared.report.lock();
-    if report.peers.is_empty() {
-        return Reason::NoPeers;
+    let stale = report.head.as_ref().filter(|head| !shared.is_fresh(head));
+    if let Some(reason) = stale.and_then(|head| clock_trouble(shared, head)) {
+        return reason;
     }
-    if report.unknown_validators > 0 && !report.head.as_ref().is_some_and(|it| shared.is_fresh(it))
-    {
+    if report.peers.is_empty() {
+        return without_peers(net.endings(), report.rejected_header);
+    }
+    if report.unknown_validators > 0 && (report.head.is_none() || stale.is_some()) {
         return Reason::UnknownValidators(shared.chain.validators().newest_epoch());
     }
-    let Some(head) = &report.head else { return Reason::NoFreshRoot { age: None } };
-    if !shared.is_fresh(head) {
-        let by = Duration::from_millis(Now::unix_ms().abs_diff(head.timestamp_ms));
-        let ahead = Now::unix_ms() > head.timestamp_ms;
-        let arriving =
-            shared.chain_moves.load(Relaxed) && report.heard_ago < shared.root_interval * 2;
-        // A header from the future, or new ones that are all old, show that it is our clock.
-        return if arriving || !ahead {
-            Reason::ClockOff { by, ahead }
-        } else {
-            Reason::NoFreshRoot { age: Some(by) }
-        };
+    if report.head.is_none() {
+        let unheard = Reason::NoFreshRoot { age: None };
+        return report.rejected_header.map_or(unheard, Reason::HeadersRejected);
+    }
+    if let Some(head) = stale {
+        let age = Duration::from_millis(Now::unix_ms().saturating_sub(head.timestamp_ms));
+        return Reason::NoFreshRoot { age: Some(age) };
     }
     match report.progress.phase {
         Phase::Follow if !checked => Reason::CheckingFiles,
@@ -63,6 +55,49 @@ pub(super) fn not_synced(shared: &Shared) -> Reason {
         Phase::Download => Reason::Downloading,
         Phase::Heal => Reason::Healing,
         Phase::Follow => Reason::CatchingUp,
+    }
+}
+
+/// Why no header could be trusted, whatever peers sent.
+fn trust_trouble(shared: &Shared) -> Option<Reason> {
+    if !shared.trusts_anyone {
+        return Some(Reason::NoValidators);
+    }
+    if let Some(why) = shared.source_trouble.lock().clone() {
+        return Some(Reason::RootSource(why));
+    }
+    Some(match shared.chain.distrust(Now::unix_ms())? {
+        Distrust::Expired(ago) => Reason::TrustExpired(ago),
+        Distrust::NoTrustPeriod => Reason::NoTrustPeriod,
+        Distrust::Forked(conflict) => Reason::TwoHistories((&conflict).into()),
+    })
+}
+
+/// Whether it is our clock that keeps `head` from being fresh.
+fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
+    let now = shared.now();
+    // No delay can make a header come before its time.
+    if let Some(early_ms) = head.timestamp_ms.checked_sub(now.unix_ms) {
+        return Some(Reason::ClockOff { by: Duration::from_millis(early_ms), ahead: false });
+    }
+    // A smaller error is ordinary latency, and explains too little of the head's age.
+    let by = shared.clock.lock().ahead_by(now).filter(|by| *by > shared.freshness.0 / 2)?;
+    Some(Reason::ClockOff { by, ahead: true })
+}
+
+/// Goes by the commonest way in which the latest connections ended.
+fn without_peers(endings: Vec<(Ending, usize)>, rejected_header: Option<Untrusted>) -> Reason {
+    match (endings.first().map(|(ending, _)| *ending), rejected_header) {
+        (Some(Ending::Lied), Some(why)) => Reason::HeadersRejected(why),
+        (Some(Ending::Lied | Ending::OtherNetwork | Ending::NoSnap), _) => {
+            Reason::UnsuitablePeers(endings)
+        }
+        (Some(Ending::Left(_) | Ending::HungUp | Ending::HungUpInHandshake), _) => {
+            Reason::DroppedByPeers(endings)
+        }
+        (Some(Ending::Unreachable(_) | Ending::TimedOut | Ending::Dropped) | None, _) => {
+            Reason::NoPeers(endings)
+        }
     }
 }
 

@@ -10,26 +10,29 @@ use prometheus::{Counter, Gauge, Opts, Registry, Result, TEXT_FORMAT, TextEncode
 use super::rpc::RpcMetrics;
 use crate::{Report, Reputation, State};
 
-pub(super) fn respond(report: &Report, rpc: &RpcMetrics) -> Response {
+/// Without a report, only the process and its calls are described.
+pub(super) fn respond(report: Option<&Report>, rpc: &RpcMetrics) -> Response {
     match encode(report, rpc) {
         Ok(text) => ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn encode(report: &Report, rpc: &RpcMetrics) -> Result<String> {
+fn encode(report: Option<&Report>, rpc: &RpcMetrics) -> Result<String> {
     let registry = Registry::new();
     rpc.register(&registry)?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
-    for (opts, value) in gauges(report).into_iter().chain(labelled(report)) {
+    for (opts, value) in
+        report.into_iter().flat_map(|report| [gauges(report), labelled(report)].concat())
+    {
         if let Some(value) = value {
             let gauge = Gauge::with_opts(opts)?;
             gauge.set(value);
             registry.register(Box::new(gauge))?;
         }
     }
-    for (opts, value) in counters(report) {
+    for (opts, value) in report.into_iter().flat_map(counters) {
         let counter = Counter::with_opts(opts)?;
         counter.inc_by(value);
         registry.register(Box::new(counter))?;
@@ -90,6 +93,9 @@ fn counters(report: &Report) -> Vec<(Opts, f64)> {
     let (status, progress) = (&report.status, &report.status.progress);
     [
         ("verified_bytes_total", "Leaves and code verified.", progress.verified_bytes as f64),
+        ("verified_accounts_total", "Accounts downloaded.", progress.verified_accounts as f64),
+        ("verified_slots_total", "Storage slots downloaded.", progress.verified_slots as f64),
+        ("verified_codes_total", "Contracts' codes downloaded.", progress.verified_codes as f64),
         ("heal_bytes_total", "Bytes fetched by healing.", progress.heal_bytes as f64),
         ("heal_seconds_total", "Time spent healing.", progress.heal_seconds),
         ("heal_passes_total", "Heal passes begun.", progress.heal_passes as f64),

@@ -7,25 +7,28 @@ mod guard;
 mod listener;
 mod metrics;
 mod page;
+mod pinned;
 mod rpc;
+mod site;
 
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{State, WebSocketUpgrade};
+use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::{IntoResponse, Response};
-use axum::routing::{MethodRouter, get, post};
-use axum::{Extension, Json, Router};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
 use tokio::runtime::{self, Runtime};
 use tower_http::timeout::TimeoutLayer;
 
 pub use self::guard::Access;
 use self::listener::Listener;
-use self::rpc::{Rpc, websocket};
-use crate::{Backend, DataDir, Monitor, RpcClient};
+pub use self::pinned::Pinned;
+use self::rpc::Rpc;
+pub use self::site::Site;
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call.
 const THREADS: usize = 2;
@@ -36,20 +39,6 @@ const READ_THREADS: usize = 16;
 /// A call that takes longer to answer is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The node that is served.
-pub struct Site {
-    /// The node.
-    pub node: Arc<dyn Backend>,
-    /// What watches it.
-    pub monitor: Arc<Monitor>,
-    /// The id of its network.
-    pub network: u64,
-    /// Its data folder, where its store is cloned on request.
-    pub datadir: DataDir,
-    /// Its root source, if it has one, which is asked for a block's transactions.
-    pub root_source: Option<RpcClient>,
-}
-
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,
@@ -59,6 +48,15 @@ pub struct Server {
 impl Server {
     /// Serves `site` on `listener` to those whom `access` lets in.
     pub fn start(listener: TcpListener, access: Access, site: Site) -> io::Result<Self> {
+        Self::serve(listener, access, routes(Arc::new(site)))
+    }
+
+    /// Serves reads of `pinned` in the same way, and nothing else.
+    pub fn start_pinned(listener: TcpListener, access: Access, pinned: Pinned) -> io::Result<Self> {
+        Self::serve(listener, access, pinned.routes())
+    }
+
+    fn serve(listener: TcpListener, access: Access, routes: Router) -> io::Result<Self> {
         let addr = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let runtime = runtime::Builder::new_multi_thread()
@@ -71,7 +69,8 @@ impl Server {
 
         let _context = server.runtime.as_ref().map(Runtime::enter);
         let listener = tokio::net::TcpListener::from_std(listener)?;
-        let router = access.guard(routes(Arc::new(site)));
+        let timeout = TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT);
+        let router = access.guard(routes.layer(timeout));
         tokio::spawn(Listener::new(router, rpc::MAX_REQUEST_BYTES).run(listener));
         Ok(server)
     }
@@ -96,27 +95,15 @@ fn routes(site: Arc<Site>) -> Router {
     let rpc = Rpc::of_node(site.clone());
     let calls = rpc.metrics().clone();
     Router::new()
-        .route("/", root(rpc, page::page))
+        .route("/", rpc.route(page::page))
         .route("/status", get(async |site: With| Json(site.monitor.report())))
         .route("/history", get(async |site: With| Json(site.monitor.history())))
         .route(
             "/metrics",
-            get(async move |site: With| metrics::respond(&site.monitor.report(), &calls)),
+            get(async move |site: With| metrics::respond(Some(&site.monitor.report()), &calls)),
         )
         .route("/ready", get(ready))
-        .layer(TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT))
         .with_state(site)
-}
-
-/// The path `/`: JSON-RPC by POST or over a WebSocket, and `page` for any other GET.
-fn root<S: Clone + Send + Sync + 'static>(rpc: Rpc, page: fn() -> Response) -> MethodRouter<S> {
-    let sockets = rpc.clone();
-    let on_get = async move |Extension(caller), upgrade: Result<WebSocketUpgrade, _>| match upgrade
-    {
-        Ok(upgrade) => websocket::accept(upgrade, sockets, caller),
-        Err(_) => page(),
-    };
-    post(|request| rpc.answer(request)).get(on_get)
 }
 
 async fn ready(site: State<Arc<Site>>) -> impl IntoResponse {

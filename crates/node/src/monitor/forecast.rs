@@ -254,7 +254,7 @@ mod tests {
     fn there_is_no_estimate_while_stuck_and_the_old_one_afterwards() {
         let mut join = Join::default();
         join.download(50, 1_000_000);
-        join.run(600, Reason::NoPeers, |_| {});
+        join.run(600, Reason::NoPeers(Vec::new()), |_| {});
         assert_eq!(join.forecast.seconds_left(&join.status), None);
         join.download(1, 1_000_000);
         join.assert_left(54.0);

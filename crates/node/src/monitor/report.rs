@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Limit;
-use crate::{Status, units};
+use crate::{Reason, Status, units};
 
 /// Whether a node answers reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,14 @@ pub struct Report {
 }
 
 impl Report {
+    /// What this process has downloaded, in words.
+    pub fn downloaded(&self) -> String {
+        let progress = &self.status.progress;
+        let [accounts, slots, codes] =
+            [progress.verified_accounts, progress.verified_slots, progress.verified_codes];
+        format!("{accounts} accounts, {slots} slots, {codes} codes")
+    }
+
     /// The time left, in words.
     fn time_left(&self) -> String {
         match self.seconds_left.and_then(|left| Duration::try_from_secs_f64(left.ceil()).ok()) {
@@ -71,6 +79,9 @@ impl fmt::Display for Report {
             return write!(f, "synced at block {number}, {peers}");
         }
         write!(f, "{:.1}%, {}: {}", self.progress * 100.0, self.time_left(), self.reason)?;
+        if self.reason_code == Reason::Downloading.code() {
+            write!(f, ", {}", self.downloaded())?;
+        }
         if let Some(limit) = self.limit {
             let rate = units::size(self.rate as u64);
             write!(f, " ({rate}/s from {peers}, limited by {limit})")?;

@@ -12,7 +12,6 @@ use crate::harness::{Place, Running};
 /// node on that folder with that peer.
 fn with_peer() -> (Place, Running, String) {
     let place = Place::new();
-    place.write("network.toml", &common::network().to_toml());
     common::genesis(&place.path("data/state"));
     common::genesis(&place.path("peer/state"));
     let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));

@@ -13,7 +13,6 @@ use crate::harness::Place;
 /// A place whose folder `data` is whole at block 0, and the block after that.
 fn seeded() -> (Place, SignedHeader, Bytes) {
     let place = Place::new();
-    place.write("network.toml", &common::network().to_toml());
     common::genesis(&place.path("data/state"));
     let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
     (place, header.signed().clone(), block.encode())

@@ -24,7 +24,7 @@ pub(crate) struct Place(tempfile::TempDir);
 impl Place {
     pub(crate) fn new() -> Self {
         let place = Self(tempfile::tempdir().unwrap());
-        place.write("network.toml", "id = 7\nroot_interval = '2s'\nretained_roots = 8\n");
+        place.write("network.toml", &crate::common::network().to_toml());
         place
     }
 
@@ -82,7 +82,7 @@ impl Place {
         let mut log = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
         let http = log.find_map(|line| {
             let entry: Value = serde_json::from_str(&line).expect(&line);
-            entry["message"].as_str()?.split_once("http://")?.1.trim_end_matches('/').parse().ok()
+            address_in(entry["message"].as_str()?)
         });
         let logged = Arc::<Mutex<String>>::default();
         let copy = logged.clone();
@@ -93,6 +93,18 @@ impl Place {
         thread::spawn(move || log.for_each(keep));
         Running { child, logged, http: http.expect("the node ended before it served") }
     }
+
+    /// Runs `larkspur pin` with `line`, and waits until it says where it serves HTTP.
+    pub(crate) fn pin(&self, line: &str) -> Running {
+        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let http = lines.find_map(|line| address_in(&line)).expect("it ended before it served");
+        Running { child, logged: Arc::default(), http }
+    }
+}
+
+fn address_in(line: &str) -> Option<SocketAddr> {
+    line.split_once("http://")?.1.trim_end_matches('/').parse().ok()
 }
 
 /// A node, which is killed when this is dropped.
@@ -130,6 +142,14 @@ impl Running {
         }
     }
 
+    /// The status code of a GET.
+    pub(crate) fn get(&self, path: &str) -> u16 {
+        match agent().get(format!("http://{}{path}", self.http)).call() {
+            Err(ureq::Error::StatusCode(code)) => code,
+            response => response.unwrap().status().as_u16(),
+        }
+    }
+
     pub(crate) fn call(&self, method: &str, params: Value) -> Value {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let mut response = agent().post(format!("http://{}/", self.http)).send_json(call).unwrap();
@@ -140,9 +160,13 @@ impl Running {
         self.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
     }
 
+    pub(crate) fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     /// Sends SIGTERM, on which it must exit with success.
     pub(crate) fn stop(mut self) {
-        kill_process(Pid::from_child(&self.child), Signal::TERM).unwrap();
+        self.signal(Signal::TERM);
         assert!(self.child.wait().unwrap().success());
     }
 }

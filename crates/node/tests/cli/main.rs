@@ -9,6 +9,9 @@ mod habits;
 mod harness;
 mod mesh;
 mod namespaces;
+mod pinned;
+mod reasons;
+mod validating;
 
 /// A node on ports that the system chooses. Flags after these replace them.
 const RUN: &str =

@@ -18,7 +18,7 @@ pub(crate) const USER: Address = Address::repeat_byte(0x11);
 pub(crate) const CONTRACT: Address = Address::repeat_byte(0x22);
 pub(crate) const CODE: &[u8] = b"\x60\x00";
 
-fn validator() -> SecretKey {
+pub(crate) fn validator() -> SecretKey {
     "01".repeat(32).parse().unwrap()
 }
 

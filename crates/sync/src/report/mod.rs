@@ -3,5 +3,5 @@
 mod recorder;
 mod types;
 
-pub(crate) use self::recorder::Recorder;
+pub(crate) use self::recorder::{Contents, Recorder};
 pub use self::types::{Cell, Giant, PeerReport, Phase, Progress, Report};

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Span};
+use larkspur_chain::Untrusted;
+use larkspur_trie::{Path, Proven, Span, Tree};
 
 use super::types::{Cell, Giant, PeerReport, Phase, Progress, Report};
 use crate::peers::Peers;
@@ -38,6 +39,7 @@ pub(crate) struct Recorder {
     progress: Progress,
     checkpoints: u64,
     lies: u64,
+    rejected_header: Option<Untrusted>,
     /// When a peer last sent something that verified.
     served_at: Duration,
     /// Whether requests are now held back by our own processor or disk, and for how long in all.
@@ -53,20 +55,45 @@ pub(crate) struct Recorder {
     typical_bytes: f64,
 }
 
+/// How much a verified reply holds.
+pub(crate) struct Contents {
+    /// The span of its first range.
+    span: Option<Span>,
+    bytes: usize,
+    accounts: usize,
+    slots: usize,
+    codes: usize,
+}
+
+impl Contents {
+    pub(crate) fn of(proven: &Proven) -> Self {
+        let leaves = |of_accounts: bool| {
+            let ranges = proven.ranges().iter();
+            let ranges = ranges.filter(|range| (range.tree == Tree::Accounts) == of_accounts);
+            ranges.map(|range| range.at.len()).sum()
+        };
+        Self {
+            span: proven.ranges().first().map(|range| range.span),
+            bytes: proven.bytes(),
+            accounts: leaves(true),
+            slots: leaves(false),
+            codes: proven.codes().len(),
+        }
+    }
+}
+
 impl Recorder {
-    /// Counts an accepted reply of `bytes` whose first range is `span`.
-    pub(crate) fn on_accepted(
-        &mut self,
-        reply: &Reply,
-        span: Option<Span>,
-        bytes: usize,
-        snap: &SnapSync,
-    ) {
+    /// Counts a reply that has been accepted.
+    pub(crate) fn on_accepted(&mut self, reply: &Reply, contents: Contents, snap: &SnapSync) {
+        let Contents { span, bytes, accounts, slots, codes } = contents;
         let (assignment, pivot) = (reply.assignment(), reply.assignment().pivot);
         if snap.heal().pivot().is_some() && matches!(assignment.task, Task::AccountRange(_)) {
             self.on_healed(reply.bytes());
         }
         self.progress.verified_bytes += bytes as u64;
+        self.progress.verified_accounts += accounts as u64;
+        self.progress.verified_slots += slots as u64;
+        self.progress.verified_codes += codes as u64;
         let Some(span) = span else { return };
         if !self.pivots.contains(&pivot.root) {
             self.progress.pivots += 1;
@@ -98,6 +125,10 @@ impl Recorder {
 
     pub(crate) fn on_checkpoint(&mut self) {
         self.checkpoints += 1;
+    }
+
+    pub(crate) fn on_rejected_header(&mut self, why: Untrusted) {
+        self.rejected_header = Some(why);
     }
 
     pub(crate) fn on_lie(&mut self) {
@@ -146,6 +177,7 @@ impl Recorder {
             checkpoints: self.checkpoints,
             held_back: self.held_back,
             lies: self.lies,
+            rejected_header: self.rejected_header,
             peers: peers.collect(),
             ..Report::default()
         }

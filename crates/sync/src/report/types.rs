@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{TrustedHeader, Untrusted};
 use larkspur_wire::{PeerId, Reputation};
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,8 @@ pub struct Report {
     pub progress: Progress,
     /// The newest trusted header.
     pub head: Option<TrustedHeader>,
-    /// How long ago it came.
-    pub heard_ago: Duration,
+    /// What was wrong with the last header for which a peer was called a liar.
+    pub rejected_header: Option<Untrusted>,
     /// How many peers have sent a header by validators whose handover we have not seen.
     pub unknown_validators: usize,
     /// How long ago a peer last sent something that verified, or else the engine started.
@@ -65,6 +65,12 @@ pub struct Progress {
     pub phase: Phase,
     /// Verified leaves and code.
     pub verified_bytes: u64,
+    /// The accounts among them. One that is fetched again counts again.
+    pub verified_accounts: u64,
+    /// The storage slots among them.
+    pub verified_slots: u64,
+    /// The contracts' codes among them.
+    pub verified_codes: u64,
     /// Verified leaves and code in the store, those from before a restart included.
     pub stored_bytes: u64,
     /// An estimate of the leaves and code still to download; none until there is a basis for one.

@@ -31,7 +31,9 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         Ok(store.head())
     })?;
     crate::print(match head {
-        Some(head) => format!("{name} has the state at block {}\n", head.number),
+        Some(head) => {
+            format!("{name} has the state at block {}, root {}\n", head.number, head.root)
+        }
         None => format!("{name} has the join as far as it has come\n"),
     })
 }

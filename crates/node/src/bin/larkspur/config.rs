@@ -19,6 +19,10 @@ use crate::Cli;
 /// The values that a file gives, by the name of their flag.
 type Values = BTreeMap<String, Vec<String>>;
 
+/// Subcommands whose flags only share their names with a node's. Above all, a pinned state must not
+/// inherit the address at which clients expect a node.
+const STANDALONE: [&str; 2] = ["new", "pin"];
+
 /// Reads the command line, the environment and the file that either names.
 pub(crate) fn parse() -> Result<Cli, Error> {
     let flags = flags();
@@ -68,6 +72,9 @@ fn variable(name: &str) -> String {
 }
 
 fn layer(command: Command, flags: &BTreeMap<String, Arg>, values: &Values) -> Command {
+    if STANDALONE.contains(&command.get_name()) {
+        return command;
+    }
     command.mut_subcommands(|inner| layer(inner, flags, values)).mut_args(|flag| {
         let Some((name, _)) = flag.get_long().and_then(|name| flags.get_key_value(name)) else {
             return flag;

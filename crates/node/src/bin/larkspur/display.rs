@@ -115,6 +115,8 @@ impl Display {
             rate = report.rate,
             limit = report.limit.map(|limit| limit.to_string()),
             number = report.status.number,
+            accounts = report.status.progress.verified_accounts,
+            slots = report.status.progress.verified_slots,
             peers = report.status.peers.len(),
             "{report}"
         );

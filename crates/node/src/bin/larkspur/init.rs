@@ -13,7 +13,6 @@ use larkspur_chain::Header;
 use serde_json::json;
 
 use crate::display::bar;
-use crate::run::read_network;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -35,7 +34,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let network = read_network(&args.network)?;
+    let network = crate::network::read(&args.network)?;
     let context = || format!("cannot load {}", args.state.display());
     let bar = bar("loading {wide_bar:.blue/dim} {decimal_bytes} read");
     let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);

@@ -3,17 +3,22 @@
 //! The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure.
 
 mod backup;
+mod block;
 mod client;
 mod config;
 mod db;
 mod display;
 mod export;
 mod init;
+mod key;
+mod network;
+mod pin;
 mod reference;
 mod run;
 mod sign;
 mod status;
 mod store;
+mod submit;
 mod verify;
 
 use std::io::{self, Write};
@@ -56,10 +61,22 @@ enum Command {
     Verify(verify::Args),
     /// Copy a node's state to a folder that another node can start from
     Backup(backup::Args),
+    /// Answer reads from a backup at its one root, offline and for as long as wanted
+    Pin(pin::Args),
+    /// Make a validator's key, or show a key's address or a node's enode URL
+    #[command(subcommand)]
+    Key(key::Command),
+    /// Write a network file
+    #[command(subcommand)]
+    Network(network::Command),
     /// Start a network: load its first state from a genesis file or a state dump
     Init(init::Args),
-    /// Add a validator's signature to a header
-    Sign(Box<sign::Args>),
+    /// Turn a JSON list of changes into the block after a node's newest
+    Block(block::Args),
+    /// Add a validator's signature to a block
+    Sign(sign::Args),
+    /// Hand a signed block to a running node
+    Submit(submit::Args),
     /// Write a node's newest state to standard output, in a form that `init` reads
     Export(store::Source),
     /// Look at a node's store
@@ -93,8 +110,13 @@ fn main() -> ExitCode {
         Command::Status(args) => status::main(&args),
         Command::Verify(args) => verify::main(&args),
         Command::Backup(args) => backup::main(&args),
+        Command::Pin(args) => pin::main(args),
         Command::Init(args) => init::main(&args),
+        Command::Key(command) => key::main(&command),
+        Command::Network(command) => network::main(command),
+        Command::Block(args) => block::main(args),
         Command::Sign(args) => sign::main(&args),
+        Command::Submit(args) => submit::main(&args),
         Command::Export(source) => export::main(&source),
         Command::Db(command) => db::main(&command),
         Command::Completions { shell } => {

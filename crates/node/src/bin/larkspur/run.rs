@@ -1,8 +1,7 @@
 //! `larkspur run`: starts a node and its HTTP interface, shows progress, and stops on a signal.
 
-use std::fs;
 use std::net::{SocketAddr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +9,6 @@ use anyhow::{Context, Result};
 use larkspur::driver::Node;
 use larkspur::http::{Access, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
-use larkspur_chain::Network;
-use larkspur_net::NodeUrl;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::{task, time};
 use tracing::{info, warn};
@@ -71,7 +68,7 @@ async fn run(args: Args) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
 
     // What can be found wrong without touching the data folder comes first.
-    let network = read_network(&args.network)?;
+    let network = crate::network::read(&args.network)?;
     let listener = TcpListener::bind(args.http)
         .with_context(|| format!("cannot listen on {} (--http)", args.http))?;
 
@@ -107,18 +104,4 @@ async fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
-}
-
-pub(crate) fn read_network(path: &Path) -> Result<Network> {
-    let read = || -> Result<Network> {
-        let network = Network::parse(&fs::read_to_string(path)?)?;
-        for url in &network.bootnodes {
-            url.parse::<NodeUrl>().context("`bootnodes`")?;
-        }
-        for url in &network.static_peers {
-            url.parse::<NodeUrl>().context("`static_peers`")?;
-        }
-        Ok(network)
-    };
-    read().with_context(|| format!("cannot use the network file {}", path.display()))
 }

@@ -1,17 +1,19 @@
-//! `larkspur sign`: adds one validator's signature to a header.
+//! `larkspur sign`: adds one validator's signature to a block file, or to a header alone.
 
-use std::fs;
 use std::path::PathBuf;
 
 use alloy_primitives::{Bytes, hex};
 use anyhow::{Context, Result, ensure};
 use larkspur_chain::{SecretKey, SignedHeader, Untrusted, address_of, validators_hash};
 
+use crate::block::{BlockFile, read_json};
+
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The header in hex, as `init` or another validator's `sign` printed it
-    #[arg(value_parser = parse_header)]
-    header: SignedHeader,
+    /// A block file, as `block` or another validator's `sign` printed it, or - for standard input.
+    /// Or a header alone, as 0x and hex. The result is printed in the same form
+    #[arg(value_name = "BLOCK")]
+    input: String,
 
     /// A file with the validator's key, as 64 hex digits
     #[arg(long, value_name = "FILE")]
@@ -19,11 +21,19 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let context = || format!("cannot read a key from {}", args.key.display());
-    let text = fs::read_to_string(&args.key).with_context(context)?;
-    let key: SecretKey = text.trim().trim_start_matches("0x").parse().with_context(context)?;
+    let key = crate::key::read(&args.key)?;
+    if args.input.starts_with("0x") {
+        let header = decode(&hex::decode(&args.input).context("the header is not in hex")?)?;
+        return crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(sign(header, key)))));
+    }
+    let BlockFile { header, block } = read_json(args.input.as_ref())?;
+    let signed = decode(&header)?;
+    let is_its_block = signed.header == signed.header.with_block(&block);
+    ensure!(is_its_block, "the block is not the one that the header names");
+    BlockFile::print(&sign(signed, key), block)
+}
 
-    let mut signed = args.header.clone();
+fn sign(mut signed: SignedHeader, key: SecretKey) -> SignedHeader {
     let header = signed.header;
     // Signing is deterministic, and a header that one validator has signed twice is not trusted.
     let ours = SignedHeader::sign(header, &[key]).signatures;
@@ -40,11 +50,11 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     if header.is_handover() {
         eprintln!("it hands over to these validators: {:?}", signed.next_validators);
     }
-    crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(signed))))
+    signed
 }
 
-fn parse_header(text: &str) -> Result<SignedHeader> {
-    let signed: SignedHeader = alloy_rlp::decode_exact(hex::decode(text)?)?;
+fn decode(rlp: &[u8]) -> Result<SignedHeader> {
+    let signed: SignedHeader = alloy_rlp::decode_exact(rlp).context("that is no header")?;
     // The list is what the signer is shown, and only the hash is signed.
     let listed = validators_hash(&signed.next_validators) == signed.header.next_validators;
     ensure!(listed, Untrusted::BadNextValidators);

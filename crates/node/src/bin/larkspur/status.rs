@@ -56,7 +56,7 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
     }
     rows.extend([
         ("running", units::time(Duration::from_secs(report.uptime_seconds as u64))),
-        ("downloaded", verified),
+        ("downloaded", format!("{verified}: {}", report.downloaded())),
         ("pivots", progress.pivots.to_string()),
         ("healed", healed),
         ("served", served),

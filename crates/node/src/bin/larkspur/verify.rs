@@ -1,7 +1,7 @@
 //! `larkspur verify`: rehashes all that is under the root, from the disk.
 
 use anyhow::{Context, Result, bail};
-use larkspur_store::Audit;
+use larkspur_store::{Audit, Store};
 
 use crate::display::{STEPS, bar};
 use crate::store::Source;
@@ -13,15 +13,18 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let Audit { header, accounts, slots } = args.source.with(|store| {
-        if store.head().is_none() {
-            bail!("the store has no whole root yet; `larkspur run` goes on with its join");
-        }
-        let bar = bar("verifying {wide_bar:.blue/dim} {percent:>3}%, {eta} left");
-        let audit = store.audit(|share| bar.set_position((share * STEPS) as u64));
-        bar.finish_and_clear();
-        audit.context("the state does not verify")
-    })?;
+    args.source.with(verify)
+}
+
+/// Rehashes the newest root of `store`, and prints what it has verified.
+pub(crate) fn verify(store: &Store) -> Result<()> {
+    if store.head().is_none() {
+        bail!("the store has no whole root yet; `larkspur run` goes on with its join");
+    }
+    let bar = bar("verifying {wide_bar:.blue/dim} {percent:>3}%, {eta} left");
+    let audit = store.audit(|share| bar.set_position((share * STEPS) as u64));
+    bar.finish_and_clear();
+    let Audit { header, accounts, slots } = audit.context("the state does not verify")?;
     crate::print(format!(
         "verified root {} of block {}: {accounts} accounts and {slots} slots\n",
         header.root, header.number

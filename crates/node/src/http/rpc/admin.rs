@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use super::error::Error;
 use super::params::Params;
 use super::source::StateSource;
-use crate::http::Site;
+use crate::http::site::Site;
 
 /// Takes a signed header in RLP and its block, and returns the header's hash.
 pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Error> {

@@ -6,7 +6,7 @@ use jsonrpsee::types::error::{INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_N
 use crate::{CallError, Reason};
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum Error {
+pub(in crate::http) enum Error {
     #[error("{0}")]
     Params(String),
     #[error("the node is syncing: {0}")]
@@ -28,6 +28,8 @@ pub(super) enum Error {
     NoExecution,
     #[error("subscriptions need a WebSocket (ws:// at this address), and a call outside a batch")]
     NeedsWebSocket,
+    #[error("this is a backup that is pinned at one root, and not a node")]
+    NotANode,
 }
 
 impl Error {
@@ -39,7 +41,7 @@ impl Error {
             Self::NotHeld { .. } => "not_held",
             Self::Refused(_) => "refused",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
-            Self::NoExecution | Self::NeedsWebSocket => "unsupported",
+            Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
         }
     }
 }
@@ -53,7 +55,7 @@ impl From<Error> for ErrorObjectOwned {
             Error::Syncing(_) => -32002,
             Error::Refused(_) => -32003,
             Error::Store(_) | Error::RootSource(_) | Error::Interrupted => INTERNAL_ERROR_CODE,
-            Error::NoExecution | Error::NeedsWebSocket => METHOD_NOT_FOUND_CODE,
+            Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => METHOD_NOT_FOUND_CODE,
         };
         Self::owned(code, error.to_string(), None::<()>)
     }

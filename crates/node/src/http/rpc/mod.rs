@@ -9,16 +9,18 @@ mod node;
 mod params;
 mod reads;
 mod source;
-pub(super) mod websocket;
+mod websocket;
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use alloy_primitives::U64;
+use axum::Extension;
 use axum::body::Body;
-use axum::extract::Request;
+use axum::extract::{Request, WebSocketUpgrade};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use axum::routing::{MethodRouter, post};
 use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, TowerService, stop_channel};
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::{Methods, RpcModule};
@@ -27,11 +29,12 @@ use serde_json::{Value, json};
 use tower::ServiceExt;
 use tower::layer::util::Identity;
 
-use self::error::Error;
+pub(super) use self::error::Error;
 pub(super) use self::metrics::RpcMetrics;
+pub(super) use self::params::BlockId;
 use self::params::Params;
-use self::source::StateSource;
-use super::Site;
+pub(super) use self::source::StateSource;
+use super::site::Site;
 use crate::VERSION;
 
 /// Room for the largest block in hex, and a mebibyte for its header and the call around them.
@@ -112,6 +115,16 @@ impl Rpc {
         Self::new(site, methods, metrics)
     }
 
+    /// The methods of a pinned state, which has no node behind it.
+    pub(super) fn of_pinned(source: Arc<dyn StateSource>) -> Self {
+        let metrics = RpcMetrics::new();
+        let refusal = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
+            (name, Waits::No, |_, _| Err(Error::NotANode))
+        };
+        let methods = bind(NODE_METHODS.map(refusal), &source, &metrics);
+        Self::new(source, methods, metrics)
+    }
+
     /// The methods that read `source`, beside `methods`.
     fn new(source: Arc<dyn StateSource>, mut methods: Methods, metrics: RpcMetrics) -> Self {
         methods.merge(bind(STATE_METHODS, &source, &metrics)).expect("the names are distinct");
@@ -134,8 +147,20 @@ impl Rpc {
         &self.metrics
     }
 
+    /// The path `/`: JSON-RPC by POST or over a WebSocket, and `page` for any other GET.
+    pub(super) fn route<S: Clone + Send + Sync + 'static>(
+        self,
+        page: fn() -> Response,
+    ) -> MethodRouter<S> {
+        let rpc = self.clone();
+        let on_get = async move |Extension(caller), upgrade: Result<WebSocketUpgrade, _>| {
+            upgrade.map_or_else(|_| page(), |upgrade| websocket::accept(upgrade, rpc, caller))
+        };
+        post(|request| self.answer(request)).get(on_get)
+    }
+
     /// Answers a POST that holds one call or a batch.
-    pub(super) async fn answer(self, request: Request) -> Response {
+    async fn answer(self, request: Request) -> Response {
         match self.service.oneshot(request).await {
             Ok(response) => response.map(Body::new),
             Err(error) => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),

@@ -7,7 +7,7 @@ use serde_json::{Map, Value, json};
 use super::error::Error;
 use super::params::Params;
 use crate::Peer;
-use crate::http::Site;
+use crate::http::site::Site;
 
 /// `false`, or go-ethereum's fields as far as they have a meaning here, and then our own.
 pub(super) fn syncing(site: &Site, _: &mut Params) -> Result<Value, Error> {
@@ -20,6 +20,9 @@ pub(super) fn syncing(site: &Site, _: &mut Params) -> Result<Value, Error> {
         "startingBlock": quantity(report.status.oldest),
         "currentBlock": quantity(report.status.number),
         "highestBlock": quantity(report.status.head),
+        "syncedAccounts": U64::from(report.status.progress.verified_accounts),
+        "syncedStorage": U64::from(report.status.progress.verified_slots),
+        "syncedBytecodes": U64::from(report.status.progress.verified_codes),
         "healedTrienodeBytes": U64::from(report.status.progress.heal_bytes),
         "healingTrienodes": U64::from(report.status.progress.heal_pending),
         "reason": report.reason,

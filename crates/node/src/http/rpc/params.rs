@@ -25,7 +25,7 @@ pub(super) struct Params<'a>(std::vec::IntoIter<&'a RawValue>);
 
 /// A block, as a call names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum BlockId {
+pub(in crate::http) enum BlockId {
     Latest,
     /// The newest block, provided that it cannot be undone.
     Final,
@@ -159,7 +159,7 @@ fn block(value: &Value) -> Option<BlockId> {
 
 impl BlockId {
     /// Whether this names `header`, when headers are tried from the newest down.
-    pub(super) fn names(self, header: &TrustedHeader) -> bool {
+    pub(in crate::http) fn names(self, header: &TrustedHeader) -> bool {
         match self {
             Self::Latest => true,
             // A root source can reorganise, and does not say what is final. A signature is final.

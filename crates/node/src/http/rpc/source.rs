@@ -5,11 +5,11 @@ use larkspur_store::{Reader, View};
 
 use super::error::Error;
 use super::params::BlockId;
-use crate::http::Site;
+use crate::http::site::Site;
 use crate::{Reason, RpcClient};
 
 /// A state that can be read at some blocks.
-pub(super) trait StateSource: Send + Sync + 'static {
+pub(in crate::http) trait StateSource: Send + Sync + 'static {
     /// The id of its network.
     fn network(&self) -> u64;
 

@@ -42,7 +42,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Completes the handshake, and serves the connection on a task of its own.
-pub(in crate::http) fn accept(upgrade: WebSocketUpgrade, rpc: Rpc, caller: Caller) -> Response {
+pub(super) fn accept(upgrade: WebSocketUpgrade, rpc: Rpc, caller: Caller) -> Response {
     let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
     upgrade.on_upgrade(async move |socket| {
         let (subscriptions, last_id, last_head) = (Vec::new(), 0, None);

@@ -1,0 +1,83 @@
+//! `larkspur block`: turns a list of changes into the block after a node's newest.
+//!
+//! The result is a block file, which `sign` adds signatures to and `submit` hands to a node.
+
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use alloy_primitives::{Address, Bytes};
+use anyhow::{Context, Result, ensure};
+use larkspur::changes::Changes;
+use larkspur::units;
+use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::store::Source;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// A JSON list of changes, or - for standard input. Each has an "address", and any of
+    /// "balance", "nonce", "code", "storage", "clearStorage" and "delete"
+    #[arg(value_name = "CHANGES")]
+    changes: PathBuf,
+
+    #[command(flatten)]
+    source: Source,
+
+    /// A file with a validator's key to sign with; may be repeated
+    #[arg(long = "key", value_name = "FILE")]
+    keys: Vec<PathBuf>,
+
+    /// Make the block a handover, with this address among the next validators; may be repeated
+    #[arg(long = "next-validator", value_name = "ADDRESS", value_delimiter = ',')]
+    next_validators: Vec<Address>,
+}
+
+/// The two parameters of `larkspur_submitBlock`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct BlockFile {
+    /// The RLP of the signed header.
+    pub header: Bytes,
+    pub block: Bytes,
+}
+
+impl BlockFile {
+    pub(crate) fn print(header: &SignedHeader, block: Bytes) -> Result<()> {
+        let file = Self { header: alloy_rlp::encode(header).into(), block };
+        crate::print(serde_json::to_string_pretty(&file)? + "\n")
+    }
+}
+
+pub(crate) fn main(args: Args) -> Result<()> {
+    let keys = args.keys.iter().map(|path| crate::key::read(path)).collect::<Result<Vec<_>>>()?;
+    let changes: Changes = read_json(&args.changes)?;
+    let (parent, root, block) = args.source.with(|store| {
+        let (parent, state) = store.reader().latest().context("the node holds no whole root")?;
+        ensure!(parent.source_json().is_none(), "this node follows a root source, and no blocks");
+        let block = changes.to_block(&state)?;
+        Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))
+    })?;
+    let [size, limit] = [block.len(), MAX_BLOCK_BYTES].map(|bytes| units::size(bytes as u64));
+    ensure!(block.len() <= MAX_BLOCK_BYTES, "the block has {size}, and may have {limit}; split it");
+
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let header = parent.child(now_ms.max(parent.timestamp_ms + 1), root, &block);
+    let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
+    eprintln!("made block {} with root {root}; signatures: {}", header.number, keys.len());
+    BlockFile::print(&signed, block)
+}
+
+/// Reads a JSON file, or standard input for `-`.
+pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let read = || -> Result<T> {
+        if path == Path::new("-") {
+            return Ok(serde_json::from_reader(io::stdin().lock())?);
+        }
+        Ok(serde_json::from_reader(BufReader::new(File::open(path)?))?)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}

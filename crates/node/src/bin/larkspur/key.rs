@@ -1,0 +1,72 @@
+//! `larkspur key`: makes validators' keys, and shows the names that a network file knows keys by.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use larkspur::DataDir;
+use larkspur_chain::{SecretKey, address_of};
+use larkspur_net::NodeUrl;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Make a validator's key, and print its address
+    New {
+        /// The file to make. It is not encrypted, and only its owner can read it
+        file: PathBuf,
+    },
+    /// Print the address of a validator's key
+    Address {
+        /// A file with the key, as 64 hex digits
+        file: PathBuf,
+    },
+    /// Print a node's enode URL, for a network file or --peer. The node need not have run yet
+    Enode {
+        /// The node's data folder. It and the node's key are made if they are missing
+        #[arg(long, value_name = "DIR")]
+        datadir: PathBuf,
+
+        /// Where others will reach the node
+        #[arg(long, value_name = "HOST:PORT")]
+        at: String,
+    },
+}
+
+pub(crate) fn main(command: &Command) -> Result<()> {
+    let name = match command {
+        Command::New { file } => address_of(&create(file)?).to_string(),
+        Command::Address { file } => address_of(&read(file)?).to_string(),
+        Command::Enode { datadir, at } => enode(&DataDir::from(datadir).key()?, at)?,
+    };
+    crate::print(name + "\n")
+}
+
+/// Reads a validator's key from its file.
+pub(crate) fn read(path: &Path) -> Result<SecretKey> {
+    let context = || format!("cannot read a key from {}", path.display());
+    let text = fs::read_to_string(path).with_context(context)?;
+    text.trim().trim_start_matches("0x").parse().with_context(context)
+}
+
+fn create(path: &Path) -> Result<SecretKey> {
+    let (key, name) = (larkspur_net::random_key(), path.display());
+    let mut file = match File::options().write(true).create_new(true).mode(0o600).open(path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+            bail!("{name} exists, and a key is never overwritten")
+        }
+        file => file.with_context(|| format!("cannot make {name}"))?,
+    };
+    writeln!(file, "{}", key.display_secret())
+        .and_then(|()| file.sync_all())
+        .with_context(|| format!("cannot write {name}"))?;
+    Ok(key)
+}
+
+fn enode(key: &SecretKey, at: &str) -> Result<String> {
+    let public = alloy_primitives::hex::encode(&key.public_key().serialize_uncompressed()[1..]);
+    let url = format!("enode://{public}@{at}");
+    url.parse::<NodeUrl>().context("--at must be a host and a port")?;
+    Ok(url)
+}

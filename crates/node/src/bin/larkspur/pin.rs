@@ -1,0 +1,66 @@
+//! `larkspur pin`: answers reads from a backup at its one root, for as long as it runs.
+//!
+//! This is not a node. Nothing here checks that the root is fresh or was ever signed, so the
+//! operator must name the root, and an address at which no client expects a node.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+
+use alloy_primitives::B256;
+use anyhow::{Context, Result, bail, ensure};
+use larkspur::http::{Access, Pinned, Server};
+use larkspur::{DataDir, units};
+use larkspur_store::{Error, Options, Store};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// The folder that `larkspur backup` made. Nothing is written to it
+    #[arg(value_name = "BACKUP")]
+    backup: PathBuf,
+
+    /// The state root that the backup must have
+    #[arg(long, value_name = "HASH")]
+    root: B256,
+
+    /// Where to answer JSON-RPC
+    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address)]
+    http: SocketAddr,
+
+    #[command(flatten)]
+    access: Access,
+}
+
+pub(crate) fn main(args: Args) -> Result<()> {
+    let listen =
+        || TcpListener::bind(args.http).with_context(|| format!("cannot listen on {}", args.http));
+    // Verifying can take an hour. A taken port is reported now, but no client is let in until then.
+    drop(listen()?);
+    let store = open(&args)?;
+    crate::verify::verify(&store)?;
+
+    let pinned = Pinned::new(store.reader()).context("the backup holds no root")?;
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let server = Server::start_pinned(listen()?, args.access, pinned)?;
+    crate::print(format!("answering reads at that root only: http://{}/\n", server.addr()))?;
+    signals.forever().next();
+    Ok(())
+}
+
+fn open(args: &Args) -> Result<Store> {
+    let (state, name) = (DataDir::from(&args.backup).state(), args.backup.display());
+    ensure!(state.exists(), "found no store in {name}");
+    let store = match Store::open(state, Options { read_only: true, ..Options::default() }) {
+        Err(Error::Locked) => bail!("a node is using {name}; pin a copy made by `larkspur backup`"),
+        store => store.with_context(|| format!("cannot open {name}"))?,
+    };
+    let head = store.head().with_context(|| format!("{name} is of a join that had not ended"))?;
+    ensure!(
+        head.root == args.root,
+        "{name} has root {} (block {}), and not the one that --root names",
+        head.root,
+        head.number
+    );
+    Ok(store)
+}

@@ -1,0 +1,19 @@
+//! What the HTTP interface of a running node is given.
+
+use std::sync::Arc;
+
+use crate::{Backend, DataDir, Monitor, RpcClient};
+
+/// The node that is served.
+pub struct Site {
+    /// The node.
+    pub node: Arc<dyn Backend>,
+    /// What watches it.
+    pub monitor: Arc<Monitor>,
+    /// The id of its network.
+    pub network: u64,
+    /// Its data folder, where its store is cloned on request.
+    pub datadir: DataDir,
+    /// Its root source, if it has one, which is asked for a block's transactions.
+    pub root_source: Option<RpcClient>,
+}

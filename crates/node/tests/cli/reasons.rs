@@ -1,0 +1,181 @@
+//! A node that is stuck says what really happened.
+
+use std::sync::{Arc, OnceLock};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use alloy_primitives::Address;
+use larkspur_chain::{Block, Header, Network, SignedHeader};
+use larkspur_net::rlpx::{DISCONNECT, DisconnectReason};
+use larkspur_net::{Config, Contact, Event, random_key};
+use larkspur_sync::Now;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Place, Running};
+use crate::{RUN, common};
+
+/// Waits for the reason `code`, with `words` in its text.
+fn says(node: &Running, code: &str, words: &str) -> Value {
+    let has_words = |status: &Value| status["reason"].as_str().unwrap().contains(words);
+    node.wait_until(words, |status| status["reason_code"] == code && has_words(status))
+}
+
+/// A synced node in the folder `peer`, and its enode URL.
+fn synced_peer(place: &Place) -> (Running, String) {
+    common::genesis(&place.path("peer/state"));
+    let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
+    let peer = place.start(&format!("{RUN} --datadir peer"));
+    peer.submit(header.signed(), &block.encode());
+    let enode = peer.wait_for("following")["enode"].as_str().unwrap().to_owned();
+    (peer, enode)
+}
+
+/// A node with another network file than the place's, and that one peer.
+fn start_with(place: &Place, network: &Network, peer: &str) -> Running {
+    place.write("other.toml", &network.to_toml());
+    place.start(&format!("{RUN} --network other.toml --peer {peer}"))
+}
+
+#[test]
+fn a_peer_that_drops_us_is_quoted_and_one_that_has_gone_is_unreachable() {
+    let handle = Arc::new(OnceLock::<larkspur_net::Network>::new());
+    let own = handle.clone();
+    let drop_at_once = move |event| {
+        if let Event::Connected { peer, .. } = event {
+            own.wait().close_with(peer, |sealer, _| {
+                let mut bytes = Vec::new();
+                sealer.seal(DISCONNECT, &DisconnectReason::TOO_MANY_PEERS.encode(), &mut bytes);
+                bytes
+            });
+        }
+    };
+    let config = Config::new(random_key(), 7, "127.0.0.1:0".parse().unwrap());
+    let peer = handle.get_or_init(|| larkspur_net::Network::start(config, drop_at_once).unwrap());
+
+    let place = Place::new();
+    let node = place.start(&format!("{RUN} --peer {}", peer.enode()));
+    let status = says(&node, "dropped_by_peers", "1 node disconnected with the reason \"too many");
+    assert!(!status["advice"].as_str().unwrap().contains("NAT"));
+    peer.stop();
+    says(&node, "no_peers", "1 node could not be reached (connection refused)");
+}
+
+#[test]
+fn a_peer_with_another_key_than_its_url_names_is_said_to_hang_up() {
+    let place = Place::new();
+    let (_peer, enode) = synced_peer(&place);
+    let wrong = Contact::new(random_key().public_key(), enode.parse::<Contact>().unwrap().addr);
+    let node = place.start(&format!("{RUN} --peer {wrong}"));
+    says(&node, "dropped_by_peers", "hung up during the handshake");
+}
+
+#[test]
+fn a_peer_of_another_network_is_named_as_that() {
+    let place = Place::new();
+    let (_peer, enode) = synced_peer(&place);
+    let node = start_with(&place, &Network { id: 8, ..common::network() }, &enode);
+    says(&node, "unsuitable_peers", "1 node named another network");
+}
+
+#[test]
+fn a_network_file_that_trusts_nobody_is_the_reason_with_peers_and_without() {
+    let place = Place::new();
+    let (peer, enode) = synced_peer(&place);
+    let node = start_with(&place, &Network { validators: vec![], ..common::network() }, &enode);
+    node.wait_until("it has a peer", |status| status["peers"] != json!([]));
+    says(&node, "no_validators", "names no validators");
+    drop(peer);
+    let status = node.wait_until("it has no peer", |status| status["peers"] == json!([]));
+    assert_eq!(status["reason_code"], "no_validators");
+}
+
+#[test]
+fn validators_that_are_out_of_date_are_the_reason_once_the_peer_has_been_dropped_for_them() {
+    let place = Place::new();
+    let (_peer, enode) = synced_peer(&place);
+    let outdated = Network { validators: vec![Address::repeat_byte(1)], ..common::network() };
+    let node = start_with(&place, &outdated, &enode);
+    node.wait_until("it has dropped its peer", |status| {
+        status["lies"] != 0 && status["peers"] == json!([])
+    });
+    let status = says(&node, "headers_rejected", "not a validator's");
+    assert!(status["advice"].as_str().unwrap().contains("out of date"));
+}
+
+#[test]
+fn progress_counts_accounts_slots_and_codes() {
+    let place = Place::new();
+    let (_peer, enode) = synced_peer(&place);
+    let node = place.start(&format!("{RUN} --peer {enode}"));
+    node.wait_for("following");
+    assert!(place.output("status --datadir data").contains("256 accounts, 200 slots, 1 codes"));
+}
+
+const INTERVAL: Duration = Duration::from_millis(400);
+const FRESH_FOR: Duration = INTERVAL.saturating_mul(8);
+
+/// A node to which a test hands empty blocks, with timestamps of its choosing.
+struct Chain {
+    node: Running,
+    head: Header,
+    _place: Place,
+}
+
+impl Chain {
+    fn new() -> Self {
+        let place = Place::new();
+        let network = Network { root_interval: INTERVAL, genesis: None, ..common::network() };
+        place.write("network.toml", &network.to_toml());
+        place.write("genesis.json", r#"{ "alloc": {} }"#);
+        let init = "init --network network.toml --datadir data --timestamp-ms 1 genesis.json";
+        let printed: Value = serde_json::from_str(&place.output(init)).unwrap();
+        let header = alloy_primitives::hex::decode(printed["header"].as_str().unwrap()).unwrap();
+        let head = alloy_rlp::decode_exact::<SignedHeader>(header).unwrap().header;
+        Self { node: place.start(RUN), head, _place: place }
+    }
+
+    /// Submits a block stamped `offset_ms` from now, waits an interval, and returns the status.
+    fn step(&mut self, offset_ms: i64) -> Value {
+        let (block, time) = (Block::default().encode(), Now::unix_ms() as i64 + offset_ms);
+        self.head = self.head.child(time as u64, self.head.root, &block);
+        let reply =
+            self.node.submit(&SignedHeader::sign(self.head, &[common::validator()]), &block);
+        assert!(reply["error"].is_null(), "{reply}");
+        sleep(INTERVAL);
+        self.node.wait_until("it answers", |_| true)
+    }
+
+    fn step_until(&mut self, offset_ms: i64, code: &str) -> Value {
+        let mut statuses = (0..300).map(|_| self.step(offset_ms));
+        statuses.find(|status| status["reason_code"] == code).expect(code)
+    }
+}
+
+#[test]
+fn a_clock_that_is_wrong_in_either_direction_is_the_reason() {
+    for (offset_ms, words) in [(-600_000, "ahead of"), (630_000, "behind")] {
+        let status = Chain::new().step_until(offset_ms, "clock_off");
+        assert!(status["reason"].as_str().unwrap().contains(words), "{}", status["reason"]);
+    }
+}
+
+#[test]
+fn roots_that_come_late_after_a_pause_do_not_blame_the_clock() {
+    let mut chain = Chain::new();
+    // The node must once have seen a root in good time, which a loaded machine can take tries for.
+    let is_prompt = |_| {
+        let started = Instant::now();
+        chain.step(0)["reason_code"] == "following" && started.elapsed() < FRESH_FOR / 2
+    };
+    assert!((0..300).any(is_prompt));
+    chain.node.signal(Signal::STOP);
+    sleep(FRESH_FOR + INTERVAL);
+    chain.node.signal(Signal::CONT);
+
+    // What was made meanwhile now arrives at the chain's own pace, as it would behind a flood.
+    for _ in 0..8 {
+        let status = chain.step(-(FRESH_FOR.as_millis() as i64));
+        assert!(status["state"] == "syncing" && status["reason_code"] != "clock_off", "{status}");
+    }
+}

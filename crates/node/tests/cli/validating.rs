@@ -1,0 +1,119 @@
+//! Making, signing and submitting blocks from the command line. `docs/tutorial.md` has the plain
+//! case, and is run by `make test-tutorial`.
+
+use std::os::unix::fs::PermissionsExt;
+
+use alloy_primitives::{Address, B256};
+use serde_json::{Value, json};
+
+use crate::RUN;
+use crate::harness::{Place, Running};
+
+const KEPT: Address = Address::repeat_byte(1);
+const CLEARED: Address = Address::repeat_byte(2);
+const DELETED: Address = Address::repeat_byte(3);
+const MADE: Address = Address::repeat_byte(4);
+
+/// A network with the validators `a.key` and `b.key`, whose first node is running in `data`.
+fn network() -> (Place, Running) {
+    let place = Place::new();
+    let [a, b] = ["a", "b"].map(|name| place.output(&format!("key new {name}.key")));
+    let new = format!("network new --id 9 --trust-period 1day --validator {a} --validator {b}");
+    place.write("network.toml", &place.output(&format!("{new} --root-interval 1h")));
+    let account = json!({ "balance": "5", "nonce": 1, "code": "0x60", "storage": { "01": "01", "02": "02" } });
+    let alloc = [KEPT, CLEARED, DELETED].map(|address| (address.to_string(), account.clone()));
+    place.write("genesis.json", &json!({ "alloc": Value::from_iter(alloc) }).to_string());
+    place.output("init --network network.toml --datadir data genesis.json");
+    let node = place.start(RUN);
+    node.wait_for("no_peers");
+    (place, node)
+}
+
+/// Makes `block.json` of `changes`, with these further flags.
+fn make_block(place: &Place, changes: &Value, flags: &str) {
+    place.write("changes.json", &changes.to_string());
+    place.write("block.json", &place.output(&format!("block changes.json --datadir data {flags}")));
+}
+
+const SUBMIT: &str = "submit block.json --datadir data";
+
+#[test]
+fn a_block_of_every_kind_of_change_gives_the_root_of_the_same_state_loaded_afresh() {
+    let (place, node) = network();
+    let changes = json!([
+        { "address": MADE, "code": "0x6001", "storage": { "7": 8 } },
+        { "address": KEPT, "balance": "0x10", "storage": { "0x1": "0", "3": "300" } },
+        { "address": CLEARED, "nonce": 2, "code": "0x", "clearStorage": true, "storage": { "2": 9 } },
+        { "address": DELETED, "delete": true },
+    ]);
+    make_block(&place, &changes, "--key a.key --key b.key");
+    place.output(SUBMIT);
+
+    let expected = json!({ "alloc": {
+        MADE.to_string(): { "balance": "0", "code": "0x6001", "storage": { "07": "08" } },
+        KEPT.to_string():
+            { "balance": "16", "nonce": 1, "code": "0x60", "storage": { "02": "02", "03": "012c" } },
+        CLEARED.to_string(): { "balance": "5", "nonce": 2, "storage": { "02": "09" } },
+    }});
+    place.write("expected.json", &expected.to_string());
+    place.write("plain.toml", "id = 9\nroot_interval = '1h'\nretained_roots = 1");
+    let loaded = place.output("init --network plain.toml --datadir expected expected.json");
+    let loaded: Value = serde_json::from_str(&loaded).unwrap();
+    assert_eq!(node.wait_for("following")["root"], loaded["root"]);
+    assert_eq!(node.call("eth_getCode", json!([MADE]))["result"], "0x6001");
+}
+
+#[test]
+fn a_block_needs_its_signatures_and_can_hand_over_to_other_validators() {
+    let (place, node) = network();
+    let next = place.output("key new c.key");
+    make_block(&place, &json!([]), &format!("--key a.key --next-validator {next}"));
+    place.refuses(SUBMIT, 1, &["1 signatures and needs 2"]);
+    place.write("block.json", &place.output("sign block.json --key b.key"));
+    place.output(SUBMIT);
+
+    make_block(&place, &json!([]), "--key a.key --key b.key");
+    place.refuses(SUBMIT, 1, &["not a validator's"]);
+    make_block(&place, &json!([]), "--key c.key");
+    place.output(SUBMIT);
+    assert_eq!(node.wait_for("following")["number"], 2);
+}
+
+#[test]
+fn a_wrong_list_of_changes_or_block_file_is_told_what_is_wrong() {
+    let (place, _node) = network();
+    for (changes, word) in [
+        (json!({}), "sequence"),
+        (json!([{ "balance": 1 }]), "`address`"),
+        (json!([{ "address": KEPT, "balanse": 1 }]), "`balanse`"),
+        (json!([{ "address": KEPT, "balance": 1e21 }]), "floating point"),
+        (json!([{ "address": KEPT, "storage": { "one": 1 } }]), "slot"),
+        (json!([{ "address": KEPT, "storage": { "1": 1, "0x1": 2 } }]), "slot 0x1 "),
+        (json!([{ "address": KEPT }, { "address": KEPT }]), "twice"),
+        (json!([{ "address": KEPT, "delete": true, "nonce": 0 }]), "no other field"),
+        (json!([{ "address": KEPT, "code": "00".repeat(9 << 20) }]), "split it"),
+    ] {
+        place.write("changes.json", &changes.to_string());
+        place.refuses("block changes.json --datadir data", 1, &[word]);
+    }
+    make_block(&place, &json!([{ "address": MADE }]), "");
+    let mut file: Value =
+        serde_json::from_slice(&std::fs::read(place.path("block.json")).unwrap()).unwrap();
+    file["block"] = json!(B256::ZERO);
+    place.write("block.json", &file.to_string());
+    place.refuses("sign block.json --key a.key", 1, &["not the one that the header names"]);
+}
+
+#[test]
+fn a_key_is_private_and_never_overwritten_and_a_wrong_network_file_is_never_printed() {
+    let place = Place::new();
+    let address = place.output("key new a.key");
+    place.refuses("key new a.key", 1, &["never overwritten"]);
+    assert_eq!(place.output("key address a.key"), address);
+    assert_eq!(place.path("a.key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+    place.refuses("key enode --datadir data --at nowhere", 1, &["--at"]);
+    let new = format!("network new --id 9 --validator {address}");
+    place.refuses(&format!("{new} --validator {address}"), 1, &["twice"]);
+    place.refuses(&format!("{new} --bootnode enode://no"), 1, &["bootnodes"]);
+}
