@@ -20,6 +20,11 @@ const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection takes this many round trips to set up: TCP, RLPx and the hellos.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
+/// A node turns away the address of a peer that has lied for this long, and twice as long after each
+/// further lie. The simulator has no network layer, so this stands in for its back-off.
+const FIRST_LIARS_WAIT: Duration = Duration::from_secs(2);
+const LONGEST_LIARS_WAIT: Duration = Duration::from_secs(120);
+
 /// The gang's dealings with every joiner.
 pub(super) struct Gangs {
     /// Each member's index among the peers.
@@ -33,6 +38,8 @@ struct Victim {
     links: BTreeMap<Member, PeerId>,
     /// The members that have lost a connection to it, and so dial it from now on.
     returning: Vec<bool>,
+    /// For each member that has sent too much: how long it was last turned away, and until when.
+    turned_away: BTreeMap<Member, (Duration, Duration)>,
     /// When the gang is next to act.
     wake_at: Duration,
 }
@@ -45,6 +52,7 @@ impl Gangs {
             gang: Gang::new(setup.gang.clone(), peers.len(), setup.seed ^ joiner as u64),
             links: BTreeMap::new(),
             returning: vec![false; peers.len()],
+            turned_away: BTreeMap::new(),
             wake_at: Duration::MAX,
         };
         Self { victims: (0..setup.joiners.len()).map(victim).collect(), peers }
@@ -67,7 +75,17 @@ impl World {
     pub(super) fn gang_dials_in(&self, joiner: usize, end: End) -> Option<Duration> {
         let End::Peer(peer) = end else { return None };
         let handshake = self.peers[peer].setup.round_trip * HANDSHAKE_ROUND_TRIPS;
-        self.gangs.dials(joiner, end).then_some(handshake)
+        let turned_away = self.gangs.victims[joiner].turned_away.get(&self.gangs.member(end)?);
+        let wait = turned_away.map_or(Duration::ZERO, |(_, until)| until.saturating_sub(self.now));
+        self.gangs.dials(joiner, end).then_some(wait + handshake)
+    }
+
+    /// Notes that a joiner has called `end` a liar, as it does one that sends more than was asked.
+    pub(super) fn gang_caught(&mut self, joiner: usize, end: End) {
+        let Some(member) = self.gangs.member(end) else { return };
+        let (wait, until) = self.gangs.victims[joiner].turned_away.entry(member).or_default();
+        *wait = (*wait * 2).clamp(FIRST_LIARS_WAIT, LONGEST_LIARS_WAIT);
+        *until = self.now + *wait;
     }
 
     /// Has a member announce itself, as a new connection or a new block calls for.

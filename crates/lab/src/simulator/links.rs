@@ -226,6 +226,7 @@ impl World {
         match reputation {
             Reputation::Liar if !is_bad => return Err(Violation::Slander),
             Reputation::Liar => {
+                self.gang_caught(joiner, link.ends.1);
                 self.tally.add("liars dropped", 1);
                 let delay = millis(1..50, &mut self.dice);
                 self.after(delay, Happening::Close(id));

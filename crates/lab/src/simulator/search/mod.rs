@@ -198,7 +198,7 @@ impl Arena {
     fn start(&self, given: &[Strategy]) -> Result<(), Error> {
         self.course.baseline();
         for strategy in given {
-            let find = measure(&self.course, strategy, 0..RUNS_TO_ENTER as u64, false)?;
+            let find = measure(&self.course, strategy, 0..1, false)?;
             self.pool.lock().insert(find);
         }
         Ok(())
