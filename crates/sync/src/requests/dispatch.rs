@@ -5,11 +5,13 @@
 //! 1. **New work goes by rank**, to the peer that would deliver it first, until every peer is busy.
 //!    While there is enough for all, a peer that sits on a task delays nobody else.
 //! 2. **A task that is late or has failed goes by lot** to idle peers that have not had it, twice
-//!    as many each time, and is cut again to their size. Duplicates wait while our link is full.
+//!    as many each time, and is cut again to their size.
 //! 3. **No holder can lengthen a deadline.** It follows from the time that the holder or the
 //!    reference peer would need, whichever is less.
 //! 4. **A small task goes to three peers from the start** if peers are idle, because then all else
 //!    is waiting for it. These copies are paid from a budget.
+//!
+//! Every duplicate waits while our own link is full.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -77,7 +79,7 @@ impl Dispatch<'_> {
         for id in self.attempts.ids(now, needs_retry) {
             self.retry_by_lot(id, &mut idle);
         }
-        for id in self.attempts.ids(now, |status| status == Status::Waiting) {
+        for id in self.attempts.ids(now, |status| status == Status::Waiting && !link_is_full) {
             while self.add_copy(id, &mut idle) {}
         }
         self.result
@@ -97,7 +99,7 @@ impl Dispatch<'_> {
             if !self.has_room_for(capacity.bytes) {
                 break;
             }
-            if let Some(assignment) = self.tasks.take(&capacity) {
+            if let Some(assignment) = self.take(&capacity) {
                 self.begin(assignment, History::default(), id);
                 queue.extend(entry(id, &self.peers[id]));
             } else if self.peers[id].pace().is_idle() {
@@ -117,19 +119,23 @@ impl Dispatch<'_> {
         }
         let attempt = self.attempts.end(id);
         self.tasks.release(&assignment.task);
-        let mut pieces = 0;
+        let mut pieces = Vec::new();
         while let Some(peer) =
-            draw(able(idle, is_able), &history.tried, pieces == 0, self.peers, self.rng)
+            draw(able(idle, is_able), &history.tried, pieces.is_empty(), self.peers, self.rng)
             && self.has_room_for(idle[&peer].bytes)
-            && let Some(piece) = self.tasks.take(&idle[&peer])
+            && let Some(piece) = self.take(&idle[&peer])
         {
-            self.begin(piece, history.clone(), peer);
+            pieces.push((piece, peer));
             idle.remove(&peer);
-            pieces += 1;
         }
-        if pieces > 0 && !attempt.has_advanced() {
+        if !pieces.is_empty() && !attempt.has_advanced() {
             let held = self.now - attempt.started();
             self.result.stalls.extend(attempt.holders().map(|peer| (peer, held)));
+        }
+        // A task that is cut into pieces has been spread over that many peers already.
+        let history = History { failures: history.failures / pieces.len().max(1), ..history };
+        for (piece, peer) in pieces {
+            self.begin(piece, history.clone(), peer);
         }
     }
 
@@ -138,7 +144,7 @@ impl Dispatch<'_> {
     fn add_copy(&mut self, id: AttemptId, idle: &mut Idle) -> bool {
         let attempt = self.attempts.get(id);
         let (assignment, copies) = (attempt.assignment().clone(), attempt.holders().len());
-        let is_owed = copies <= attempt.earlier_failures() && !self.link_is_full;
+        let is_owed = copies <= attempt.earlier_failures();
         let is_small = copies < SMALL_TASK_COPIES && self.budget.affords(assignment.expected_bytes);
         if idle.is_empty() || attempt.has_reply() || !(is_owed || is_small) {
             return false;
@@ -153,9 +159,17 @@ impl Dispatch<'_> {
         if !is_owed {
             self.budget.spend(assignment.expected_bytes);
         }
+        self.backlog = self.backlog.plus(assignment.backlog_bytes());
         self.send(id, peer);
         idle.remove(&peer);
         true
+    }
+
+    /// Takes free work for a peer, and keeps room in the backlog for its reply.
+    fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let assignment = self.tasks.take(peer)?;
+        self.backlog = self.backlog.plus(assignment.backlog_bytes());
+        Some(assignment)
     }
 
     /// Begins an attempt with one holder, under rule 3's deadline.
@@ -179,7 +193,6 @@ impl Dispatch<'_> {
         let encoding = if peer.connection().lark { self.lark_encoding } else { Encoding::Snap };
         let late_at =
             now + late_after(peer.pace_mut().on_request(assignment.expected_bytes, now) - now);
-        self.backlog = self.backlog.plus(assignment.backlog_bytes());
         self.attempts.on_asked(attempt, to);
         let message = assignment.request(encoding);
         let id = self.table.insert(Request { peer: to, attempt, assignment, sent: now, late_at });

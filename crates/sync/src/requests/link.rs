@@ -32,8 +32,11 @@ impl Link {
         (self.best, self.updated_at) = (self.best.max(self.sustained), now);
     }
 
-    pub(super) fn is_full(&self, now: Duration) -> bool {
-        self.fade(self.recent, RECENT, now) > self.best * FULL_SHARE
+    /// Whether replies have lately filled it, and the `expected_bytes` still to come will keep it so
+    /// for about the round trip of another request. A gang cannot feign this by sitting on requests.
+    pub(super) fn is_full(&self, expected_bytes: usize, now: Duration) -> bool {
+        let coming = expected_bytes as f64 / RECENT.as_secs_f64();
+        self.fade(self.recent, RECENT, now).min(coming) > self.best * FULL_SHARE
     }
 
     fn fade(&self, rate: f64, period: Duration, now: Duration) -> f64 {
@@ -48,10 +51,10 @@ mod tests {
     #[test]
     fn a_link_is_full_at_its_usual_rate_and_free_soon_after_that_falls_to_a_trickle() {
         let (mut link, at) = (Link::default(), Duration::from_millis);
-        assert!(!link.is_full(at(0)));
+        assert!(!link.is_full(usize::MAX, at(0)));
         (0..500).for_each(|tick| link.on_reply(100_000, at(tick * 10)));
-        assert!(link.is_full(at(5_100)));
+        assert!(link.is_full(usize::MAX, at(5_100)) && !link.is_full(100_000, at(5_100)));
         (510..540).for_each(|tick| link.on_reply(10_000, at(tick * 10)));
-        assert!(!link.is_full(at(5_400)));
+        assert!(!link.is_full(usize::MAX, at(5_400)));
     }
 }

@@ -191,9 +191,10 @@ impl Scheduler {
         backlog: Usage,
         now: Duration,
     ) -> Dispatched {
+        let expected_bytes = self.table.expected_bytes(now);
         let dispatch = Dispatch {
-            backlog: backlog.plus(self.table.reserved_bytes(now)),
-            link_is_full: self.link.is_full(now),
+            backlog: backlog.plus(expected_bytes + self.table.reply_bytes()),
+            link_is_full: self.link.is_full(expected_bytes, now),
             lark_encoding: self.lark_encoding,
             attempts: &mut self.attempts,
             table: &mut self.table,

@@ -99,12 +99,15 @@ impl Table {
         !self.waiting.is_empty()
     }
 
-    /// The room in the backlog that is kept for replies: those that are here, and those that are
-    /// expected and not late.
-    pub(super) fn reserved_bytes(&self, now: Duration) -> usize {
+    /// The size of the replies that are expected and not late.
+    pub(super) fn expected_bytes(&self, now: Duration) -> usize {
         let expected = self.unanswered().filter(|request| now <= request.late_at);
-        let expected = expected.map(|request| request.assignment.backlog_bytes());
-        self.replies().map(|reply| reply.bytes).chain(expected).sum()
+        expected.map(|request| request.assignment.backlog_bytes()).sum()
+    }
+
+    /// The size of the replies that are waiting or being verified.
+    pub(super) fn reply_bytes(&self) -> usize {
+        self.replies().map(|reply| reply.bytes).sum()
     }
 
     pub(super) fn verifying_bytes(&self) -> usize {
