@@ -9,6 +9,8 @@ mod dispatch;
 mod link;
 mod scheduler;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub use self::scheduler::REPLY_TIMEOUT;
 pub(crate) use self::scheduler::Scheduler;

@@ -1,0 +1,168 @@
+//! The scheduler's rules, each on one small piece of work.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::{Network, ValidatorHistory};
+use larkspur_wire::{Class, Encoding, PeerId, Response, Subnet};
+
+use super::Scheduler;
+use crate::chain::Chain;
+use crate::clock::TICK;
+use crate::config::Config;
+use crate::jobs::{Backlog, Verdict};
+use crate::peers::{Connection, Peers};
+use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
+
+/// Too large for rule 4 to copy, and small enough for it.
+const LARGE: usize = 50_000;
+const SMALL: usize = 500;
+
+/// One code that is wanted for ever.
+struct OneCode {
+    bytes: usize,
+    is_free: bool,
+}
+
+impl TaskSource for OneCode {
+    fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+        let task = Task::ByteCodes(vec![B256::ZERO]);
+        let assignment = Assignment::new(task, Pivot::default(), self.bytes, self.bytes);
+        (peer.serves_code && std::mem::take(&mut self.is_free)).then_some(assignment)
+    }
+
+    fn release(&mut self, _: &Task) {
+        assert!(!std::mem::replace(&mut self.is_free, true), "it was released twice");
+    }
+
+    fn pivot(&self) -> Option<Pivot> {
+        None
+    }
+
+    fn free_bytes(&self) -> Option<f64> {
+        None
+    }
+}
+
+struct Bench {
+    scheduler: Scheduler,
+    peers: Peers,
+    work: OneCode,
+    now: Duration,
+    stalls: Vec<PeerId>,
+}
+
+impl Bench {
+    /// Peers are numbered from zero, and each is given as its subnet and whether we dialled it.
+    fn new(bytes: usize, seed: u64, connections: impl IntoIterator<Item = (u8, bool)>) -> Self {
+        let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 16").unwrap();
+        let mut peers = Peers::new(usize::MAX);
+        for (id, (subnet, dialled)) in (0..).zip(connections) {
+            let subnet = Subnet::of([10, 0, subnet, 1].into());
+            peers.add(id, Connection { lark: true, subnet, dialled }, Duration::ZERO);
+            peers[id].announced(Some(0..=0), None);
+        }
+        let config = Config { seed, ..Config::new(network) };
+        let chain = Chain::new(&config, ValidatorHistory::new(config.network.clone()));
+        let scheduler = Scheduler::new(&config, chain.reader().clone());
+        let work = OneCode { bytes, is_free: true };
+        Self { scheduler, peers, work, now: Duration::ZERO, stalls: Vec::new() }
+    }
+
+    fn with_peers(bytes: usize, count: u8) -> Self {
+        Self::new(bytes, 0, (0..count).map(|subnet| (subnet, true)))
+    }
+
+    /// Lets time pass until requests are sent, and returns each one's peer and id.
+    fn next_round(&mut self) -> Vec<(PeerId, u64)> {
+        loop {
+            self.scheduler.expire(&mut self.peers, self.now);
+            let backlog = Backlog::new(128 << 20, TICK).usage();
+            let sent = self.scheduler.dispatch(&mut self.peers, &mut self.work, backlog, self.now);
+            self.stalls.extend(sent.stalls.iter().map(|(peer, _)| peer));
+            if !sent.requests.is_empty() {
+                let id = |raw| larkspur_wire::Request::decode(raw).unwrap().0;
+                return sent.requests.iter().map(|(peer, raw)| (*peer, id(raw))).collect();
+            }
+            self.now += Duration::from_millis(10);
+        }
+    }
+
+    fn refuse(&mut self, (peer, id): (PeerId, u64)) {
+        let raw = Response::ByteCodes(Vec::new()).encode(id, Encoding::Snap);
+        assert_eq!(raw.class(), Ok(Class::Response { id }));
+        self.scheduler.on_reply((peer, &mut self.peers[peer]), id, raw, self.now).unwrap();
+        self.scheduler.next_to_verify(Backlog::new(1, TICK).usage()).unwrap();
+        self.scheduler.on_verified(id, &Verdict::Refusal, &mut self.peers, self.now).unwrap();
+    }
+
+    /// Makes `peer` look as if it had delivered at `rate`.
+    fn measure(&mut self, peer: PeerId, rate: f64) {
+        let pace = self.peers[peer].pace_mut();
+        let timing = pace.on_reply(Duration::ZERO, Duration::from_secs_f64(64_000.0 / rate));
+        pace.on_verified(64_000, 64_000, timing);
+    }
+}
+
+#[test]
+fn a_task_that_is_held_refused_or_dropped_goes_to_twice_as_many_new_peers_each_time() {
+    let mischiefs: [fn(&mut Bench, (PeerId, u64)); 3] = [
+        |_, _| {},
+        Bench::refuse,
+        |bench, (peer, _)| {
+            bench.scheduler.on_disconnected(peer);
+            bench.peers.remove(peer);
+        },
+    ];
+    for mischief in mischiefs {
+        let (mut bench, mut asked) = (Bench::with_peers(LARGE, 40), BTreeSet::new());
+        for width in [1, 2, 4, 8, 16] {
+            let round = bench.next_round();
+            assert_eq!(round.len(), width);
+            assert!(round.iter().all(|(peer, _)| asked.insert(*peer)));
+            round.into_iter().for_each(|request| mischief(&mut bench, request));
+        }
+        assert_eq!(bench.stalls.len(), 1 + 2 + 4 + 8);
+    }
+}
+
+#[test]
+fn a_small_task_goes_to_three_peers_at_once() {
+    assert_eq!(Bench::with_peers(SMALL, 40).next_round().len(), 3);
+}
+
+#[test]
+fn a_slow_holder_and_a_slow_third_of_the_peers_do_not_lengthen_the_deadline() {
+    let second_round_at = |slow_peers| {
+        let mut bench = Bench::with_peers(LARGE, 30);
+        (0..slow_peers).for_each(|peer| bench.measure(peer, 2_000.0));
+        bench.next_round();
+        bench.next_round();
+        bench.now
+    };
+    assert_eq!(second_round_at(10), second_round_at(0));
+}
+
+#[test]
+fn a_quick_refusal_earns_no_rank() {
+    let mut bench = Bench::with_peers(LARGE, 2);
+    bench.measure(1, 10_000.0);
+    assert_eq!(bench.next_round()[0].0, 1);
+    let [request] = bench.next_round()[..] else { panic!() };
+    bench.refuse(request);
+    assert!(!bench.peers[0].has_delivered());
+}
+
+#[test]
+fn the_lot_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_we_dialled() {
+    let first_drawn = |seed, last_is_dialled| {
+        let crowd = std::iter::repeat_n((0, false), 40);
+        let mut bench = Bench::new(LARGE, seed, crowd.chain([(1, last_is_dialled)]));
+        bench.next_round();
+        bench.next_round()[0].0
+    };
+    let alone_in_its_subnet = (0..200).filter(|seed| first_drawn(*seed, false) == 40).count();
+    assert!((75..125).contains(&alone_in_its_subnet), "{alone_in_its_subnet}");
+    assert!((0..20).all(|seed| first_drawn(seed, true) == 40));
+}
