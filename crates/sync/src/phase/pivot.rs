@@ -1,6 +1,6 @@
 //! Choosing the root that new requests name.
 //!
-//! Every move of the pivot leaves something to heal. So it stays for as long as half of the peers
+//! Every move of the pivot leaves something to heal. So it stays for as long as most of the peers
 //! hold it, and then jumps to the newest root that most of them hold. A download that fits in the
 //! window needs no healing at all.
 //!
@@ -20,7 +20,7 @@ use crate::task::Pivot;
 /// can give it alone, with a few of them lagging.
 const QUORUM_TO_MOVE: f64 = 0.6;
 
-/// The pivot stays while it has this share of the votes that any later root has.
+/// The pivot stays while it has more than this share of the votes that any later root has.
 const QUORUM_TO_STAY: f64 = 0.5;
 
 /// A root is young for the first of this many equal parts of the window.
@@ -120,7 +120,7 @@ impl PivotSelector {
         if let Some(at) = candidates.iter().position(|candidate| Some(candidate.pivot) == current) {
             // Each lost pass halves the quorum, so a majority cannot restart healing for ever.
             let quorum = QUORUM_TO_STAY * 0.5f64.powi(passes_lost.min(32) as i32);
-            let is_held = candidates[at].votes >= quorum * most_votes(candidates[at..].iter());
+            let is_held = candidates[at].votes > quorum * most_votes(candidates[at..].iter());
             if is_held && !(self.provisional && any_young) {
                 return current;
             }
