@@ -1,0 +1,63 @@
+# Scheduling by lot, so that no gang can hold a task
+
+**The problem.** Sixteen of fifty peers, who never sent a wrong byte, could keep a join from ending. Work went to whoever looked
+best, and came back to whoever looked best when it was late. Looking best is cheap for an attacker: be near, be fast on what does
+not matter, refuse once quickly. The first round's liars were each bad by habit, and so soon ranked low; none of them chose its moment.
+
+**The design** is in [docs/bound.md](../docs/bound.md). This is how it got there. Times are virtual, from `larkspur-lab replay`
+(34 honest peers, a link of 1.2 to 1.4 MB/s or uplinks that add up to that) and from `examples/ideal_join`.
+
+## Where a task's history lives
+
+A retry must avoid the peers that have had the task, but tasks are cut afresh for each peer, so they have no lasting identity.
+
+- *Send the same request again to others.* Rejected on paper: a gang that is 100 times faster is given 1.3 MB tasks, and one slow
+  honest peer would inherit each. The search had found exactly that against the old scheduler (20.6 s where 6.9 s is normal).
+- *Give every source of work a way to name what is left of a task.* Five implementations, for ever.
+- *No history; draw at random among the better half.* The tail is the worst of dozens of tasks, about eight rounds instead of three.
+- **Chosen:** hand out new work first. If a peer is then idle, nothing is free. So whatever is free after a failed task is released
+  is that task's remainder, and it inherits the history. If no peer is idle, the history does not matter. The sources know nothing of this.
+
+## What redundancy costs honest peers
+
+| | short join | long join |
+|---|--:|--:|
+| the old scheduler | 6.0 s | 21.3 to 21.7 s |
+| first version: duplicates go to any peer with room in its pipeline | 7.5 s | 24.1 to 25.7 s |
+| only to peers that owe us nothing, and not while our link is full | 4.3 s | 20.7 s |
+
+We had guessed that deadlines from measured rates would already allow for a shared link, and that a rule about our own link could
+be left out. But at the start nobody is measured, and "room in its pipeline" included peers with three seconds of work queued. The
+trace showed hundreds of duplicates queued behind the originals. The old scheduler had been wasting nearly a third of a short join too.
+
+Two more leaks showed on `standard.toml --scale 0.05`, which received 1.014 of its state, against 0.987 before. A silent peer's first
+request covered 4 MB; it was cut into 14 pieces and *each* was sent twice. And small tasks were copied while the link was still full. With
+pieces counted as the doubling, and every duplicate waiting for the link, it receives 0.997.
+
+## Deadlines
+
+- *By the holder's own speed*, as before: a gang lengthens it by being slow.
+- *By the fastest other peer:* a gang shortens it by being fast, and honest peers' work is duplicated.
+- **By the fastest peer outside the fastest third**, which a third can move neither way.
+- *Also by the link's best rate, once the link is quiet.* It helped a little against attacks (5.5 to 5.2 s, 10.6 to 9.3 s) and cost honest
+  peers nothing in a join. It was left out because a node that had joined at 1 Gbit/s would then think every block from a 10 Mbit/s peer late.
+
+A deadline needs the reply's size. Blocks had only an average, and one surprise of 8 MiB would have been asked of a dozen peers. So a
+header now signs its block's size, and no other reply may be more than four times what is expected of it.
+
+## Small tasks
+
+We first meant to allow copies whenever the link had spare capacity, which needs an estimate of that capacity and gives no limit on
+bytes. A budget of 1% of the verified bytes gives the limit outright. That one copy may cost at most a sixteenth of what is left keeps
+the last large ranges from spending what the heal's narrow levels need.
+
+## The pivot
+
+It was chosen by the peers' measured rates, with seven constants, so a fast third was a majority. Now it is a vote by subnet, with four.
+The price is that one fast peer with a long window no longer outweighs many slow ones. A unit test over every window that a gang could
+claim found that exactly a third tied with the honest peers, and kept the pivot.
+
+## A range that runs past its end
+
+True leaves beyond the span that was asked for fill the link with what other peers are sending, and earned rank: a long join took 36 s
+instead of 21. Counting that as a failure changed nothing (37 s), because the gang cleared its record with one good reply. It is now a lie.
