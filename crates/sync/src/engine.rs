@@ -258,7 +258,6 @@ impl Engine {
         let (Some(syncer), assignment) = (&mut self.syncer, reply.assignment()) else { return };
         match (verdict, &assignment.task) {
             (Verdict::Lie(forgery), _) => self.on_lie(reply.peer(), &forgery),
-            (Verdict::Refusal, Task::ByteCodes(_)) => {}
             (Verdict::Refusal, Task::Handovers(first)) => {
                 self.chain.on_handovers(reply.peer(), *first, &Handovers::Verified(Vec::new()))
             }

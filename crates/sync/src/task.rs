@@ -102,8 +102,6 @@ pub(crate) struct Capacity {
     pub blocks: Option<RangeInclusive<u64>>,
     /// The epoch from which it should have handovers that we lack.
     pub handovers_from: Option<u64>,
-    /// False for a while after it has lacked some code.
-    pub serves_code: bool,
     /// How large its reply should be.
     pub bytes: usize,
     /// A smaller size, for a request that others wait on, such as one level of a heal.
@@ -122,7 +120,6 @@ impl Capacity {
                 self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&numbers.start))
             }
             Task::Handovers(first) => self.handovers_from >= Some(*first),
-            Task::ByteCodes(_) => self.roots.is_some() && self.serves_code,
             _ => pivot.is_some_and(|pivot| self.holds(pivot)),
         }
     }

@@ -154,7 +154,7 @@ impl Verdict {
             }
             (Self::Proven(proven), Task::ByteCodes(asked)) => proven.codes().len() == asked.len(),
             (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
-            (Self::Blocks(_), _) => true,
+            (Self::Blocks(blocks), Task::Blocks(asked)) => blocks.len() == asked.clone().count(),
             // That includes handovers: there may always be more of them.
             _ => false,
         }

@@ -25,8 +25,6 @@ pub(crate) struct Conduct {
     failures: u32,
     failed_at: Duration,
     rest_until: Duration,
-    /// Until when it is not asked for code, having lacked some.
-    code_rest_until: Duration,
     /// Since when a request that it has not answered has been late, by its own usual speed.
     late_since: Option<Duration>,
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
@@ -48,10 +46,6 @@ impl Conduct {
         now < self.rest_until
     }
 
-    pub(super) fn serves_code(&self, now: Duration) -> bool {
-        now >= self.code_rest_until
-    }
-
     pub(crate) fn set_late_since(&mut self, since: Option<Duration>) {
         self.late_since = since;
     }
@@ -71,12 +65,6 @@ impl Conduct {
     pub(super) fn on_lie(&mut self, now: Duration) {
         self.failures = self.failures.saturating_add(LIE_FAILURES);
         self.rest(now);
-    }
-
-    /// Code that no live account names may be gone from every peer. That is no failure of theirs,
-    /// and must not keep them from the healing that will show it.
-    pub(crate) fn on_code_lacked(&mut self, now: Duration) {
-        self.code_rest_until = now + PATIENCE;
     }
 
     /// Notes that we have stopped waiting for a request, whose reply may still come.

@@ -128,12 +128,11 @@ impl Peer {
     }
 
     /// What it can take on, with `seconds_left` of the download to go.
-    pub(crate) fn capacity(&self, seconds_left: f64, now: Duration) -> Capacity {
+    pub(crate) fn capacity(&self, seconds_left: f64) -> Capacity {
         Capacity {
             roots: self.holdings.roots(),
             blocks: self.holdings.blocks(),
             handovers_from: self.holdings.handovers_from(),
-            serves_code: self.conduct.serves_code(now),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),
         }

@@ -95,7 +95,7 @@ impl Dispatch<'_> {
             self.peers.iter().filter_map(|(id, peer)| entry(id, peer)).collect();
         let mut idle = Idle::new();
         while let Some(Reverse((_, id))) = queue.pop() {
-            let capacity = self.peers[id].capacity(seconds_left, now);
+            let capacity = self.peers[id].capacity(seconds_left);
             if !self.has_room_for(capacity.bytes) {
                 break;
             }
@@ -177,9 +177,8 @@ impl Dispatch<'_> {
         let now = self.now;
         // A retry's copies all share our own link.
         let bytes = assignment.expected_bytes * (1 + history.failures);
-        let is_able = |peer: &Peer| {
-            peer.capacity(0.0, now).can_serve(&assignment.task, Some(assignment.pivot))
-        };
+        let is_able =
+            |peer: &Peer| peer.capacity(0.0).can_serve(&assignment.task, Some(assignment.pivot));
         let holders_time = self.peers[holder].pace().due(bytes, now) - now;
         let deadline =
             now + late_after(holders_time.min(reference_time(bytes, is_able, self.peers)));

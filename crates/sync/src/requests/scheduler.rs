@@ -223,17 +223,15 @@ fn ending(verdict: &Verdict, assignment: &Assignment) -> Ending {
 /// Updates a peer's pace and conduct for a reply. The engine deals with lies.
 fn score(peer: &mut Peer, reply: &Reply, verdict: &Verdict, ending: Ending, now: Duration) {
     let Request { assignment, sent, .. } = &reply.request;
-    let is_code = matches!(assignment.task, Task::ByteCodes(_));
     match verdict {
         Verdict::Lie(_) => return,
-        Verdict::Refusal if is_code => return peer.conduct_mut().on_code_lacked(now),
         Verdict::Refusal => {
             peer.on_root_refused(assignment.pivot.number);
             return peer.conduct_mut().on_failure(*sent, now);
         }
         // The search for where two histories part takes a dozen such answers from an honest peer.
         Verdict::Handovers(Handovers::OtherHistory) => return,
-        _ if ending == Ending::Failed && !is_code => peer.conduct_mut().on_failure(*sent, now),
+        _ if ending == Ending::Failed => peer.conduct_mut().on_failure(*sent, now),
         _ => peer.conduct_mut().on_success(),
     }
     peer.pace_mut().on_verified(verdict.bytes(), assignment.expected_bytes, reply.timing);

@@ -26,10 +26,10 @@ struct OneCode {
 }
 
 impl TaskSource for OneCode {
-    fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
+    fn take(&mut self, _: &Capacity) -> Option<Assignment> {
         let task = Task::ByteCodes(vec![B256::ZERO]);
         let assignment = Assignment::new(task, Pivot::default(), self.bytes, self.bytes);
-        (peer.serves_code && std::mem::take(&mut self.is_free)).then_some(assignment)
+        std::mem::take(&mut self.is_free).then_some(assignment)
     }
 
     fn release(&mut self, _: &Task) {
@@ -37,7 +37,7 @@ impl TaskSource for OneCode {
     }
 
     fn pivot(&self) -> Option<Pivot> {
-        None
+        Some(Pivot::default())
     }
 
     fn free_bytes(&self) -> Option<f64> {

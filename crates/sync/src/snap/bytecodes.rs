@@ -72,7 +72,7 @@ impl ByteCodes {
 
     /// Code for `peer` to send.
     pub(super) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
-        let (pivot, hashes) = super::first_held(&self.free, peer).filter(|_| peer.serves_code)?;
+        let (pivot, hashes) = super::first_held(&self.free, peer)?;
         let (count, each) = self.code_bytes.fit(peer.bytes, CODE_BYTES, MAX_CODES);
         let hashes: Vec<_> = hashes.take(count).collect();
         hashes.iter().for_each(|hash| _ = self.free.remove(&(Some(pivot), *hash)));
