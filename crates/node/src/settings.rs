@@ -76,9 +76,9 @@ pub struct Settings {
     #[arg(value_parser = |text: &str| units::parse_size(text, MIN_MEMORY_BYTES))]
     pub memory_bytes: u64,
 
-    /// When to apply blocks to a download that is not whole yet, so that less has to be healed:
-    /// `never`, once healing is `outrun` by the chain, or `always`
-    #[arg(long, value_name = "WHEN", default_value = "outrun", value_parser = parse_roll_forward)]
+    /// `always` keeps the part of the state that is already downloaded current with blocks, so that
+    /// little is left to heal; `never` joins by ranges and healing alone
+    #[arg(long, value_name = "WHEN", default_value = "always", value_parser = parse_roll_forward)]
     pub roll_forward: RollForward,
 
     /// Ask every peer for snap/1's ranges, even one that offers lark/1's smaller ones

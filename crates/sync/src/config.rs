@@ -25,7 +25,7 @@ pub struct Config {
     pub max_request_bytes: usize,
     /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
     pub packed: bool,
-    /// When blocks are applied to a download that is not complete yet.
+    /// Whether blocks are applied to a download that is not complete yet.
     pub roll_forward: RollForward,
     /// Where the engine's random choices of peers come from. Peers must not be able to guess it.
     pub seed: u64,
@@ -57,15 +57,13 @@ impl Config {
     }
 }
 
-/// When blocks are applied to a download that is not complete yet.
+/// Whether blocks are applied to a download that is not complete yet.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RollForward {
     /// Ranges and healing alone.
     Never,
-    /// Once healing has lost two pivots.
-    #[default]
-    Outrun,
     /// At every move of the pivot.
+    #[default]
     Always,
 }

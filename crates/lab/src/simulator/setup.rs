@@ -127,9 +127,9 @@ pub(crate) enum Kind {
 }
 
 impl Setup {
-    /// Each way in a third of the runs.
+    /// A third of the runs heal without blocks.
     pub(crate) fn roll_forward(&self) -> RollForward {
-        let ways = [RollForward::Never, RollForward::Outrun, RollForward::Always];
+        let ways = [RollForward::Never, RollForward::Always, RollForward::Always];
         self.timed.map_or(ways[self.checkpoint_bytes % 3], |timed| timed.roll_forward)
     }
 

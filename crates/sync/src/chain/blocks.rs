@@ -52,6 +52,16 @@ impl Blocks {
         self.0.write().retain(|_, (header, _)| keep(header));
     }
 
+    /// The lowest of `numbers` whose block is here.
+    pub(crate) fn first_within(&self, numbers: RangeInclusive<u64>) -> Option<u64> {
+        let blocks = self.0.read();
+        blocks
+            .range(numbers.start()..)
+            .next()
+            .map(|(first, _)| *first)
+            .filter(|first| first <= numbers.end())
+    }
+
     pub(crate) fn contains(&self, number: u64) -> bool {
         self.0.read().contains_key(&number)
     }

@@ -357,7 +357,7 @@ impl Syncer {
             let ending =
                 self.snap.accounts().free().is_empty() && self.snap.free_bytes() <= lead_bytes;
             let after_pivot = pivot.filter(|_| ending).map(|pivot| pivot.number);
-            let after = self.roller.needs_blocks_after(self.snap.passes_lost()).or(after_pivot);
+            let after = self.roller.needs_blocks_after().or(after_pivot);
             let base = self.follower.base().map(|base| base.number);
             let replayable =
                 base.filter(|base| base.saturating_add(1) >= chain.headers().oldest_number());
@@ -368,9 +368,7 @@ impl Syncer {
     /// Rolls the store toward the pivot. Returns whether healing should wait for that.
     fn roll_forward(&mut self, Surroundings { chain, requests, .. }: Surroundings<'_>) -> bool {
         let Some(pivot) = self.snap.pivot() else { return false };
-        let passes_lost = self.snap.passes_lost();
-        match self.roller.advance(pivot, passes_lost, chain.blocks(), |kind| requests.expects(kind))
-        {
+        match self.roller.advance(pivot, chain.blocks(), |kind| requests.expects(kind)) {
             Roll::Done => return false,
             Roll::Wait => {}
             Roll::Apply(blocks) => {
