@@ -60,4 +60,8 @@ claim found that exactly a third tied with the honest peers, and kept the pivot.
 ## A range that runs past its end
 
 True leaves beyond the span that was asked for fill the link with what other peers are sending, and earned rank: a long join took 36 s
-instead of 21. Counting that as a failure changed nothing (37 s), because the gang cleared its record with one good reply. It is now a lie.
+instead of 21. Counting that as a failure changed nothing, and nor did calling it a lie. We explained both away (the gang clears its
+record; the gang reconnects). The real reason was that the check looked only at the leaves *inside* the span, and so had never fired:
+it had been written without a test that failed first. A simulator seed then showed the same replies doing worse. Their surplus counted
+toward the span's density, so spans shrank to nothing and the join never ended. Now such a reply is a lie, and only leaves inside the
+span count for density or for rank.

@@ -109,7 +109,7 @@ impl Verify {
 /// but another peer is sending them too, so they could be used to fill our link.
 fn refuse_overrun(proven: &Proven, span: Span) -> Result<(), Forgery> {
     let overruns = proven.ranges().first().is_some_and(|range| {
-        let keys = &proven.leaves(range.tree).keys()[range.at.clone()];
+        let keys = proven.leaves(range.tree).keys();
         keys.iter().nth_back(1).is_some_and(|key| *key > span.last)
     });
     if overruns { Err(Forgery::Surplus) } else { Ok(()) }

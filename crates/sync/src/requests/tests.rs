@@ -45,6 +45,9 @@ impl TaskSource for OneCode {
     }
 }
 
+/// A request's peer and id.
+type Sent = (PeerId, u64);
+
 struct Bench {
     scheduler: Scheduler,
     peers: Peers,
@@ -74,8 +77,8 @@ impl Bench {
         Self::new(bytes, 0, (0..count).map(|subnet| (subnet, true)))
     }
 
-    /// Lets time pass until requests are sent, and returns each one's peer and id.
-    fn next_round(&mut self) -> Vec<(PeerId, u64)> {
+    /// Lets time pass until requests are sent, and returns them.
+    fn next_round(&mut self) -> Vec<Sent> {
         loop {
             self.scheduler.expire(&mut self.peers, self.now);
             let backlog = Backlog::new(128 << 20, TICK).usage();
@@ -89,7 +92,7 @@ impl Bench {
         }
     }
 
-    fn refuse(&mut self, (peer, id): (PeerId, u64)) {
+    fn refuse(&mut self, (peer, id): Sent) {
         let raw = Response::ByteCodes(Vec::new()).encode(id, Encoding::Snap);
         assert_eq!(raw.class(), Ok(Class::Response { id }));
         self.scheduler.on_reply((peer, &mut self.peers[peer]), id, raw, self.now).unwrap();
@@ -107,7 +110,7 @@ impl Bench {
 
 #[test]
 fn a_task_that_is_held_refused_or_dropped_goes_to_twice_as_many_new_peers_each_time() {
-    let mischiefs: [fn(&mut Bench, (PeerId, u64)); 3] = [
+    let mischiefs: [fn(&mut Bench, Sent); 3] = [
         |_, _| {},
         Bench::refuse,
         |bench, (peer, _)| {

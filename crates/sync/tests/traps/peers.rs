@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use larkspur_sync::Reputation;
-use larkspur_trie::Tree;
-use larkspur_wire::{Encoding, Response};
+use larkspur_trie::{Span, Tree};
+use larkspur_wire::{Encoding, Request, Response};
 
 use crate::chain::{Chain, GIANT, SMALL};
 use crate::joiner::{Exchange, Joiner, REQUEST_BYTES};
@@ -196,4 +196,16 @@ fn a_peer_that_drops_our_root_under_a_full_pipeline_has_failed_once_and_not_once
     joiner.answered.clear();
     joiner.run_for(&chain, Duration::from_millis(500), |_| true);
     assert!(joiner.received() > 0 && !joiner.has_judged(Reputation::Useless));
+}
+
+#[test]
+fn a_true_range_that_runs_on_past_its_span_is_refused() {
+    let chain = Chain::new();
+    assert_survives(|exchange| {
+        let Request::GetAccountRange { root, span, .. } = exchange.request else { return false };
+        let span = Span { first: span.first, ..Span::ALL };
+        let longer = Request::GetAccountRange { root, span, bytes: REQUEST_BYTES as u64 * 4 };
+        exchange.response = chain.answer(&longer, exchange.encoding);
+        true
+    });
 }

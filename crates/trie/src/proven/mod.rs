@@ -79,10 +79,13 @@ impl Proven {
         self.ranges = ranges;
     }
 
-    /// The size of its keys, values and code.
+    /// The size of its code, and of the keys and values in its ranges. A leaf past the end of a
+    /// span only proves where the span ends, and does not count.
     pub fn bytes(&self) -> usize {
         let codes: usize = self.codes.iter().map(|(_, code)| code.len()).sum();
-        self.accounts.bytes() + self.slots.bytes() + codes
+        let leaves =
+            self.ranges.iter().map(|range| self.leaves(range.tree).bytes_at(range.at.clone()));
+        leaves.sum::<usize>() + codes
     }
 }
 
