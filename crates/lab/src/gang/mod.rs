@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_wire::{Gossip, Request, Response};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::{Rng, SeedableRng};
 
 use crate::Dice;
@@ -23,7 +23,7 @@ use crate::lies::{Act, Asked, Replica};
 pub use strategy::Strategy;
 use strategy::{Answer, Between, Cue, Kind, Mark, Rule, When};
 pub(crate) use work::{budget, first_item};
-use work::{resized, same_work, start};
+use work::{padded, resized, same_work, start};
 
 /// How many requests are remembered, to notice work that is asked for again. It is a few for each
 /// of a node's 50 peers.
@@ -143,11 +143,13 @@ impl Gang {
         let (request, honesty) = (&asked.request, Rule::default());
         let index = self.rule_for(member, request, now);
         let rule = index.map_or(&honesty, |index| &self.strategy.rules[index]);
-        let truth = |request: &Request| replica.answer(request, asked.encoding);
+        let encoding = if rule.bare { Encoding::Snap } else { asked.encoding };
+        let truth = |request: &Request| replica.answer(request, encoding);
+        let reply = |response| asked.reply(&padded(response, rule.padding.unwrap_or(0)));
         let act = match rule.answer {
-            Answer::Whole => Some(asked.reply(&truth(request))),
+            Answer::Whole => Some(reply(truth(request))),
             Answer::Percent(percent) => {
-                Some(asked.reply(&truth(&resized(request, truth(request).bytes(), percent))))
+                Some(reply(truth(&resized(request, truth(request).bytes(), percent))))
             }
             Answer::Refuse => Some(asked.reply(&Response::refusal(request))),
             Answer::Ignore => None,

@@ -138,7 +138,7 @@ impl Entry for Rule {
     }
 
     fn mutate(&mut self, dice: &mut Dice) {
-        match dice.random_range(0..17) {
+        match dice.random_range(0..19) {
             0..3 => self.when.mutate(dice),
             3 | 4 => vary(&mut self.kinds, dice, kinds),
             5 => vary(&mut self.items, dice, |old, dice| counts(old, 1_000, dice)),
@@ -149,6 +149,8 @@ impl Entry for Rule {
             13 => vary(&mut self.rate, dice, |old, dice| number(old, RATES, dice)),
             14 => vary(&mut self.holding, dice, |old, dice| counts(old, 8, dice)),
             15 => vary(&mut self.keys, dice, percentages),
+            16 => self.bare = !self.bare,
+            17 => vary(&mut self.padding, dice, |old, dice| number(old, 1..100, dice)),
             _ => vary(&mut self.until, dice, cue),
         }
     }
@@ -162,6 +164,8 @@ impl Entry for Rule {
             Self { keys: None, ..self.clone() },
             Self { chance: None, ..self.clone() },
             Self { answer: Answer::Whole, ..self.clone() },
+            Self { bare: false, ..self.clone() },
+            Self { padding: None, ..self.clone() },
             Self { wait_ms: 0, ..self.clone() },
             Self { rate: None, ..self.clone() },
             Self { until: None, ..self.clone() },

@@ -84,6 +84,10 @@ pub(crate) struct Rule {
     pub(crate) chance: Option<u32>,
 
     pub(crate) answer: Answer,
+    /// Whether accounts come without the storage that lark/1 lets them bring along.
+    pub(crate) bare: bool,
+    /// How many true but needless nodes it adds to a range's proof.
+    pub(crate) padding: Option<u32>,
     /// How long it waits before it does so.
     pub(crate) wait_ms: u32,
     /// It also waits as long as the answer would take at this many bytes a second.

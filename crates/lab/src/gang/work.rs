@@ -1,7 +1,7 @@
-//! Comparing and resizing the work that requests ask for.
+//! Comparing the work that requests ask for, and resizing their answers.
 
 use larkspur_trie::Span;
-use larkspur_wire::Request;
+use larkspur_wire::{Request, Response};
 
 /// Whether one request asks for some of what the other does. Of two lists it looks only at the
 /// first item of each, which is enough when work that has come back is asked for first.
@@ -67,6 +67,17 @@ pub(super) fn resized(request: &Request, whole_bytes: usize, percent: u32) -> Re
         span.last = Span::ALL.last;
     }
     resized
+}
+
+/// `response` with the largest node of its proof, if it has one, `copies` more times.
+pub(super) fn padded(mut response: Response, copies: u32) -> Response {
+    if let Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. } =
+        &mut response
+        && let Some(largest) = proof.iter().max_by_key(|node| node.len()).cloned()
+    {
+        proof.extend(std::iter::repeat_n(largest, copies as usize));
+    }
+    response
 }
 
 /// The soft limit on the answer to `request`.
