@@ -17,6 +17,7 @@ use crate::config::Config;
 use crate::endings::Endings;
 use crate::event::{Event, PeerInfo};
 use crate::identity::node_id;
+use crate::limits::uplink::{self, Uplink};
 use crate::limits::{Budgets, Throttle};
 use crate::link::Link;
 use crate::peer_manager::{Action, Arrival, PeerManager};
@@ -32,6 +33,7 @@ pub(crate) struct Hub {
     pub(crate) eth: Mutex<Option<eth::Status>>,
     pub(crate) download: Throttle,
     pub(crate) upload: Throttle,
+    pub(crate) uplink: Uplink,
     pub(crate) budgets: Arc<Budgets>,
     pub(crate) endings: Mutex<Endings>,
     on_event: Box<dyn Fn(Event) + Send + Sync>,
@@ -51,6 +53,7 @@ impl Hub {
             eth: Mutex::new(config.eth),
             download: Throttle::new(config.download_rate),
             upload: Throttle::new(config.upload_rate),
+            uplink: Uplink::new(),
             budgets: Budgets::new(config.memory_bytes),
             endings: Mutex::default(),
             config,
@@ -61,6 +64,17 @@ impl Hub {
             lingering: Semaphore::new(MAX_LINGERING),
             next_peer: AtomicU64::new(0),
             started: Instant::now(),
+        }
+    }
+
+    /// Reviews the caps on crowded subnets, until the network stops.
+    pub(crate) async fn share_uplink(self: Arc<Self>) {
+        let mut ticks = self.ticks(uplink::REVIEW_INTERVAL);
+        loop {
+            ticks.tick().await;
+            let links = self.links.read();
+            let busy = links.values().filter(|it| it.outbox.unsent_bytes() >= uplink::BUSY_BYTES);
+            self.uplink.review(busy.map(|link| link.account.host()).collect());
         }
     }
 

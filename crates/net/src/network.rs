@@ -59,6 +59,7 @@ impl Network {
         let discovery = Discovery::start(&hub, udp)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
+        tokio::spawn(hub.clone().share_uplink());
         Ok(Self { hub, discovery, threads })
     }
 

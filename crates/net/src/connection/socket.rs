@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use larkspur_wire::MAX_MESSAGE_BYTES;
+use larkspur_wire::{Host, MAX_MESSAGE_BYTES};
 use secp256k1::PublicKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -16,7 +16,7 @@ use super::end::End;
 use crate::bind;
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{Account, Charge};
+use crate::limits::{Account, Charge, Throttle};
 use crate::link::{FinalBytes, Traffic};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
@@ -41,7 +41,7 @@ pub(super) async fn dial(
     contact: Contact,
 ) -> Result<(Reader, Writer), End> {
     let stream = bind::connect(hub.config.listen, contact.addr).await?;
-    let (mut source, mut sink) = split(hub, stream)?;
+    let (mut source, mut sink) = split(hub, account.host(), stream)?;
     let initiator = Initiator::new(&hub.config.key, &contact.key);
     sink.write(initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;
@@ -54,7 +54,7 @@ pub(super) async fn accept(
     account: &Arc<Account>,
     stream: TcpStream,
 ) -> Result<(PublicKey, Reader, Writer), End> {
-    let (mut source, mut sink) = split(hub, stream)?;
+    let (mut source, mut sink) = split(hub, account.host(), stream)?;
     let auth = source.packet().await?;
     account.pay_for_handshake().await;
     let rlpx::Accepted { remote, ack, sealer, opener } = rlpx::accept(&hub.config.key, &auth)?;
@@ -62,7 +62,7 @@ pub(super) async fn accept(
     Ok((remote, Reader { source, opener, account: account.clone() }, Writer { sink, sealer }))
 }
 
-fn split(hub: &Arc<Hub>, stream: TcpStream) -> io::Result<(Source, Sink)> {
+fn split(hub: &Arc<Hub>, host: Host, stream: TcpStream) -> io::Result<(Source, Sink)> {
     stream.set_nodelay(true)?;
     // Only latency suffers on a kernel that lacks this option.
     #[cfg(target_os = "linux")]
@@ -70,7 +70,7 @@ fn split(hub: &Arc<Hub>, stream: TcpStream) -> io::Result<(Source, Sink)> {
     let ((read, write), traffic) = (stream.into_split(), Arc::<Traffic>::default());
     let half = BufReader::with_capacity(READ_BUFFER_BYTES, read);
     let source = Source { half, hub: hub.clone(), traffic: traffic.clone() };
-    Ok((source, Sink { half: write, hub: hub.clone(), traffic }))
+    Ok((source, Sink { half: write, hub: hub.clone(), host, traffic }))
 }
 
 /// The frames that arrive.
@@ -171,19 +171,30 @@ impl Source {
     }
 }
 
-/// Bytes out, counted and within the upload cap.
+/// Bytes out, counted and within the upload cap and the peer's share of the uplink.
 struct Sink {
     half: OwnedWriteHalf,
     hub: Arc<Hub>,
+    host: Host,
     traffic: Arc<Traffic>,
 }
 
 impl Sink {
-    async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
-        for turn in bytes.chunks(self.hub.upload.turn_bytes()) {
-            self.half.write_all(turn).await?;
-            self.traffic.count_sent(turn.len());
-            self.hub.upload.pay(turn.len()).await;
+    async fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            let share = self.hub.uplink.cap(self.host);
+            let caps = || share.as_deref().into_iter().chain([&self.hub.upload]);
+            let turn = caps().map(Throttle::turn_bytes).fold(bytes.len(), usize::min);
+            let written = self.half.write(&bytes[..turn]).await?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            bytes = &bytes[written..];
+            self.traffic.count_sent(written);
+            self.hub.uplink.count_sent(self.host, written);
+            for cap in caps() {
+                cap.pay(written).await;
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ mod account;
 mod cpu;
 mod memory;
 mod throttle;
+pub(crate) mod uplink;
 
 pub use self::account::Permit;
 pub(crate) use self::account::{Account, Budgets, MessageKind};

@@ -1,5 +1,6 @@
-//! A cap on the bytes a second that all connections together move in one direction.
+//! A cap on the bytes a second that several connections together move in one direction.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,24 +19,34 @@ const SMALL_BYTES: usize = 1024;
 const SMALL_CREDIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Throttle {
-    rate: Option<u64>,
+    /// Zero if there is no cap.
+    rate: AtomicU64,
     /// When all bytes so far will have been paid for.
     paid_until: Mutex<Instant>,
 }
 
 impl Throttle {
     pub(crate) fn new(rate: Option<u64>) -> Self {
-        Self { rate: rate.map(|rate| rate.max(1)), paid_until: Mutex::new(Instant::now()) }
+        let rate = rate.map_or(0, |rate| rate.max(1)).into();
+        Self { rate, paid_until: Mutex::new(Instant::now()) }
+    }
+
+    pub(super) fn rate(&self) -> Option<u64> {
+        Some(self.rate.load(Relaxed)).filter(|&rate| rate > 0)
+    }
+
+    pub(super) fn set_rate(&self, rate: u64) {
+        self.rate.store(rate.max(1), Relaxed);
     }
 
     /// The most bytes to move before paying.
     pub(crate) fn turn_bytes(&self) -> usize {
-        self.rate.map_or(usize::MAX, |rate| ((rate / TURNS_A_SECOND) as usize).max(SMALL_BYTES))
+        self.rate().map_or(usize::MAX, |rate| ((rate / TURNS_A_SECOND) as usize).max(SMALL_BYTES))
     }
 
     /// Pays for `bytes` that have been moved, by waiting.
     pub(crate) async fn pay(&self, bytes: usize) {
-        let Some(rate) = self.rate else { return };
+        let Some(rate) = self.rate() else { return };
         let now = Instant::now();
         let paid_until = {
             let mut paid_until = self.paid_until.lock();
