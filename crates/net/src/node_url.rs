@@ -27,6 +27,21 @@ pub enum NodeUrl {
     Enode(Enode),
 }
 
+impl NodeUrl {
+    /// Those of its addresses that are known without a lookup.
+    pub(crate) fn ips(&self) -> Vec<IpAddr> {
+        match self {
+            Self::Record(record) => record
+                .ip4()
+                .map(IpAddr::V4)
+                .into_iter()
+                .chain(record.ip6().map(IpAddr::V6))
+                .collect(),
+            Self::Enode(enode) => enode.host.parse().into_iter().collect(),
+        }
+    }
+}
+
 impl FromStr for NodeUrl {
     type Err = Error;
 

@@ -4,7 +4,7 @@
 //! up and open a session with it, and the node sends its record in the course of that.
 
 use std::collections::{HashMap, HashSet};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use discv5::{Discv5, IpMode, NodeContact};
 use enr::{CombinedPublicKey, NodeId};
@@ -67,14 +67,6 @@ impl Bootnodes {
     pub(super) fn ids(&self) -> HashSet<NodeId> {
         let enodes = self.enodes.iter().map(|enode| NodeId::new(&node_id(&enode.key)));
         self.records.iter().map(Node::id).chain(enodes).collect()
-    }
-
-    /// The addresses that are known without a lookup.
-    pub(super) fn ips(&self) -> Vec<IpAddr> {
-        let udp = self.records.iter().filter_map(Node::queryable).map(|node| node.addr());
-        let records = self.records.iter().filter_map(Node::contact);
-        let tcp = records.chain(self.enodes.iter().filter_map(Enode::contact)).map(|it| it.addr);
-        udp.chain(tcp).map(|addr| addr.ip()).collect()
     }
 
     /// Starts to look up the enodes' hosts, now and from time to time.

@@ -67,14 +67,13 @@ pub(crate) struct Discovery {
 
 impl Discovery {
     /// Starts it on the current runtime, and has the peer manager keep the static peers.
-    pub(crate) fn start(hub: &Arc<Hub>, sockets: UdpSockets) -> Result<Self, Error> {
+    pub(crate) fn start(hub: &Arc<Hub>, mut sockets: UdpSockets) -> Result<Self, Error> {
         let config = &hub.config;
-        let families = match (&sockets.ipv4, &sockets.ipv6) {
-            (_, None) => IpMode::Ip4,
-            (None, _) => IpMode::Ip6,
-            _ => IpMode::DualStack,
-        };
-        let bootnodes = Bootnodes::new(parse_all(&config.bootnodes)?, families);
+        let urls = parse_all(&config.bootnodes)?;
+        let bootnode_ips: Vec<_> = urls.iter().flat_map(NodeUrl::ips).collect();
+        let address = OwnAddress::new(config.advertise.unwrap_or(config.listen), &bootnode_ips);
+        let families = choose_families(&mut sockets, &address);
+        let bootnodes = Bootnodes::new(urls, families);
         let recommend_only = config.recommend_only.as_deref().map(parse_all).transpose()?;
         let recommend_only =
             recommend_only.map(|urls| Bootnodes::new(urls, families).records().to_vec());
@@ -82,7 +81,6 @@ impl Discovery {
             keep_static_peer(hub, url, families)?;
         }
 
-        let address = OwnAddress::new(config.advertise.unwrap_or(config.listen), &bootnodes.ips());
         let local = LocalNode::new(hub, address);
         let (record, key) = (local.snapshot().record.clone(), record::signing_key(&config.key));
         let discv5 =
@@ -100,6 +98,19 @@ impl Discovery {
 
     pub(crate) fn local_node(&self) -> Snapshot {
         self.local.lock().clone()
+    }
+}
+
+/// Closes the socket of a family in which this machine has no address. The `discv5` crate would
+/// otherwise use IPv6 for every node that has it, with or without a route.
+fn choose_families(sockets: &mut UdpSockets, address: &OwnAddress) -> IpMode {
+    if let ([only], Some(_), Some(_)) = (address.endpoints(), &sockets.ipv4, &sockets.ipv6) {
+        *(if only.udp.is_ipv4() { &mut sockets.ipv6 } else { &mut sockets.ipv4 }) = None;
+    }
+    match (&sockets.ipv4, &sockets.ipv6) {
+        (_, None) => IpMode::Ip4,
+        (None, _) => IpMode::Ip6,
+        _ => IpMode::DualStack,
     }
 }
 

@@ -34,15 +34,7 @@ impl OwnAddress {
     /// `addr` is the one that we advertise, or else the one that we listen on.
     pub(super) fn new(addr: SocketAddr, bootnodes: &[IpAddr]) -> Self {
         let is_known = !addr.ip().is_unspecified();
-        let ips = if is_known {
-            vec![addr.ip()]
-        } else {
-            let ipv4 = interface_address(DISTANT_IPV4.into(), bootnodes);
-            let ipv6 = addr.is_ipv6().then(|| interface_address(DISTANT_IPV6.into(), bootnodes));
-            let loopback =
-                (ipv4.is_none() && ipv6.flatten().is_none()).then_some(Ipv4Addr::LOCALHOST.into());
-            ipv4.or(loopback).into_iter().chain(ipv6.flatten()).collect()
-        };
+        let ips = if is_known { vec![addr.ip()] } else { guess(addr.is_ipv6(), bootnodes) };
         Self {
             endpoints: ips.into_iter().map(|ip| Endpoint::at((ip, addr.port()).into())).collect(),
             tcp_port: addr.port(),
@@ -100,16 +92,27 @@ impl OwnAddress {
     }
 }
 
-/// Our address in the family of `distant`: the one from which we would send to a bootnode, or else
-/// along the default route, or else that of any interface that other machines could reach.
-fn interface_address(distant: IpAddr, bootnodes: &[IpAddr]) -> Option<IpAddr> {
-    let in_family = |ip: &IpAddr| ip.is_ipv4() == distant.is_ipv4();
-    let routed =
-        bootnodes.iter().copied().filter(in_family).chain([distant]).find_map(source_toward);
-    routed.or_else(|| {
-        let ips = if_addrs::get_if_addrs().ok()?.into_iter().map(|interface| interface.ip());
-        ips.filter(in_family).find(|&ip| Scope::of(ip) > Scope::Loopback)
-    })
+/// This machine's addresses, IPv4 first: those from which it would send to a bootnode, or else along
+/// the default route. A network that has no router still has interfaces, and failing all there is
+/// loopback.
+fn guess(with_ipv6: bool, bootnodes: &[IpAddr]) -> Vec<IpAddr> {
+    let routed = |distant: IpAddr| {
+        let in_family = bootnodes.iter().copied().filter(|ip| ip.is_ipv4() == distant.is_ipv4());
+        in_family.chain([distant]).find_map(source_toward)
+    };
+    let ipv4 = routed(DISTANT_IPV4.into()).or_else(|| interface_address(IpAddr::is_ipv4));
+    let ipv6 = routed(DISTANT_IPV6.into()).filter(|_| with_ipv6);
+    let ips: Vec<_> = ipv4.into_iter().chain(ipv6).collect();
+    if !ips.is_empty() {
+        return ips;
+    }
+    let ipv6 = interface_address(IpAddr::is_ipv6).filter(|_| with_ipv6);
+    vec![ipv6.unwrap_or(Ipv4Addr::LOCALHOST.into())]
+}
+
+fn interface_address(in_family: fn(&IpAddr) -> bool) -> Option<IpAddr> {
+    let ips = if_addrs::get_if_addrs().ok()?.into_iter().map(|interface| interface.ip());
+    ips.filter(in_family).find(|&ip| Scope::of(ip) > Scope::Loopback)
 }
 
 /// Connecting a UDP socket asks the kernel for a route, and sends nothing.

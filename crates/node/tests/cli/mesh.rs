@@ -16,6 +16,9 @@ const BEHIND_NAT: usize = 3;
 const DUAL_STACK: usize = 4;
 const HOSTS: usize = 20;
 
+/// Hosts from this number on listen on `[::]` too.
+const MORE_DUAL_STACK: usize = 100;
+
 /// Fewer than the twelve that a synced node dials.
 const ENOUGH_PEERS: usize = 8;
 
@@ -27,7 +30,11 @@ struct Host {
 
 impl Host {
     fn start(place: &Place, number: usize, machine: Machine) -> Self {
-        let flags = if number == DUAL_STACK { "--listen [::]:30303" } else { "" };
+        let flags = if number == DUAL_STACK || number >= MORE_DUAL_STACK {
+            "--listen [::]:30303"
+        } else {
+            ""
+        };
         let line = format!("run --network network.toml --datadir data{number} {flags}");
         Self { number, node: machine.enter(|| place.start(&line)), machine }
     }
@@ -142,5 +149,31 @@ fn nodes_that_can_learn_their_addresses_only_from_the_bootnode_find_each_other_t
             status["peers"].as_array().unwrap().len() == 3
         });
         host.wait_until_it_knows_its_address();
+    }
+}
+
+#[test]
+fn nodes_that_listen_on_both_families_find_each_other_by_whichever_their_machines_have() {
+    let Some(bridge) = bridge_or_skip("IPv4 and IPv6 side by side") else { return };
+    let place = Place::new();
+    place.write("network.toml", &common::network().to_toml());
+    let start = |number, has_ipv4: bool, has_ipv6: bool| {
+        let machine = bridge.machine(number);
+        if has_ipv6 {
+            machine.shell(&format!("ip address add 2001:db8::{number}/64 dev eth0 nodad"));
+            machine.shell("ip -6 route add default dev eth0");
+        }
+        if !has_ipv4 {
+            machine.shell("ip -4 address flush dev eth0");
+        }
+        Host::start(&place, number, machine)
+    };
+    let bootnode = start(MORE_DUAL_STACK, true, true);
+    publish_as_bootnode(&place, &bootnode);
+    let hosts = [1, 2, 3, 4].map(|n| start(MORE_DUAL_STACK + n, n <= 2, n > 2));
+    for host in &hosts {
+        host.wait_until("has the bootnode and the other node of its family", |status| {
+            status["peers"].as_array().unwrap().len() == 2 && status["reachable"] == true
+        });
     }
 }
