@@ -31,6 +31,8 @@ Figures are of the code as it was then.
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md)
+- [A node follows one report of its address, and asks to be dialled back](own-address.md)
+- [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
 
 ## On many machines
 

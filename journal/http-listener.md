@@ -32,3 +32,6 @@ A request now reaches the router when it is whole, and waits there for a turn in
 
 The three tests in `crates/node/tests/http.rs` that stall connections failed before the change: two
 still had their connections open after 60 s, and the third was refused.
+
+One of them at first expected the flood's first connection to be closed, and failed under load. The test was
+wrong: a connection that is served late has not been idle longest. It now counts the closed connections.
