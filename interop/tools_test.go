@@ -188,6 +188,17 @@ func (t test) tokenNetwork() (*geth.Chain, *mirror, common.Address) {
 	return chain, network, token
 }
 
+// tokenFollower is a node that follows a geth chain, whose head has the token and transactions.
+func (t test) tokenFollower() (*geth.Chain, *larkspur.Node, common.Address) {
+	t.Helper()
+	chain := t.startGeth(littleState)
+	token := t.deployToken(chain)
+	head := t.mine(chain, 1)
+	node := t.startNode(t.followerOf(chain, chain.URL()))
+	t.await(node, larkspur.SyncedAt(head.Root))
+	return chain, node, token
+}
+
 func TestFoundryAndHardhatWorkWithANodeOfOurOwnNetwork(tt *testing.T) {
 	t := begin(tt)
 	_, network, token := t.tokenNetwork()
@@ -208,25 +219,16 @@ func TestFoundryAndHardhatWorkWithANodeOfOurOwnNetwork(tt *testing.T) {
 
 func TestFoundryAndHardhatWorkWithANodeThatFollowsGeth(tt *testing.T) {
 	t := begin(tt)
-	chain := t.startGeth(littleState)
-	token := t.deployToken(chain)
-	head := t.mine(chain, 1)
-	node := t.startNode(t.followerOf(chain, chain.URL()))
-	t.await(node, larkspur.SyncedAt(head.Root))
+	chain, node, token := t.tokenFollower()
 	t.equal("cast's block", t.cast(node.URL, "block", "--full"), t.cast(chain.URL(), "block", "--full"))
 	t.forksExecute(node.URL, token)
 }
 
 func TestFoundryAndHardhatForkAPinnedBackupAfterItsNodeAndItsSourceHaveGone(tt *testing.T) {
 	t := begin(tt)
-	chain := t.startGeth(littleState)
-	token := t.deployToken(chain)
-	head := t.mine(chain, 1)
-	config := t.followerOf(chain, chain.URL())
-	node := t.startNode(config)
-	t.await(node, larkspur.SyncedAt(head.Root))
-	backup := t.newPath("backup")
-	_, err := larkspur.Command("backup", "--datadir", config.DataDir, "--to", backup)
+	chain, node, token := t.tokenFollower()
+	head, backup := chain.Head(), t.newPath("backup")
+	_, err := larkspur.Command("backup", "--datadir", node.DataDir, "--to", backup)
 	t.check(err)
 	node.Stop()
 	t.check(chain.Close())

@@ -34,5 +34,10 @@ hands each to the same service as a POST. The price is that one connection's cal
 A subscription looks for a new head every 50 ms, through the same gate as a read. An event from the engine would be
 prompter, but would be a second opinion on whether the node is synced.
 
+One run under load, with a throwaway Go client on a shared 32-core Xeon at a load of 86: a node that followed a root a second
+had 250 subscribers, 16 readers, and 50 connections that sent batches of 1,000 blocks and read nothing. It was stopped for 14 s
+in the middle of the minute. The subscribers got 14,967 heads, with none missing, repeated or out of order. 362,247 reads were answered, and
+219 refused while it caught up. Its peak memory went from 126 to 333 MB; the unread answers are held to 128 MiB by the listener.
+
 **https** is rustls with ring, which the node already links, and the system's trusted roots. The first test used
 Go's built-in test certificate and failed: it is an authority's, and rustls refuses such a one from a server.

@@ -66,6 +66,7 @@ type Config struct {
 // Node is a running `larkspur` on loopback.
 type Node struct {
 	URL     string
+	DataDir string
 	RPC     *rpc.Client
 	Process *os.Process
 
@@ -98,7 +99,7 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	defer log.Close()
-	node := &Node{URL: "http://" + addresses[1], exited: make(chan struct{})}
+	node := &Node{URL: "http://" + addresses[1], DataDir: config.DataDir, exited: make(chan struct{})}
 	if node.RPC, err = rpc.Dial(node.URL); err != nil {
 		return nil, err
 	}
