@@ -58,7 +58,7 @@ func (c *Chain) start() (err error) {
 	config.Genesis = c.Genesis
 	config.SyncMode = ethconfig.FullSync
 	config.EthDiscoveryURLs, config.SnapDiscoveryURLs = nil, nil // no lookups in the DNS
-	config.Preimages = true // without them a state dump leaves storage out
+	config.Preimages = true                                      // without them a state dump leaves storage out
 	config.DatabaseCache, config.TrieCleanCache, config.SnapshotCache = 64, 32, 32
 	config.Miner.GasCeil = c.Genesis.GasLimit
 	if c.Eth, err = eth.New(c.stack, &config); err != nil {

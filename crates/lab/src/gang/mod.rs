@@ -1,6 +1,6 @@
 //! Peers who work together against one victim, and never send a wrong byte.
 //!
-//! A [`Gang`] carries out a [`Strategy`]. It is told the victim's requests, and says what each
+//! A `Gang` carries out a [`Strategy`]. It is told the victim's requests, and says what each
 //! member announces and when each answer is due. It has no sockets or clock, so the simulator and
 //! the lab's processes run the same code.
 

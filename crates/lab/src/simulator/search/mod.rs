@@ -1,6 +1,6 @@
 //! `larkspur-lab search` and `replay`: looking for the gang that does the most harm.
 //!
-//! The search mutates strategies at random, times each on a [`Course`], and keeps the most harmful.
+//! The search mutates strategies at random, times each on a `Course`, and keeps the most harmful.
 //! It starts from nothing, unless it is given strategies. At the end it strips from its best finds
 //! whatever they do not need, and times them again under seeds that it has not used.
 
