@@ -50,10 +50,14 @@ interop: build setup-go
 	cd interop && ! gofmt -l . | grep . && go vet ./... && go tool devp2p --version
 	cd interop && go test -count=1 -v .
 
+# A container that starts meanwhile would copy the check's mounts and keep them alive, and a disk
+# that had lost power would then come back dead.
+OWN_MOUNTS = $(shell unshare --mount true 2>/dev/null && echo unshare --mount)
+
 ## outside: every promise, checked from outside under faults and attacks; flags go in OUTSIDE
 outside: build setup-go
 	@scripts/need e2fsprogs mount
-	cd outside && ! gofmt -l . | grep . && go vet . && go run . $(OUTSIDE)
+	cd outside && ! gofmt -l . | grep . && go vet . && $(OWN_MOUNTS) go run . $(OUTSIDE)
 
 ## bench: the joins of docs/speed.md, three times each; cases and flags go in BENCH
 bench: build

@@ -128,3 +128,10 @@ That last rule is still waived where no blocks can be had, as said above. `fd413
 rename and reformat; `92d433ac` moves helpers and adds tests; `ae89a5b9`, `69a4e403` and `84795e66` only add.
 The run of 100,000 seeds was before the rule came back and before the last fixes. At `0370e301`, seeds 0 to
 2,999 pass, and so does 24739, which had failed in between.
+
+## In CI
+
+`.ci/run` now runs it. Its first run there could not go on: a disk that had lost power came back dead. The kernel's
+log showed that the file system had never been released. That happens, as was then shown by hand, when any process
+on the machine makes a mount namespace while the disk is mounted. `make outside` now has a mount namespace of its
+own. Nothing that it does to the nodes or demands of them has changed.

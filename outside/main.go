@@ -73,7 +73,7 @@ func play(c *chain, genesis []byte) {
 	})
 	go feed(c, anchor)
 	if !anchor.disk.own {
-		fmt.Println("No file system could be mounted: power loss, a stalled disk and a full disk are NOT checked.")
+		fmt.Println("SKIPPED, as mounting a file system needs root: power loss, a stalled disk and a full disk.")
 	}
 	var crashed, rotted, attacked *node
 	together(
