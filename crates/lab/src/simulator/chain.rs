@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use alloy_primitives::{B256, keccak256};
-use larkspur_chain::{Block, Header, Network, TrustedHeader};
+use larkspur_chain::{Block, Epoch, Header, Network, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::Options;
 use rand::{Rng, SeedableRng};
@@ -38,10 +38,14 @@ pub(crate) struct Chain {
     /// The headers still to come, if their blocks were made beforehand.
     recorded: VecDeque<TrustedHeader>,
     reorganises: bool,
+    /// The first header of the branch that the root source is on, by its real number.
+    branch_start: usize,
     shape: Shape,
     /// Its own, so that the blocks do not depend on what the nodes do.
     dice: Dice,
     validators: Validators,
+    /// The network file that names the validators in office.
+    pub(crate) current_file: Network,
     honest: Arc<Replica>,
     stale: Arc<Replica>,
     forged: Option<Arc<Replica>>,
@@ -53,12 +57,13 @@ impl Chain {
         let chain = scenario::Chain {
             root_interval: setup.root_interval,
             retained_roots: setup.store.retained_roots,
-            // Signatures would otherwise take most of a run's time.
-            validators: 1,
+            validators: setup.signers.count,
+            handover_every: setup.signers.handovers.map(|(every, _)| every),
             ..scenario::Chain::default()
         };
         let validators = Validators::new(setup.seed, &chain);
-        let network = validators.network().clone();
+        let trust_period = setup.signers.handovers.map(|(_, period)| period);
+        let network = Network { trust_period, ..validators.network().clone() };
         let state = setup.shape.first(&mut dice);
         let first = validators.first(state.root());
         let (disk, first_bytes) =
@@ -72,6 +77,8 @@ impl Chain {
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
         Self {
+            current_file: network.clone(),
+            branch_start: 0,
             network,
             states: vec![state],
             headers: vec![first.clone()],
@@ -122,6 +129,15 @@ impl Chain {
         &self.headers[self.headers.len() - 1]
     }
 
+    pub(super) fn validators(&self) -> &Validators {
+        &self.validators
+    }
+
+    /// Whether the root source has left the branch of `header`.
+    pub(super) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
+        self.headers[..self.branch_start].iter().any(|old| old.hash() == header.hash())
+    }
+
     /// What a peer that behaves so has to answer from.
     pub(crate) fn replica(&self, behaviour: Behaviour) -> &Replica {
         match (behaviour, &self.forged) {
@@ -150,6 +166,7 @@ impl Chain {
             own(forged).follow(vec![block], &header, true).expect("a forged block can be applied");
         }
         own(&mut self.stale).hear(&header);
+        self.current_file = file_after(&header, &self.current_file);
         self.vouch(&header, calm);
         self.states.push(state);
         self.headers.push(header);
@@ -182,9 +199,21 @@ impl Chain {
         if self.reorganises && !calm && self.dice.random_ratio(1, 4) {
             header.number = number.saturating_add_signed(self.dice.random_range(-3..3));
             header.parent = B256::ZERO;
+            self.branch_start = real.number as usize;
         }
         self.vouched = TrustedHeader::vouched(header, real.hash());
     }
+}
+
+/// The network file as of `header`, given the one as of its parent.
+fn file_after(header: &TrustedHeader, before: &Network) -> Network {
+    let (Header { epoch: number, handover, .. }, mut file) =
+        (header.child(0, B256::ZERO, &[]), before.clone());
+    file.epoch = Some(Epoch { number, handover, timestamp_ms: header.timestamp_ms });
+    if header.is_handover() {
+        file.validators.clone_from(&header.signed().next_validators);
+    }
+    file
 }
 
 fn own(replica: &mut Arc<Replica>) -> &mut Replica {

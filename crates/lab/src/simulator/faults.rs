@@ -131,6 +131,9 @@ impl World {
             (0..self.dice.random_range(1..6)).for_each(|_| disk::rot(&files, &mut self.dice));
             rotten = true;
         }
+        if kind != Kind::PowerLoss {
+            joiner.trust.lose_history();
+        }
         joiner.disk.restore(&files);
         joiner.rotten = rotten;
     }
@@ -138,6 +141,11 @@ impl World {
     fn crash(&mut self, Fault { joiner, lasts, .. }: Fault, survives: Survives) {
         let ailments = &mut self.troubles.joiners[joiner];
         ailments.stopped = ailments.stopped.max((self.now + lasts).min(self.setup.calm));
+        self.stop_process(joiner, survives);
+    }
+
+    /// Ends a joiner's process. It starts again at its next tick, unless a fault keeps it down.
+    pub(super) fn stop_process(&mut self, joiner: usize, survives: Survives) {
         self.tally.count_process(&self.joiners[joiner]);
         self.joiners[joiner].process = None;
         self.joiners[joiner].disk.cut_power(survives, &mut self.dice);

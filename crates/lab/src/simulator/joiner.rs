@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use larkspur_chain::Header;
+use larkspur_chain::TrustedHeader;
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Error, Store};
 use larkspur_sync::{Action, Config, Engine, Event, Now, Ready, Resume};
@@ -17,6 +17,7 @@ use super::chain::Chain;
 use super::disk::is_durable;
 use super::promises::{self, Verdict, Violation, promise};
 use super::setup::Setup;
+use super::signers::TrustFiles;
 
 /// Work that the driver gives to another thread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +47,7 @@ pub(super) struct Process {
 /// A machine that joins.
 pub(super) struct Joiner {
     pub(super) disk: SimFs,
+    pub(super) trust: TrustFiles,
     pub(super) process: Option<Process>,
     /// Whether its disk may have rotten records.
     pub(super) rotten: bool,
@@ -59,6 +61,7 @@ impl Joiner {
     pub(super) fn new() -> Self {
         Self {
             disk: SimFs::default(),
+            trust: TrustFiles::default(),
             process: None,
             rotten: false,
             repairs: 0,
@@ -70,6 +73,7 @@ impl Joiner {
     pub(super) fn start(&mut self, setup: &Setup, chain: &Chain) {
         let mut network = chain.network.clone();
         network.validators.retain(|_| !setup.root_source);
+        let (network, history) = self.trust.read(network);
         let config = Config {
             checkpoint_bytes: setup.checkpoint_bytes,
             checkpoint_interval: setup.checkpoint_interval,
@@ -77,10 +81,10 @@ impl Joiner {
             packed: setup.packed,
             roll_forward: setup.roll_forward(),
             seed: setup.seed,
-            ..Config::new(network)
+            ..Config::new((*network).clone())
         };
         self.process = Some(Process {
-            engine: Engine::new(config),
+            engine: Engine::with_validators(history, config),
             store: None,
             is_damaged: false,
             inbox: VecDeque::new(),
@@ -207,10 +211,10 @@ impl Joiner {
 
 impl Process {
     /// The root at which it says that it is synced, if it does.
-    pub(super) fn synced(&self, now: Duration) -> Option<Header> {
+    pub(super) fn synced(&self, now: Duration) -> Option<TrustedHeader> {
         let (header, _) =
             self.ready.as_ref()?.synced(&self.store.as_ref()?.reader(), now.as_millis() as u64)?;
-        Some(*header)
+        Some(header)
     }
 
     /// Gives the engine its events. Returns the jobs that follow, and what concerns the network.

@@ -17,6 +17,7 @@ mod peer;
 mod promises;
 pub mod search;
 pub(crate) mod setup;
+mod signers;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -10,6 +10,7 @@ use larkspur_store::Options;
 use larkspur_sync::RollForward;
 use rand::{Rng, SeedableRng};
 
+use super::signers::Signers;
 use super::state::Shape;
 use super::{Dice, millis, spread};
 use crate::chain::NETWORK_ID;
@@ -36,6 +37,7 @@ const BAD: [Behaviour; 13] = [
 /// Stream 0 of a seed's dice draws the setup, and stream 1 the order of events. A setting that is
 /// added later takes a stream of its own, so that every seed keeps the network that it had.
 const FORGET_CODE_STREAM: u64 = 2;
+const SIGNERS_STREAM: u64 = 11;
 
 /// The seeds before this have no gang, so that those which tests and the journal name keep their
 /// networks.
@@ -52,6 +54,7 @@ pub(crate) struct Setup {
     /// Whether that source renumbers its blocks. Peers then speak only snap/1, which has no
     /// numbers.
     pub(crate) reorganises: bool,
+    pub(crate) signers: Signers,
     pub(crate) store: Options,
     pub(crate) checkpoint_bytes: usize,
     pub(crate) checkpoint_interval: Duration,
@@ -147,6 +150,7 @@ impl Setup {
             root_interval: millis(500..2_000, dice),
             root_source: dice.random_ratio(1, 10),
             reorganises: seed.is_multiple_of(2),
+            signers: Signers::draw(&mut own_dice(seed, SIGNERS_STREAM)),
             store: Options {
                 network: NETWORK_ID,
                 retained_roots,
@@ -169,6 +173,9 @@ impl Setup {
             timed: None,
         };
         setup.reorganises &= setup.root_source;
+        if setup.root_source {
+            setup.signers = Signers::ONE;
+        }
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
         // One state in 32 is large enough for kept branches under kept branches in both kinds of
         // tree.

@@ -2,6 +2,7 @@ use larkspur_simfs::Survives;
 use larkspur_sync::RollForward;
 
 use super::setup::{FIRST_SEED_WITH_GANGS, Fault, Kind, PeerSetup};
+use super::signers::Signers;
 use super::state::Shape;
 use super::*;
 use crate::scenario::Behaviour;
@@ -27,6 +28,10 @@ fn random_networks_keep_every_promise_and_converge() {
         "altered trie nodes",
         "altered diffs",
         "changes hidden",
+        "altered handovers",
+        "histories by retired validators",
+        "headers with impossible times",
+        "expired network files replaced",
     ];
     for what in work.into_iter().chain(["roots reached by blocks", "requests hoarded"]) {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
@@ -75,7 +80,7 @@ fn small_sync() -> Setup {
         upheavals: 0.05,
     };
     setup.root_interval = Duration::from_secs(1);
-    (setup.root_source, setup.reorganises) = (false, false);
+    (setup.root_source, setup.reorganises, setup.signers) = (false, false, Signers::ONE);
     (setup.store.retained_roots, setup.store.page_bytes) = (5, 600);
     (setup.store.file_bytes, setup.store.heal_bytes) = (8_000, 1 << 20);
     (setup.checkpoint_bytes, setup.max_request_bytes) = (32_000, 1_000);

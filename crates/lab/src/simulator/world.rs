@@ -182,6 +182,7 @@ impl World {
                 if tick {
                     self.after(TICK, Happening::Think { joiner, tick });
                     self.tend(joiner)?;
+                    self.tend_trust(joiner)?;
                 }
                 self.think(joiner)?;
             }
@@ -228,6 +229,7 @@ impl World {
             let lag = self.peers[peer].setup.lag * self.peers[peer].is_honest().into();
             self.after(lag, Happening::Heard(peer, head + 1));
         }
+        self.abuse_keys();
         for joiner in 0..self.joiners.len() {
             self.vouch(joiner);
             let probed = self.probe(joiner);
@@ -303,6 +305,9 @@ impl World {
     fn think(&mut self, joiner: usize) -> Verdict {
         let Some(process) = &mut self.joiners[joiner].process else { return Ok(()) };
         let (jobs, actions) = process.think(self.now);
+        let abandoned = || process.synced(self.now).filter(|it| self.chain.is_abandoned(it));
+        let abandoned = self.setup.reorganises.then(abandoned).flatten();
+        promise(1, abandoned.is_none(), || format!("it is synced at the abandoned {abandoned:?}"))?;
         for job in jobs {
             let delay = self.job_time();
             self.after(delay, Happening::Run(joiner, job));

@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use super::super::chain::Chain;
 use super::super::promises::Violation;
 use super::super::setup::{PeerSetup, Setup, Timed};
+use super::super::signers::Signers;
 use super::super::state::Shape;
 use super::super::world::World;
 use crate::Dice;
@@ -214,6 +215,7 @@ impl Course {
             root_interval: ROOT_INTERVAL,
             root_source: false,
             reorganises: false,
+            signers: Signers::ONE,
             store: Options { network: NETWORK_ID, retained_roots: window, ..Options::default() },
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(2),
