@@ -50,6 +50,8 @@ struct Known {
     first_epoch: u64,
     first_handover: B256,
     first_validators: Arc<Vec<Address>>,
+    /// A time by which that set had taken office.
+    first_since_ms: u64,
     /// The handover that ended each epoch from the first on.
     handovers: Arc<Vec<TrustedHeader>>,
     /// The latest time at which the newest set is known to have been in office.
@@ -68,6 +70,7 @@ impl ValidatorHistory {
             first_epoch: epoch.number,
             first_handover: epoch.handover,
             first_validators: Arc::new(network.validators.clone()),
+            first_since_ms: epoch.timestamp_ms,
             handovers: Arc::default(),
             seen_ms: epoch.timestamp_ms,
             highest: None,
@@ -87,7 +90,8 @@ impl ValidatorHistory {
         let (file, mut known) = (network.epoch(), alloy_rlp::decode_exact::<Known>(record)?);
         let in_office = known.validators(file.number) == Some((file.handover, &network.validators))
             && known.end_of(file.number).is_none_or(|end| end.timestamp_ms >= file.timestamp_ms);
-        let agrees = in_office || file.number < known.first_epoch;
+        let is_older = file.number < known.first_epoch && file.timestamp_ms <= known.first_since_ms;
+        let agrees = in_office || is_older;
         if !agrees || known.genesis != network.genesis_hash() {
             return Ok(Self::new(network));
         }
@@ -206,7 +210,7 @@ impl ValidatorHistory {
         let (count, known) = (self.expired_handovers(now_ms), &mut self.known);
         if let Some(last) = Arc::make_mut(&mut known.handovers).drain(..count).next_back() {
             known.first_epoch += count as u64;
-            known.first_handover = last.hash();
+            (known.first_handover, known.first_since_ms) = (last.hash(), last.timestamp_ms);
             known.first_validators = Arc::new(last.signed().next_validators.clone());
         }
     }

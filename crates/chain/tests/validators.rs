@@ -133,7 +133,11 @@ fn a_header_from_before_a_handover_is_no_second_history() {
 #[test]
 fn a_network_file_that_shows_its_validators_still_in_office_overrules_a_recorded_handover() {
     let file = history(network(), &[header(Header::default(), 20, 1, None)]).current_network();
-    assert_eq!(restored(&history(network(), &chain()), file).epoch().number, 0);
+    let mut recorded = history(network(), &chain());
+    assert_eq!(restored(&recorded, file.clone()).epoch().number, 0);
+    // Also once that handover is too old to be kept.
+    take(&mut recorded, &header(chain()[2].header, 120, 3, Some(4)), 120);
+    assert_eq!(restored(&recorded, file).epoch().number, 0);
 }
 
 #[test]

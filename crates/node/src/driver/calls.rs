@@ -85,6 +85,9 @@ impl Backend for Node {
         let header = self.shared.chain.validators().verify(header, Now::unix_ms());
         let header = header.map_err(|untrusted| untrusted.to_string())?;
         let is_handover = header.is_handover();
+        if is_handover && self.network.trust_period.is_none() {
+            return Err("it is a handover, and no node follows one without a trust_period".into());
+        }
         let (submission, answer) = Submission::new(header, block).map_err(|why| why.to_string())?;
         self.shared.tell(Event::Submitted(submission));
         match answer.recv_timeout(SUBMIT_TIMEOUT) {

@@ -142,6 +142,21 @@ impl Running {
         }
     }
 
+    pub(crate) fn enode(&self) -> String {
+        self.status()["enode"].as_str().unwrap().to_owned()
+    }
+
+    /// Waits until it is synced at block `number`.
+    pub(crate) fn wait_for_block(&self, number: u64) -> Value {
+        let is_there = |status: &Value| status["state"] == "synced" && status["number"] == number;
+        self.wait_until(&format!("block {number}"), is_there)
+    }
+
+    pub(crate) fn metrics(&self) -> String {
+        let mut response = agent().get(format!("http://{}/metrics", self.http)).call().unwrap();
+        response.body_mut().read_to_string().unwrap()
+    }
+
     /// The status code of a GET.
     pub(crate) fn get(&self, path: &str) -> u16 {
         match agent().get(format!("http://{}{path}", self.http)).call() {
@@ -153,7 +168,7 @@ impl Running {
     pub(crate) fn call(&self, method: &str, params: Value) -> Value {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let mut response = agent().post(format!("http://{}/", self.http)).send_json(call).unwrap();
-        response.body_mut().read_json().unwrap()
+        response.body_mut().with_config().limit(u64::MAX).read_json().unwrap()
     }
 
     pub(crate) fn submit(&self, header: &SignedHeader, block: &Bytes) -> Value {

@@ -1,16 +1,19 @@
 //! The `larkspur` binary, as an operator uses it.
 
 mod bad_input;
+mod big_blocks;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
 mod freshness;
 mod habits;
+mod handovers;
 mod harness;
 mod mesh;
 mod namespaces;
 mod pinned;
 mod reasons;
+mod root_source;
 mod validating;
 
 /// A node on ports that the system chooses. Flags after these replace them.

@@ -9,13 +9,13 @@ use serde_json::{Value, json};
 use crate::RUN;
 use crate::harness::{Place, Running};
 
-const KEPT: Address = Address::repeat_byte(1);
+pub(crate) const KEPT: Address = Address::repeat_byte(1);
 const CLEARED: Address = Address::repeat_byte(2);
 const DELETED: Address = Address::repeat_byte(3);
 const MADE: Address = Address::repeat_byte(4);
 
 /// A network with the validators `a.key` and `b.key`, whose first node is running in `data`.
-fn network() -> (Place, Running) {
+pub(crate) fn network() -> (Place, Running) {
     let place = Place::new();
     let [a, b] = ["a", "b"].map(|name| place.output(&format!("key new {name}.key")));
     let new = format!("network new --id 9 --trust-period 1day --validator {a} --validator {b}");
@@ -30,12 +30,12 @@ fn network() -> (Place, Running) {
 }
 
 /// Makes `block.json` of `changes`, with these further flags.
-fn make_block(place: &Place, changes: &Value, flags: &str) {
+pub(crate) fn make_block(place: &Place, changes: &Value, flags: &str) {
     place.write("changes.json", &changes.to_string());
     place.write("block.json", &place.output(&format!("block changes.json --datadir data {flags}")));
 }
 
-const SUBMIT: &str = "submit block.json --datadir data";
+pub(crate) const SUBMIT: &str = "submit block.json --datadir data";
 
 #[test]
 fn a_block_of_every_kind_of_change_gives_the_root_of_the_same_state_loaded_afresh() {

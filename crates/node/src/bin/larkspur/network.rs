@@ -2,18 +2,23 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::Address;
 use anyhow::{Context, Result};
 use larkspur::units;
 use larkspur_chain::Network;
 use larkspur_net::NodeUrl;
+use serde_json::json;
+
+use crate::client::Target;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Print the file of a new network. `larkspur init` then adds its genesis
     New(New),
+    /// Print a synced node's network file, with the validators now in office and a new trust period
+    Current(Target),
 }
 
 #[derive(clap::Args)]
@@ -47,6 +52,7 @@ pub(crate) struct New {
 pub(crate) fn main(command: Command) -> Result<()> {
     match command {
         Command::New(args) => new(args),
+        Command::Current(node) => current(&node),
     }
 }
 
@@ -66,6 +72,18 @@ fn new(args: New) -> Result<()> {
     };
     let text = network.to_toml();
     parse(&text)?;
+    crate::print(text)
+}
+
+fn current(node: &Target) -> Result<()> {
+    let answer = node.client()?.call("larkspur_networkFile", json!([]))?;
+    let text = answer.as_str().context("the node has no network file")?;
+    let network = parse(text)?;
+    if let Some(period) = network.trust_period {
+        let end = Duration::from_millis(network.epoch().timestamp_ms).checked_add(period);
+        let left = end.unwrap_or(Duration::MAX).saturating_sub(UNIX_EPOCH.elapsed()?);
+        eprintln!("a node can start from this file for the next {}", units::time(left));
+    }
     crate::print(text)
 }
 

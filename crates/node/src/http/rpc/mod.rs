@@ -40,8 +40,9 @@ use crate::VERSION;
 /// Room for the largest block in hex, and a mebibyte for its header and the call around them.
 pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20);
 
-/// Room for the largest `eth_getProof`: a thousand proofs, ten nodes deep, in hex.
-const MAX_RESPONSE_BYTES: u32 = 16 << 20;
+/// Room for the largest code in hex, and for the largest `eth_getProof`: a thousand proofs, ten nodes
+/// deep.
+const MAX_RESPONSE_BYTES: u32 = MAX_REQUEST_BYTES;
 
 /// What go-ethereum allows, and so the most that clients send.
 const MAX_BATCH_CALLS: u32 = 1_000;

@@ -1,0 +1,134 @@
+//! Validators who hand over, whose trust runs out, and who sign two histories.
+
+use std::fs;
+
+use larkspur_chain::{Epoch, Network};
+use serde_json::json;
+
+use crate::RUN;
+use crate::harness::{Place, Running};
+use crate::validating::{KEPT, network};
+
+/// Has the node in `datadir` apply a block that `signers` sign, and that hands over to a new key
+/// `heir` if there is one. Keys are named by letters.
+fn extend(place: &Place, datadir: &str, signers: &str, heir: Option<&str>) {
+    let mut flags: String = signers.chars().map(|key| format!(" --key {key}.key")).collect();
+    if let Some(heir) = heir {
+        flags += &format!(" --next-validator {}", place.output(&format!("key new {heir}.key")));
+    }
+    place.write("changes.json", "[]");
+    place.write(
+        "block.json",
+        &place.output(&format!("block changes.json --datadir {datadir} {flags}")),
+    );
+    place.output(&format!("submit block.json --datadir {datadir}"));
+}
+
+fn join(place: &Place, datadir: &str, file: &str, peer: &Running) -> Running {
+    place.start(&format!("{RUN} --datadir {datadir} --network {file} --peer {}", peer.enode()))
+}
+
+/// Writes the place's network file as `name`, after an `edit`.
+fn write_edited(place: &Place, name: &str, edit: impl FnOnce(&mut Network)) {
+    let text = fs::read_to_string(place.path("network.toml")).unwrap();
+    let mut network = Network::parse(&text).unwrap();
+    edit(&mut network);
+    place.write(name, &network.to_toml());
+}
+
+#[test]
+fn joins_following_restarts_and_backups_carry_on_across_handovers_and_an_expired_file_does_not() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", Some("c"));
+    extend(&place, "data", "c", Some("d"));
+    extend(&place, "data", "d", None);
+    let joiner = join(&place, "joiner", "network.toml", &first);
+    joiner.wait_for_block(3);
+    extend(&place, "data", "d", Some("e"));
+    extend(&place, "data", "e", None);
+    assert_eq!(joiner.wait_for_block(5)["epoch"], 3);
+    joiner.wait_for_log("this is epoch 3");
+    place.output("backup --datadir joiner --to copy");
+    place.write("current.toml", &place.output("network current --datadir joiner"));
+    drop(joiner);
+
+    // The first validators were last known to be in office in 1970.
+    write_edited(&place, "expired.toml", |network| network.epoch = Some(Epoch::default()));
+    for datadir in ["joiner", "copy"] {
+        join(&place, datadir, "expired.toml", &first).wait_for_block(5);
+    }
+    let late = join(&place, "late", "expired.toml", &first);
+    let status = late.wait_until("its peer", |status| status["peers"] != json!([]));
+    assert_eq!((&status["reason_code"], &status["lies"]), (&json!("trust_expired"), &json!(0)));
+    assert!(status["advice"].as_str().unwrap().contains("larkspur network current"));
+    place.refuses("network current --datadir late", 1, &["syncing", "trust period"]);
+    drop(late);
+    join(&place, "late", "current.toml", &first).wait_for_block(5);
+}
+
+#[test]
+fn a_damaged_record_of_handovers_is_fetched_again_and_a_file_without_a_period_follows_none() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", Some("c"));
+    extend(&place, "data", "c", None);
+    let joiner = join(&place, "joiner", "network.toml", &first);
+    joiner.wait_for_block(2);
+    joiner.stop();
+    let mut record = fs::read(place.path("joiner/validators.rlp")).unwrap();
+    *record.last_mut().unwrap() ^= 1;
+    fs::write(place.path("joiner/validators.rlp"), record).unwrap();
+    join(&place, "joiner", "network.toml", &first).wait_for_block(2);
+
+    write_edited(&place, "fixed.toml", |network| network.trust_period = None);
+    let status = join(&place, "fixed", "fixed.toml", &first).wait_for("trust_expired");
+    assert!(status["reason"].as_str().unwrap().contains("no trust_period"));
+    assert_eq!(status["lies"], 0);
+}
+
+#[test]
+fn two_histories_leave_a_node_syncing_over_a_restart_until_it_is_given_a_newer_network_file() {
+    let (place, first) = network();
+    place.output("backup --datadir data --to other");
+    let other = place.start(&format!("{RUN} --datadir other"));
+    for (datadir, heir) in [("data", "c"), ("other", "d")] {
+        extend(&place, datadir, "ab", Some(heir));
+        extend(&place, datadir, heir, None);
+    }
+    place.write("current.toml", &place.output("network current --datadir data"));
+
+    let line = format!("{RUN} --datadir joiner --peer {} --peer {}", first.enode(), other.enode());
+    let joiner = place.start(&line);
+    let status = joiner.wait_for("two_histories");
+    assert_eq!(
+        (&status["last_equivocation"]["numbers"], &status["lies"]),
+        (&json!([1, 1]), &json!(0))
+    );
+    assert_eq!(joiner.call("eth_getBalance", json!([KEPT]))["error"]["code"], -32002);
+    joiner.stop();
+    drop((first, other));
+    place.start(&line).wait_for("two_histories");
+
+    let first = place.start(&format!("{RUN} --network current.toml"));
+    extend(&place, "data", "c", None);
+    join(&place, "joiner", "current.toml", &first).wait_for_block(3);
+}
+
+#[test]
+fn two_headers_for_one_number_are_in_the_log_status_and_metrics_of_every_node() {
+    let (place, first) = network();
+    place.write("changes.json", &json!([{ "address": KEPT, "nonce": 7 }]).to_string());
+    let rival = place.output("block changes.json --datadir data --key a.key --key b.key");
+    extend(&place, "data", "ab", None);
+    let second = join(&place, "second", "network.toml", &first);
+    second.wait_for_block(1);
+    assert!(second.metrics().contains("larkspur_equivocations_total 0"));
+
+    place.write("rival.json", &rival);
+    place.refuses("submit rival.json --datadir data", 1, &["already signed another header"]);
+    for node in [first, second] {
+        node.wait_for_log("signed two histories: header 1 (0x");
+        let status = node.wait_for("two_histories");
+        assert!(status["warnings"].to_string().contains("two histories"));
+        assert!(node.metrics().contains("larkspur_equivocations_total 1"));
+    }
+}

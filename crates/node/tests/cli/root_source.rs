@@ -1,0 +1,85 @@
+//! A root source whose head jumps: to a descendant, and to another branch.
+
+use std::sync::Arc;
+
+use alloy_primitives::{B256, U64};
+use axum::routing::post;
+use axum::{Json, Router};
+use larkspur_sync::Now;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::harness::Place;
+use crate::{RUN, common};
+
+/// An endpoint that has some blocks, of which the last is its head.
+struct Source {
+    blocks: Arc<Mutex<Vec<Value>>>,
+    url: String,
+    _runtime: Runtime,
+}
+
+impl Source {
+    fn start() -> Self {
+        let (runtime, blocks) = (Runtime::new().unwrap(), Arc::<Mutex<Vec<Value>>>::default());
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let (url, known) = (format!("http://{}", listener.local_addr().unwrap()), blocks.clone());
+        let answer = async move |Json(call): Json<Value>| {
+            let (blocks, wanted) = (known.lock(), &call["params"][0]);
+            let result = match call["method"].as_str().unwrap() {
+                "eth_chainId" => json!("0x7"),
+                "eth_getBlockByNumber" => json!(blocks.last()),
+                _ => json!(blocks.iter().find(|block| block["hash"] == *wanted)),
+            };
+            Json(json!({ "jsonrpc": "2.0", "id": call["id"], "result": result }))
+        };
+        runtime.spawn(axum::serve(listener, Router::new().route("/", post(answer))).into_future());
+        Self { blocks, url, _runtime: runtime }
+    }
+
+    /// Adds blocks all at once. Each has a name such as 0xa2, whose last digit is its number, the name
+    /// of its parent, and a root.
+    fn add(&self, blocks: &[(u8, u8, B256)]) {
+        self.blocks.lock().extend(blocks.iter().map(|(name, parent, root)| {
+            json!({
+                "number": U64::from(name & 0xf),
+                "hash": B256::repeat_byte(*name),
+                "parentHash": B256::repeat_byte(*parent),
+                "stateRoot": root,
+                "timestamp": U64::from(Now::unix_ms() / 1_000),
+            })
+        }));
+    }
+}
+
+#[test]
+fn reads_go_on_over_skipped_blocks_of_one_branch_and_never_come_from_an_abandoned_one() {
+    let (place, source, elsewhere) = (Place::new(), Source::start(), B256::repeat_byte(1));
+    place.write("network.toml", "id = 7\nroot_interval = '10s'\nretained_roots = 8");
+    let root = common::genesis(&place.path("data/state")).root();
+    source.add(&[(0xa1, 0xa0, root)]);
+    let node = place.start(&format!("{RUN} --root-source {} --fresh-intervals 1000", source.url));
+    node.wait_for_block(1);
+    source.add(&[(0xa2, 0xa1, root)]);
+    node.wait_for_block(2);
+    let balance_at = |number: &str| node.call("eth_getBalance", json!([common::USER, number]));
+
+    source.add(&[(0xa3, 0xa2, elsewhere), (0xa4, 0xa3, elsewhere)]);
+    node.wait_until("A4", |status| status["head"] == 4);
+    assert_eq!(balance_at("0x2")["result"], "0x64");
+
+    source.add(&[(0xb2, 0xa1, elsewhere), (0xb3, 0xb2, elsewhere)]);
+    assert_eq!(node.wait_until("B3", |status| status["head"] == 3)["number"], 1);
+    assert_eq!(
+        (&balance_at("0x1")["result"], &balance_at("0x2")["error"]["code"]),
+        (&json!("0x64"), &json!(-32001))
+    );
+    let a2 = node.call("eth_getBlockByHash", json!([B256::repeat_byte(0xa2), false]));
+    assert!(a2["result"].is_null(), "{a2}");
+
+    // The source cannot show this one's parent, so nothing that the node holds is known to lead to it.
+    source.add(&[(0xc5, 0xc4, elsewhere)]);
+    assert_eq!(node.wait_until("C5", |status| status["head"] == 5)["state"], "syncing");
+    assert_eq!(balance_at("0x1")["error"]["code"], -32002);
+}
