@@ -4,7 +4,7 @@
 //! budget does. Its proof covers the key at which it was asked to start and its last leaf.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Cursor, Error, View};
+use larkspur_store::{Cursor, Error, InlineSlots, View};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree};
 use larkspur_wire::{Encoding, Inline, Response};
 
@@ -25,11 +25,11 @@ pub(crate) fn accounts(
     let mut small = SmallTrees { cursor: view.cursor(), slots: Leaves::default() };
     let (mut accounts, mut inline) = (Leaves::default(), Vec::new());
     let mut failure = None;
-    cursor.scan(Tree::Accounts, &span.first, |key, slim| {
+    cursor.scan_accounts(&span.first, |key, slim, beside| {
         let wanted = encoding == Encoding::Packed && *key <= span.last;
         let mut count = 0;
         if wanted && Account::links(slim).0 != EMPTY_ROOT {
-            match small.take(key, &mut budget) {
+            match small.take(key, beside, &mut budget) {
                 Ok(slots) => count = slots,
                 Err(error) => failure = Some(error),
             }
@@ -59,13 +59,22 @@ struct SmallTrees<'a> {
 
 impl SmallTrees<'_> {
     /// Adds the storage of `account` if it is small, and counts the slots added.
-    fn take(&mut self, account: &B256, budget: &mut Budget) -> Result<usize, Error> {
+    fn take(
+        &mut self,
+        account: &B256,
+        beside: Option<InlineSlots<'_>>,
+        budget: &mut Budget,
+    ) -> Result<usize, Error> {
         let (start, start_bytes) = (self.slots.len(), self.slots.bytes());
-        let whole = self.cursor.scan(Tree::Storage(*account), &B256::ZERO, |key, value| {
-            self.slots.push(*key, value);
-            self.slots.len() - start <= MAX_INLINE_SLOTS
-        })?;
-        if !whole {
+        if let Some(slots) = beside {
+            slots.append_to(&mut self.slots)?;
+        } else {
+            self.cursor.scan(Tree::Storage(*account), &B256::ZERO, |key, value| {
+                self.slots.push(*key, value);
+                self.slots.len() - start <= MAX_INLINE_SLOTS
+            })?;
+        }
+        if self.slots.len() - start > MAX_INLINE_SLOTS {
             self.slots.truncate(start);
         }
         budget.looked_up();

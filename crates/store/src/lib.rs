@@ -43,6 +43,6 @@ pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem};
 pub use gaps::Gaps;
 pub use import::Import;
 pub use options::Options;
-pub use read::{Cursor, Reader, Sizes, View};
+pub use read::{Cursor, InlineSlots, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};
 pub use store::{Prepared, Store, Written};

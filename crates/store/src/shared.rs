@@ -11,8 +11,7 @@ use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::{Error, Result};
 
-/// Pages that one thread reads at a time: enough to keep a device busy, and few enough to stay in
-/// the processor's cache.
+/// Pages that one thread asks for at a time, which is enough to keep a device busy.
 pub(crate) const READ_TOGETHER: usize = 64;
 
 /// Pages that are shared out among the cores at a time, when all pages are read.
@@ -26,9 +25,13 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    /// Reads pages, all at once.
-    pub(crate) fn read_pages(&self, pages: &[IndexedPage]) -> Vec<Result<RawPage>> {
-        RawPage::read_all(&self.log, &Vec::from_iter(pages.iter().map(|page| page.stored)))
+    /// Reads pages one after another, once the device has been asked for all of them.
+    pub(crate) fn read_pages<'a>(
+        &'a self,
+        pages: &'a [IndexedPage],
+    ) -> impl Iterator<Item = Result<RawPage>> + 'a {
+        RawPage::prefetch(&self.log, pages.iter().map(|page| page.stored));
+        pages.iter().map(|page| RawPage::read(&self.log, &page.stored))
     }
 
     /// Runs `work` on the next few thousand pages of `walk`, on all cores if there are as many.

@@ -126,6 +126,11 @@ impl Leaves {
         &self.values[self.start(index)..self.ends[index] as usize]
     }
 
+    /// The values at these indexes, one after another.
+    pub fn values(&self, at: Range<usize>) -> &[u8] {
+        &self.values[self.start(at.start)..self.start(at.end)]
+    }
+
     #[inline]
     fn start(&self, index: usize) -> usize {
         index.checked_sub(1).map_or(0, |before| self.ends[before] as usize)

@@ -47,8 +47,13 @@ impl Packer {
             Kind::Slot => value.len().wrapping_sub(1) & 0x1f,
             Kind::Account => 0,
         };
-        out.push((shared << 5 | length) as u8);
-        out.extend_from_slice(&key[shared..]);
+        // Copies of fixed length are inlined, where one that varies would be a call.
+        let start = out.len();
+        let mut packed = [(shared << 5 | length) as u8; 33];
+        packed[1..9].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
+        out.extend_from_slice(&packed);
+        out[start + 9 - shared..][..24].copy_from_slice(&key[8..]);
+        out.truncate(start + 33 - shared);
         out.extend_from_slice(value);
     }
 }

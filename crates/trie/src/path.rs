@@ -1,5 +1,6 @@
 //! Places in a tree: the path to a node, and an interval of keys.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use alloy_primitives::{B256, U256};
@@ -7,7 +8,7 @@ use alloy_primitives::{B256, U256};
 use crate::Malformed;
 
 /// Up to 64 nibbles leading from a root. Paths sort depth first: a node before those under it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Path {
     /// Zero past `len`.
     bits: B256,
@@ -44,10 +45,15 @@ pub fn shared_nibbles(a: &B256, b: &B256) -> usize {
     64
 }
 
+/// The first eight bytes of a key, which nearly always decide its order.
+#[inline]
+fn head(key: &B256) -> u64 {
+    u64::from_be_bytes(key.as_chunks::<8>().0[0])
+}
+
 /// Whether `a` is less than `b`, nearly always by one comparison of words.
 #[inline]
 pub fn precedes(a: &B256, b: &B256) -> bool {
-    let head = |key: &B256| u64::from_be_bytes(key.as_chunks::<8>().0[0]);
     head(a) < head(b) || (head(a) == head(b) && a < b)
 }
 
@@ -139,6 +145,21 @@ impl Path {
         }
         let path = rest.iter().fold(self, |path, byte| path.child(byte >> 4).child(byte & 0x0f));
         Ok((path, flags & 0x20 != 0))
+    }
+}
+
+impl Ord for Path {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_head = head(&self.bits).cmp(&head(&other.bits));
+        by_head.then_with(|| (&self.bits, self.len).cmp(&(&other.bits, other.len)))
+    }
+}
+
+impl PartialOrd for Path {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

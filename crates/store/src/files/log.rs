@@ -16,6 +16,12 @@ use super::record::{self, Location, Position, RecordKind, Records};
 use super::system::{File, Lock};
 use crate::{Error, Result};
 
+/// Asking whether a record is cached costs about as much as prefetching it, so only some are asked.
+const SAMPLE_ONE_IN: usize = 15;
+
+/// Records that lie closer together than a block of the device are prefetched as one.
+const BLOCK_BYTES: u64 = 4 << 10;
+
 /// The log of an open store. One thread appends; any may read or sync.
 pub(crate) struct Log {
     folder: Folder,
@@ -174,9 +180,8 @@ impl Log {
         Ok(())
     }
 
-    fn file_of(&self, location: Location) -> Result<Arc<dyn File>> {
-        let file = self.files.read().get(&location.start.file).cloned();
-        file.ok_or_else(|| Error::Damaged(format!("{:08}.log is missing", location.start.file)))
+    fn file(&self, number: u32) -> Option<Arc<dyn File>> {
+        self.files.read().get(&number).cloned()
     }
 
     /// Fills `buffer`, which is as long as the record, and returns where in it the body is.
@@ -186,29 +191,35 @@ impl Log {
         kind: RecordKind,
         buffer: &mut [u8],
     ) -> Result<Range<usize>> {
-        let file = self.file_of(location)?;
+        let missing = || Error::Damaged(format!("{:08}.log is missing", location.start.file));
+        let file = self.file(location.start.file).ok_or_else(missing)?;
         file.read_at(buffer, location.start.offset.into()).map_err(Error::from_read)?;
-        self.check(location, kind, buffer)
-    }
-
-    /// Like [`Self::read`], if that needs no wait and succeeds. Otherwise it has the device start.
-    pub(crate) fn try_read(
-        &self,
-        location: Location,
-        kind: RecordKind,
-        buffer: &mut [u8],
-    ) -> Option<Range<usize>> {
-        let is_read =
-            self.file_of(location).ok()?.try_read_at(buffer, location.start.offset.into());
-        is_read.then(|| self.check(location, kind, buffer).ok())?
-    }
-
-    fn check(&self, location: Location, kind: RecordKind, bytes: &[u8]) -> Result<Range<usize>> {
-        match record::open(self.salt, location.start, bytes) {
-            Some((found, body)) if found == kind => Ok(bytes.len() - body.len()..bytes.len()),
+        match record::open(self.salt, location.start, buffer) {
+            Some((found, body)) if found == kind => Ok(buffer.len() - body.len()..buffer.len()),
             _ => {
                 Err(Error::Damaged(format!("the record at {} fails its checksum", location.start)))
             }
+        }
+    }
+
+    /// Whether a sample of `records` is in the page cache.
+    pub(crate) fn seems_cached(&self, records: impl Iterator<Item = Location>) -> bool {
+        let is_cached = |Location { start, .. }| {
+            self.file(start.file).is_none_or(|file| file.is_cached(start.offset.into()))
+        };
+        records.step_by(SAMPLE_ONE_IN).all(is_cached)
+    }
+
+    /// Has the device start on all of `records` at once. One by one they take ten times as long.
+    pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
+        let mut records = Vec::from_iter(records);
+        records.sort_unstable();
+        let adjoin = |a: &Location, b: &Location| {
+            a.start.file == b.start.file && a.end() + BLOCK_BYTES >= b.start.offset.into()
+        };
+        for run in records.chunk_by(adjoin) {
+            let bytes = run[0].start.offset.into()..run[run.len() - 1].end();
+            self.file(run[0].start.file).inspect(|file| file.prefetch(bytes));
         }
     }
 }

@@ -88,17 +88,18 @@ impl File for OsFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn try_read_at(&self, buffer: &mut [u8], offset: u64) -> bool {
-        use rustix::fs::{Advice, fadvise};
+    fn is_cached(&self, offset: u64) -> bool {
         use rustix::io::{ReadWriteFlags, preadv2};
 
-        let len = buffer.len();
-        let buffers = &mut [io::IoSliceMut::new(buffer)];
-        let is_read = preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(len);
-        if !is_read {
-            fadvise(&self.0, offset, std::num::NonZero::new(len as u64), Advice::WillNeed).ok();
-        }
-        is_read
+        let mut byte = [0];
+        let buffers = &mut [io::IoSliceMut::new(&mut byte)];
+        preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, bytes: std::ops::Range<u64>) {
+        let len = std::num::NonZero::new(bytes.end - bytes.start);
+        rustix::fs::fadvise(&self.0, bytes.start, len, rustix::fs::Advice::WillNeed).ok();
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -6,6 +6,7 @@
 
 use std::any::Any;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -56,11 +57,13 @@ pub trait File: Send + Sync {
     /// Fills `buffer` from `offset` on, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
 
-    /// Fills `buffer` if that needs no wait. Otherwise it starts the read from the device and
-    /// returns false, so that many reads can be under way at once.
-    fn try_read_at(&self, _buffer: &mut [u8], _offset: u64) -> bool {
-        false
+    /// Whether the byte at `offset` can be read without waiting for the device.
+    fn is_cached(&self, _offset: u64) -> bool {
+        true
     }
+
+    /// Has the device start on a read that is about to be made.
+    fn prefetch(&self, _bytes: Range<u64>) {}
 
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;

@@ -1,10 +1,10 @@
 //! The index itself: its branches, and the ways in which they change.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 
 use alloy_primitives::B256;
-use alloy_primitives::map::B256Map;
+use alloy_primitives::map::{B256Map, HashMap};
 use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
 
 use super::history::{Children, History, Link, Version};
@@ -31,7 +31,9 @@ struct Branch {
 #[derive(Debug, Default)]
 pub(crate) struct Index {
     /// The trees that have pages. Inline storage is not here.
-    trees: BTreeMap<Tree, BranchId>,
+    trees: HashMap<Tree, BranchId>,
+    /// The same trees, in order.
+    order: BTreeSet<Tree>,
     branches: Vec<Branch>,
     free: Vec<BranchId>,
     history: History,
@@ -43,7 +45,7 @@ pub(crate) struct Index {
 impl Index {
     /// The trees from `first` on, with their root slots.
     pub(crate) fn trees(&self, first: Tree) -> impl Iterator<Item = (Tree, Slot)> {
-        let roots = self.trees.range(first..).map(|(tree, id)| (*tree, self.slots(*id)[0]));
+        let roots = self.order.range(first..).map(|tree| (*tree, self.root(*tree)));
         roots.filter(|(_, slot)| *slot != Slot::Empty)
     }
 
@@ -134,6 +136,7 @@ impl Index {
         let holder = self.trees.get(&tree).copied().unwrap_or_else(|| {
             let id = self.new_branch(1);
             self.trees.insert(tree, id);
+            self.order.insert(tree);
             id
         });
         (0..path.depth()).fold((holder, 0), |(parent, nibble), depth| {
@@ -189,6 +192,7 @@ impl Index {
                 let Branch { slots, latest } = &self.branches[id.0 as usize];
                 if slots[0] == Slot::Empty && latest.version <= version {
                     self.trees.remove(&tree);
+                    self.order.remove(&tree);
                     self.free_branch(id);
                 }
             }

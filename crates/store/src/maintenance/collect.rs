@@ -47,7 +47,7 @@ impl Collection {
             let limit = READ_TOGETHER.min(bytes as usize / writer.options().page_bytes + 1);
             let pages = self.walk.next_pages(&writer.shared().index.read(), limit);
             bytes = bytes.saturating_sub(pages.iter().map(|page| page.stored.bytes()).sum());
-            for raw in writer.shared().read_pages(&pages) {
+            for raw in writer.shared().clone().read_pages(&pages) {
                 let page = raw?.decode()?;
                 let codes = page.entries().iter().map(|entry| Account::links(page.value(entry)).1);
                 writer

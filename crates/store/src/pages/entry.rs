@@ -34,6 +34,14 @@ impl Extent {
         Self::before(&[], buffer.len(), bytes.len())
     }
 
+    /// Takes its first `len` bytes away.
+    #[inline]
+    pub(super) fn split_off(&mut self, len: usize) -> Self {
+        let first = Self { at: self.at, len: len as u32 };
+        *self = Self { at: self.at + first.len, len: self.len - first.len };
+        first
+    }
+
     #[inline]
     pub(super) fn range(self) -> Range<usize> {
         self.at as usize..self.at as usize + self.len as usize

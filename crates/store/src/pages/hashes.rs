@@ -42,7 +42,8 @@ impl<'a> Piece<'a> {
         let depth = shared_nibbles(&rest[0].key, &rest[rest.len() - 1].key);
         std::iter::from_fn(move || {
             let key = &rest.first()?.key;
-            let len = rest.partition_point(|entry| nibble(&entry.key, depth) == nibble(key, depth));
+            let child = nibble(key, depth);
+            let len = rest.iter().take_while(|entry| nibble(&entry.key, depth) == child).count();
             (rest, start) = (&rest[len..], start + len);
             Some(Self { page, path: Path::new(key, depth + 1), at: start - len..start })
         })

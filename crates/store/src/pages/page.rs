@@ -118,7 +118,7 @@ impl Page {
     }
 
     /// The node that starts at `path`, if it is known.
-    pub(crate) fn known_node(&self, path: &Path) -> Option<NodeRef> {
+    pub(super) fn known_node(&self, path: &Path) -> Option<NodeRef> {
         let at = self.known.binary_search_by(|subtree| subtree.path.cmp(path)).ok()?;
         Some(self.known[at].node)
     }
@@ -170,15 +170,14 @@ impl Page {
             let new = at.start + keys.partition_point(|key| precedes(key, &own.first))
                 ..at.start + keys.partition_point(|key| !precedes(&own.last, key));
             self.entries.reserve(new.len());
-            self.buffer.reserve(leaves.bytes_at(new.clone()) - 32 * new.len());
+            let mut values = Extent::append(leaves.values(new.clone()), &mut self.buffer);
             for (key, value) in leaves.slice(new) {
                 while replaced.first().is_some_and(|old| precedes(&old.key, key)) {
                     replaced = &replaced[1..];
                 }
                 let same = replaced.first().filter(|old| old.key == *key);
                 let slots = same.map_or_else(Extent::default, |old| old.slots);
-                let value = Extent::append(value, &mut self.buffer);
-                self.entries.push(Entry { key: *key, value, slots });
+                self.entries.push(Entry { key: *key, value: values.split_off(value.len()), slots });
             }
         }
         self.entries.extend_from_slice(rest);

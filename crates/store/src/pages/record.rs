@@ -1,4 +1,4 @@
-//! Pages as records of the log: writing them, and reading many at once.
+//! Pages as records of the log: writing and reading them.
 //!
 //! | record | body |
 //! |---|---|
@@ -31,7 +31,7 @@ pub(crate) struct Stored {
 }
 
 impl Stored {
-    pub(crate) fn records(&self) -> impl Iterator<Item = Location> + use<> {
+    pub(crate) fn records(&self) -> impl Iterator<Item = Location> + Clone + use<> {
         [self.base].into_iter().chain(self.delta)
     }
 
@@ -148,36 +148,23 @@ pub(crate) struct Base {
 
 impl RawPage {
     pub(crate) fn read(log: &Log, stored: &Stored) -> Result<Self> {
-        Self::read_with(stored, |location, kind, buffer| log.read(location, kind, buffer))
-    }
-
-    /// Reads pages. Those that are not in the page cache are asked of the device all at once.
-    pub(crate) fn read_all(log: &Log, pages: &[Stored]) -> Vec<Result<Self>> {
-        let cached = |stored| {
-            Self::read_with(stored, |location, kind, buffer| {
-                log.try_read(location, kind, buffer).ok_or(())
-            })
-        };
-        let cached: Vec<_> = pages.iter().map(cached).collect();
-        cached
-            .into_iter()
-            .zip(pages)
-            .map(|(raw, stored)| raw.or_else(|()| Self::read(log, stored)))
-            .collect()
-    }
-
-    /// Calls `read` for both records, even if the first fails.
-    fn read_with<E>(
-        stored: &Stored,
-        read: impl Fn(Location, RecordKind, &mut [u8]) -> Result<Range<usize>, E>,
-    ) -> Result<Self, E> {
         let (len, split) = (stored.bytes() as usize, stored.base.bytes() as usize);
         let mut buffer = Vec::with_capacity(len + SPARE_BYTES);
         buffer.resize(len, 0);
-        let base = read(stored.base, RecordKind::Page, &mut buffer[..split]);
-        let delta = stored.delta.map(|delta| read(delta, RecordKind::Delta, &mut buffer[split..]));
+        let base = log.read(stored.base, RecordKind::Page, &mut buffer[..split])?;
+        let delta = stored.delta.map(|at| log.read(at, RecordKind::Delta, &mut buffer[split..]));
         let delta = delta.transpose()?.map(|body| split + body.start..split + body.end);
-        Ok(Self { buffer, base: base?, delta })
+        Ok(Self { buffer, base, delta })
+    }
+
+    /// Asks the device for all of `pages` at once, and returns true, unless they seem to be cached.
+    pub(crate) fn prefetch(log: &Log, pages: impl Iterator<Item = Stored> + Clone) -> bool {
+        let records = pages.flat_map(|stored| stored.records());
+        let is_cold = !log.seems_cached(records.clone());
+        if is_cold {
+            log.prefetch(records);
+        }
+        is_cold
     }
 
     /// The body of its base.

@@ -1,14 +1,30 @@
 //! Reading the leaves of one version of the state.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Account, Hasher, Path, Span, Tree, precedes};
+use larkspur_trie::{Account, Kind, Leaves, Path, Span, Tree, Unpacker, precedes};
 
 use super::nodes;
 use super::trail::{Place, Trail};
 use crate::Result;
 use crate::index::Version;
-use crate::pages::Page;
+use crate::pages::{Entry, Page};
 use crate::shared::Shared;
+
+/// All the slots of a small storage tree.
+#[derive(Clone, Copy, Debug)]
+pub struct InlineSlots<'a>(&'a [u8]);
+
+impl InlineSlots<'_> {
+    /// Appends them to `leaves`.
+    pub fn append_to(mut self, leaves: &mut Leaves) -> Result<()> {
+        let mut unpacker = Unpacker::new(Kind::Slot);
+        while !self.0.is_empty() {
+            let (key, value) = unpacker.unpack(&mut self.0)?;
+            leaves.push(key, value);
+        }
+        Ok(())
+    }
+}
 
 /// A reader of one [`View`](crate::View) that remembers the branches and pages that it last used.
 pub struct Cursor<'a> {
@@ -58,8 +74,33 @@ impl<'a> Cursor<'a> {
     pub fn scan_span(
         &mut self,
         tree: Tree,
-        mut span: Span,
+        span: Span,
         mut visit: impl FnMut(&B256, &[u8]) -> bool,
+    ) -> Result<bool> {
+        self.scan_entries(tree, span, |page, entry| visit(&entry.key, page.value(entry)))
+    }
+
+    /// Like [`Self::scan`] of the account tree, but shows with each account the slots that lie
+    /// beside it. Those come at no cost, where a scan of each small tree would look them up again.
+    pub fn scan_accounts(
+        &mut self,
+        from: &B256,
+        mut visit: impl FnMut(&B256, &[u8], Option<InlineSlots<'_>>) -> bool,
+    ) -> Result<bool> {
+        let (index, version) = (&self.shared.index, self.version);
+        self.scan_entries(Tree::Accounts, Span { first: *from, ..Span::ALL }, |page, entry| {
+            // After a repair, pages may have taken the place of inline slots that are still there.
+            let is_inline = entry.inline_bytes() > 0
+                && index.read().root_at(Tree::Storage(entry.key), version).is_none();
+            visit(&entry.key, page.value(entry), is_inline.then(|| InlineSlots(page.inline(entry))))
+        })
+    }
+
+    fn scan_entries(
+        &mut self,
+        tree: Tree,
+        mut span: Span,
+        mut visit: impl FnMut(&Page, &Entry) -> bool,
     ) -> Result<bool> {
         let trail = self.trail(tree)?;
         loop {
@@ -67,7 +108,7 @@ impl<'a> Cursor<'a> {
                 Place::Nothing(path) => path,
                 Place::Page(page) => {
                     let mut entries = page.entries()[page.within(span)].iter();
-                    if !entries.all(|entry| visit(&entry.key, page.value(entry))) {
+                    if !entries.all(|entry| visit(page, entry)) {
                         return Ok(false);
                     }
                     page.path()
@@ -109,18 +150,5 @@ impl<'a> Cursor<'a> {
     /// without repeats, and without those that their parents embed.
     pub fn prove(&mut self, tree: Tree, keys: &[B256]) -> Result<Vec<Bytes>> {
         nodes::prove(self.trail(tree)?, keys)
-    }
-
-    /// Adds to `hasher` a tree for each of `children`, which lie below `parent`. Its top is the
-    /// node that the leaves under that child would make if one started there, and so is the same in
-    /// two trees exactly when those leaves are.
-    pub fn hash_children<'p>(
-        &mut self,
-        (tree, _parent): (Tree, Path),
-        mut children: impl Iterator<Item = &'p Path>,
-        hasher: &mut Hasher,
-    ) -> Result<()> {
-        let trail = self.trail(tree)?;
-        children.try_for_each(|path| nodes::add_top(trail, path, hasher))
     }
 }

@@ -51,14 +51,10 @@ impl Under {
         }
     }
 
-    fn add_to(&self, hasher: &mut Hasher) {
-        let parts = Parts { subtrees: &self.subtrees, ..Parts::of(self.kind, &self.leaves) };
-        hasher.add(parts, self.path.depth());
-    }
-
     fn nodes(&self) -> Hashed {
         let mut hasher = Hasher::tracing(self.leaves.len());
-        self.add_to(&mut hasher);
+        let parts = Parts { subtrees: &self.subtrees, ..Parts::of(self.kind, &self.leaves) };
+        hasher.add(parts, self.path.depth());
         hasher.finish()
     }
 
@@ -106,24 +102,4 @@ pub(super) fn prove(trail: &mut Trail<'_>, keys: &[B256]) -> Result<Vec<Bytes>> 
         }
     }
     Ok(proof.into_iter().map(|(_, node)| node).collect())
-}
-
-/// Adds to `hasher` a tree whose top is the node that the leaves under `path` would make there.
-pub(super) fn add_top(trail: &mut Trail<'_>, path: &Path, hasher: &mut Hasher) -> Result<()> {
-    let known = match trail.descend(path) {
-        (at, slot) if at == *path && trail.has_pages() => slot.node(),
-        _ => match trail.find(path)? {
-            Place::Page(page) => page.known_node(path),
-            _ => None,
-        },
-    };
-    let under = match known {
-        Some(node) => {
-            let subtrees = vec![Subtree { path: *path, node }];
-            Under { kind: trail.tree().kind(), path: *path, leaves: Leaves::default(), subtrees }
-        }
-        None => Under::of(trail, path)?,
-    };
-    under.add_to(hasher);
-    Ok(())
 }

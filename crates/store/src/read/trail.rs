@@ -66,7 +66,7 @@ impl<'a> Trail<'a> {
     }
 
     /// The slot at `path`, or the page or empty slot above it, and where that is.
-    pub(super) fn descend(&mut self, path: &Path) -> (Path, Slot) {
+    fn descend(&mut self, path: &Path) -> (Path, Slot) {
         let shared = larkspur_trie::shared_nibbles(self.path.first_key(), path.first_key());
         let mut depth = shared.min(path.depth()).min(self.levels.len().saturating_sub(2));
         if shared + 2 < self.levels.len() {

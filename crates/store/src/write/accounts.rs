@@ -12,7 +12,7 @@ use super::planner::{Planner, in_chunks};
 use super::set::StorageRoots;
 use super::top::rehash_top;
 use crate::index::{Slot, pages_under};
-use crate::pages::{Edit, Entry, Page, Piece, hash_leaves, pack_leaves};
+use crate::pages::{Edit, Entry, Page, Piece, RawPage, hash_leaves, pack_leaves};
 use crate::{Debt, DebtChange, Result};
 
 /// The storage root and code hash of an account. One that does not exist names nothing.
@@ -69,6 +69,9 @@ pub(super) fn update_accounts<'a>(
     let pieces = Vec::from_iter(unhashed.inline.iter().map(|(_, page)| Piece::whole(page)));
     for ((index, _), node) in unhashed.inline.iter().zip(hash_leaves(&pieces)) {
         touched[*index].local_root = node.hash();
+    }
+    if unhashed.paged.len() > 1 {
+        RawPage::prefetch(planner.log, unhashed.paged.iter().filter_map(Target::stored));
     }
     in_chunks(&unhashed.paged, out, |targets, out| {
         write_drafts(&planner.drafts(targets, out)?, planner.options, out)

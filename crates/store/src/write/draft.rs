@@ -76,8 +76,9 @@ impl Draft {
         let mut stored = Vec::new();
         pages_under(index, place, slot, |page| stored.extend(wanted(&page).then_some(page.stored)));
         let mut page = Page::empty(tree.kind(), path);
-        for raw in RawPage::read_all(log, &stored) {
-            page.append(&raw?.decode()?);
+        RawPage::prefetch(log, stored.iter().copied());
+        for stored in &stored {
+            page.append(&RawPage::read(log, stored)?.decode()?);
         }
         Ok(Self::new(tree, page, Origin::Replaced))
     }

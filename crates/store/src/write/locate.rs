@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree, nibble, precedes};
 
 use crate::index::{Index, Slot};
-use crate::pages::Edit;
+use crate::pages::{Edit, Stored};
 
 /// One slot, and the edits that reach into it.
 #[derive(Clone, Debug)]
@@ -32,6 +32,11 @@ impl<'a> Target<'a> {
     /// The root of a tree.
     pub(super) fn root(tree: Tree, slot: Slot, edits: &'a [Edit<'a>]) -> Self {
         Self { tree, path: Path::ROOT, slot, edits, storage: &[], inline: Vec::new() }
+    }
+
+    /// Where its page is, if it is one.
+    pub(super) fn stored(&self) -> Option<Stored> {
+        if let Slot::Page { stored, .. } = self.slot { Some(stored) } else { None }
     }
 
     /// Whether none of the leaves under `path` is needed, because one edit replaces them all. Old

@@ -15,12 +15,15 @@ use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Slot};
 use crate::pages::{Page, RawPage};
-use crate::shared::READ_TOGETHER;
 use crate::{Options, Result};
 
 /// With at least this many pages the work is spread over the cores. Waking them costs more CPU
 /// than it saves time on an ordinary block.
 const PARALLEL_PAGES: usize = 4096;
+
+/// The records of the pages that are changed together. They take four times as much while they are
+/// decoded, and should stay in the processor's second cache.
+const CHUNK_BYTES: u64 = 192 << 10;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
@@ -46,14 +49,8 @@ impl Planner<'_> {
         (!is_here).then_some(code)
     }
 
-    /// Reads the pages of `targets`, all at once, and applies their edits.
+    /// Reads the pages of `targets`, and applies their edits.
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
-        let page_of = |target: &Target<'_>| match target.slot {
-            Slot::Page { stored, .. } => Some(stored),
-            _ => None,
-        };
-        let pages = Vec::from_iter(targets.iter().filter_map(page_of));
-        let mut pages = RawPage::read_all(self.log, &pages).into_iter();
         let mut drafts = Vec::with_capacity(targets.len());
         for target @ &Target { tree, path, slot, .. } in targets {
             let mut draft = match slot {
@@ -62,7 +59,7 @@ impl Planner<'_> {
                 }
                 Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?),
                 Slot::Page { stored, .. } => {
-                    Draft::of_page(tree, stored.base, pages.next().expect("each page was read")?)?
+                    Draft::of_page(tree, stored.base, RawPage::read(self.log, &stored)?)?
                 }
                 Slot::Branch { .. } => {
                     let wanted = |page: &IndexedPage| {
@@ -87,14 +84,27 @@ pub(super) fn in_chunks<'a>(
     work: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
     if targets.len() < PARALLEL_PAGES {
-        return targets.chunks(READ_TOGETHER).try_for_each(|chunk| work(chunk, out));
+        return chunks(targets).try_for_each(|chunk| work(chunk, out));
     }
     for round in targets.chunks(PARALLEL_PAGES) {
-        let parts = round.par_chunks(READ_TOGETHER).map(|chunk| {
+        let parts = Vec::from_iter(chunks(round)).into_par_iter().map(|chunk| {
             let mut part = Changes::default();
             work(chunk, &mut part).map(|()| part)
         });
         parts.collect::<Result<Vec<_>>>()?.into_iter().for_each(|part| out.append(part));
     }
     Ok(())
+}
+
+fn chunks<'t, 'a>(mut targets: &'t [Target<'a>]) -> impl Iterator<Item = &'t [Target<'a>]> {
+    std::iter::from_fn(move || {
+        let mut bytes = 0;
+        let has_room = |target: &&Target<'_>| {
+            let before = bytes;
+            bytes += target.stored().map_or(0, |stored| stored.bytes());
+            before < CHUNK_BYTES
+        };
+        let len = targets.iter().take_while(has_room).count();
+        targets.split_off(..len).filter(|chunk| !chunk.is_empty())
+    })
 }
