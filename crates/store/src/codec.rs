@@ -52,6 +52,22 @@ pub(crate) fn put_bytes(bytes: &[u8], out: &mut Vec<u8>) {
     out.extend_from_slice(bytes);
 }
 
+/// What `fill` appends, after its length. That has two bytes or more, so that nothing need be moved.
+#[inline]
+pub(crate) fn put_bytes_with(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
+    out.extend([0; 2]);
+    let start = out.len();
+    fill(out);
+    let len = out.len() - start;
+    if len < 1 << 14 {
+        out[start - 2..start].copy_from_slice(&[len as u8 | 0x80, (len >> 7) as u8]);
+    } else {
+        let mut number = Vec::new();
+        put_number(len, &mut number);
+        out.splice(start - 2..start, number);
+    }
+}
+
 #[inline]
 pub(crate) fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let len = take_number(input)?;

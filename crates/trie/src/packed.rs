@@ -8,6 +8,7 @@ use alloy_primitives::B256;
 
 use crate::Kind;
 use crate::node::{LIST, LONG_LIST};
+use crate::path::head;
 
 /// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
 const MAX_SHARED: usize = 7;
@@ -36,11 +37,16 @@ impl Packer {
         Self { kind, previous: 0 }
     }
 
+    /// Starts a run whose first key is packed as if it followed `key`.
+    pub fn after(kind: Kind, key: &B256) -> Self {
+        Self { kind, previous: head(key) }
+    }
+
     /// Appends a leaf to `out`. A slot must have 1 to 32 bytes, and an account must be one RLP
     /// list.
     #[inline]
     pub fn pack(&mut self, key: &B256, value: &[u8], out: &mut Vec<u8>) {
-        let head = u64::from_be_bytes(*key.first_chunk().expect("a key has 32 bytes"));
+        let head = head(key);
         let shared = ((head ^ self.previous).leading_zeros() as usize / 8).min(MAX_SHARED);
         self.previous = head;
         let length = match self.kind {
@@ -69,6 +75,11 @@ impl Unpacker {
     /// Starts a run.
     pub fn new(kind: Kind) -> Self {
         Self { kind, previous: 0 }
+    }
+
+    /// Starts a run that was packed by [`Packer::after`].
+    pub fn after(kind: Kind, key: &B256) -> Self {
+        Self { kind, previous: head(key) }
     }
 
     /// Takes the next leaf off the front of `input`.

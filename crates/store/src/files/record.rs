@@ -115,11 +115,6 @@ impl Records {
         self.0.reserve(bytes);
     }
 
-    /// Takes back the records from `start` on.
-    pub(crate) fn truncate(&mut self, start: usize) {
-        self.0.truncate(start);
-    }
-
     pub(crate) fn append(&mut self, other: &Self) {
         self.0.extend_from_slice(&other.0);
     }

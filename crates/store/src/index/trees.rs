@@ -72,6 +72,38 @@ impl Index {
         })
     }
 
+    /// Brings the slots on the way to each key into the processor's cache, and with `siblings` the
+    /// rest of their branches. Going down to many keys a level at a time, it waits for a dozen loads
+    /// from memory at once, where whoever follows one key waits for each in turn.
+    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = (Tree, &'a B256)>, siblings: bool) {
+        let holder = |(tree, key)| Some((*self.trees.get(&tree)?, 0, key));
+        let mut level = Vec::from_iter(keys.filter_map(holder));
+        for depth in 0..64 {
+            let branches = Vec::from_iter(level.iter().map(|(id, ..)| self.slots(*id)));
+            let is_branch = |slot: &Slot| u8::from(matches!(slot, Slot::Branch { .. }));
+            let mut seen = 0;
+            for (slots, (_, nibble, _)) in branches.iter().zip(&level) {
+                seen |= if siblings {
+                    slots.iter().fold(0, |seen, it| seen | is_branch(it))
+                } else {
+                    is_branch(&slots[*nibble])
+                };
+            }
+            if seen == 0 {
+                return;
+            }
+            let below = |(slots, (_, nibble, key)): (&&[Slot], &(_, usize, &'a B256))| match slots
+                [*nibble]
+            {
+                Slot::Branch { id, .. } => {
+                    Some((id, usize::from(larkspur_trie::nibble(key, depth)), *key))
+                }
+                _ => None,
+            };
+            level = branches.iter().zip(&level).filter_map(below).collect();
+        }
+    }
+
     /// The root slot that readers of `version` see, unless the tree has no pages for them.
     pub(crate) fn root_at(&self, tree: Tree, version: Version) -> Option<Children> {
         let id = self.trees.get(&tree)?;

@@ -10,7 +10,7 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use larkspur_trie::{Kind, Malformed};
 
-use super::entry::{Entry, Extent, count_before, pack, unpack};
+use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
 use crate::codec::{put_bytes, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
@@ -57,8 +57,8 @@ fn encode_change(
     if kind == Kind::Account {
         let mut nested = Vec::new();
         if !same_slots && new.is_some() {
-            let from = unpack(Kind::Slot, buffer, old_slots.range())?;
-            let to = unpack(Kind::Slot, buffer, slots.range())?;
+            let from = unpack_inline(buffer, old_slots.range())?;
+            let to = unpack_inline(buffer, slots.range())?;
             encode_changes(Kind::Slot, buffer, (&from, &to), &mut nested)?;
         }
         put_bytes(&nested, out);
@@ -66,41 +66,62 @@ fn encode_change(
     Ok(())
 }
 
-/// The entries after the changes that fill `range` of `buffer`. `changed` is told, in ascending
-/// order, each key whose value is no longer the same.
+/// The entries after the changes that fill `range` of `buffer`. `applies` is shown the key and the
+/// bytes of each change, in ascending order, and says whether it is made.
 pub(super) fn apply_changes(
     kind: Kind,
     buffer: &mut Vec<u8>,
     mut entries: &[Entry],
     mut range: Range<usize>,
-    changed: &mut dyn FnMut(B256),
+    applies: &mut dyn FnMut(&B256, Range<usize>) -> bool,
 ) -> Result<Vec<Entry>, Malformed> {
     let mut merged = Vec::with_capacity(entries.len() + range.len() / 32);
     while !range.is_empty() {
+        let start = range.start;
         let Entry { key, value, slots: nested } = take_change(kind, buffer, &mut range)?;
+        if !applies(&key, start..range.start) {
+            continue;
+        }
         let before;
         (before, entries) = entries.split_at(count_before(entries, &key));
         merged.extend_from_slice(before);
         let old = entries.first().filter(|old| old.key == key);
         entries = &entries[usize::from(old.is_some())..];
-        if old.is_none_or(|old| old.value.of(buffer) != value.of(buffer)) {
-            changed(key);
-        }
         if value.is_empty() {
             continue;
         }
         let mut slots = old.map_or_else(Extent::default, |old| old.slots);
         if !nested.is_empty() {
-            let old = unpack(Kind::Slot, buffer, slots.range())?;
-            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut drop)?;
+            let old = unpack_inline(buffer, slots.range())?;
+            let new = apply_changes(Kind::Slot, buffer, &old, nested.range(), &mut |_, _| true)?;
             let mut packed = Vec::with_capacity(slots.range().len() + nested.range().len());
-            pack(Kind::Slot, buffer, &new, &mut packed);
+            pack(INLINE, buffer, &new, &mut packed);
             slots = Extent::append(&packed, buffer);
         }
         merged.push(Entry { key, value, slots });
     }
     merged.extend_from_slice(entries);
     Ok(merged)
+}
+
+/// Appends the encoded `changes`, and among them in their order the `others`, each with its key.
+pub(super) fn merge_changes<'a>(
+    kind: Kind,
+    changes: &[u8],
+    others: impl Iterator<Item = (&'a B256, &'a [u8])>,
+    out: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    let mut rest = 0..changes.len();
+    for (key, other) in others {
+        let start = rest.start;
+        while !rest.is_empty() && changes[rest.clone()] < key.0[..] {
+            take_change(kind, changes, &mut rest)?;
+        }
+        out.extend_from_slice(&changes[start..rest.start]);
+        out.extend_from_slice(other);
+    }
+    out.extend_from_slice(&changes[rest]);
+    Ok(())
 }
 
 /// The first change in `range`, as an entry whose `slots` are the nested changes.

@@ -6,12 +6,15 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, Packer, Unpacker, precedes};
+use larkspur_trie::{Kind, Malformed, Packer, Path, Unpacker, precedes};
 
 use crate::codec::{put_bytes, take_bytes};
 
-/// No packed leaf is shorter, which bounds how many some bytes can hold.
-const MIN_LEAF_BYTES: usize = 27;
+/// Few runs of packed leaves take less for each, so this guesses how many some bytes hold.
+pub(super) const TYPICAL_LEAF_BYTES: usize = 40;
+
+/// How inline storage is packed.
+pub(super) const INLINE: (Kind, &Path) = (Kind::Slot, &Path::ROOT);
 
 /// Some bytes of a page's buffer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,27 +90,38 @@ pub(super) fn count_before(entries: &[Entry], key: &B256) -> usize {
     entries.partition_point(|entry| precedes(&entry.key, key))
 }
 
-/// Decodes the packed leaves that fill `range` of `buffer`.
+/// Decodes the packed leaves under `path` that fill `range` of `buffer`, and adds them to `entries`.
 pub(super) fn unpack(
-    kind: Kind,
+    (kind, path): (Kind, &Path),
     buffer: &[u8],
     range: Range<usize>,
-) -> Result<Vec<Entry>, Malformed> {
+    entries: &mut Vec<Entry>,
+) -> Result<(), Malformed> {
     let (end, mut rest) = (range.end, &buffer[range]);
-    let mut entries = Vec::with_capacity(rest.len() / MIN_LEAF_BYTES);
-    let mut unpacker = Unpacker::new(kind);
+    let mut unpacker = Unpacker::after(kind, path.first_key());
     while !rest.is_empty() {
         let (key, value) = unpacker.unpack(&mut rest)?;
         let value = Extent::before(rest, end, value.len());
         let slots = if kind == Kind::Account { take_bytes(&mut rest)?.len() } else { 0 };
         entries.push(Entry { key, value, slots: Extent::before(rest, end, slots) });
     }
-    Ok(entries)
+    Ok(())
 }
 
-/// Appends `entries`, whose values are in `buffer`, to `out`.
-pub(super) fn pack(kind: Kind, buffer: &[u8], entries: &[Entry], out: &mut Vec<u8>) {
-    let mut packer = Packer::new(kind);
+/// Decodes inline storage.
+pub(super) fn unpack_inline(buffer: &[u8], range: Range<usize>) -> Result<Vec<Entry>, Malformed> {
+    let mut entries = Vec::with_capacity(range.len() / TYPICAL_LEAF_BYTES + 1);
+    unpack(INLINE, buffer, range, &mut entries).map(|()| entries)
+}
+
+/// Appends `entries`, which lie under `path` and whose values are in `buffer`, to `out`.
+pub(super) fn pack(
+    (kind, path): (Kind, &Path),
+    buffer: &[u8],
+    entries: &[Entry],
+    out: &mut Vec<u8>,
+) {
+    let mut packer = Packer::after(kind, path.first_key());
     for Entry { key, value, slots } in entries {
         packer.pack(key, value.of(buffer), out);
         if kind == Kind::Account {

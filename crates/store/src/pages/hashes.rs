@@ -25,11 +25,17 @@ pub(crate) struct Piece<'a> {
     pub page: &'a Page,
     pub path: Path,
     pub at: Range<usize>,
+    /// Of a page that is decoded only in part, its small subtrees, whose paths must not change.
+    pub outline: Option<&'a [Subtree]>,
 }
 
 impl<'a> Piece<'a> {
     pub(crate) fn whole(page: &'a Page) -> Self {
-        Self { page, path: page.path(), at: 0..page.entries().len() }
+        Self { page, path: page.path(), at: 0..page.entries().len(), outline: None }
+    }
+
+    pub(crate) fn under(page: &'a Page, path: Path) -> Self {
+        Self { page, path, at: page.within(path.span()), outline: None }
     }
 
     pub(crate) fn entries(&self) -> &'a [Entry] {
@@ -45,15 +51,20 @@ impl<'a> Piece<'a> {
             let child = nibble(key, depth);
             let len = rest.iter().take_while(|entry| nibble(&entry.key, depth) == child).count();
             (rest, start) = (&rest[len..], start + len);
-            Some(Self { page, path: Path::new(key, depth + 1), at: start - len..start })
+            Some(Self {
+                page,
+                path: Path::new(key, depth + 1),
+                at: start - len..start,
+                outline: None,
+            })
         })
     }
 
-    fn for_each_small(self, visit: &mut impl FnMut(Self)) {
-        if self.at.len() <= SMALL_SUBTREE {
-            visit(self);
-        } else {
-            self.children().for_each(|child| child.for_each_small(visit));
+    fn for_each_small(&self, visit: &mut impl FnMut(&Path)) {
+        match self.outline {
+            Some(outline) => outline.iter().for_each(|subtree| visit(&subtree.path)),
+            None if self.at.len() <= SMALL_SUBTREE => visit(&self.path),
+            None => self.children().for_each(|child| child.for_each_small(visit)),
         }
     }
 }
@@ -63,7 +74,7 @@ impl<'a> Piece<'a> {
 pub(crate) struct PageHashes {
     /// The node that starts at its path.
     pub node: NodeRef,
-    /// Its largest small subtrees. A page that is small itself has none.
+    /// Its largest small subtrees. A page that is small itself is its own.
     pub subtrees: Vec<Subtree>,
 }
 
@@ -72,7 +83,7 @@ pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
     let count = |pieces: &[Piece<'_>]| pieces.iter().map(|piece| piece.at.len()).sum::<usize>();
     let hash = |pieces: &[Piece<'_>]| {
         let (mut hasher, mut leaves) = (Hasher::with_capacity(count(pieces)), Leaves::default());
-        for Piece { page, path, at } in pieces {
+        for Piece { page, path, at, .. } in pieces {
             leaves.truncate(0);
             page.copy_leaves(at.clone(), &mut leaves);
             hasher.add(Parts::of(page.kind(), &leaves), path.depth());
@@ -95,19 +106,19 @@ fn tops(hasher: Hasher, count: usize) -> impl Iterator<Item = NodeRef> {
 pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
     let (mut all, mut unknown, mut places) = (Vec::new(), Vec::new(), Vec::new());
     for piece in pieces {
-        let mut subtrees = Vec::with_capacity(if piece.at.len() > SMALL_SUBTREE { 16 } else { 1 });
+        let mut subtrees = Vec::with_capacity(piece.outline.map_or(16, <[Subtree]>::len));
         let known = piece.page.known();
         let mut known = &known[known.partition_point(|subtree| subtree.path < piece.path)..];
-        piece.clone().for_each_small(&mut |small| {
-            while known.first().is_some_and(|subtree| subtree.path < small.path) {
+        piece.for_each_small(&mut |path| {
+            while known.first().is_some_and(|subtree| subtree.path < *path) {
                 known = &known[1..];
             }
-            if let Some(subtree) = known.first().filter(|subtree| subtree.path == small.path) {
+            if let Some(subtree) = known.first().filter(|subtree| subtree.path == *path) {
                 return subtrees.push(*subtree);
             }
             places.push((all.len(), subtrees.len()));
-            subtrees.push(Subtree { path: small.path, node: NodeRef::from_slice(&[]) });
-            unknown.push(small);
+            subtrees.push(Subtree { path: *path, node: NodeRef::from_slice(&[]) });
+            unknown.push(Piece::under(piece.page, *path));
         });
         all.push(subtrees);
     }
@@ -132,9 +143,9 @@ pub(crate) fn page_hashes(pieces: &[Piece<'_>]) -> Vec<PageHashes> {
         nodes.push(node);
     }
     let mut computed = tops(hasher, added);
-    let finish = |(node, subtrees): (Option<NodeRef>, Vec<Subtree>)| PageHashes {
+    let finish = |(node, subtrees): (Option<NodeRef>, _)| PageHashes {
         node: node.or_else(|| computed.next()).expect("each node that is not known was hashed"),
-        subtrees: if subtrees.len() > 1 { subtrees } else { Vec::new() },
+        subtrees,
     };
     nodes.into_iter().zip(subtrees).map(finish).collect()
 }

@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{Kind, Leaves, Malformed, NodeRef, Path, Span, Subtree, Tree, precedes};
 
 use super::changes::apply_changes;
-use super::entry::{Entry, Extent, count_before, pack, unpack};
+use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
 
 /// A statement that a span of a tree holds exactly these leaves. Every write is made of them.
 #[derive(Clone, Debug)]
@@ -40,20 +40,20 @@ impl Page {
         Self { kind, path, buffer: Vec::new(), entries: Vec::new(), known: Vec::new() }
     }
 
-    /// The page whose packed leaves fill `range` of `buffer`.
-    pub(super) fn unpack(
-        kind: Kind,
-        path: Path,
+    /// A page of `entries`, whose values are in `buffer`, with the hashes that are `known` of them.
+    pub(super) fn new(
+        (kind, path): (Kind, Path),
         buffer: Vec<u8>,
-        range: Range<usize>,
-    ) -> Result<Self, Malformed> {
-        let entries = unpack(kind, &buffer, range)?;
-        Ok(Self { kind, path, buffer, entries, known: Vec::new() })
+        entries: Vec<Entry>,
+        known: Vec<Subtree>,
+    ) -> Self {
+        Self { kind, path, buffer, entries, known }
     }
 
     /// An account's inline storage, as a page.
     pub(crate) fn of_inline(slots: &[u8]) -> Result<Self, Malformed> {
-        Self::unpack(Kind::Slot, Path::ROOT, slots.to_vec(), 0..slots.len())
+        let entries = unpack_inline(slots, 0..slots.len())?;
+        Ok(Self::new((Kind::Slot, Path::ROOT), slots.to_vec(), entries, Vec::new()))
     }
 
     pub(crate) fn kind(&self) -> Kind {
@@ -100,9 +100,9 @@ impl Page {
         self.entries[at].iter().for_each(|entry| leaves.push(entry.key, self.value(entry)));
     }
 
-    /// Appends the leaves at these indexes to `out`, packed.
-    pub(crate) fn pack(&self, at: Range<usize>, out: &mut Vec<u8>) {
-        pack(self.kind, &self.buffer, &self.entries[at], out);
+    /// Appends the leaves at these indexes, which lie under `path`, to `out`, packed.
+    pub(crate) fn pack(&self, path: &Path, at: Range<usize>, out: &mut Vec<u8>) {
+        pack((self.kind, path), &self.buffer, &self.entries[at], out);
     }
 
     /// Whether its keys ascend and lie under its path, and its values are well formed.
@@ -113,7 +113,7 @@ impl Page {
     }
 
     /// The subtrees whose hashes it knows.
-    pub(crate) fn known(&self) -> &[Subtree] {
+    pub(super) fn known(&self) -> &[Subtree] {
         &self.known
     }
 
@@ -135,22 +135,19 @@ impl Page {
         mem::take(&mut self.known)
     }
 
-    /// Applies the encoded changes in `range` of its buffer, and returns the entries before them.
-    pub(super) fn apply_at(&mut self, range: Range<usize>) -> Result<Vec<Entry>, Malformed> {
-        let mut changed = Vec::new();
-        let note = &mut |key| changed.push(key);
-        let entries = apply_changes(self.kind, &mut self.buffer, &self.entries, range, note)?;
+    /// Applies encoded changes.
+    pub(crate) fn apply(&mut self, changes: &[u8]) -> Result<(), Malformed> {
+        let (range, mut changed) = (Extent::append(changes, &mut self.buffer).range(), Vec::new());
+        let note = &mut |key: &B256, _| {
+            changed.push(*key);
+            true
+        };
+        self.entries = apply_changes(self.kind, &mut self.buffer, &self.entries, range, note)?;
         self.known.retain(|Subtree { path, .. }| {
             let next = changed.partition_point(|key| precedes(key, path.first_key()));
             changed.get(next).is_none_or(|key| !path.covers(key))
         });
-        Ok(mem::replace(&mut self.entries, entries))
-    }
-
-    /// Applies encoded changes.
-    pub(crate) fn apply(&mut self, changes: &[u8]) -> Result<(), Malformed> {
-        let range = Extent::append(changes, &mut self.buffer).range();
-        self.apply_at(range).map(drop)
+        Ok(())
     }
 
     /// Makes ascending `edits` true of its part of the tree, and returns the entries before them.

@@ -2,21 +2,26 @@
 //!
 //! | record | body |
 //! |---|---|
-//! | base | tree, path, node, no location, small subtrees, packed leaves |
+//! | base | tree, path, node, no location, and each small subtree's path, node and packed leaves |
 //! | delta | tree, path, node, the base's location, the small subtrees that differ, changes |
 //! | clear | tree, path |
+//!
+//! A delta leaves its page with the small subtrees that the base has, none of them empty or large.
+//! So a change decodes and rehashes only the one that it falls into.
 
 use std::ops::Range;
 
-use larkspur_trie::{Malformed, NodeRef, Path, Subtree, Tree};
+use alloy_primitives::B256;
+use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree, Tree, precedes};
 
-use super::entry::Entry;
+use super::changes::{apply_changes, encode_changes, merge_changes};
+use super::entry::{Entry, TYPICAL_LEAF_BYTES, unpack};
 use super::hashes::Piece;
 use super::page::Page;
 use crate::Result;
 use crate::codec::{
-    put_location, put_node, put_number, put_path, put_tree, take_location, take_node, take_number,
-    take_path, take_tree,
+    put_bytes_with, put_location, put_node, put_path, put_tree, take_bytes, take_location,
+    take_node, take_path, take_tree,
 };
 use crate::files::{Location, Log, RecordKind, Records};
 
@@ -70,32 +75,22 @@ impl Heading {
     }
 }
 
-fn put_subtrees(subtrees: &[Subtree], above: &Path, out: &mut Vec<u8>) {
-    put_number(subtrees.len(), out);
-    for Subtree { path, node } in subtrees {
-        put_path(path, above, out);
+/// A small subtree of the page that `heading` starts. If it is the whole page, its node is not repeated.
+fn put_subtree(Subtree { path, node }: &Subtree, heading: &Heading, out: &mut Vec<u8>) {
+    put_path(path, &heading.path, out);
+    if *path != heading.path {
         put_node(node, out);
     }
 }
 
-/// A record's heading and hashes, its own node first, and where in `buffer` the rest of it is.
-fn take_hashes(
-    buffer: &[u8],
-    body: Range<usize>,
-) -> Result<(Heading, Vec<Subtree>, Range<usize>), Malformed> {
-    let mut rest = &buffer[body.clone()];
-    let heading = Heading::take(&mut rest)?;
-    let count = take_number(&mut rest)? as usize;
-    let mut subtrees = Vec::with_capacity(count.min(rest.len()) + 1);
-    subtrees.push(Subtree { path: heading.path, node: heading.node });
-    for _ in 0..count {
-        let path = take_path(&mut rest, &heading.path)?;
-        subtrees.push(Subtree { path, node: take_node(&mut rest)? });
-    }
-    Ok((heading, subtrees, body.end - rest.len()..body.end))
+#[inline]
+fn take_subtree(input: &mut &[u8], heading: &Heading) -> Result<Subtree, Malformed> {
+    let path = take_path(input, &heading.path)?;
+    let node = if path.depth() == heading.path.depth() { heading.node } else { take_node(input)? };
+    Ok(Subtree { path, node })
 }
 
-/// Adds a base that has the leaves of `piece`.
+/// Adds a base that has the leaves of `piece`, whose small subtrees are `subtrees`.
 pub(crate) fn put_base(
     heading: &Heading,
     subtrees: &[Subtree],
@@ -104,23 +99,35 @@ pub(crate) fn put_base(
 ) -> Range<usize> {
     records.push(RecordKind::Page, |out| {
         heading.put(out);
-        put_subtrees(subtrees, &heading.path, out);
-        piece.page.pack(piece.at.clone(), out);
+        let (entries, mut start) = (piece.page.entries(), piece.at.start);
+        for subtree @ Subtree { path, .. } in subtrees {
+            let last = path.span().last;
+            let len = entries[start..].iter().take_while(|it| !precedes(&last, &it.key)).count();
+            put_subtree(subtree, heading, out);
+            put_bytes_with(out, |out| piece.page.pack(path, start..start + len, out));
+            start += len;
+        }
     })
 }
 
-/// Adds a delta that has the encoded `changes`.
+/// Adds the delta that leads from `base` to `page`, whose small subtrees are now `subtrees`.
 pub(crate) fn put_delta(
     heading: &Heading,
     subtrees: &[Subtree],
-    changes: &[u8],
+    (base, page): (&Base, &Page),
     records: &mut Records,
-) -> Range<usize> {
-    records.push(RecordKind::Delta, |out| {
+) -> Result<Range<usize>, Malformed> {
+    let (kind, buffer, mut changes) = (page.kind(), page.buffer(), Vec::with_capacity(SPARE_BYTES));
+    encode_changes(kind, buffer, (&base.entries, page.entries()), &mut changes)?;
+    let differing = subtrees.iter().zip(&base.subtrees).filter(|(new, old)| new.node != old.node);
+    let unread = base.unread_changes.iter().map(|(key, at)| (key, &buffer[at.clone()]));
+    let mut merged = Ok(());
+    let record = records.push(RecordKind::Delta, |out| {
         heading.put(out);
-        put_subtrees(subtrees, &heading.path, out);
-        out.extend_from_slice(changes);
-    })
+        put_bytes_with(out, |out| differing.for_each(|(new, _)| put_subtree(new, heading, out)));
+        merged = merge_changes(kind, &changes, unread, out);
+    });
+    merged.map(|()| record)
 }
 
 /// Adds a record that there is nothing under `path`, until later records say otherwise.
@@ -139,11 +146,25 @@ pub(crate) struct RawPage {
     delta: Option<Range<usize>>,
 }
 
-/// What a page's base holds, if a delta lies over it.
+/// What it takes to give a page that is decoded in part its next delta.
 #[derive(Debug)]
 pub(crate) struct Base {
-    pub entries: Vec<Entry>,
+    /// All small subtrees, as the base has them, and the paths of those that are decoded.
     pub subtrees: Vec<Subtree>,
+    decoded: Vec<Path>,
+    /// The base's leaves in those.
+    entries: Vec<Entry>,
+    /// The last delta's changes to the others, by key, in the page's buffer.
+    unread_changes: Vec<(B256, Range<usize>)>,
+}
+
+impl Base {
+    /// Whether a delta can lead to `page`, which has been edited since it was decoded.
+    pub(crate) fn fits(&self, page: &Page) -> bool {
+        let sizes = self.decoded.iter().map(|path| page.within(path.span()).len());
+        sizes.clone().all(|size| (1..=SMALL_SUBTREE).contains(&size))
+            && sizes.sum::<usize>() == page.entries().len()
+    }
 }
 
 impl RawPage {
@@ -174,19 +195,77 @@ impl RawPage {
 
     /// The page as it is now.
     pub(crate) fn decode(self) -> Result<Page, Malformed> {
-        Ok(self.decode_with_base()?.0)
+        Ok(self.decode_with(false, |_| true)?.0)
     }
 
-    /// The page as it is now, and its base if that is not the same.
-    pub(crate) fn decode_with_base(self) -> Result<(Page, Option<Base>), Malformed> {
-        let (Heading { tree, path, .. }, subtrees, leaves) = take_hashes(&self.buffer, self.base)?;
-        let mut page = Page::unpack(tree.kind(), path, self.buffer, leaves)?;
-        page.learn(subtrees);
-        let Some(delta) = self.delta else { return Ok((page, None)) };
-        let subtrees = page.known().to_vec();
-        let (_, newer, changes) = take_hashes(page.buffer(), delta)?;
-        let entries = page.apply_at(changes)?;
-        page.learn(newer);
-        Ok((page, Some(Base { entries, subtrees })))
+    /// The page as it is now, with the leaves of only the small subtrees that are `wanted`.
+    pub(crate) fn decode_part(
+        self,
+        wanted: impl FnMut(&Path) -> bool,
+    ) -> Result<(Page, Base), Malformed> {
+        self.decode_with(true, wanted)
     }
+
+    fn decode_with(
+        self,
+        keeps_base: bool,
+        mut wanted: impl FnMut(&Path) -> bool,
+    ) -> Result<(Page, Base), Malformed> {
+        let Self { mut buffer, base: body, delta } = self;
+        let mut rest = &buffer[body.clone()];
+        let mut heading @ Heading { tree, path, .. } = Heading::take(&mut rest)?;
+        let (mut subtrees, mut decoded) = (Vec::with_capacity(16), Vec::new());
+        let mut entries = Vec::with_capacity(if keeps_base {
+            SMALL_SUBTREE / 2
+        } else {
+            body.len() / TYPICAL_LEAF_BYTES
+        });
+        while !rest.is_empty() {
+            let subtree = take_subtree(&mut rest, &heading)?;
+            let (len, end) = (take_bytes(&mut rest)?.len(), body.end - rest.len());
+            if wanted(&subtree.path) {
+                unpack((tree.kind(), &subtree.path), &buffer, end - len..end, &mut entries)?;
+                decoded.extend(keeps_base.then_some(subtree.path));
+            }
+            subtrees.push(subtree);
+        }
+
+        let (mut known, mut unread_changes) = (Vec::with_capacity(subtrees.len() + 1), Vec::new());
+        known.extend_from_slice(&subtrees);
+        let mut changes = 0..0;
+        if let Some(body) = delta {
+            let mut rest = &buffer[body.clone()];
+            heading = Heading::take(&mut rest)?;
+            replace_nodes(&mut known, &heading, take_bytes(&mut rest)?)?;
+            changes = body.end - rest.len()..body.end;
+        }
+        if known.len() > 1 {
+            known.insert(0, Subtree { path, node: heading.node });
+        }
+        let applies = &mut |key: &B256, change| {
+            let is_decoded = !keeps_base || decoded.iter().any(|path| path.covers(key));
+            unread_changes.extend((!is_decoded).then_some((*key, change)));
+            is_decoded
+        };
+        let now = match keeps_base || !changes.is_empty() {
+            true => apply_changes(tree.kind(), &mut buffer, &entries, changes, applies)?,
+            false => std::mem::take(&mut entries),
+        };
+        let base = Base { subtrees, decoded, entries, unread_changes };
+        Ok((Page::new((tree.kind(), path), buffer, now, known), base))
+    }
+}
+
+/// Gives `subtrees` the nodes that a delta has for them.
+fn replace_nodes(
+    subtrees: &mut [Subtree],
+    heading: &Heading,
+    mut newer: &[u8],
+) -> Result<(), Malformed> {
+    let mut subtrees = subtrees.iter_mut();
+    while !newer.is_empty() {
+        let Subtree { path, node } = take_subtree(&mut newer, heading)?;
+        subtrees.find(|subtree| subtree.path == path).ok_or(Malformed)?.node = node;
+    }
+    Ok(())
 }

@@ -38,12 +38,11 @@ impl Under {
                     }
                 }
                 Place::Page(page) => {
-                    let at = page.within(path.span());
-                    if at.len() <= SMALL_SUBTREE {
-                        page.copy_leaves(at, &mut under.leaves);
+                    let piece = Piece::under(page, *path);
+                    if piece.at.len() <= SMALL_SUBTREE {
+                        page.copy_leaves(piece.at, &mut under.leaves);
                     } else {
-                        under.subtrees =
-                            small_subtrees(&[Piece { page, path: *path, at }]).remove(0);
+                        under.subtrees = small_subtrees(&[piece]).remove(0);
                     }
                 }
             }

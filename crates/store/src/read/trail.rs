@@ -12,7 +12,7 @@ pub(super) enum Place<'a> {
     /// An empty slot, at or above the path.
     Nothing(Path),
     /// A page, at or above the path.
-    Page(&'a mut Page),
+    Page(&'a Page),
     /// A branch of the index, at exactly the path.
     Branch(&'a Children),
 }
@@ -62,7 +62,7 @@ impl<'a> Trail<'a> {
                 page => self.page = Some(page?),
             }
         }
-        Ok(Place::Page(self.page.as_mut().expect("the loop ends with a page")))
+        Ok(Place::Page(self.page.as_ref().expect("the loop ends with a page")))
     }
 
     /// The slot at `path`, or the page or empty slot above it, and where that is.

@@ -10,7 +10,7 @@ use larkspur_trie::{Subtree, Tree};
 use super::debts::list_debts;
 use crate::debts::Debts;
 use crate::index::{IndexedPage, Walk, hashes_match};
-use crate::pages::{Page, Piece, RawPage, page_hashes};
+use crate::pages::{Page, Piece, RawPage, hash_leaves, page_hashes};
 use crate::write::Writer;
 use crate::{Error, Result};
 
@@ -80,13 +80,23 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<(u64, u6
     }
     if is_sound && !page.entries().is_empty() {
         let kept = page.forget_hashes();
-        let mut hashes = page_hashes(&[Piece::whole(&page)]).remove(0);
-        hashes.subtrees.insert(0, Subtree { path, node: hashes.node });
-        let is_wrong = |kept: &Subtree| {
-            let at = hashes.subtrees.binary_search_by(|subtree| subtree.path.cmp(&kept.path));
-            at.is_ok_and(|at| hashes.subtrees[at] != *kept)
-        };
-        if hashes.node == node && !kept.iter().any(is_wrong) {
+        let small =
+            Vec::from_iter(kept.iter().copied().filter(|it| it.path != path || kept.len() == 1));
+        let pieces = Vec::from_iter(small.iter().map(|subtree| Piece::under(&page, subtree.path)));
+        let are_apart = small.is_sorted_by(|a, b| a.path.span().last < *b.path.first_key());
+        let sizes = pieces.iter().map(|piece| piece.at.len());
+        is_sound = are_apart
+            && sizes.clone().all(|size| size > 0)
+            && sizes.sum::<usize>() == page.entries().len();
+        is_sound = is_sound && hash_leaves(&pieces).into_iter().eq(small.iter().map(|it| it.node));
+        if is_sound {
+            // Those hashes are right, and spare hashing the leaves a second time.
+            page.learn(small);
+        }
+        if is_sound
+            && page_hashes(&[Piece::whole(&page)])[0].node == node
+            && kept[0] == (Subtree { path, node })
+        {
             return Ok((page.entries().len() as u64, inline_slots));
         }
     }

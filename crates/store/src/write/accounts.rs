@@ -58,6 +58,10 @@ pub(super) fn update_accounts<'a>(
         find_touched(index, draft, target, &mut touched);
     }
 
+    let stored = touched.iter().filter(|account| account.old != NO_LINKS);
+    let keys = stored.flat_map(|account| account.storage).map(|edit| (edit.tree, &edit.span.first));
+    planner.index.warm(keys, true);
+
     let (first_page, mut unhashed) = (out.pages.len(), Unhashed::default());
     for (index, account) in touched.iter_mut().enumerate() {
         let page = &mut drafts[account.draft].page;
@@ -220,10 +224,10 @@ impl<'a> Touched<'a> {
             (self.local_root, out.added_bytes) = (*root, out.added_bytes + new_bytes as i64);
             return Ok(None);
         }
-        let mut slots = Draft::fresh(tree, Page::of_inline(inline)?);
-        out.added_bytes += slots.edit(self.storage);
+        let slots = Draft::fresh(tree, Page::of_inline(inline)?).edit(self.storage);
+        out.added_bytes += slots.added_bytes();
         let count = slots.page.entries().len();
-        page.set_inline(at, |out| slots.page.pack(0..count, out));
+        page.set_inline(at, |out| slots.page.pack(&Path::ROOT, 0..count, out));
         Ok((count > 0).then_some(slots.page))
     }
 

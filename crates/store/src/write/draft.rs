@@ -1,16 +1,18 @@
 //! A page that is being changed, and the records that it ends up as.
 //!
-//! A changed page gets a new delta, or a new base once the delta has grown, or is split among the
-//! children of its path once it is too large.
+//! A few changes give a page a new delta, and only the small subtrees that they fall into are
+//! decoded. Once the delta has grown, or the small subtrees are no longer the same, the page gets a
+//! new base, or is split among the children of its path if it is too large.
 
-use larkspur_trie::{Path, Subtree, Tree};
+use larkspur_trie::{Path, Tree};
 
 use super::changes::{Changes, Content, PageChange};
-use crate::files::{Location, Log};
+use super::locate::Target;
+use crate::files::{Location, Log, Records};
 use crate::index::{Index, IndexedPage, Slot, pages_under};
 use crate::pages::{
-    Base, Edit, Entry, Heading, Page, Piece, RawPage, encode_changes, page_hashes, put_base,
-    put_delta,
+    Base, Edit, Entry, Heading, Page, PageHashes, Piece, RawPage, Stored, encode_changes,
+    page_hashes, put_base, put_delta,
 };
 use crate::{Options, Result};
 
@@ -21,15 +23,13 @@ const CHANGE_BYTES: u64 = 128;
 #[derive(Debug)]
 enum Origin {
     Nothing,
-    /// A page, which may get a delta. What its base holds is given if it has a delta already.
-    Page {
-        base: Location,
-        under_delta: Option<Base>,
-        subtrees: Vec<Subtree>,
-    },
+    /// A page that is decoded in part, and gets a new delta over its base, which is at this location.
+    Delta(Location, Base),
+    /// A page that gets a new base.
+    Page,
     /// A page that is to get a new base, with the same leaves.
     Moved,
-    /// Something that is replaced outright: a branch, or a page that was not even read.
+    /// Something that is replaced outright: a branch, and all pages under it.
     Replaced,
 }
 
@@ -53,11 +53,20 @@ impl Draft {
         Self::new(tree, page, Origin::Nothing)
     }
 
-    /// For a page that has the base `base`.
-    pub(super) fn of_page(tree: Tree, base: Location, raw: RawPage) -> Result<Self> {
-        let (page, under_delta) = raw.decode_with_base()?;
-        let subtrees = if under_delta.is_some() { Vec::new() } else { page.known().to_vec() };
-        Ok(Self::new(tree, page, Origin::Page { base, under_delta, subtrees }))
+    /// The page at `target`, edited.
+    pub(super) fn edited(log: &Log, target: &Target<'_>, stored: &Stored) -> Result<Self> {
+        let delta_bytes = stored.delta.map_or(0, |delta| delta.bytes());
+        if delta_bytes + target.new_bytes() as u64 <= delta_limit(stored.base.bytes()) {
+            let (page, base) =
+                RawPage::read(log, stored)?.decode_part(|path| target.reaches(path))?;
+            let draft =
+                Self::new(target.tree, page, Origin::Delta(stored.base, base)).edit(target.edits);
+            if matches!(&draft.origin, Origin::Delta(_, base) if base.fits(&draft.page)) {
+                return Ok(draft);
+            }
+        }
+        Ok(Self::new(target.tree, RawPage::read(log, stored)?.decode()?, Origin::Page)
+            .edit(target.edits))
     }
 
     /// For a page that is written again as it is, without its delta.
@@ -83,9 +92,14 @@ impl Draft {
         Ok(Self::new(tree, page, Origin::Replaced))
     }
 
-    /// Applies all its edits, and returns by how much its leaves grew.
-    pub(super) fn edit(&mut self, edits: &[Edit<'_>]) -> i64 {
+    /// Applies all its edits.
+    pub(super) fn edit(mut self, edits: &[Edit<'_>]) -> Self {
         self.before = self.page.edit(edits);
+        self
+    }
+
+    /// By how much its edits made its leaves grow.
+    pub(super) fn added_bytes(&self) -> i64 {
         let bytes = |entries: &[Entry]| entries.iter().map(Entry::leaf_bytes).sum::<usize>() as i64;
         bytes(self.page.entries()) - bytes(&self.before)
     }
@@ -95,36 +109,22 @@ impl Draft {
         &self.before
     }
 
-    fn encode_changes(&self, from: &[Entry], to: &[Entry], out: &mut Vec<u8>) -> Result<()> {
-        Ok(encode_changes(self.page.kind(), self.page.buffer(), (from, to), out)?)
-    }
-
-    /// Adds the record of `piece`: a delta if that is worth while, and otherwise a base.
+    /// Adds the record of one of its pieces.
     fn put(
         &self,
         piece: &Piece<'_>,
-        heading: Heading,
-        subtrees: &[Subtree],
-        out: &mut Changes,
+        hashes: &PageHashes,
+        records: &mut Records,
     ) -> Result<Content> {
-        let Heading { node, path, .. } = heading;
-        if let Origin::Page { base, under_delta, subtrees: had } = &self.origin
-            && path == self.page.path()
-        {
-            let (entries, had) =
-                under_delta.as_ref().map_or((&self.before, had), |it| (&it.entries, &it.subtrees));
-            let mut changes = Vec::with_capacity(1 << 10);
-            self.encode_changes(entries, self.page.entries(), &mut changes)?;
-            let heading = Heading { base: Some(*base), ..heading };
-            let record =
-                put_delta(&heading, &missing_from(had, subtrees), &changes, &mut out.records);
-            if record.len() as u64 <= delta_limit(base.bytes()) {
-                return Ok(Content::Page { node, base: Some(*base), record });
-            }
-            out.records.truncate(record.start);
-        }
-        let record = put_base(&heading, subtrees, piece, &mut out.records);
-        Ok(Content::Page { node, base: None, record })
+        let PageHashes { node, subtrees } = hashes;
+        let mut heading = Heading { tree: self.tree, path: piece.path, node: *node, base: None };
+        let record = if let Origin::Delta(location, base) = &self.origin {
+            heading.base = Some(*location);
+            put_delta(&heading, subtrees, (base, &self.page), records)?
+        } else {
+            put_base(&heading, subtrees, piece, records)
+        };
+        Ok(Content::Page { node: *node, base: heading.base, record })
     }
 }
 
@@ -134,17 +134,6 @@ impl Draft {
 /// `k * CHANGE_BYTES / 2 + base_bytes / k` for each. This is where that is least.
 fn delta_limit(base_bytes: u64) -> u64 {
     (2 * CHANGE_BYTES * base_bytes).isqrt().min(base_bytes / 2)
-}
-
-/// Those of `subtrees` that are not in `had`. Both ascend.
-fn missing_from(mut had: &[Subtree], subtrees: &[Subtree]) -> Vec<Subtree> {
-    let is_missing = |subtree: &&Subtree| {
-        while had.first().is_some_and(|had| had.path < subtree.path) {
-            had = &had[1..];
-        }
-        had.first() != Some(subtree)
-    };
-    subtrees.iter().filter(is_missing).copied().collect()
 }
 
 /// Cuts `piece` into pages that are small enough, and adds them to `pieces`.
@@ -164,34 +153,36 @@ fn cut<'a>(piece: Piece<'a>, options: &Options, pieces: &mut Vec<Piece<'a>>) {
 
 /// Hashes the drafts that have changed, and adds their records to `out`.
 pub(crate) fn write_drafts(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
-    let (mut pieces, mut owners) = (Vec::new(), Vec::new());
-    for draft in drafts {
-        let (start, path) = (out.reverts.len(), draft.page.path());
-        if let Origin::Page { .. } = draft.origin {
-            draft.encode_changes(draft.page.entries(), &draft.before, &mut out.reverts)?;
+    let (mut pieces, mut owners) =
+        (Vec::with_capacity(drafts.len()), Vec::with_capacity(drafts.len()));
+    for draft @ Draft { tree, page, origin, before } in drafts {
+        let (start, first) = (out.reverts.len(), pieces.len());
+        if let Origin::Delta(..) | Origin::Page = origin {
+            encode_changes(page.kind(), page.buffer(), (page.entries(), before), &mut out.reverts)?;
             if out.reverts.len() == start {
                 continue;
             }
         }
-        let first = pieces.len();
-        match draft.origin {
-            Origin::Moved => pieces.push(Piece::whole(&draft.page)),
-            _ if draft.page.entries().is_empty() => {}
-            _ => cut(Piece::whole(&draft.page), options, &mut pieces),
+        match origin {
+            Origin::Delta(_, base) => {
+                pieces.push(Piece { outline: Some(&base.subtrees), ..Piece::whole(page) })
+            }
+            Origin::Moved => pieces.push(Piece::whole(page)),
+            _ if page.entries().is_empty() => {}
+            _ => cut(Piece::whole(page), options, &mut pieces),
         }
-        let in_place = pieces.get(first).is_some_and(|piece| piece.path == path);
-        let reverts = in_place && matches!(draft.origin, Origin::Page { .. } | Origin::Moved);
+        let in_place = pieces.get(first).is_some_and(|piece| piece.path == page.path());
+        let reverts = in_place && !matches!(origin, Origin::Nothing | Origin::Replaced);
         if !reverts {
             out.reverts.truncate(start);
         }
-        if !in_place && !matches!(draft.origin, Origin::Nothing) {
-            out.clear(draft.tree, path);
+        if !in_place && !matches!(origin, Origin::Nothing) {
+            out.clear(*tree, page.path());
         }
         owners.resize(pieces.len(), (draft, reverts.then_some(start..out.reverts.len())));
     }
     for ((piece, hashes), (draft, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
-        let heading = Heading { tree: draft.tree, path: piece.path, node: hashes.node, base: None };
-        let content = draft.put(piece, heading, &hashes.subtrees, out)?;
+        let content = draft.put(piece, &hashes, &mut out.records)?;
         out.pages.push(PageChange { tree: draft.tree, path: piece.path, content, revert });
     }
     Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Path, Tree, nibble, precedes};
+use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 
 use crate::index::{Index, Slot};
 use crate::pages::{Edit, Stored};
@@ -37,6 +37,25 @@ impl<'a> Target<'a> {
     /// Where its page is, if it is one.
     pub(super) fn stored(&self) -> Option<Stored> {
         if let Slot::Page { stored, .. } = self.slot { Some(stored) } else { None }
+    }
+
+    /// About how much its edits add to its page: their leaves, and whole trees that may lie inline.
+    pub(super) fn new_bytes(&self) -> usize {
+        let whole_trees = self.storage.iter().filter(|edit| edit.span == Span::ALL);
+        self.edits.iter().chain(whole_trees).map(|edit| edit.leaves.bytes_at(edit.at.clone())).sum()
+    }
+
+    /// Whether it edits a key under `path`, or the storage of an account there.
+    #[inline]
+    pub(super) fn reaches(&self, path: &Path) -> bool {
+        let Span { first, last } = path.span();
+        let edit = self.edits.partition_point(|edit| precedes(&edit.span.last, &first));
+        let storage = self.storage.partition_point(|edit| precedes(owner(edit), &first));
+        let next = [
+            self.edits.get(edit).map(|edit| &edit.span.first),
+            self.storage.get(storage).map(owner),
+        ];
+        next.into_iter().flatten().any(|key| !precedes(&last, key))
     }
 
     /// Whether none of the leaves under `path` is needed, because one edit replaces them all. Old

@@ -63,6 +63,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     changes.records.reserve(bytes.sum());
     let (edits, storage) = set.split();
     if !set.edits.is_empty() {
+        planner.index.warm(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
         Target { storage, ..root }.locate(planner.index, &planner.merges, &mut targets);
     }

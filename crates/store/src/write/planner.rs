@@ -14,16 +14,15 @@ use super::set::StorageRoots;
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Slot};
-use crate::pages::{Page, RawPage};
+use crate::pages::Page;
 use crate::{Options, Result};
 
 /// With at least this many pages the work is spread over the cores. Waking them costs more CPU
 /// than it saves time on an ordinary block.
 const PARALLEL_PAGES: usize = 4096;
 
-/// The records of the pages that are changed together. They take four times as much while they are
-/// decoded, and should stay in the processor's second cache.
-const CHUNK_BYTES: u64 = 192 << 10;
+/// The records of the pages that are changed together. They should stay in the processor's second cache.
+const CHUNK_BYTES: u64 = 384 << 10;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
@@ -52,25 +51,23 @@ impl Planner<'_> {
     /// Reads the pages of `targets`, and applies their edits.
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
         let mut drafts = Vec::with_capacity(targets.len());
-        for target @ &Target { tree, path, slot, .. } in targets {
-            let mut draft = match slot {
+        for target @ &Target { tree, path, slot, edits, .. } in targets {
+            let draft = match slot {
                 Slot::Empty if target.inline.is_empty() => {
-                    Draft::fresh(tree, Page::empty(tree.kind(), path))
+                    Draft::fresh(tree, Page::empty(tree.kind(), path)).edit(edits)
                 }
-                Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?),
-                Slot::Page { stored, .. } => {
-                    Draft::of_page(tree, stored.base, RawPage::read(self.log, &stored)?)?
-                }
+                Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
+                Slot::Page { stored, .. } => Draft::edited(self.log, target, &stored)?,
                 Slot::Branch { .. } => {
                     let wanted = |page: &IndexedPage| {
                         let discards = target.discards(&page.path);
                         out.added_bytes -= if discards { page.stored.bytes() as i64 } else { 0 };
                         !discards
                     };
-                    Draft::merged((self.log, self.index), (tree, path), slot, wanted)?
+                    Draft::merged((self.log, self.index), (tree, path), slot, wanted)?.edit(edits)
                 }
             };
-            out.added_bytes += draft.edit(target.edits);
+            out.added_bytes += draft.added_bytes();
             drafts.push(draft);
         }
         Ok(drafts)

@@ -19,6 +19,10 @@ const MERGE_SHARE: u64 = 8;
 /// Branches that are encoded before they are hashed, which is as many as stay in the cache.
 const HASHED_TOGETHER: usize = 64;
 
+/// The branches above this many pages are loaded into the processor's cache together, and are hashed
+/// before they have left it.
+const WARMED_TOGETHER: usize = 128;
+
 const NO_SLOTS: &[Slot] = &[Slot::Empty; 16];
 
 /// What a slot holds after the write.
@@ -51,6 +55,8 @@ struct Top<'a> {
     index: &'a Index,
     merge_bytes: u64,
     branches: Vec<Pending<'a>>,
+    /// How many of those have been hashed.
+    hashed: usize,
     changed: Vec<(usize, Outcome)>,
     merges: Vec<(Tree, Path)>,
 }
@@ -67,8 +73,14 @@ pub(super) fn rehash_top(
     let mut pages = Vec::from_iter(out.pages[first..].iter().filter(|page| trees(page.tree)));
     pages.sort_by(|a, b| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
     let merge_bytes = options.page_bytes as u64 / MERGE_SHARE;
-    let mut top =
-        Top { index, merge_bytes, branches: Vec::new(), changed: Vec::new(), merges: Vec::new() };
+    let mut top = Top {
+        index,
+        merge_bytes,
+        branches: Vec::new(),
+        hashed: 0,
+        changed: Vec::new(),
+        merges: Vec::new(),
+    };
     let mut roots = Vec::new();
     for pages in pages.chunk_by(|a, b| a.tree == b.tree) {
         let tree = pages[0].tree;
@@ -92,8 +104,15 @@ impl<'a> Top<'a> {
         };
         let nibble_of = |page: &PageChange| page.path.nibble(path.depth());
         let mut changed = Vec::new();
+        let is_large = pages.len() > WARMED_TOGETHER;
         for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
             let (nibble, at) = (nibble_of(pages[0]), usize::from(nibble_of(pages[0])));
+            if is_large && pages.len() <= WARMED_TOGETHER {
+                if self.branches.len() > self.hashed + 2 * WARMED_TOGETHER {
+                    self.hash();
+                }
+                self.index.warm(pages.iter().map(|page| (tree, page.path.first_key())), true);
+            }
             changed.push((at, self.walk(tree, path.child(nibble), old[at], pages)));
         }
 
@@ -133,8 +152,11 @@ impl<'a> Top<'a> {
         }
     }
 
+    /// Hashes the branches that have been walked since the last time.
     fn hash(&mut self) {
-        let mut order = Vec::from_iter(self.branches.iter().map(|branch| branch.height).zip(0..));
+        let first = std::mem::replace(&mut self.hashed, self.branches.len());
+        let mut order =
+            Vec::from_iter(self.branches[first..].iter().map(|it| it.height).zip(first..));
         order.sort_unstable();
         let (mut encoded, mut ends) = (Vec::new(), Vec::new());
         for together in

@@ -180,6 +180,7 @@ impl Writer {
             .begin_version(undone + changes.branches.len(), changes.reverts.len() + 2 * undone);
         let mut replaced = Vec::with_capacity(SET_TOGETHER);
         for pages in changes.pages.chunks(SET_TOGETHER) {
+            index.read().warm(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
             let mut locked = index.write();
             for PageChange { tree, path, content, revert } in pages {
                 let undo =
@@ -203,6 +204,9 @@ impl Writer {
             }
         }
         for branches in changes.branches.chunks(SET_TOGETHER) {
+            index
+                .read()
+                .warm(branches.iter().map(|(tree, path, _)| (*tree, path.first_key())), false);
             let mut index = index.write();
             branches.iter().for_each(|(tree, path, node)| index.set_node(*tree, path, *node));
         }
