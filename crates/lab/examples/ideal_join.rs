@@ -3,6 +3,10 @@
 //! the same on every run and however busy this machine is. Faults and discovery are left out.
 //!
 //!     cargo run --release --example ideal_join -- scenarios/treadmill.toml
+//!
+//! It also says how much processor time each side took. To measure a heal alone:
+//!
+//!     cargo run --release --example ideal_join -- scenarios/returning.toml --changed 0.01
 
 use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
@@ -11,10 +15,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use larkspur::Settings;
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{Block, TrustedHeader};
 use larkspur_lab::chain::Validators;
 use larkspur_lab::lies::{Act, Asked, Liar, Replica, Victim};
-use larkspur_lab::scenario::{Behaviour, Rate, Scenario};
+use larkspur_lab::scenario::{Behaviour, Chain, Rate, Scenario};
 use larkspur_lab::state::{self, Base, Model};
 use larkspur_store::{Options, Store};
 use larkspur_sync::{
@@ -22,6 +26,7 @@ use larkspur_sync::{
     Subnet,
 };
 use larkspur_wire::{Raw, Request};
+use rustix::time::{ClockId, clock_gettime};
 
 const STEP: Duration = Duration::from_millis(5);
 
@@ -40,6 +45,10 @@ struct Args {
     /// This scenario's entry in the lab's cache, to save making the state
     #[arg(long)]
     base: Option<PathBuf>,
+    /// Start the joiner on the first state, after this share of the leaves has changed and those
+    /// blocks are gone. Later blocks are empty
+    #[arg(long, value_name = "SHARE")]
+    changed: Option<f64>,
     /// Print the joiner's progress every second
     #[arg(long)]
     trace: bool,
@@ -76,6 +85,13 @@ struct World {
     count: u64,
     /// Bytes that crossed the joiner's link, by message code.
     received: BTreeMap<String, f64>,
+    sent: BTreeMap<String, f64>,
+    /// The rate of the joiner's uplink, and when all that it has sent will have left.
+    uplink: f64,
+    sent_by: Duration,
+    /// The processor time of the joiner, and of those who serve it.
+    joining_seconds: f64,
+    serving_seconds: f64,
     nearly_done: bool,
 }
 
@@ -91,6 +107,11 @@ fn main() -> Result<()> {
         }
         None => state::generate(&scenario, &served, &|_| {})?,
     };
+    let joiner = scenario.joiners.first().context("there is no joiner")?;
+    let joined = scratch.path().join("joined");
+    if joiner.from_backup || args.changed.is_some() {
+        state::clone_store(&served, &joined)?;
+    }
     let validators = Validators::new(scenario.seed, &scenario.chain);
     let options = Options { retained_roots: scenario.chain.retained_roots, ..Options::default() };
     let Settings { plain_snap, roll_forward, .. } = args.settings;
@@ -105,22 +126,30 @@ fn main() -> Result<()> {
         options.retained_roots,
         validators.clone(),
     );
-    let mut world = World::new(
-        &scenario,
-        config,
-        Store::open(scratch.path().join("joined"), options)?,
-        replica,
-    );
+    let mut world = World::new(&scenario, config, Store::open(joined, options)?, replica);
 
-    let downlink = rate(scenario.joiners.first().context("there is no joiner")?.downlink);
+    let downlink = rate(joiner.downlink);
+    world.uplink = rate(joiner.uplink);
     let honest = world.peers.iter().filter(|peer| peer.liar.behaviour() == Behaviour::Honest);
     let wire = base.flat_bytes as f64 / downlink.min(honest.map(|peer| peer.uplink).sum());
     let (mut model, mut head) = (Model::of(&scenario), validators.first(base.root));
+    let Chain { root_interval, retained_roots, changes_per_root, .. } = scenario.chain;
+    let changing =
+        args.changed.map(|share| (share * base.leaves as f64 / changes_per_root as f64) as u64);
+    let missed = match changing {
+        Some(blocks) => blocks + u64::from(retained_roots),
+        None if joiner.from_backup => joiner.start.div_duration_f64(root_interval) as u64,
+        None => 0,
+    };
     let mut traced = 0.0;
-    while world.store.head().is_none_or(|ours| ours.number + 8 < head.number) {
+    while head.number < missed
+        || world.store.head().is_none_or(|ours| ours.number + 8 < head.number)
+    {
         ensure!(world.now < scenario.timeout, "not synced after {:?}", world.now);
-        if world.now >= scenario.chain.root_interval * head.number as u32 {
-            head = world.next_block(&mut model, &validators, &head)?;
+        while world.now >= root_interval * head.number.saturating_sub(missed) as u32 {
+            let changes = changing.is_none_or(|blocks| head.number < blocks);
+            let block = if changes { model.advance() } else { Block::default() };
+            head = world.next_block(block, &validators, &head)?;
         }
         world.nearly_done = world.store.stored_bytes() > base.flat_bytes / 100 * 85;
         world.step(downlink)?;
@@ -129,9 +158,9 @@ fn main() -> Result<()> {
         }
     }
     let (seconds, progress) = (world.now.as_secs_f64(), world.engine.report().progress);
-    let received: Vec<_> =
-        world.received.iter().map(|(code, bytes)| format!("{code} {:.1}", bytes / 1e6)).collect();
-    println!("MB of {:.1} by message: {}", base.flat_bytes as f64 / 1e6, received.join(", "));
+    println!("MB of {:.1} received: {}", base.flat_bytes as f64 / 1e6, megabytes(&world.received));
+    println!("MB sent: {}", megabytes(&world.sent));
+    println!("CPU: {:.1} s joining, {:.1} s serving", world.joining_seconds, world.serving_seconds);
     println!(
         "{seconds:.1} s, wire ratio {:.3}; received {:.3} of flat; healed {:.1} MB in {:.1} s and {} passes",
         seconds / wire,
@@ -141,6 +170,20 @@ fn main() -> Result<()> {
         progress.heal_passes,
     );
     Ok(())
+}
+
+fn megabytes(by_message: &BTreeMap<String, f64>) -> String {
+    let each = by_message.iter().map(|(code, bytes)| format!("{code} {:.1}", bytes / 1e6));
+    format!("{:.1} ({})", by_message.values().sum::<f64>() / 1e6, Vec::from_iter(each).join(", "))
+}
+
+/// Adds to `seconds` the processor time that `work` takes, on whatever threads.
+fn timed<T>(seconds: &mut f64, work: impl FnOnce() -> T) -> T {
+    let before = clock_gettime(ClockId::ProcessCPUTime);
+    let result = work();
+    let spent = clock_gettime(ClockId::ProcessCPUTime) - before;
+    *seconds += spent.tv_sec as f64 + spent.tv_nsec as f64 / 1e9;
+    result
 }
 
 fn rate(limit: Option<Rate>) -> f64 {
@@ -176,17 +219,21 @@ impl World {
             due,
             count,
             received,
+            sent: BTreeMap::new(),
+            uplink: rate(None),
+            sent_by: now,
+            joining_seconds: 0.0,
+            serving_seconds: 0.0,
             nearly_done,
         }
     }
 
     fn next_block(
         &mut self,
-        model: &mut Model,
+        block: Block,
         by: &Validators,
         head: &TrustedHeader,
     ) -> Result<TrustedHeader> {
-        let block = model.advance();
         let bytes = block.encode();
         let head = by.next(head, 0, self.replica.root_after(&block)?, &bytes);
         self.replica.follow(vec![block], &head, false)?;
@@ -240,7 +287,8 @@ impl World {
         }
         // Every header here has the timestamp zero.
         let now = Now { monotonic: self.now, unix_ms: 0 };
-        let actions = self.engine.step(now, self.events.drain(..));
+        let actions =
+            timed(&mut self.joining_seconds, || self.engine.step(now, self.events.drain(..)));
         actions.into_iter().try_for_each(|action| self.act(action))
     }
 
@@ -281,11 +329,9 @@ impl World {
             Due::Request(index, raw) => {
                 let Ok((id, encoding, request)) = Request::decode(&raw) else { return Ok(()) };
                 let victim = Victim { nearly_done: self.nearly_done, patience: REPLY_TIMEOUT };
-                let plan = self.peers[index].liar.answer(
-                    &Asked { id, encoding, request },
-                    victim,
-                    &self.replica,
-                );
+                let (liar, asked) = (&mut self.peers[index].liar, Asked { id, encoding, request });
+                let plan =
+                    timed(&mut self.serving_seconds, || liar.answer(&asked, victim, &self.replica));
                 self.later(plan.after, on, Due::Acts(index, plan.acts));
             }
             Due::Acts(index, acts) => {
@@ -305,10 +351,15 @@ impl World {
 
     fn act(&mut self, action: Action) -> Result<()> {
         let done = match action {
-            Action::Run(job) => job.run(&mut self.store)?,
+            Action::Run(job) => timed(&mut self.joining_seconds, || job.run(&mut self.store))?,
             Action::Send(id, raw) => {
                 let Some(index) = self.index_of(id) else { return Ok(()) };
-                self.later(self.peers[index].one_way, Some(id), Due::Request(index, raw));
+                let bytes = raw.payload.len() as f64 + FRAME_BYTES;
+                *self.sent.entry(format!("{:?}/{}", raw.protocol, raw.code)).or_default() += bytes;
+                self.sent_by =
+                    self.sent_by.max(self.now) + Duration::from_secs_f64(bytes / self.uplink);
+                let delay = self.sent_by - self.now + self.peers[index].one_way;
+                self.later(delay, Some(id), Due::Request(index, raw));
                 return Ok(());
             }
             Action::ReportPeer(id, Reputation::Liar) => {
