@@ -28,6 +28,10 @@ use larkspur_sync::{
 use larkspur_wire::{Raw, Request};
 use rustix::time::{ClockId, clock_gettime};
 
+/// The node's own allocator, so that processor times compare.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const STEP: Duration = Duration::from_millis(5);
 
 /// How long a peer that hung up, or was dropped for a lie, stays away.

@@ -13,8 +13,9 @@ const FIRST_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// Rates are divided by, so none is taken to be less than this.
 const MIN_RATE: f64 = 1000.0;
 
-/// A first rate is taken only from a request of more than this share of the full size.
-const FIRST_SAMPLE_SHARE: f64 = 0.25;
+/// A first rate is taken only from a request of more than this share of the full size. The urgent
+/// requests of a heal, which are a quarter of it at first, must count.
+const FIRST_SAMPLE_SHARE: f64 = 0.2;
 
 /// Replies that arrive together are taken to be this far apart, so that their rate is finite.
 const MIN_REPLY_SECONDS: f64 = 1e-4;
