@@ -28,6 +28,6 @@ pub use packed::{Malformed, Packer, Unpacker};
 pub use path::{Path, Span, nibble, precedes, shared_nibbles};
 pub use proof::{Forgery, verify_key};
 pub use proven::{
-    HealedSpan, KnownNode, NodeSet, Proven, ProvenDiff, ProvenRange, Target, verify_accounts,
-    verify_range, verify_storage,
+    DiffVerifier, HealedSpan, KnownNode, NodeSet, Proven, ProvenDiff, ProvenRange, Target,
+    verify_accounts, verify_range, verify_storage,
 };

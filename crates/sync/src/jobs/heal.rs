@@ -1,7 +1,7 @@
 //! Verifying the replies of a heal: lark/1's diffs, and snap/1's trie nodes.
 
 use alloy_primitives::Bytes;
-use larkspur_trie::{Forgery, NodeSet, ProvenDiff};
+use larkspur_trie::{DiffVerifier, Forgery, NodeSet, ProvenDiff};
 
 use crate::task::{HealNode, Place};
 
@@ -30,9 +30,13 @@ impl HealReply {
         if diffs.len() > nodes.len() || nodes.iter().any(|node| node.dispute.is_some()) {
             return Err(Forgery::Surplus);
         }
-        let mut reply = Self::default();
+        let mut verifier = DiffVerifier::default();
         for (node, encoded) in nodes.iter().zip(diffs) {
-            match node.target.verify_diff(&node.decode(encoded)?)? {
+            verifier.add(&node.target, &node.decode(encoded)?)?;
+        }
+        let mut reply = Self::default();
+        for ((node, encoded), proven) in nodes.iter().zip(diffs).zip(verifier.finish()?) {
+            match proven {
                 Some(proven) => {
                     reply.bytes += encoded.len();
                     reply.proven.push((node.place(), proven));

@@ -11,37 +11,83 @@ use crate::{
 /// can only be sent as leaves, has at most six.
 const MAX_SKETCHED_LEAVES: usize = 8;
 
+/// Checks the diffs of one reply. Each has few nodes, so they are hashed together.
+#[derive(Debug, Default)]
+pub struct DiffVerifier<'a> {
+    hasher: Hasher,
+    claims: Vec<Claim<'a>>,
+}
+
+/// A diff that is waiting for its hashes. The hasher has a tree for the whole of it, and then one
+/// for each of `replaced`.
+#[derive(Debug)]
+struct Claim<'a> {
+    target: &'a Target,
+    contents: ProvenNode,
+    /// The parts of the sketch for which it gives leaves, and which those must differ from.
+    replaced: Vec<NodeRef>,
+    says_same: bool,
+}
+
+impl<'a> DiffVerifier<'a> {
+    /// Adds the answer for `target`.
+    pub fn add(&mut self, target: &'a Target, diff: &Diff) -> Result<(), Forgery> {
+        let (kind, (leaves, subtrees)) = (target.tree.kind(), target.parts(diff)?);
+        let whole = Parts { subtrees: &subtrees, ..Parts::of(kind, &leaves) };
+        self.hasher.add(whole, target.path.depth());
+        let mut replaced = Vec::new();
+        for (path, entry) in &diff.0 {
+            if let Entry::Leaves(sent) = entry
+                && let Some(ours) = target.sent_part(path)
+            {
+                self.hasher.add(Parts::of(kind, sent), path.depth());
+                replaced.push(ours);
+            }
+        }
+        let subtrees = subtrees.iter().map(|subtree| (subtree.path, subtree.node)).collect();
+        let says_same = diff.0.iter().any(|(_, entry)| *entry == Entry::Same);
+        self.claims.push(Claim {
+            target,
+            contents: ProvenNode { subtrees, leaves },
+            replaced,
+            says_same,
+        });
+        Ok(())
+    }
+
+    /// What each diff proves. `None` means that it does not give its node's hash, and that a
+    /// fingerprint which matched by chance would explain that. [`Target::refutes`] can tell later
+    /// whether one did.
+    pub fn finish(self) -> Result<Vec<Option<ProvenDiff>>, Forgery> {
+        let hashed = self.hasher.finish();
+        let mut tops = (0..).map(|tree| hashed.top(tree));
+        let verify = |Claim { target, contents, replaced, says_same }| {
+            let top = tops.next().flatten();
+            if replaced.into_iter().any(|ours| tops.next().flatten() == Some(ours)) {
+                Err(Forgery::Surplus)
+            } else if top.is_some_and(|top| top.hash() == target.node.hash()) {
+                Ok(Some(target.compare(contents)))
+            } else if says_same {
+                Ok(None)
+            } else {
+                Err(Forgery::Mismatch)
+            }
+        };
+        self.claims.into_iter().map(verify).collect()
+    }
+}
+
 impl Target {
     /// What a lark/1 peer is sent.
     pub fn fingerprints(&self, salt: u8) -> Fingerprints {
         self.local.fingerprints(self.path, salt)
     }
 
-    /// Checks a diff. `None` means that it does not give the node's hash, and that a fingerprint
-    /// which matched by chance would explain that. [`Self::refutes`] can tell whether one did.
+    /// Checks one diff, as a [`DiffVerifier`] does many.
     pub fn verify_diff(&self, diff: &Diff) -> Result<Option<ProvenDiff>, Forgery> {
-        let kind = self.tree.kind();
-        let (leaves, subtrees) = self.parts(diff)?;
-        let mut hasher = Hasher::with_capacity(2 * leaves.len());
-        hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &leaves) }, self.path.depth());
-        // Leaves that the sketch has a part for are also hashed by themselves, to compare the two.
-        let mut replaced = Vec::new();
-        for (path, entry) in &diff.0 {
-            if let (Entry::Leaves(sent), Some(ours)) = (entry, self.sent_part(path)) {
-                hasher.add(Parts::of(kind, sent), path.depth());
-                replaced.push(ours);
-            }
-        }
-        let hashed = hasher.finish();
-        if (1..).zip(replaced).any(|(index, ours)| hashed.top(index) == Some(ours)) {
-            return Err(Forgery::Surplus);
-        }
-        if hashed.top(0).is_some_and(|top| top.hash() == self.node.hash()) {
-            let subtrees = subtrees.iter().map(|subtree| (subtree.path, subtree.node)).collect();
-            return Ok(Some(self.compare(ProvenNode { subtrees, leaves })));
-        }
-        let may_be_chance = diff.0.iter().any(|(_, entry)| *entry == Entry::Same);
-        if may_be_chance { Ok(None) } else { Err(Forgery::Mismatch) }
+        let mut verifier = DiffVerifier::default();
+        verifier.add(self, diff)?;
+        Ok(verifier.finish()?.pop().flatten())
     }
 
     /// The leaves and subtrees that a diff says the node is made of.

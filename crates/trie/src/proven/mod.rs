@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 
+pub use self::diffs::DiffVerifier;
 pub use self::healed::HealedSpan;
 pub use self::nodes::NodeSet;
 pub use self::ranges::{verify_accounts, verify_range, verify_storage};
