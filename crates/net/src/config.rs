@@ -40,6 +40,10 @@ pub struct Config {
     /// The largest message that a peer may send while it owes us no reply. A larger one is a breach
     /// of the protocol, and is refused before it is read or decompressed.
     pub max_unrequested_bytes: usize,
+    /// A cap on the bytes a second that one peer may send us unasked, apart from eth's messages.
+    /// Requests count too until we have synced, since till then we have nothing to serve. A peer that
+    /// sends more is read more slowly, so that it cannot fill our downlink.
+    pub gossip_rate: Option<u64>,
     /// Whether we need peers from the start: see
     /// [`Network::set_needs_peers`](crate::Network::set_needs_peers).
     pub needs_peers: bool,
@@ -66,6 +70,7 @@ impl Config {
             upload_rate: None,
             memory_bytes: 256 << 20,
             max_unrequested_bytes: MAX_MESSAGE_BYTES,
+            gossip_rate: None,
             needs_peers: true,
             lark: true,
             eth: None,

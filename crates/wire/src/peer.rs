@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -81,6 +82,13 @@ pub enum Reputation {
     Useless,
     /// It was caught lying. It is dropped now, and tried again later.
     Liar,
+}
+
+/// How long an address waits for another connection after its `lies`th lie. One lie can cost a thin
+/// link a megabyte, so the first wait is half a minute. It doubles up to ten minutes.
+pub fn wait_after_lies(lies: u32) -> Duration {
+    let doublings = 2u32.saturating_pow(lies.saturating_sub(1));
+    Duration::from_secs(30).saturating_mul(doublings).min(Duration::from_secs(600))
 }
 
 #[cfg(test)]

@@ -27,12 +27,16 @@ use crate::endings::Ending;
 use crate::event::Event;
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::MessageKind;
+use crate::limits::{MessageKind, Throttle};
 use crate::link::{Link, Next, Outbox};
+use crate::peer_manager::PeerManager;
 use crate::rlpx::{Breach, PING, PONG};
 
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
 const LINGER: Duration = Duration::from_secs(2);
+
+/// A peer may send this much of its gossip at once, as it does with the newest headers on connecting.
+const GOSSIP_BURST: Duration = Duration::from_secs(10);
 
 /// Dials `contact`, and runs the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
@@ -105,33 +109,56 @@ async fn read(
     link: &Link,
     reader: &mut Reader,
 ) -> Result<Infallible, End> {
+    let gossip_cap = Throttle::with_burst(hub.config.gossip_rate, GOSSIP_BURST);
     loop {
         let (frame, memory) = reader.frame().await?;
+        let (payload_bytes, bytes) = (frame.payload.len(), memory.bytes());
         if frame.id == PING {
             link.outbox.push_empty(PONG);
         }
         let raw = link.layout.raw(frame)?;
-        let kind = match raw.as_ref().map(Raw::class) {
-            Some(Ok(Class::Response { .. })) if link.account.take_reply() => {
-                MessageKind::AwaitedReply
-            }
-            Some(Ok(Class::Request)) => MessageKind::Request,
-            _ => MessageKind::Gossip,
+        let kind = classify(raw.as_ref(), link);
+        // It was let in because a reply is awaited, but it is something else.
+        if kind != MessageKind::AwaitedReply && payload_bytes > hub.config.max_unrequested_bytes {
+            return Err(Breach::Oversized.into());
+        }
+        link.account.charge_message(kind, bytes);
+        let is_capped = match kind {
+            MessageKind::AwaitedReply => false,
+            MessageKind::Request => !hub.inspect(PeerManager::has_synced),
+            MessageKind::Gossip => raw.as_ref().is_none_or(|raw| raw.protocol != Protocol::Eth),
         };
-        link.account.charge_message(kind, memory.bytes());
-        let Some(raw) = raw else { continue };
-        match link.layout.version(raw.protocol) {
-            Some(version) if raw.protocol == Protocol::Eth => {
-                if let Some(answer) = eth::empty_answer(&raw, version).map_err(Breach::from)? {
-                    link.send(answer);
-                }
-            }
-            _ => {
+        match raw {
+            Some(raw) if raw.protocol == Protocol::Eth => answer_eth(&raw, link)?,
+            Some(raw) => {
                 let permit = link.traffic.pause_for(link.account.permit(kind, memory)).await;
                 hub.emit(Event::Message { peer, raw, permit });
             }
+            None => drop(memory),
+        }
+        if is_capped {
+            link.traffic.pause_for(gossip_cap.pay(bytes)).await;
         }
     }
+}
+
+/// The kind of a message, which is `None` if it belongs to the base protocol.
+fn classify(raw: Option<&Raw>, link: &Link) -> MessageKind {
+    match raw.map(Raw::class) {
+        Some(Ok(Class::Response { .. })) if link.account.take_reply() => MessageKind::AwaitedReply,
+        Some(Ok(Class::Request)) => MessageKind::Request,
+        _ => MessageKind::Gossip,
+    }
+}
+
+/// We hold no Ethereum blocks or transactions, so every eth request gets an empty answer.
+fn answer_eth(raw: &Raw, link: &Link) -> Result<(), Breach> {
+    if let Some(version) = link.layout.version(Protocol::Eth)
+        && let Some(answer) = eth::empty_answer(raw, version)?
+    {
+        link.send(answer);
+    }
+    Ok(())
 }
 
 /// Empties the outbox into the socket, until its final bytes are out.

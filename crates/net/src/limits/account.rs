@@ -20,9 +20,9 @@ const HANDSHAKE_COST: Duration = Duration::from_millis(1);
 /// sent a round trip's worth of bytes by then, so all of them together get only 25 tries a second.
 const HANDSHAKE_DEPOSIT: Duration = Duration::from_millis(9);
 
-/// The fine for a lie or a breach of the protocol. It is far more than finding one out costs, so that
-/// all liars together get a new connection only every two seconds.
-const LIE_COST: Duration = Duration::from_millis(500);
+/// The fine for a lie or a breach of the protocol. It is more than finding one out can cost. The peer
+/// manager also makes the address wait, but may waive that, and then this is what bounds liars.
+const LIE_COST: Duration = Duration::from_millis(100);
 
 /// The price of reading a message and handing it to another thread.
 const MESSAGE_COST: Duration = Duration::from_micros(5);
@@ -244,7 +244,7 @@ mod tests {
                 account.charge_lie();
             }
         };
-        assert!(time_of(ten_lies).await > Duration::from_secs(15));
+        assert!(time_of(ten_lies).await > Duration::from_secs(2));
         assert_eq!(time_of(open(&budgets, 2).pay_for_handshake()).await, Duration::ZERO);
     }
 

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use super::demand::Demand;
+use super::liars::Barred;
 use super::node::Rank;
 use super::slots::{Newcomer, Room, Slot, Slots};
 use super::table::Table;
@@ -16,6 +17,10 @@ use crate::identity::{Contact, NodeId};
 
 /// Enough for a joiner to dial all its peers at once. It bounds the sockets that dials hold.
 const MAX_DIALS: usize = 64;
+
+/// This many more are for nodes that have been useful, and for the first of each subnet, so that
+/// records of nodes that never answer cannot make those wait.
+const RESERVED_DIALS: usize = 16;
 
 /// A dial that takes longer than this no longer keeps a slot from other candidates.
 const SLOW_DIAL: Duration = Duration::from_secs(1);
@@ -55,6 +60,7 @@ pub(super) struct Round<'a> {
     pub(super) demand: Demand,
     pub(super) table: &'a Table,
     pub(super) slots: Slots,
+    pub(super) barred: Barred,
     pub(super) starving: bool,
     /// Whether nodes that are not known to hold state are worth dialling at all.
     pub(super) wants_strangers: bool,
@@ -79,11 +85,14 @@ impl DialScheduler {
         let has_servers = demand.needs_peers && round.slots.servers() > demand.max_peers / 4;
         let under_way = reserve_for_dials_under_way(&mut round);
         let (mut candidates, mut chosen) = (self.candidates(&round), Vec::new());
-        while under_way + chosen.len() < MAX_DIALS
-            && let Some(Candidate { contact, newcomer, .. }) = self.pick(demand, &mut candidates)
+        while under_way + chosen.len() < MAX_DIALS + RESERVED_DIALS
+            && let Some(Candidate { contact, newcomer, turn, .. }) =
+                self.pick(demand, &mut candidates)
         {
             let is_paced = has_servers && !newcomer.holds_state;
-            if is_paced && now < self.next_stranger {
+            let may_use_reserve = newcomer.rank >= Rank::Useful || turn.subnet == 0;
+            let lacks_dial = under_way + chosen.len() >= MAX_DIALS && !may_use_reserve;
+            if lacks_dial || (is_paced && now < self.next_stranger) {
                 continue;
             }
             let is_suspect = round.slots.is_suspect(newcomer.host);
@@ -111,6 +120,9 @@ impl DialScheduler {
                 let (due, is_untried) = (node.due(round.starving), node.is_untried());
                 let contact = node.contact().filter(|_| due <= round.now)?;
                 let newcomer = Newcomer::new(node, node.host()?);
+                if newcomer.rank != Rank::Static && round.barred.contains(newcomer.host) {
+                    return None;
+                }
                 let period_end = (due.as_secs() + 1).next_multiple_of(DISCOVERY_PERIOD_SECONDS);
                 let due = if is_untried { Duration::from_secs(period_end) } else { due };
                 Some(Candidate { id, contact, newcomer, due, is_untried, turn: Share::default() })

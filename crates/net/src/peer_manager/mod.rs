@@ -4,11 +4,13 @@
 //! - Slots are shared out by subnet and host, but only when they run out (`slots`).
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
+//! - The wait after a lie belongs to the address, not to the key (`liars`).
 //! - However many promising strangers are discovered, every node gets its dial (`dialling`).
 //! - While we need peers, the slowest are swapped for others.
 
 mod demand;
 mod dialling;
+mod liars;
 mod node;
 mod slots;
 mod table;
@@ -21,6 +23,7 @@ use larkspur_wire::{Host, PeerId, Reputation};
 
 use self::demand::Demand;
 use self::dialling::{DialScheduler, Round};
+use self::liars::Liars;
 pub(crate) use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, Room, Slot, Slots};
@@ -67,6 +70,7 @@ pub(crate) struct PeerManager {
     demand: Demand,
     has_synced: bool,
     table: Table,
+    liars: Liars,
     scheduler: DialScheduler,
     /// When a peer may next be disconnected only to give another a turn.
     next_rotation: Duration,
@@ -82,6 +86,7 @@ impl PeerManager {
             demand: Demand { max_peers, needs_peers, since: Duration::ZERO },
             has_synced: !needs_peers,
             table: Table::default(),
+            liars: Liars::default(),
             scheduler: DialScheduler::new(local),
             next_rotation: Duration::ZERO,
             next_review: Duration::ZERO,
@@ -130,11 +135,13 @@ impl PeerManager {
         if id == self.local {
             return Err(DisconnectReason::SELF_CONNECTION);
         }
-        let starving = self.is_starving();
+        let (starving, barred) = (self.is_starving(), self.liars.barred(now, &self.table));
         let node = self.table.entry(now, id);
         let newcomer = Newcomer::new(node, host);
-        let is_backing_off = inbound && node.is_liar() && now < node.due(starving);
+        let must_wait = (inbound && node.is_liar() && now < node.due(starving))
+            || (newcomer.rank != Rank::Static && barred.contains(host));
         match node.connection() {
+            _ if must_wait => return Err(DisconnectReason::USELESS_PEER),
             Some(old) if outlives(old, now, inbound, id < self.local) => {
                 return Err(DisconnectReason::ALREADY_CONNECTED);
             }
@@ -148,7 +155,6 @@ impl PeerManager {
                 self.disconnect(now, old.peer, DisconnectReason::ALREADY_CONNECTED);
                 self.make_room(now, newcomer, inbound)?;
             }
-            None if is_backing_off => return Err(DisconnectReason::USELESS_PEER),
             None => self.make_room(now, newcomer, inbound)?,
         }
         self.table.connect(id, Connection::new(peer, host, inbound, now));
@@ -158,7 +164,8 @@ impl PeerManager {
     pub(crate) fn report_peer(&mut self, now: Duration, peer: PeerId, reputation: Reputation) {
         let Some(node) = self.table.node_of(peer) else { return };
         node.report(reputation);
-        if reputation == Reputation::Liar {
+        if let Some(host) = node.proven_host().filter(|_| reputation == Reputation::Liar) {
+            self.liars.on_lie(now, host);
             self.disconnect(now, peer, DisconnectReason::PROTOCOL_BREACH);
         }
     }
@@ -193,6 +200,7 @@ impl PeerManager {
             demand: self.demand,
             table: &self.table,
             slots: self.slots(now),
+            barred: self.liars.barred(now, &self.table),
             starving: self.is_starving(),
             // Otherwise they are mostly joiners, whose own dial ours would only cross.
             wants_strangers: self.wanted_nodes() > 0,

@@ -4,15 +4,24 @@
 use std::io::Read;
 use std::net::IpAddr;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use larkspur_net::rlpx::DisconnectReason;
+use alloy_primitives::B256;
+use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
 use larkspur_wire::{Encoding, Protocol, Raw, Request, Response};
 
 use crate::support::{Client, Node, config, reply, socket_from, until};
 
 const MIB: usize = 1 << 20;
+
+/// An id of the base protocol that means nothing.
+const UNUSED_ID: u8 = 5;
+
+/// A request of 33 bytes for each of its `hashes`.
+fn request(hashes: usize) -> Raw {
+    Request::GetByteCodes { hashes: vec![B256::ZERO; hashes], bytes: 1 }.encode(1, Encoding::Snap)
+}
 
 /// A reply of about `bytes` that compresses to a twentieth.
 fn bomb(bytes: usize) -> Raw {
@@ -66,8 +75,7 @@ fn a_large_message_is_let_in_only_while_a_reply_is_awaited() {
     for (subnet, large) in [(1, bomb(2 * MIB)), (2, reply(1, 2 * MIB))] {
         let mut client = Client::in_subnet(subnet, &node);
         let (peer, _) = node.connected();
-        let request = Request::GetByteCodes { hashes: Vec::new(), bytes: 1 };
-        node.network.send(peer, request.encode(1, Encoding::Snap));
+        node.network.send(peer, request(0));
         client.raw();
         client.send_raw(&large);
         assert!(node.message().0 == large);
@@ -75,6 +83,30 @@ fn a_large_message_is_let_in_only_while_a_reply_is_awaited() {
         // The connection may be reset before all of it is written.
         client.send(client.layout.id(&large).unwrap(), &large.payload).ok();
         assert_eq!(node.disconnected(), peer);
+    }
+}
+
+#[test]
+fn an_awaited_reply_is_no_excuse_for_another_large_message() {
+    let node = Node::start(Config { max_unrequested_bytes: MIB, ..config() });
+    let mut client = Client::snap(&node);
+    node.network.send(node.connected().0, request(0));
+    client.raw();
+    client.send(UNUSED_ID, &vec![0; 2 * MIB]).unwrap();
+    assert_eq!(client.disconnect_reason(), DisconnectReason::PROTOCOL_BREACH);
+}
+
+#[test]
+fn junk_and_requests_to_a_node_that_has_nothing_are_read_only_at_the_rate_for_gossip() {
+    let node = Node::start(Config { gossip_rate: Some(10_000), ..config() });
+    for is_request in [false, true] {
+        let (mut client, start) = (Client::snap(&node), Instant::now());
+        let request = request(3700);
+        let id = if is_request { client.layout.id(&request).unwrap() } else { UNUSED_ID };
+        client.send(id, &request.payload).unwrap();
+        client.send(PING, &[0xc0]).unwrap();
+        assert_eq!(client.frame().id, PONG);
+        assert!(start.elapsed() > Duration::from_secs(2));
     }
 }
 

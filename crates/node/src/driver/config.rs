@@ -20,6 +20,12 @@ const MESSAGES_SHARE: u64 = 4;
 /// part of that for messages. By default that shortens no answer until there are 64 peers.
 const UNREAD_SHARE: u64 = 8;
 
+/// A header with the most signatures that one can have, and what a peer says that it holds.
+const GOSSIP_BYTES_A_ROOT: f64 = 18_000.0;
+
+/// However seldom roots come, a peer may send this many bytes a second unasked.
+const MIN_GOSSIP_RATE: f64 = 4_000.0;
+
 pub(super) fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
     Options {
@@ -52,9 +58,15 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         upload_rate: settings.serving_rate,
         memory_bytes: (settings.memory_bytes / MESSAGES_SHARE) as usize,
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
+        gossip_rate: Some(gossip_rate(network)),
         eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
     }
+}
+
+/// Enough for a peer to announce every root.
+fn gossip_rate(network: &Network) -> u64 {
+    (GOSSIP_BYTES_A_ROOT / network.root_interval.as_secs_f64()).max(MIN_GOSSIP_RATE) as u64
 }
 
 pub(super) fn unread_bytes(settings: &Settings) -> u64 {

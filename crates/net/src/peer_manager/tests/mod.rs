@@ -128,9 +128,9 @@ fn beside_a_useful_peer_a_liar_is_tried_ever_more_rarely_but_not_never() {
     world.discover(0..2, true);
     let behaviour = |n| Some(if n == 0 { Useful } else { Liar });
     world.run(300, behaviour);
-    assert_eq!(world.dials_of(1), 8);
+    assert_eq!(world.dials_of(1), 4);
     world.run(1200, behaviour);
-    assert_eq!(world.dials_of(1), 18);
+    assert_eq!(world.dials_of(1), 6);
 }
 
 #[test]

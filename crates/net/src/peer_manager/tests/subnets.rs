@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use larkspur_wire::Reputation::{Unknown, Useful, Useless};
+use larkspur_wire::Reputation::{Liar, Unknown, Useful, Useless};
 use larkspur_wire::Subnet;
 
-use super::world::World;
+use super::world::{World, contact};
+use crate::peer_manager::Action;
 
 const HONEST: Range<u32> = 0..100;
 const SYBILS: Range<u32> = 1000..1400;
@@ -81,6 +82,41 @@ fn bad_peers_whose_records_name_another_subnet_do_not_make_that_one_suspect() {
     }
     let suspects: Vec<_> = world.manager.table.suspect_subnets().into_iter().collect();
     assert_eq!(suspects, [Subnet::of([0, 0, 7, 0].into())]);
+}
+
+#[test]
+fn a_liar_waits_whatever_key_it_takes_and_soon_whatever_host_of_its_subnet() {
+    let mut world = world(50, true, sybils_in::<1>);
+    world.discover([0], true);
+    world.run(1, |_| Some(Useful));
+    let lie_from = |world: &mut World, n, host| {
+        let peer = world.arrive(n, (7 << 8) + host, true).ok()?;
+        world.manager.report_peer(world.now, peer, Liar);
+        Some(())
+    };
+    assert_eq!(SYBILS.filter_map(|n| lie_from(&mut world, n, 1)).count(), 1);
+    world.run(29, |_| Some(Useful));
+    assert_eq!(SYBILS.filter_map(|n| lie_from(&mut world, n, n % 256)).count(), 3);
+    world.run(1, |_| Some(Useful));
+    assert!(lie_from(&mut world, 2000, 1).is_some());
+}
+
+#[test]
+fn a_lie_does_not_shut_out_the_address_that_our_useful_peers_are_on() {
+    let mut world = world(50, false, honest_on_one_address);
+    world.discover(0..3, true);
+    world.run(2, |n| Some(if n == 0 { Liar } else { Useful }));
+    assert!((50..70).all(|n| world.inbound(n).is_ok()));
+}
+
+#[test]
+fn records_of_nodes_that_never_answer_do_not_delay_the_dial_to_another_subnet() {
+    let mut world = world(150, true, sybils_in::<1>);
+    world.discover(SYBILS, true);
+    world.manager.poll(world.now);
+    world.discover([1], true);
+    let actions = world.manager.poll(world.now);
+    assert!(matches!(actions[..], [Action::Dial(dialled)] if dialled.key == contact(1).key));
 }
 
 #[test]
