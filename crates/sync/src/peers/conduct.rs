@@ -1,7 +1,7 @@
 //! How a peer's recent requests have ended.
 //!
-//! Nobody is benched for good. Each failure in a row doubles a rest, up to a few seconds, and one
-//! good reply ends it.
+//! Nobody is benched for good. Each failure in a row doubles a rest, up to a few seconds. A good
+//! reply ends the rest, and halves the count of failures: one easy task does not clear a long record.
 
 use std::time::Duration;
 
@@ -18,10 +18,13 @@ const USELESS_FAILURES: u32 = 2;
 /// A lie counts as this many failures more than a refusal does.
 const LIE_FAILURES: u32 = 4;
 
+/// Further failures are forgiven no more slowly.
+const MAX_FAILURES: u32 = 7;
+
 /// One peer's failures and lateness.
 #[derive(Debug, Default)]
 pub(crate) struct Conduct {
-    /// Refusals, timeouts and wasteful replies since its last good reply.
+    /// Its recent refusals, timeouts and wasteful replies.
     failures: u32,
     failed_at: Duration,
     rest_until: Duration,
@@ -32,7 +35,7 @@ pub(crate) struct Conduct {
 }
 
 impl Conduct {
-    /// Whether its last request ended well and none is late.
+    /// Whether it has no failures to make up for, and none of its requests is late.
     pub(crate) fn is_good(&self) -> bool {
         self.failures == 0 && self.late_since.is_none()
     }
@@ -51,7 +54,7 @@ impl Conduct {
     }
 
     pub(crate) fn on_success(&mut self) {
-        (self.failures, self.rest_until) = (0, Duration::ZERO);
+        (self.failures, self.rest_until) = (self.failures.min(MAX_FAILURES) / 2, Duration::ZERO);
     }
 
     /// Notes the failure of a request sent at `sent`. Requests that were on their way together fail
@@ -100,7 +103,9 @@ mod tests {
         assert_eq!(rests[..3], [FIRST_REST, FIRST_REST * 2, FIRST_REST * 4]);
         assert_eq!(rests[99], LONGEST_REST);
         conduct.on_success();
-        assert!(conduct.is_good() && !conduct.is_resting(Duration::ZERO));
+        assert!(!conduct.is_good() && !conduct.is_resting(Duration::ZERO));
+        (0..2).for_each(|_| conduct.on_success());
+        assert!(conduct.is_good());
     }
 
     #[test]

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use crate::ewma::Ewma;
 
-/// What a peer is assumed to do until it has been measured. Its first request then has 64 KB.
-const FIRST_RATE: f64 = 32_000.0;
+/// What a peer is assumed to do until it has been measured. Its first request then has 24 KB, so
+/// that fifty at once take a slow link a few seconds.
+const FIRST_RATE: f64 = 12_000.0;
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// Rates are divided by, so none is taken to be less than this.
@@ -109,7 +110,8 @@ impl Pace {
         let (Some(round_trip), Some(rate)) = (self.round_trip, self.rate.get()) else {
             return self.is_idle();
         };
-        let ahead = round_trip * 2 + PIPELINE_SLACK;
+        // A longer round trip is time in a queue, which a deeper pipeline would only add to.
+        let ahead = (round_trip * 2).min(Duration::from_secs_f64(LONG_REQUEST)) + PIPELINE_SLACK;
         let max_bytes = self.request_bytes(f64::MAX) as f64 + rate * ahead.as_secs_f64();
         self.requests < MAX_REQUESTS
             && self.busy_until < now + ahead

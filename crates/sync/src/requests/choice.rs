@@ -1,6 +1,7 @@
 //! The three ways in which peers are compared: by rank, by lot, and for a deadline.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use larkspur_wire::PeerId;
@@ -47,6 +48,11 @@ pub(super) fn draw(
     let least = lots.iter().map(handicap).min()?;
     lots.retain(|id| handicap(id) == least);
     lots.choose_weighted(rng, |id| peers.weight(&peers[*id])).ok().copied()
+}
+
+/// A lot that a peer keeps. It belongs to the subnet, so that coming back does not draw it again.
+pub(super) fn ticket(peer: &Peer, seed: u64) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, peer.connection().subnet))
 }
 
 /// How long a good peer would take to send `bytes`: the fastest of those that are `able`, once the

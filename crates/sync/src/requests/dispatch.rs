@@ -14,7 +14,7 @@
 //! Every duplicate waits while our own link is full.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use larkspur_wire::{Encoding, PeerId, Raw};
@@ -22,8 +22,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::attempts::{AttemptId, Attempts, History, Status};
 use super::budget::Budget;
-use super::choice::{draw, rank, reference_time};
+use super::choice::{draw, rank, reference_time, ticket};
 use super::table::{Request, Table};
+use super::width::Width;
 use crate::jobs::Usage;
 use crate::peers::{Peer, Peers};
 use crate::task::{Assignment, Capacity, TaskSource};
@@ -34,6 +35,9 @@ const LATE_SLACK: Duration = Duration::from_millis(150);
 /// How many peers get a small task at once. If a third are bad, the two that are drawn are both
 /// bad once in nine times.
 const SMALL_TASK_COPIES: usize = 3;
+
+/// In the last seconds of a download all peers work, because delays then matter more than proofs.
+const LAST_SECONDS: f64 = 1.0;
 
 /// What one dispatch decided.
 #[derive(Debug, Default)]
@@ -50,6 +54,8 @@ pub(super) struct Dispatch<'a> {
     pub attempts: &'a mut Attempts,
     pub table: &'a mut Table,
     pub budget: &'a mut Budget,
+    pub width: &'a mut Width,
+    pub seed: u64,
     pub rng: &'a mut ChaCha8Rng,
     pub peers: &'a mut Peers,
     pub tasks: &'a mut dyn TaskSource,
@@ -89,8 +95,10 @@ impl Dispatch<'_> {
     fn assign_by_rank(&mut self) -> Idle {
         let (now, total_rate) = (self.now, self.peers.total_rate().max(1.0));
         let seconds_left = self.tasks.free_bytes().map_or(f64::MAX, |bytes| bytes / total_rate);
-        let entry =
-            |id: PeerId, peer: &Peer| peer.has_room(now).then(|| Reverse((rank(peer, now), id)));
+        let benched = self.benched(seconds_left);
+        let entry = |id: PeerId, peer: &Peer| {
+            (peer.has_room(now) && !benched.contains(&id)).then(|| Reverse((rank(peer, now), id)))
+        };
         let mut queue: BinaryHeap<_> =
             self.peers.iter().filter_map(|(id, peer)| entry(id, peer)).collect();
         let mut idle = Idle::new();
@@ -107,6 +115,24 @@ impl Dispatch<'_> {
             }
         }
         idle
+    }
+
+    /// The peers that get no new work for now, because a few others are enough to fill our link.
+    fn benched(&mut self, seconds_left: f64) -> BTreeSet<PeerId> {
+        let Some(pivot) = self.tasks.pivot().filter(|_| seconds_left > LAST_SECONDS) else {
+            return BTreeSet::new();
+        };
+        let is_available =
+            |peer: &Peer| peer.conduct().is_good() && peer.capacity(0.0).holds(pivot);
+        let mut available: Vec<_> =
+            self.peers.iter().filter(|(_, peer)| is_available(peer)).collect();
+        let Some(limit) =
+            self.width.limit(available.len(), self.tasks.free_bytes().unwrap_or(0.0), self.now)
+        else {
+            return BTreeSet::new();
+        };
+        available.sort_by_cached_key(|(_, peer)| ticket(peer, self.seed));
+        available.into_iter().skip(limit).map(|(id, _)| id).collect()
     }
 
     /// Rule 2, for an attempt that is late or unfinished.

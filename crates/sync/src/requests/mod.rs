@@ -11,6 +11,7 @@ mod scheduler;
 mod table;
 #[cfg(test)]
 mod tests;
+mod width;
 
 pub use self::scheduler::REPLY_TIMEOUT;
 pub(crate) use self::scheduler::Scheduler;

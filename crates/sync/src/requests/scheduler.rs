@@ -12,6 +12,7 @@ use super::budget::Budget;
 use super::dispatch::{Dispatch, Dispatched};
 use super::link::Link;
 use super::table::{Reply, Request, RequestId, Table};
+use super::width::Width;
 use crate::chain::{ChainReader, Handovers};
 use crate::config::Config;
 use crate::jobs::{Usage, Verdict, Verify};
@@ -49,6 +50,8 @@ pub(crate) struct Scheduler {
     table: Table,
     link: Link,
     budget: Budget,
+    width: Width,
+    seed: u64,
     rng: ChaCha8Rng,
 }
 
@@ -61,6 +64,8 @@ impl Scheduler {
             table: Table::default(),
             link: Link::default(),
             budget: Budget::new(),
+            width: Width::default(),
+            seed: config.seed,
             rng: ChaCha8Rng::seed_from_u64(config.seed),
         }
     }
@@ -152,6 +157,7 @@ impl Scheduler {
         }
         self.attempts.on_replied(request.attempt, from);
         self.link.on_reply(raw.payload.len(), now);
+        self.width.on_reply(raw.payload.len());
         let bytes = raw.payload.len() + raw.payload.len() / UNPACKING_GROWTH;
         self.table.push_waiting(Reply { id, request, bytes, timing }, raw);
         Ok(())
@@ -199,6 +205,8 @@ impl Scheduler {
             attempts: &mut self.attempts,
             table: &mut self.table,
             budget: &mut self.budget,
+            width: &mut self.width,
+            seed: self.seed,
             rng: &mut self.rng,
             peers,
             tasks,
