@@ -26,7 +26,7 @@ pub use leaves::{Kind, Leaves, Tree};
 pub use node::{Node, NodeRef, encode_branch, encode_extension};
 pub use packed::{Malformed, Packer, Unpacker};
 pub use path::{Path, Span, nibble, precedes, shared_nibbles};
-pub use proof::{Forgery, verify_key};
+pub use proof::{Forgery, proof_path_bytes, verify_key};
 pub use proven::{
     DiffVerifier, HealedSpan, KnownNode, NodeSet, Proven, ProvenDiff, ProvenRange, Target,
     verify_accounts, verify_range, verify_storage,

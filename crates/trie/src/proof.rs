@@ -52,6 +52,27 @@ pub fn verify_key(
     Ok(None)
 }
 
+/// The size of the nodes of `proof` that lie on the path from `root` to each of `keys`. A node on
+/// several of the paths counts for each.
+pub fn proof_path_bytes<'a>(
+    kind: Kind,
+    root: B256,
+    keys: impl Iterator<Item = &'a B256>,
+    proof: &[Bytes],
+) -> usize {
+    let (proof, mut bytes) = (Proof::new(kind, proof), 0);
+    for key in keys {
+        let mut next = Some((Path::ROOT, NodeRef::from(root)));
+        while let Some((path, node)) = next.take() {
+            bytes += proof.encoding(&node).map_or(0, <[u8]>::len);
+            if let Ok(Node::Inner(children)) = proof.open(path, &node) {
+                next = children.into_iter().find(|(at, _)| at.covers(key));
+            }
+        }
+    }
+    bytes
+}
+
 /// What a tree has outside a span.
 #[derive(Debug, Default)]
 pub(crate) struct Outside {
@@ -110,11 +131,14 @@ impl<'a> Proof<'a> {
     }
 
     fn open(&self, path: Path, node: &NodeRef) -> Result<Node, Forgery> {
+        Ok(Node::decode(self.kind, path, self.encoding(node).ok_or(Forgery::Incomplete)?)?)
+    }
+
+    fn encoding<'b>(&'b self, node: &'b NodeRef) -> Option<&'b [u8]> {
         let by_hash = || {
             let wanted = node.hash();
             Some(&self.nodes[self.hashes.iter().position(|hash| *hash == wanted)?][..])
         };
-        let encoded = node.embedded().or_else(by_hash).ok_or(Forgery::Incomplete)?;
-        Ok(Node::decode(self.kind, path, encoded)?)
+        node.embedded().or_else(by_hash)
     }
 }

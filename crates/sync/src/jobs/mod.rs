@@ -4,6 +4,7 @@ mod backlog;
 mod headers;
 mod heal;
 mod sketch;
+mod surplus;
 mod verify;
 mod write;
 

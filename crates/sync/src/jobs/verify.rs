@@ -9,11 +9,12 @@ use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::{Forgery, Proven, Span, verify_accounts, verify_storage};
+use larkspur_trie::{Forgery, Proven, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Response};
 
 use super::headers::{verify_blocks, verify_handovers};
 use super::heal::HealReply;
+use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
 use crate::task::{Assignment, Task, storage_span};
 
@@ -73,7 +74,7 @@ impl Verify {
                     inline.iter().map(|&Inline { account, slots }| (account, slots)).collect();
                 let root = self.assignment.pivot.root;
                 let proven = verify_accounts(root, *span, &accounts, &inline, slots, &proof)?;
-                refuse_overrun(&proven, *span)?;
+                refuse_surplus(&proven, *span, &proof)?;
                 Ok(Verdict::Proven(proven))
             }
             (
@@ -82,7 +83,7 @@ impl Verify {
             ) => {
                 let span = storage_span(*span);
                 let proven = verify_storage(trees, span, slots, &counts, &proof)?;
-                refuse_overrun(&proven, span)?;
+                refuse_surplus(&proven, span, &proof)?;
                 Ok(Verdict::Proven(proven))
             }
             (Task::ByteCodes(asked), Response::ByteCodes(codes)) => verify_codes(asked, codes),
@@ -105,23 +106,14 @@ impl Verify {
     }
 }
 
-/// A range must end with its first leaf at or past the end of `span`. Further leaves would be true,
-/// but another peer is sending them too, so they could be used to fill our link.
-fn refuse_overrun(proven: &Proven, span: Span) -> Result<(), Forgery> {
-    let overruns = proven.ranges().first().is_some_and(|range| {
-        let keys = proven.leaves(range.tree).keys();
-        keys.iter().nth_back(1).is_some_and(|key| *key > span.last)
-    });
-    if overruns { Err(Forgery::Surplus) } else { Ok(()) }
-}
-
 fn verify_codes(asked: &[B256], codes: Vec<Bytes>) -> Result<Verdict, Forgery> {
     if codes.len() > asked.len() {
         return Err(Forgery::Surplus);
     }
     let proven = Proven::from_codes(codes);
-    let asked: B256Set = asked.iter().copied().collect();
-    if proven.codes().iter().any(|(hash, _)| !asked.contains(hash)) {
+    let mut asked: B256Set = asked.iter().copied().collect();
+    // A second copy of a code is refused too.
+    if proven.codes().iter().any(|(hash, _)| !asked.remove(hash)) {
         return Err(Forgery::Mismatch);
     }
     Ok(Verdict::Proven(proven))
@@ -158,5 +150,20 @@ impl Verdict {
             // That includes handovers: there may always be more of them.
             _ => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::keccak256;
+
+    use super::*;
+
+    #[test]
+    fn one_code_sent_twice_is_refused() {
+        let [a, b] = [1, 2].map(|byte| Bytes::from([byte]));
+        let asked = [keccak256(&a), keccak256(&b)];
+        assert!(verify_codes(&asked, vec![a.clone(), b]).is_ok());
+        assert!(verify_codes(&asked, vec![a.clone(), a]).is_err());
     }
 }

@@ -65,13 +65,6 @@ impl Width {
         self.best_rate = if self.limit.is_some() { self.best_rate.max(steady) } else { rate };
         let may_try = steady > rate / 2.0 && now >= self.next_trial;
         let (each, patience) = (rate / peers as f64, ROUND * PATIENCE_ROUNDS);
-        if crate::knob("DBGW", 0.0) > 0.0 {
-            println!(
-                "W {:.1} peers {peers} rate {rate:.0} best {:.0} left {bytes_left:.0}",
-                now.as_secs_f64(),
-                self.best_rate
-            );
-        } //DBG
         if rate < self.best_rate * AS_GOOD {
             self.limit = Some(peers * 2);
             self.failed_trials += 1;

@@ -209,3 +209,21 @@ fn a_true_range_that_runs_on_past_its_span_is_refused() {
         true
     });
 }
+
+#[test]
+fn a_proof_that_is_padded_with_true_nodes_is_refused() {
+    for giant in [false, true] {
+        assert_survives(|exchange| {
+            let chosen = exchange.is_storage_of(GIANT) == giant;
+            match &mut exchange.response {
+                Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. }
+                    if chosen && !proof.is_empty() =>
+                {
+                    *proof = proof.iter().cycle().take(proof.len() * 4).cloned().collect();
+                    true
+                }
+                _ => false,
+            }
+        });
+    }
+}
