@@ -65,3 +65,12 @@ record; the gang reconnects). The real reason was that the check looked only at 
 it had been written without a test that failed first. A simulator seed then showed the same replies doing worse. Their surplus counted
 toward the span's density, so spans shrank to nothing and the join never ended. Now such a reply is a lie, and only leaves inside the
 span count for density or for rank.
+
+The search then did the same by padding proofs with true nodes (1.42 times). A general limit on overhead would have had to allow snap/1's
+own 12% and a 16 KB proof, which on a slow link is the whole attack. So each kind of surplus is refused exactly (`jobs/surplus.rs`).
+
+## The reference peer, again
+
+It was first taken among the peers that offered the data. But a gang hears of a block first, so at the moment of asking it alone offers it, and
+set its own deadline. Seed 1002827 showed that: a follower stayed four roots behind for good. Now every peer counts. That seed's gang was also
+a majority, so the reference is capped by the fastest peer's time, with a floor so that a fast gang cannot shorten it.

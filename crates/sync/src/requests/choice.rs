@@ -1,4 +1,4 @@
-//! The three ways in which peers are compared: by rank, by lot, and for a deadline.
+//! The ways in which peers are compared: by rank, by lot, and for a deadline.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -14,10 +14,10 @@ use crate::peers::{Peer, Peers};
 /// both their round trip and their rate count.
 const RANKING_SHARE: usize = 4;
 
-/// A peer that has not been measured is hoped to be an ordinary one, across an ocean on a home
+/// A peer that has not been measured is taken to be an ordinary one, across an ocean on a home
 /// line. A low guess would let the only measured peers be as slow as they liked.
-const HOPED_ROUND_TRIP: Duration = Duration::from_millis(200);
-const HOPED_RATE: f64 = 2e6;
+const ORDINARY_ROUND_TRIP: Duration = Duration::from_millis(200);
+const ORDINARY_RATE: f64 = 2e6;
 
 /// The share of the peers, by subnet, that is assumed to be capable of colluding.
 const GANG_SHARE: f64 = 1.0 / 3.0;
@@ -55,30 +55,29 @@ pub(super) fn ticket(peer: &Peer, seed: u64) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, peer.connection().subnet))
 }
 
-/// How long a good peer would take to send `bytes`: the fastest of those that are `able`, once the
-/// fastest third is left out. A gang of a third can move this only within the range of the honest
-/// peers' own times, whether it is fast or slow.
-pub(super) fn reference_time(
-    bytes: usize,
-    able: impl Fn(&Peer) -> bool,
-    peers: &Peers,
-) -> Duration {
-    let time = |peer: &Peer| {
-        let rate = peer.pace().measured_rate().unwrap_or(HOPED_RATE).max(1.0);
-        peer.pace().round_trip().unwrap_or(HOPED_ROUND_TRIP)
-            + Duration::from_secs_f64(bytes as f64 / rate)
+/// How long a good peer would take to send `bytes`: the fastest, once the fastest third is left out.
+/// A gang of a third can move this only within the range of the honest peers' own times, whether it
+/// is fast or slow.
+///
+/// Every peer counts, and not only those that offer the data, because a gang can offer it first. In
+/// case most are slow on purpose, it is also at most twice the time of the fastest peer or of an
+/// ordinary one, whichever is more.
+pub(super) fn reference_time(bytes: usize, peers: &Peers) -> Duration {
+    let time = |round_trip: Option<Duration>, rate: Option<f64>| {
+        let seconds = bytes as f64 / rate.unwrap_or(ORDINARY_RATE).max(1.0);
+        round_trip.unwrap_or(ORDINARY_ROUND_TRIP) + Duration::from_secs_f64(seconds)
     };
-    let mut times: Vec<_> = peers
-        .all()
-        .filter(|peer| able(peer))
-        .map(|peer| (time(peer), peers.weight(peer)))
-        .collect();
+    let weighed = |peer: &Peer| {
+        (time(peer.pace().round_trip(), peer.pace().measured_rate()), peers.weight(peer))
+    };
+    let mut times: Vec<_> = peers.all().map(weighed).collect();
     times.sort_by_key(|(time, _)| *time);
-    let mut to_skip =
-        times.iter().map(|(_, weight)| weight).sum::<f64>() * GANG_SHARE + f64::EPSILON.sqrt();
+    let cap = times[0].0.max(time(None, None)) * 2;
+    // Exactly a third must be left out whole, whatever the rounding.
+    let mut to_skip = times.iter().map(|(_, weight)| weight).sum::<f64>() * GANG_SHARE + 1e-9;
     let reference = times.iter().find(|(_, weight)| {
         to_skip -= weight;
         to_skip < 0.0
     });
-    reference.map_or(Duration::MAX, |(time, _)| *time)
+    reference.map_or(cap, |(time, _)| cap.min(*time))
 }

@@ -203,11 +203,8 @@ impl Dispatch<'_> {
         let now = self.now;
         // A retry's copies all share our own link.
         let bytes = assignment.expected_bytes * (1 + history.failures);
-        let is_able =
-            |peer: &Peer| peer.capacity(0.0).can_serve(&assignment.task, Some(assignment.pivot));
         let holders_time = self.peers[holder].pace().due(bytes, now) - now;
-        let deadline =
-            now + late_after(holders_time.min(reference_time(bytes, is_able, self.peers)));
+        let deadline = now + late_after(holders_time.min(reference_time(bytes, self.peers)));
         let id = self.attempts.begin(assignment, history, now, deadline);
         self.send(id, holder);
     }

@@ -26,10 +26,10 @@ struct OneCode {
 }
 
 impl TaskSource for OneCode {
-    fn take(&mut self, _: &Capacity) -> Option<Assignment> {
+    fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let task = Task::ByteCodes(vec![B256::ZERO]);
         let assignment = Assignment::new(task, Pivot::default(), self.bytes, self.bytes);
-        std::mem::take(&mut self.is_free).then_some(assignment)
+        (peer.roots.is_some() && std::mem::take(&mut self.is_free)).then_some(assignment)
     }
 
     fn release(&mut self, _: &Task) {
@@ -136,15 +136,18 @@ fn a_small_task_goes_to_three_peers_at_once() {
 }
 
 #[test]
-fn a_slow_holder_and_a_slow_third_of_the_peers_do_not_lengthen_the_deadline() {
+fn slow_holders_do_not_lengthen_the_deadline_even_if_they_alone_offer_the_data() {
     let second_round_at = |slow_peers| {
         let mut bench = Bench::with_peers(LARGE, 30);
         (0..slow_peers).for_each(|peer| bench.measure(peer, 2_000.0));
+        (1..30).for_each(|peer| bench.peers[peer].announced(None, None));
         bench.next_round();
+        (1..30).for_each(|peer| bench.peers[peer].announced(Some(0..=0), None));
         bench.next_round();
         bench.now
     };
     assert_eq!(second_round_at(10), second_round_at(0));
+    assert!(second_round_at(29) < second_round_at(0) * 2);
 }
 
 #[test]
