@@ -135,9 +135,11 @@ impl Course {
         *self.baseline.get_or_init(mean)
     }
 
-    /// The most that a run may take, whatever the gang does.
+    /// The most that a run may take, whatever the gang does. Against a gang of over a third of the
+    /// peers, it need only end before the limit.
     pub(super) fn allowance(&self) -> Duration {
         match self.goal {
+            _ if self.network.gang * 2 > self.network.honest => self.network.limit,
             Goal::Join { .. } => self.baseline().mul_f64(ALLOWED_FACTOR) + ALLOWED_EXTRA,
             Goal::Follow => ROOT_INTERVAL * ALLOWED_LAG_ROOTS,
         }

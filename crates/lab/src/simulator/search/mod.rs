@@ -300,7 +300,7 @@ fn run(course: &Course, strategy: &Strategy, seed: u64, tracing: bool) -> Result
 
 /// Whether even the worst of a find's runs is within the allowance.
 fn is_within(course: &Course, find: &Find) -> bool {
-    find.worst() <= course.allowance()
+    find.worst() < course.allowance()
 }
 
 /// One line about a find whose runs had the seeds from `first_seed` on.
