@@ -76,7 +76,9 @@ impl World {
         let End::Peer(peer) = end else { return None };
         let handshake = self.peers[peer].setup.round_trip * HANDSHAKE_ROUND_TRIPS;
         let turned_away = self.gangs.victims[joiner].turned_away.get(&self.gangs.member(end)?);
-        let wait = turned_away.map_or(Duration::ZERO, |(_, until)| until.saturating_sub(self.now));
+        let first = self.setup.timed.map(|timed| self.setup.joiners[0] + timed.gang_dials_after);
+        let allowed = turned_away.map(|(_, until)| *until).max(first);
+        let wait = allowed.unwrap_or_default().saturating_sub(self.now);
         self.gangs.dials(joiner, end).then_some(wait + handshake)
     }
 

@@ -84,6 +84,8 @@ pub(crate) struct Timed {
     /// The first joiner's downlink, in bytes a second.
     pub(crate) downlink: u32,
     pub(crate) roll_forward: RollForward,
+    /// How long after the joiner's start those of the gang who dial it first do so.
+    pub(crate) gang_dials_after: Duration,
 }
 
 #[derive(Clone, Debug)]

@@ -182,12 +182,16 @@ impl Course {
         let Network { honest, gang, .. } = self.network;
         let fast = FAST * self.network.scale;
         let (mut window, mut uplink) = (RETAINED_ROOTS, fast);
-        let mut timed = Timed { downlink: fast, roll_forward: RollForward::Always };
+        let mut timed = Timed {
+            downlink: fast,
+            roll_forward: RollForward::Always,
+            gang_dials_after: ROOT_INTERVAL * CATCH_UP_ROOTS as u32,
+        };
         if let Goal::Join { outlasts_window, limit, roll_forward } = self.goal {
             let seconds = if outlasts_window { OUTLASTING_SECONDS } else { FITTING_SECONDS };
             let rate = (state_bytes / seconds) as u32;
             window /= if outlasts_window { 2 } else { 1 };
-            timed.roll_forward = roll_forward;
+            (timed.roll_forward, timed.gang_dials_after) = (roll_forward, Duration::ZERO);
             match limit {
                 Limit::Downlink => timed.downlink = rate,
                 Limit::Uplinks => uplink = rate / honest,
