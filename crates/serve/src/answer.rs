@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Error, Reader, View};
 use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
-use larkspur_wire::{Encoding, Request, Response};
+use larkspur_wire::{Encoding, LARGE_ITEM_BYTES, Request, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
 use crate::ranges;
@@ -48,17 +48,22 @@ fn answer_on(
         (Request::GetTrieDiffs { salt, sketches, .. }, Some(view)) => {
             diffs(&view, *salt, sketches, budget)
         }
-        (Request::GetByteCodes { hashes, .. }, _) => codes(reader, hashes, budget),
+        (Request::GetByteCodes { hashes, bytes }, _) => codes(reader, hashes, *bytes, budget),
         _ => Ok(Response::refusal(request)),
     }
 }
 
-fn codes(reader: &Reader, hashes: &[B256], mut budget: Budget) -> Result<Response, Error> {
-    let mut codes = Vec::new();
+fn codes(
+    reader: &Reader,
+    hashes: &[B256],
+    bytes: u64,
+    mut budget: Budget,
+) -> Result<Response, Error> {
+    let (mut codes, largest) = (Vec::new(), LARGE_ITEM_BYTES.max(bytes as usize));
     for hash in hashes.iter().take(MAX_BLOBS) {
         let code = if *hash == EMPTY_CODE { Some(Bytes::new()) } else { reader.code(hash)? };
         budget.looked_up();
-        if let Some(code) = code {
+        if let Some(code) = code.filter(|code| code.len() <= largest) {
             if !budget.has_room_for(code.len()) {
                 break;
             }

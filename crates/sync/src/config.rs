@@ -21,6 +21,8 @@ pub struct Config {
     pub checkpoint_bytes: usize,
     /// The longest that it waits, on a healthy disk.
     pub checkpoint_interval: Duration,
+    /// The most memory that recent blocks take.
+    pub block_cache_bytes: usize,
     /// A cap on the size of requests, below what peers' rates call for.
     pub max_request_bytes: usize,
     /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
@@ -39,6 +41,8 @@ impl Config {
             fresh_intervals: 8,
             checkpoint_bytes: 128 << 20,
             checkpoint_interval: Duration::from_secs(2),
+            // A window of 128 blocks with 10,000 changes each nearly fits.
+            block_cache_bytes: 96 << 20,
             max_request_bytes: usize::MAX,
             packed: true,
             roll_forward: RollForward::default(),

@@ -117,7 +117,7 @@ impl Engine {
             (Event::Disconnected(peer), _) => self.on_disconnected(peer),
             (Event::Message(peer, raw), _) => self.on_message(peer, raw),
             (Event::Header(header), _) => {
-                self.chain.insert(header, None);
+                self.chain.insert(header);
                 self.on_offers_changed();
             }
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),
@@ -265,7 +265,7 @@ impl Engine {
                 self.chain.on_handovers(reply.peer(), *first, &answer);
                 self.on_offers_changed();
             }
-            (Verdict::Refusal, _) => syncer.reconsider_pivot(),
+            (Verdict::Refusal, task) => syncer.on_refused(task),
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
                 if syncer.accept(assignment, proven) {
@@ -283,10 +283,10 @@ impl Engine {
                 unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {
-                blocks.iter().for_each(|(_, block)| syncer.on_block(block.len()));
-                blocks
-                    .into_iter()
-                    .for_each(|(header, block)| self.chain.insert(header, Some(block)));
+                for (header, block) in blocks {
+                    syncer.on_block(header.block_bytes as usize);
+                    self.chain.insert_block(header, block);
+                }
                 self.on_offers_changed();
             }
         }

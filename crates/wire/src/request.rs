@@ -15,6 +15,10 @@ use crate::{Encoding, Malformed, Raw};
 /// Any answer may stop early, so a longer request is cut, not refused.
 pub const MAX_ITEMS: usize = 16_384;
 
+/// A code or block larger than this is sent only to a request whose soft limit is at least its size.
+/// This is the most that go-ethereum asks for at once, and twenty times the EVM's largest code.
+pub const LARGE_ITEM_BYTES: usize = 512 << 10;
+
 /// A question. In each, `bytes` is a soft limit on the answer, which ends soon after passing it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -108,8 +112,14 @@ impl Request {
         *bytes
     }
 
-    /// Lowers the soft limit on the reply to `most`, if it is higher.
+    /// Lowers the soft limit on the reply to `most`, if it is higher. A request for one code
+    /// or one block keeps its limit, which says how large that may be.
     pub fn limit(&mut self, most: u64) {
+        if matches!(self, Self::GetByteCodes { hashes, .. } if hashes.len() == 1)
+            || matches!(self, Self::GetBlocks { count: 1, .. })
+        {
+            return;
+        }
         let (Self::GetAccountRange { bytes, .. }
         | Self::GetStorageRanges { bytes, .. }
         | Self::GetByteCodes { bytes, .. }

@@ -12,7 +12,7 @@ use larkspur_trie::{Kind, Leaves};
 use crate::leaves::{put_pairs, put_run, read_accounts, read_pairs, read_slots, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, MAX_ITEMS, Malformed, Raw, Request};
+use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request};
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
 const MAX_PROOF_NODES: usize = 1 + 2 * 64;
@@ -59,7 +59,8 @@ pub enum Response {
     /// One encoded [`Diff`](larkspur_trie::Diff) for each sketch, in the order asked for. An empty
     /// one says that the sketch is malformed, or that its path leads to no node.
     TrieDiffs(Vec<Bytes>),
-    /// Consecutive headers, each with its encoded block.
+    /// Consecutive headers, each with its encoded block. The last may come without, if its block is
+    /// [large](LARGE_ITEM_BYTES) and the request had no room for it: the header says how large.
     Blocks(Vec<(SignedHeader, Bytes)>),
     /// The handovers of consecutive epochs.
     Handovers(Vec<SignedHeader>),
@@ -104,6 +105,10 @@ impl Response {
         let (mut blocks, mut taken) = (Vec::new(), 0);
         for (header, block) in available.take(MAX_ITEMS.min(count as usize)) {
             if taken as u64 > bytes.min(MAX_SOFT_BYTES) || taken + block.len() > MAX_BLOCK_BYTES {
+                break;
+            }
+            if block.len() as u64 > bytes.max(LARGE_ITEM_BYTES as u64) {
+                blocks.push((header, Bytes::new()));
                 break;
             }
             taken += header.length() + block.len();

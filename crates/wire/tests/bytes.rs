@@ -189,3 +189,12 @@ fn the_largest_block_is_sent_by_itself_and_fits_a_message_with_the_largest_heade
         assert!(Response::decode(&answer.encode(u64::MAX, Encoding::Packed)) == Ok(answer));
     }
 }
+
+#[test]
+fn a_large_block_for_which_the_request_has_no_room_is_answered_by_its_header() {
+    let signed = SignedHeader::sign(Header::default(), &[]);
+    let [small, large, none] = [1, 1 << 20, 0].map(|bytes| (signed.clone(), vec![1; bytes].into()));
+    let answer = |bytes| Response::blocks([&small, &large, &small].into_iter().cloned(), 3, bytes);
+    assert!(answer((1 << 20) - 1) == Response::Blocks(vec![small.clone(), none]));
+    assert!(answer(1 << 20) == Response::Blocks(vec![small.clone(), large.clone()]));
+}

@@ -20,6 +20,9 @@ const MESSAGES_SHARE: u64 = 4;
 /// part of that for messages. By default that shortens no answer until there are 64 peers.
 const UNREAD_SHARE: u64 = 8;
 
+/// The share of it for recent blocks. With the least memory allowed, that is three of the largest.
+const BLOCKS_SHARE: u64 = 10;
+
 /// A header with the most signatures that one can have, and what a peer says that it holds.
 const GOSSIP_BYTES_A_ROOT: f64 = 18_000.0;
 
@@ -40,6 +43,7 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     Config {
         checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
             as usize,
+        block_cache_bytes: (settings.memory_bytes / BLOCKS_SHARE) as usize,
         fresh_intervals: settings.fresh_intervals,
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,

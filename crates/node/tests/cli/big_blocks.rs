@@ -26,6 +26,7 @@ fn the_largest_block_and_its_code_reach_a_follower_and_a_joiner_with_the_least_m
     submit(json!([]));
     let follower = start("follower", "");
     follower.wait_for_block(1);
+    place.output("backup --datadir follower --to late");
 
     // The account's change and the framing take the rest.
     let code = Bytes::from_iter((0..MAX_BLOCK_BYTES - 86).map(|at| (at % 251) as u8));
@@ -34,8 +35,12 @@ fn the_largest_block_and_its_code_reach_a_follower_and_a_joiner_with_the_least_m
     let status = follower.wait_for_block(2);
     assert_eq!(status["heal_passes"], 0, "it was to come as a block");
 
+    // A node that is told of only the newest headers does not know that a large block is coming.
+    (3..=7).for_each(|_| drop(submit(json!([]))));
+    assert_eq!(start("late", "").wait_for_block(7)["heal_passes"], 0);
+
     let joiner = start("joiner", "--plain-snap --checkpoint-bytes 1MiB");
-    assert_eq!(joiner.wait_for_block(2)["lies"], 0);
+    assert_eq!(joiner.wait_for_block(7)["lies"], 0);
     let proof = joiner.call("eth_getProof", json!([KEPT, [], "latest"]));
     assert_eq!(proof["result"]["codeHash"], json!(keccak256(&code)));
     assert!(joiner.call("eth_getCode", json!([KEPT]))["result"] == json!(code));

@@ -6,7 +6,7 @@ use alloy_primitives::{B256, keccak256};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_serve::{answer_within, cost};
 use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree};
-use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
+use larkspur_wire::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Request, Response};
 
 use crate::world::{CODES, ROOMY, World, all_leaves};
 
@@ -103,4 +103,17 @@ fn the_largest_code_is_sent_by_itself_so_that_it_fits_a_message() {
         let sent = world.nodes_or_codes(&Request::GetByteCodes { hashes, bytes: ROOMY });
         assert!(sent == codes[first..=first]);
     }
+}
+
+#[test]
+fn a_very_large_code_is_sent_only_to_a_request_that_has_room_for_it() {
+    let (mut world, large) = (World::new(&[1]), vec![1; LARGE_ITEM_BYTES + 1]);
+    world.deploy(vec![large.clone().into()]);
+    let (hashes, bytes) = (vec![keccak256(&large), keccak256(CODES[0])], LARGE_ITEM_BYTES as u64);
+    assert_eq!(world.nodes_or_codes(&Request::GetByteCodes { hashes, bytes }), [CODES[0]]);
+
+    // A crowded server lowers the limits of its requests, but not of this one.
+    let mut alone = Request::GetByteCodes { hashes: vec![keccak256(&large)], bytes: bytes + 1 };
+    alone.limit(1);
+    assert!(world.nodes_or_codes(&alone) == [large]);
 }

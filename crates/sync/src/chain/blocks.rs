@@ -9,9 +9,6 @@ use larkspur_chain::TrustedHeader;
 use larkspur_wire::Response;
 use parking_lot::RwLock;
 
-/// The most memory that blocks take: a window of 128 with 10,000 changes each nearly fits.
-const MAX_BYTES: usize = 96 << 20;
-
 /// Blocks that match trusted headers. Clones share them, so that serving threads can answer.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Blocks(Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>);
@@ -78,18 +75,18 @@ impl Blocks {
         Some(oldest..=newest)
     }
 
-    /// Forgets, of the blocks before `needed`, those before `oldest` and any that take too much
-    /// memory. Returns whether there is room for more.
-    pub(crate) fn trim(&self, oldest: u64, needed: u64) -> bool {
+    /// Forgets, of the blocks before `needed`, those before `oldest` and any beyond
+    /// `max_bytes`. Returns whether there is room for more.
+    pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) -> bool {
         let mut blocks = self.0.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
         while let Some(first) = blocks.first_entry()
             && *first.key() < needed
-            && (*first.key() < oldest || bytes > MAX_BYTES)
+            && (*first.key() < oldest || bytes > max_bytes)
         {
             let (_, block) = first.remove();
             bytes -= block.len();
         }
-        bytes <= MAX_BYTES
+        bytes <= max_bytes
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use larkspur_chain::MAX_BLOCK_BYTES;
+use larkspur_wire::LARGE_ITEM_BYTES;
 
 use super::{Blocks, Chain, ChainReader, Headers};
 use crate::ewma::Ewma;
@@ -28,6 +29,8 @@ pub(crate) struct Fetcher {
     blocks: Blocks,
     /// For the sizes that the headers give.
     chain: ChainReader,
+    /// The most memory that blocks may take.
+    max_bytes: usize,
     wanted: Range<u64>,
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
@@ -39,10 +42,11 @@ pub(crate) struct Fetcher {
 
 impl Fetcher {
     /// A fetcher of whatever is wanted and not yet in `chain`.
-    pub(crate) fn new(chain: &Chain) -> Self {
+    pub(crate) fn new(chain: &Chain, max_bytes: usize) -> Self {
         Self {
             blocks: chain.blocks().clone(),
             chain: chain.reader().clone(),
+            max_bytes,
             wanted: 0..0,
             asked: BTreeSet::new(),
             block_bytes: Ewma::default(),
@@ -57,7 +61,7 @@ impl Fetcher {
         // A root source's headers have no blocks, and one from a peer could not be checked.
         let last = newest.filter(|newest| newest.is_signed() && next >= oldest);
         let end = last.map_or(0, |last| last.number.saturating_add(1));
-        let room = self.blocks.trim(oldest, next);
+        let room = self.blocks.trim(oldest, next, self.max_bytes);
         self.wanted = next..if room { end } else { end.min(next.saturating_add(1)) };
     }
 
@@ -97,10 +101,13 @@ impl Fetcher {
         };
         let first = self.wanted.clone().find(is_free)?;
         let usual = self.block_bytes.get().unwrap_or(BLOCK_BYTES) as usize;
-        let (mut numbers, mut bytes) = (first..first, 0);
+        let (mut numbers, mut bytes, mut largest) = (first..first, 0, 0);
         for number in (first..self.wanted.end).take(MAX_BLOCKS).take_while(is_free) {
             let size = self.chain.block_bytes(number).unwrap_or(usual).min(MAX_BLOCK_BYTES);
-            if bytes + size > peer.bytes && !numbers.is_empty() {
+            largest = size.max(largest);
+            // A large block is asked for alone, so that no server lowers the limit below its size.
+            let is_full = bytes + size > peer.bytes || largest > LARGE_ITEM_BYTES;
+            if is_full && !numbers.is_empty() {
                 break;
             }
             (numbers.end, bytes) = (number + 1, bytes + size);

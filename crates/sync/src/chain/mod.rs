@@ -42,6 +42,14 @@ pub(crate) enum Handovers {
     OtherHistory,
 }
 
+/// How a header came. Only news can displace the head: were our clock slow, some old header that we
+/// fetch would look fresh, and all the real ones after it impossible.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    News,
+    Past,
+}
+
 /// The validators, and the trusted headers and blocks within one window of the newest.
 #[derive(Debug)]
 pub(crate) struct Chain {
@@ -145,7 +153,7 @@ impl Chain {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
-            Ok(header) => self.insert(header, None),
+            Ok(header) => self.insert(header),
             Err(Untrusted::UnknownValidators(_)) => self.claims.insert(peer, signed),
             Err(untrusted) if untrusted.is_lie() => return Err(untrusted),
             Err(_) => {}
@@ -153,36 +161,48 @@ impl Chain {
         Ok(())
     }
 
-    /// Takes in a trusted header from any source, and its block if that came with it.
-    pub(crate) fn insert(&mut self, header: TrustedHeader, block: Option<Bytes>) {
-        let head = self.headers().newest().map(TrustedHeader::hash);
+    /// Takes in a header that a peer, a validator or the root source offers as new.
+    pub(crate) fn insert(&mut self, header: TrustedHeader) {
+        self.insert_header(header, Source::News);
+    }
+
+    /// Takes in a header that we asked for or have applied, and its block unless that is empty.
+    pub(crate) fn insert_block(&mut self, header: TrustedHeader, block: Bytes) {
+        if self.insert_header(header.clone(), Source::Past) && !block.is_empty() {
+            self.blocks.insert(header, block);
+        }
+    }
+
+    /// Returns whether the header is trusted and its time is possible.
+    fn insert_header(&mut self, header: TrustedHeader, source: Source) -> bool {
+        let (head, unix_ms) =
+            (self.headers().newest().map(TrustedHeader::hash), self.known.unix_ms);
+        let is_sound = !header.is_signed() || self.admit(&header);
         if !header.is_signed() {
             self.known.headers.insert_vouched(header);
-        } else if self.known.validators.record(&header, self.known.unix_ms) {
-            self.insert_signed(header, block);
-        } else if let Some(fork) = self.known.validators.fork().cloned() {
-            self.on_conflict(fork);
+        } else if is_sound {
+            if source == Source::News {
+                self.known.headers.drop_impossible(&header, unix_ms);
+            }
+            self.known.headers.insert_signed(header, unix_ms);
+            self.blocks.retain(|header| !self.is_abandoned(header));
         }
         if self.headers().newest().map(TrustedHeader::hash) != head {
             self.head_arrived_at = self.now;
         }
         self.reader.publish(self.known.clone());
+        is_sound
     }
 
-    fn insert_signed(&mut self, header: TrustedHeader, block: Option<Bytes>) {
-        let unix_ms = self.known.unix_ms;
-        self.check_for_rival(&header);
-        if self.is_impossible(&header) {
-            return;
+    /// Notes what a signed header shows of the validators, and returns whether it may be kept.
+    fn admit(&mut self, header: &TrustedHeader) -> bool {
+        let is_trusted = self.known.validators.record(header, self.known.unix_ms);
+        match self.known.validators.fork().cloned() {
+            Some(fork) => self.on_conflict(fork),
+            None if is_trusted => self.check_for_rival(header),
+            None => {}
         }
-        // Only news displaces a head. Were our clock slow, some old block that we fetch would look
-        // fresh, and all the real ones after it impossible.
-        if block.is_none() {
-            self.known.headers.drop_impossible(&header, unix_ms);
-        }
-        self.known.headers.insert_signed(header.clone(), unix_ms);
-        self.blocks.retain(|header| !self.is_abandoned(header));
-        block.into_iter().for_each(|block| self.blocks.insert(header.clone(), block));
+        is_trusted && !self.is_impossible(header)
     }
 
     fn check_for_rival(&mut self, header: &TrustedHeader) {
@@ -211,7 +231,9 @@ impl Chain {
     /// Takes in `peer`'s answer about the handovers from epoch `first`.
     pub(crate) fn on_handovers(&mut self, peer: PeerId, first: u64, answer: &Handovers) {
         if let Handovers::Verified(handovers) = answer {
-            handovers.iter().for_each(|handover| self.insert(handover.clone(), None));
+            handovers
+                .iter()
+                .for_each(|handover| _ = self.insert_header(handover.clone(), Source::Past));
         }
         if self.handovers_wanted(peer) == Some(first) {
             self.claims.narrow(peer, first, answer);

@@ -8,7 +8,8 @@ use larkspur_trie::Forgery;
 
 use crate::chain::{ChainReader, Handovers};
 
-/// The blocks with the numbers `asked`, as far as their validators are known and trusted.
+/// The blocks with the numbers `asked`, as far as their validators are known and trusted. An empty
+/// one stands for a block that was too large for the request.
 pub(super) fn verify_blocks(
     asked: Range<u64>,
     blocks: Vec<(SignedHeader, Bytes)>,
@@ -19,7 +20,7 @@ pub(super) fn verify_blocks(
     }
     let (headers, blocks): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
     let verify = |((number, header), block): ((u64, TrustedHeader), Bytes)| {
-        let fits = header.number == number && header.names_block(&block);
+        let fits = header.number == number && (block.is_empty() || header.names_block(&block));
         // A copy, so that keeping one block does not keep the whole reply.
         fits.then(|| (header, Bytes::copy_from_slice(&block))).ok_or(Forgery::Mismatch)
     };

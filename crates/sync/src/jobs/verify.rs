@@ -146,7 +146,10 @@ impl Verdict {
             }
             (Self::Proven(proven), Task::ByteCodes(asked)) => proven.codes().len() == asked.len(),
             (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
-            (Self::Blocks(blocks), Task::Blocks(asked)) => blocks.len() == asked.clone().count(),
+            (Self::Blocks(blocks), Task::Blocks(asked)) => {
+                blocks.iter().filter(|(_, block)| !block.is_empty()).count()
+                    == asked.clone().count()
+            }
             // That includes handovers: there may always be more of them.
             _ => false,
         }

@@ -82,8 +82,11 @@ impl Submission {
     /// Gives the chain the block if it was applied, or the header if it conflicts, and then answers.
     pub(crate) fn finish(self, outcome: Result<(), Rejection>, chain: &mut Chain) {
         match outcome {
-            Ok(()) => chain.insert(self.header, Some(self.block)),
-            Err(Rejection::Conflict(_)) => chain.insert(self.header, None),
+            Ok(()) => {
+                chain.insert(self.header.clone());
+                chain.insert_block(self.header, self.block);
+            }
+            Err(Rejection::Conflict(_)) => chain.insert(self.header),
             Err(_) => {}
         }
         // The caller may have given up waiting.

@@ -124,7 +124,7 @@ impl Syncer {
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
             pivot: PivotSelector::new(&config.network),
             roller: Roller::new(config.roll_forward),
-            fetcher: Fetcher::new(chain),
+            fetcher: Fetcher::new(chain, config.block_cache_bytes),
             submissions,
             follower: Follower::new(config.network.root_interval, base),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
@@ -190,6 +190,12 @@ impl Syncer {
     /// Notes that the headers or the peers' holdings have changed.
     pub(crate) fn reconsider_pivot(&mut self) {
         self.pivot.reconsider();
+    }
+
+    /// Notes that a peer has refused `task`, perhaps because it has lost the pivot.
+    pub(crate) fn on_refused(&mut self, task: &Task) {
+        self.snap.on_refused(task);
+        self.reconsider_pivot();
     }
 
     /// Writes what is still needed of verified ranges or code. Returns whether any was.

@@ -34,7 +34,7 @@ const HOPELESS_FAILURES: usize = 1 + 2 + 4;
 /// this much, beside which its proof is small.
 const FAIR_PART_BYTES: usize = 64 << 10;
 
-/// What a reply may have beyond twice its budget: proofs, and one large item. One block or code may
+/// What a reply may have beyond twice its budget: proofs, and one large item. One block may
 /// fill a message by itself.
 const OVERSHOOT_BYTES: usize = 1 << 20;
 
@@ -150,7 +150,7 @@ impl Scheduler {
         peer.pace_mut().on_request_ended(*expected_bytes, now);
         let timing = peer.pace_mut().on_reply(request.sent, now);
         if raw.payload.len() > budget_bytes * 2 + OVERSHOOT_BYTES
-            && !matches!(task, Task::Blocks(_) | Task::ByteCodes(_))
+            && !matches!(task, Task::Blocks(_))
         {
             self.attempts.on_ended(request.attempt, from, Ending::Failed);
             return Err("a reply far larger than was asked for");

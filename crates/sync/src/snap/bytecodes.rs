@@ -3,10 +3,16 @@
 //! A node keeps only the code that its roots name. So code is asked of a peer only if that holds a
 //! pivot at which an account is confirmed to name it, and code that the chain has dropped is never
 //! waited for.
+//!
+//! Nothing tells a code's size beforehand. A reply of megabytes that was expected to be small would be
+//! late, and be asked of ever more peers until none could finish. So servers send a very large code
+//! only to a request that has room for it, and a code that is refused a few times is asked for so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
+use larkspur_chain::MAX_BLOCK_BYTES;
+use larkspur_wire::LARGE_ITEM_BYTES;
 
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
@@ -16,6 +22,10 @@ const MAX_CODES: usize = 1024;
 
 /// A guess for the first request, from Ethereum's main network.
 const CODE_BYTES: f64 = 6000.0;
+
+/// A code that has been refused this often is taken to be very large. One refusal is not enough,
+/// because such a request has a long deadline. After three it goes to four peers, drawn by lot.
+const LARGE_AFTER_REFUSALS: u8 = 3;
 
 /// The missing codes, by their hashes.
 #[derive(Debug, Default)]
@@ -32,6 +42,7 @@ struct Code {
     accounts: usize,
     /// The pivot at which one of them was last confirmed.
     confirmed: Option<Pivot>,
+    refusals: u8,
     is_accepted: bool,
 }
 
@@ -75,6 +86,12 @@ impl ByteCodes {
         let (pivot, hashes) = super::first_held(&self.free, peer)?;
         let (count, each) = self.code_bytes.fit(peer.bytes, CODE_BYTES, MAX_CODES);
         let hashes: Vec<_> = hashes.take(count).collect();
+        let large = hashes.iter().find(|hash| self.missing[*hash].refusals >= LARGE_AFTER_REFUSALS);
+        if let Some(&hash) = large {
+            self.free.remove(&(Some(pivot), hash));
+            let task = Task::ByteCodes(vec![hash]);
+            return Some(Assignment::new(task, pivot, MAX_BLOCK_BYTES, MAX_BLOCK_BYTES));
+        }
         hashes.iter().for_each(|hash| _ = self.free.remove(&(Some(pivot), *hash)));
         let expected = hashes.len() * each;
         Some(Assignment::new(Task::ByteCodes(hashes), pivot, expected, peer.bytes))
@@ -86,6 +103,14 @@ impl ByteCodes {
             if let Some(code) = self.missing.get(hash).filter(|code| !code.is_accepted) {
                 self.free.insert((code.confirmed, *hash));
             }
+        }
+    }
+
+    /// Notes that a peer sent none of `hashes`. Only the first is suspected of being large, or a peer
+    /// that refuses everything would have whole batches asked for one by one.
+    pub(super) fn on_refused(&mut self, hashes: &[B256]) {
+        if let Some(code) = hashes.first().and_then(|hash| self.missing.get_mut(hash)) {
+            code.refusals = code.refusals.saturating_add(1);
         }
     }
 
@@ -103,6 +128,8 @@ impl ByteCodes {
 
     /// Learns how large the codes of a reply were.
     pub(super) fn measure(&mut self, codes: usize, bytes: usize) {
-        self.code_bytes.add(bytes as f64, codes as f64);
+        if bytes <= codes * LARGE_ITEM_BYTES {
+            self.code_bytes.add(bytes as f64, codes as f64);
+        }
     }
 }

@@ -215,6 +215,10 @@ impl DebtQueue {
         self.codes.release(hashes);
     }
 
+    pub(crate) fn on_codes_refused(&mut self, hashes: &[B256]) {
+        self.codes.on_refused(hashes);
+    }
+
     /// Closes the code with these hashes. False if none of it was open.
     pub(crate) fn accept_codes<'a>(&mut self, hashes: impl IntoIterator<Item = &'a B256>) -> bool {
         self.codes.accept(hashes)

@@ -323,6 +323,13 @@ impl SnapSync {
         Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
     }
 
+    /// Notes that a peer has refused `task`.
+    pub(crate) fn on_refused(&mut self, task: &Task) {
+        if let Task::ByteCodes(hashes) = task {
+            self.debts.on_codes_refused(hashes);
+        }
+    }
+
     /// Frees what is still open of a task.
     pub(crate) fn release(&mut self, task: &Task) {
         match task {

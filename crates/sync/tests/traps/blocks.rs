@@ -148,3 +148,14 @@ fn a_node_without_a_state_refuses_a_block_and_one_with_a_stalled_disk_does_not_a
     joiner.turn(&chain, |_| true);
     assert!(answers.iter().all(|answer| answer.try_recv() == Ok(Ok(()))));
 }
+
+#[test]
+fn a_submitted_block_displaces_a_head_whose_time_is_impossible() {
+    let (mut joiner, chain) = left_behind();
+    joiner.crash();
+    joiner.connect_quietly(5);
+    let wrong = Header { number: 5_000, timestamp_ms: u64::MAX, ..*chain.headers[4] };
+    joiner.gossip(5, &Gossip::Headers(vec![chain.sign(wrong).signed().clone()]));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
+}
