@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use larkspur_sync::PeerId;
-use larkspur_wire::{Gossip, Raw};
+use larkspur_wire::{Gossip, Raw, wait_after_lies};
 
 use super::links::End;
 use super::setup::Setup;
@@ -20,11 +20,6 @@ const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection takes this many round trips to set up: TCP, RLPx and the hellos.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
-/// A node turns away the address of a peer that has lied for this long, and twice as long after each
-/// further lie. The simulator has no network layer, so this stands in for its back-off.
-const FIRST_LIARS_WAIT: Duration = Duration::from_secs(2);
-const LONGEST_LIARS_WAIT: Duration = Duration::from_secs(120);
-
 /// The gang's dealings with every joiner.
 pub(super) struct Gangs {
     /// Each member's index among the peers.
@@ -38,8 +33,8 @@ struct Victim {
     links: BTreeMap<Member, PeerId>,
     /// The members that have lost a connection to it, and so dial it from now on.
     returning: Vec<bool>,
-    /// For each member that has sent too much: how long it was last turned away, and until when.
-    turned_away: BTreeMap<Member, (Duration, Duration)>,
+    /// For each member that has sent too much: how often, and until when it is turned away.
+    turned_away: BTreeMap<Member, (u32, Duration)>,
     /// When the gang is next to act.
     wake_at: Duration,
 }
@@ -83,11 +78,12 @@ impl World {
     }
 
     /// Notes that a joiner has called `end` a liar, as it does one that sends more than was asked.
+    /// A real node's network layer then turns its address away for a while.
     pub(super) fn gang_caught(&mut self, joiner: usize, end: End) {
         let Some(member) = self.gangs.member(end) else { return };
-        let (wait, until) = self.gangs.victims[joiner].turned_away.entry(member).or_default();
-        *wait = (*wait * 2).clamp(FIRST_LIARS_WAIT, LONGEST_LIARS_WAIT);
-        *until = self.now + *wait;
+        let (lies, until) = self.gangs.victims[joiner].turned_away.entry(member).or_default();
+        *lies += 1;
+        *until = self.now + wait_after_lies(*lies);
     }
 
     /// Has a member announce itself, as a new connection or a new block calls for.
