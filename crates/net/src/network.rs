@@ -83,6 +83,11 @@ impl Network {
         self.hub.link(peer).map_or(0, |link| link.outbox.unsent_bytes() as u64)
     }
 
+    /// How large the answer to a request should be at most. It shrinks as messages fill the memory.
+    pub fn max_answer_bytes(&self) -> u64 {
+        self.hub.budgets.max_answer_bytes(self.hub.config.max_peers) as u64
+    }
+
     /// The bytes read from `peer` so far, with those of a message that is still arriving.
     pub fn received(&self, peer: PeerId) -> u64 {
         self.hub.link(peer).map_or(0, |link| link.traffic.received())

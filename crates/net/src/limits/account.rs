@@ -62,6 +62,10 @@ impl Budgets {
         Arc::new(Self { memory, handshakes, messages, started: Instant::now() })
     }
 
+    pub(crate) fn max_answer_bytes(&self, max_peers: usize) -> usize {
+        self.memory.max_answer_bytes(max_peers)
+    }
+
     /// Opens the account of a new connection with `host`.
     pub(crate) fn open(self: &Arc<Self>, host: Host) -> Arc<Account> {
         Arc::new(Account {

@@ -22,6 +22,9 @@ const OVERHEAD_BYTES: usize = 128;
 /// Bytes count as this old when they are charged. Otherwise a sudden flood would weigh nothing.
 const INITIAL_AGE_MS: u128 = 1000;
 
+/// One answer may take this share of the free memory. Several are made at once, on different threads.
+const ANSWERS_IN_FREE_MEMORY: usize = 16;
+
 pub(super) struct MemoryBudget {
     limit_bytes: usize,
     ledger: Mutex<Ledger>,
@@ -73,6 +76,14 @@ impl MemoryBudget {
     pub(super) fn new(limit_bytes: usize) -> Arc<Self> {
         let (ledger, freed) = (Mutex::default(), Notify::new());
         Arc::new(Self { limit_bytes, ledger, freed, started: Instant::now() })
+    }
+
+    /// How large an answer may be now, so that answers which are not read seldom get anyone evicted.
+    /// They are given half of the limit. Each of `max_peers` may always have an equal share of that.
+    pub(super) fn max_answer_bytes(&self, max_peers: usize) -> usize {
+        let for_answers = self.limit_bytes / 2;
+        let free = for_answers.saturating_sub(self.ledger.lock().bytes);
+        (free / ANSWERS_IN_FREE_MEMORY).max(for_answers / max_peers.max(1))
     }
 
     /// Opens the account of a connection with `host`.
@@ -202,6 +213,14 @@ mod tests {
         let budget = MemoryBudget::new(101 * MB);
         let charges: Vec<_> = (0..100).map(|_| hold(&budget, [10, 0, 0, 1], MB)).collect();
         assert!(!charges.iter().any(is_evicted));
+    }
+
+    #[test]
+    fn answers_shrink_to_an_equal_share_as_memory_fills_however_few_peers_fill_it() {
+        let budget = MemoryBudget::new(64 * MB);
+        assert_eq!(budget.max_answer_bytes(100), 2 * MB);
+        let _unread = hold(&budget, [10, 0, 0, 1], 30 * MB);
+        assert_eq!(budget.max_answer_bytes(100), 320_000);
     }
 
     #[test]

@@ -16,10 +16,6 @@ const BACKLOG_SHARE: u64 = 6;
 /// bounds the replies that we await.
 const MESSAGES_SHARE: u64 = 4;
 
-/// Answers are shortened so that those which peers have not read yet stay within this share, which is
-/// part of that for messages. By default that shortens no answer until there are 64 peers.
-const UNREAD_SHARE: u64 = 8;
-
 /// The share of it for recent blocks. With the least memory allowed, that is three of the largest.
 const BLOCKS_SHARE: u64 = 10;
 
@@ -71,8 +67,4 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
 /// Enough for a peer to announce every root.
 fn gossip_rate(network: &Network) -> u64 {
     (GOSSIP_BYTES_A_ROOT / network.root_interval.as_secs_f64()).max(MIN_GOSSIP_RATE) as u64
-}
-
-pub(super) fn unread_bytes(settings: &Settings) -> u64 {
-    settings.memory_bytes / UNREAD_SHARE
 }

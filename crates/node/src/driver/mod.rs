@@ -109,8 +109,7 @@ impl Node {
         let (freshness, engine) =
             (Freshness(config.max_age()), Engine::with_validators(history, config));
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
-        let unread_bytes = config::unread_bytes(&settings);
-        let server = Arc::new(Server::new(shared.clone(), log, unread_bytes));
+        let server = Arc::new(Server::new(shared.clone(), log));
         let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());
         let config = larkspur_net::Config {
             needs_peers,

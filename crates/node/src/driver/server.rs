@@ -54,8 +54,6 @@ struct Pending {
 pub(super) struct Server {
     shared: Arc<Shared>,
     log: Option<RequestLog>,
-    /// The memory for answers that have not been read. Each peer has an equal share.
-    unread_bytes: u64,
     /// By [`Service`].
     pending: [Pending; 2],
     nodes: Mutex<HashMap<PeerId, NodeId>>,
@@ -63,11 +61,10 @@ pub(super) struct Server {
 }
 
 impl Server {
-    pub(super) fn new(shared: Arc<Shared>, log: Option<RequestLog>, unread_bytes: u64) -> Self {
+    pub(super) fn new(shared: Arc<Shared>, log: Option<RequestLog>) -> Self {
         Self {
             shared,
             log,
-            unread_bytes,
             pending: [(); 2]
                 .map(|()| Pending { queue: Mutex::new(Queue::bounded()), wake: Condvar::new() }),
             nodes: Mutex::default(),
@@ -119,7 +116,7 @@ impl Server {
             let (peer, mut charge) = (turn.peer(), 0);
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
-                    request.limit(self.unread_bytes / self.nodes.lock().len().max(1) as u64);
+                    request.limit(net.max_answer_bytes());
                     let response = self.answer(&request, encoding);
                     charge = cost(&request, &response);
                     self.record(peer, &request, &response);
