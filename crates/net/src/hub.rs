@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use larkspur_wire::{PeerId, Reputation, eth};
+use larkspur_wire::{Host, PeerId, Reputation, eth};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
@@ -100,6 +100,11 @@ impl Hub {
 
     pub(crate) fn inspect<T>(&self, ask: impl FnOnce(&PeerManager) -> T) -> T {
         ask(&self.manager.lock())
+    }
+
+    /// Whether `host` would be refused a slot because of its lies.
+    pub(crate) fn is_barred(&self, host: Host) -> bool {
+        self.manager.lock().is_barred(self.started.elapsed(), host)
     }
 
     /// What the peer manager wants done now.

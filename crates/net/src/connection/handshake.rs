@@ -5,6 +5,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use larkspur_wire::{Gossip, Host, Protocol, Raw, eth};
 use secp256k1::PublicKey;
@@ -23,6 +24,9 @@ use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
 /// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
 /// the same work again.
 const TIMEOUT_SECONDS: u32 = 10;
+
+/// How often a dialler that is left waiting for its lies is looked at again.
+const BARRED_RECHECK: Duration = Duration::from_secs(1);
 
 /// A connection that is ready for messages.
 pub(super) struct Established {
@@ -49,6 +53,10 @@ pub(super) async fn accept(
     let addr = SocketAddr::new(addr.ip().to_canonical(), addr.port());
     let account = hub.budgets.open(Host::of(addr.ip()));
     within_limits(hub, &account, async {
+        // A liar that was answered, or even refused, would be back at once with more junk.
+        while hub.is_barred(account.host()) {
+            tokio::time::sleep(BARRED_RECHECK).await;
+        }
         let (remote, reader, writer) = socket::accept(hub, &account, stream).await?;
         let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;
         account.refund_handshake();

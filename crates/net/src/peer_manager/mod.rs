@@ -227,6 +227,11 @@ impl PeerManager {
         self.table.known_peers()
     }
 
+    /// Whether `host` would be refused a slot because of its lies.
+    pub(crate) fn is_barred(&self, now: Duration, host: Host) -> bool {
+        self.liars.barred(now, &self.table).contains(host)
+    }
+
     pub(crate) fn reputation(&self, peer: PeerId) -> Option<Reputation> {
         Some(self.table.connection(peer)?.reputation)
     }

@@ -1,13 +1,13 @@
 //! What many connections from few addresses cannot take from the others. These tests use several
 //! loopback subnets, which only Linux has without setting them up.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::IpAddr;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
-use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
+use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
 use larkspur_wire::{Encoding, Protocol, Raw, Request, Response};
 
@@ -108,6 +108,22 @@ fn junk_and_requests_to_a_node_that_has_nothing_are_read_only_at_the_rate_for_go
         assert_eq!(client.frame().id, PONG);
         assert!(start.elapsed() > Duration::from_secs(2));
     }
+}
+
+#[test]
+fn a_liar_under_a_new_key_gets_no_handshake_until_no_other_peer_is_useful() {
+    let node = Node::start(config());
+    let peers = [1, 2].map(|subnet| (Client::in_subnet(subnet, &node), node.connected().0));
+    let [(useful, useful_peer), (_liar, liar_peer)] = peers;
+    node.network.report_peer(useful_peer, Reputation::Useful);
+    node.network.report_peer(liar_peer, Reputation::Liar);
+
+    let mut again = socket_from([127, 0, 2, 1], &node);
+    again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
+    again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    assert!(again.read(&mut [0]).is_err());
+    drop(useful);
+    Client::in_subnet(2, &node);
 }
 
 #[test]
