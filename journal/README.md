@@ -15,6 +15,14 @@ Figures are of the code as it was then.
 - [A block does not wait long for a peer that has never answered](first-block-wait.md)
 - [A root source gives heads, and nothing else](root-source.md)
 
+## The chain
+
+- [Whether a root is the chain's is asked at each read](abandoned-roots.md)
+- [Blocks are replayed over an unfinished heal](replaying-blocks.md)
+- [The largest block is 8 MiB, and nobody is sent one by surprise](largest-block.md)
+- [A header names its genesis, and a fresh header beats a higher one](wrong-headers.md)
+- [A handover is a header, and trust runs out](handovers.md)
+
 ## Hashing and the store
 
 - [One hasher, many nodes at a time](hashing-in-batches.md)

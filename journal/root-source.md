@@ -17,6 +17,8 @@ reorganises, and go-ethereum drops a peer that offers `snap` without `eth`.
   file's `[eth]` table serves endpoints without that call.
 - *Announce the genesis as our newest block*, since we can give no other.
 
+The first decision was wrong about abandoned branches: see [what replaced it](abandoned-roots.md).
+
 **What the outside tests found.** Reading geth's suites before the server and the network were written
 gave a list of facts to honour: byte limits counted exactly as geth counts them, empty strings for
 impossible paths, Status first, eth/72's offsets. With those, both suites passed on their first run

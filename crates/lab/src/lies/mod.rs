@@ -289,7 +289,8 @@ impl Liar {
                 let gossip = forger::announce(replica, dice).into_iter().filter(|_| once);
                 let mut acts: Vec<_> = gossip.map(|gossip| Act::Send(gossip.encode())).collect();
                 acts.push(asked.reply(&forger::answer(asked, replica, dice)));
-                ("forged answers", acts.into())
+                let is_handovers = matches!(request, Request::GetHandovers { .. });
+                (if is_handovers { "forged handovers" } else { "forged answers" }, acts.into())
             }
             Behaviour::Garbage => {
                 let (deed, acts) = garbage::instead_of(asked, &truth(), self.bulk_bytes, dice);

@@ -29,6 +29,7 @@ fn random_networks_keep_every_promise_and_converge() {
         "altered diffs",
         "changes hidden",
         "altered handovers",
+        "forged handovers",
         "histories by retired validators",
         "headers with impossible times",
         "expired network files replaced",

@@ -86,6 +86,11 @@ fn a_node_that_returns_from_a_backup_after_the_window_fetches_only_what_changed(
     assert!(number(&joiner["bytes_in"]) < number(&report["flat_bytes"]) / 2.0, "{joiner}");
 }
 
+#[test]
+fn a_joiner_that_knows_none_of_the_validators_in_office_follows_their_handovers() {
+    pass("handover");
+}
+
 /// Passes a scenario in which the attackers did all of `deeds`, and no honest node was harmed.
 fn withstand(name: &str, deeds: &[&str]) {
     let report = pass(name);

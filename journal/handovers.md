@@ -1,0 +1,38 @@
+# A handover is a header, and trust runs out
+
+**Problem.** Changing the validators took a new network file on every node. A node with the old one called its honest
+peers liars.
+
+**What a handover is.**
+
+- *A message of its own*, signed by the old set. It needs its own signatures, gossip, RPC call and rule for conflicts.
+- *A header that names the next set*, as in Tendermint, with the addresses beside its signatures, as in Clique. Followers
+  get it by gossip, validators submit it with its block, and two handovers are two conflicting headers. Chosen.
+
+Each header also gives its epoch and the hash of the handover that began it. Without them, a header by newer validators
+looks exactly like a forgery, and so does one from a second history. With the hash alone, a peer could leave out handovers
+between sets that recur. A header that we cannot check is kept, one for each peer, and earns that peer a request.
+
+**Fetching** goes through the scheduler like any task, at most 64 handovers a reply. Two first versions were wrong:
+
+- A reply with any handover in it completed its task, so the next went to the best-ranked peer again. With 16 of 48
+  peers answering one at a time and twice as fast, 1,000 handovers took about 145 round trips, in 115 of which the gang
+  set the pace. No reply now completes the task, so the rest goes by lot, and the test allows fewer than 100.
+- To find where another history parts from ours, we asked one epoch earlier each time. Each answer counted as a failure,
+  and 200 epochs were not done in five minutes of virtual time. It is now a bisection, and such answers are not held
+  against the peer.
+
+**The trust period** counts from the last moment at which a set is known to have been in office. It is optional, because a
+default would make the file of a network whose validators never change expire for nothing. Handovers older than the period
+are of no use to anyone, since a file from before them has expired too, so the list that a node keeps is bounded.
+
+That list is a file beside the store, and not a part of it, so that repairing the store cannot lose it. It is rewritten at
+each handover and 64 times a period. The network file overrules it wherever the two disagree, which is how an operator
+chooses between two histories.
+
+**What is not done.** A node does not fetch handovers from before its own first network file, so it cannot serve them. It
+could check them only backward, by hash.
+
+**Checks.** The simulator's validators hand over in a quarter of its seeds, and retired sets sign second histories. With
+the end of their period ignored, 13 of the first 400 seeds fail. `scenarios/handover.toml` passes: on a shared 32-core Xeon
+under other load, the join took 62.9 s, of which 15 were its outage, against 40.7 s for a plain copy.
