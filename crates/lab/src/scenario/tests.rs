@@ -96,6 +96,7 @@ fn an_unknown_key_or_an_impossible_value_is_an_error_that_names_the_key() {
         ("[chain]", "handover_every = 0", "chain.handover_every"),
         ("[chain]", "retained_roots = 0", "chain.retained_roots"),
         ("[chain]", "inserts = 0.96", "inserts"),
+        ("[[peers]]", "strategy = { dialling = 50 }", "peers[0].strategy"),
         ("[[peers]]", "behaviour = 'nice'", "peers[0].behaviour"),
         ("[[peers]]", "uplink = '0Mbit'", "peers[0].uplink"),
         ("[[peers]]", "rtt = '-1ms'", "peers[0].rtt"),

@@ -114,6 +114,11 @@ fn a_flood_neither_fills_a_nodes_memory_nor_keeps_it_from_following() {
 }
 
 #[test]
+fn a_gang_that_never_lies_neither_stalls_a_join_nor_starves_a_server_of_blocks() {
+    withstand("gang", &["requests taken", "requests shared"]);
+}
+
+#[test]
 fn a_network_on_one_address_joins_and_every_peer_serves() {
     let report = pass("one-address");
     // A node that rationed its places by address would be served by a few of them only.

@@ -6,6 +6,8 @@
 
 mod course;
 mod pool;
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
