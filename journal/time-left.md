@@ -61,3 +61,12 @@ root of the sum of squares, which is the right divisor for independent peers, se
 On a 60 MB disk the node reopened its store as soon as a small write fitted, downloaded 6 MB, failed,
 and did so again every 2.5 s. Its status flickered between full and downloading, so an alert on being
 stuck would never have fired. It now waits for room for a whole checkpoint.
+
+## Second round: ask the peers
+
+The size was the trouble, and we had said that only a size in the signed header would cure it. But the figure steers nothing, so it needs no
+proof: each peer now says in its `Holding` how large its store is, and the joiner takes the median by subnet. A lying majority can spoil the
+estimate and nothing else. It also survives a restart, which the sample of accounts did not.
+
+Peers that speak only snap/1 say nothing. Then, and whenever the recent rate is far from the mean, the node gives a range instead of one figure.
+The part set aside for healing went from 5% to 2%, now that blocks roll the download forward.

@@ -102,7 +102,6 @@ impl<'a> Import<'a> {
         self.last_slot.inspect(|(owner, _)| batch.push_account(*owner, PLACEHOLDER));
         batch.set_codes(mem::take(&mut self.codes));
         let (changes, mut meta) = plan(self.writer, &batch.write_set(StorageRoots::Computed))?;
-        meta.stored_bytes = meta.stored_bytes.saturating_add_signed(changes.added_bytes);
         // Its code may come long before the accounts that name it.
         (meta.gaps, meta.released_code_bytes, self.bytes) = (gaps, 0, 0);
         self.writer.apply(changes, meta, Durability::Later)?;

@@ -160,7 +160,7 @@ impl Store {
         &self.writer.meta().gaps
     }
 
-    /// About how many bytes of leaves and code have been downloaded or imported into it.
+    /// About how many bytes of leaves and code it has.
     pub fn stored_bytes(&self) -> u64 {
         self.writer.meta().stored_bytes
     }
@@ -176,18 +176,18 @@ impl Store {
     /// Storage is written only where it is owed, so a late range cannot undo a finished tree, and
     /// no slot outlives its account. A store that holds roots keeps them through a small heal.
     pub fn write(&mut self, proven: &Proven) -> Result<Written> {
-        let (changes, mut meta) = plan(&self.writer, &WriteSet::of_proven(proven))?;
-        meta.stored_bytes = meta.stored_bytes.saturating_add_signed(changes.added_bytes);
+        let (changes, meta) = plan(&self.writer, &WriteSet::of_proven(proven))?;
         self.write_unchecked(changes, meta, Durability::Later)
     }
 
-    /// Applies blocks to whatever parts of the state are here, so that they need not be healed.
+    /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This
+    /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint.
     ///
     /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
     /// from the stored leaves, so whatever this leaves wrong, healing finds.
     pub fn roll_forward(&mut self, blocks: &[Block]) -> Result<Written> {
         let Prepared { changes, meta, .. } = self.prepare(blocks)?;
-        self.write_unchecked(changes, meta, Durability::Later)
+        self.write_unchecked(changes, meta, Durability::Now)
     }
 
     /// Durably applies the blocks from [`Self::base`] up to `header` to a store that a heal left

@@ -174,8 +174,8 @@ impl Engine {
                 }
             }
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
-                Ok(Gossip::Holding { roots, blocks }) => {
-                    peer.announced(roots, blocks);
+                Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
+                    peer.announced(roots, blocks, state_bytes);
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
@@ -316,7 +316,8 @@ impl Engine {
 
     fn announce(&mut self) {
         let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
-        let holding = Gossip::Holding { roots, blocks: self.chain.blocks().numbers() };
+        let state_bytes = self.syncer.as_ref().and_then(Syncer::served_bytes);
+        let holding = Gossip::Holding { roots, blocks: self.chain.blocks().numbers(), state_bytes };
         let mut messages = self.announcer.announce(self.chain.headers(), holding);
         for conflict in self.chain.take_conflicts() {
             messages.extend(self.announcer.denounce(&conflict));

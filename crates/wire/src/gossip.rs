@@ -29,6 +29,8 @@ pub enum Gossip {
         roots: Option<RangeInclusive<u64>>,
         /// The blocks that it has.
         blocks: Option<RangeInclusive<u64>>,
+        /// About how large its state is. A joiner uses this only to estimate its time left.
+        state_bytes: Option<u64>,
     },
 }
 
@@ -40,9 +42,10 @@ impl Gossip {
             Self::Headers(headers) => Raw::build(Code::Headers, 0, |out| {
                 headers.iter().for_each(|header| header.encode(out));
             }),
-            Self::Holding { roots, blocks } => Raw::build(Code::Holding, 0, |out| {
+            Self::Holding { roots, blocks, state_bytes } => Raw::build(Code::Holding, 0, |out| {
                 put_numbers(roots.as_ref(), out);
                 put_numbers(blocks.as_ref(), out);
+                state_bytes.inspect(|bytes| bytes.encode(out));
             }),
         }
     }
@@ -53,9 +56,11 @@ impl Gossip {
         let gossip = match code {
             Code::Status => Self::Status { network: fields.item()? },
             Code::Headers => Self::Headers(fields.take(MAX_HEADERS, Reader::item)?),
-            Code::Holding => {
-                Self::Holding { roots: numbers(fields.list()?)?, blocks: numbers(fields.list()?)? }
-            }
+            Code::Holding => Self::Holding {
+                roots: numbers(fields.list()?)?,
+                blocks: numbers(fields.list()?)?,
+                state_bytes: fields.take(1, Reader::item)?.pop(),
+            },
             Code::Request(_) | Code::Response(_) => return Err(Malformed),
         };
         fields.finish(gossip)

@@ -108,7 +108,9 @@ fn gossip() -> impl Strategy<Value = Gossip> {
     prop_oneof![
         any::<u64>().prop_map(|network| Gossip::Status { network }),
         vec(headers(), 0..=16).prop_map(Gossip::Headers),
-        (numbers(), numbers()).prop_map(|(roots, blocks)| Gossip::Holding { roots, blocks }),
+        (numbers(), numbers(), any::<Option<u64>>()).prop_map(|(roots, blocks, state_bytes)| {
+            Gossip::Holding { roots, blocks, state_bytes }
+        }),
     ]
 }
 

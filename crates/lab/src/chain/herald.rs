@@ -112,7 +112,11 @@ impl Herald {
         let Some((oldest, _)) = self.recent.front() else { return };
         let newest = self.recent.range(self.recent.len().saturating_sub(count)..);
         let headers = Gossip::Headers(newest.map(|(header, _)| header.signed().clone()).collect());
-        let holding = Gossip::Holding { roots: None, blocks: Some(oldest.number..=self.head()) };
+        let holding = Gossip::Holding {
+            roots: None,
+            blocks: Some(oldest.number..=self.head()),
+            state_bytes: None,
+        };
         self.network.send(peer, headers.encode());
         self.network.send(peer, holding.encode());
     }
@@ -217,7 +221,8 @@ mod tests {
             Event::Message { raw, .. } => Some(raw),
             _ => None,
         });
-        let holding = Gossip::Holding { roots: None, blocks: Some(3..=5) }.encode();
+        let holding =
+            Gossip::Holding { roots: None, blocks: Some(3..=5), state_bytes: None }.encode();
         assert!(messages.any(|raw| raw == holding));
         let mut ask = |request: Request| {
             follower.send(peer, request.encode(1, Encoding::Packed));

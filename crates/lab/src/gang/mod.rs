@@ -218,6 +218,7 @@ impl Gang {
         Gossip::Holding {
             roots: numbers(claim.and_then(|claim| claim.roots)),
             blocks: numbers(claim.and_then(|claim| claim.blocks)),
+            state_bytes: None,
         }
     }
 

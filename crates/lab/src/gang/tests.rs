@@ -89,7 +89,8 @@ fn a_claim_to_old_roots_comes_with_a_header_and_is_made_once() {
     );
     let mut news = |member| gang.announce(member, &(2..=5), replica, Duration::ZERO);
     let header = |number: usize| Gossip::Headers(vec![chain.headers[number].signed().clone()]);
-    let holding = |roots| Gossip::Holding { roots: Some(roots), blocks: Some(2..=5) };
+    let holding =
+        |roots| Gossip::Holding { roots: Some(roots), blocks: Some(2..=5), state_bytes: None };
     assert_eq!(news(1), [header(5), holding(2..=5)]);
     assert_eq!(news(2), [header(5), header(3), holding(2..=3)]);
     assert_eq!(news(2), []);

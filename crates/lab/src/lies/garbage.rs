@@ -155,6 +155,6 @@ fn absurd_gossip(dice: &mut Dice) -> Gossip {
     match dice.random_range(0..4) {
         0 => Gossip::Status { network: dice.random() },
         1 => Gossip::Headers(Vec::new()),
-        _ => Gossip::Holding { roots: numbers.clone(), blocks: numbers },
+        _ => Gossip::Holding { roots: numbers.clone(), blocks: numbers, state_bytes: None },
     }
 }

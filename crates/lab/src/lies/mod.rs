@@ -210,10 +210,13 @@ impl Liar {
             }
             Behaviour::Refuser if self.frank => {
                 self.count("claims to have no root");
-                vec![headers, Gossip::Holding { roots: None, blocks: replica.blocks() }]
+                vec![
+                    headers,
+                    Gossip::Holding { roots: None, blocks: replica.blocks(), state_bytes: None },
+                ]
             }
             Behaviour::Leech | Behaviour::Flood => {
-                vec![headers, Gossip::Holding { roots: None, blocks: None }]
+                vec![headers, Gossip::Holding { roots: None, blocks: None, state_bytes: None }]
             }
             _ => vec![headers, replica.holding()],
         }

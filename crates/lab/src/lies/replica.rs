@@ -135,13 +135,17 @@ impl Replica {
 
     /// The honest account of what it has.
     pub fn holding(&self) -> Gossip {
-        Gossip::Holding { roots: self.reader.held_numbers(), blocks: self.blocks() }
+        Gossip::Holding {
+            roots: self.reader.held_numbers(),
+            blocks: self.blocks(),
+            state_bytes: None,
+        }
     }
 
     /// The claim to have a whole window of roots and blocks up to `number`.
     pub(super) fn boast(&self, number: u64) -> Gossip {
         let window = Some((number + 1).saturating_sub(self.retained as u64)..=number);
-        Gossip::Holding { roots: window.clone(), blocks: window }
+        Gossip::Holding { roots: window.clone(), blocks: window, state_bytes: None }
     }
 
     /// The roots that it holds, oldest first.

@@ -52,7 +52,11 @@ impl Peer {
         }
         vec![
             Gossip::Headers(vec![chain.headers[self.head as usize].signed().clone()]),
-            Gossip::Holding { roots: Some(self.window()), blocks: self.blocks() },
+            Gossip::Holding {
+                roots: Some(self.window()),
+                blocks: self.blocks(),
+                state_bytes: None,
+            },
         ]
     }
 

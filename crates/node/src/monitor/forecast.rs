@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Phase, Progress, Status};
 
 /// The part of a join that is set aside for healing until healing itself can be measured.
-const HEAL_PART: f64 = 0.05;
+const HEAL_PART: f64 = 0.02;
 
 /// The rate is averaged over about this part of the time worked so far: a short join forgets its
 /// slow start quickly, and a long one does not twitch.
@@ -24,6 +24,9 @@ const PRIOR_SHARE: f64 = 0.1;
 /// After a restart the engine estimates the state's size anew. It is fully believed again once it
 /// has seen this share of the state.
 const SAMPLE_SHARE: f64 = 0.1;
+
+/// One figure is given while its doubt is at most this share of the whole join.
+const MAX_DOUBT: f64 = 0.2;
 
 /// What has been learned about this join.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -186,6 +189,18 @@ impl Forecast {
         }
     }
 
+    /// The least and the most time that may be left, if they are too far apart for one figure to be
+    /// honest. That is when no peer has said how large the state is, or the rate has been changing.
+    pub(crate) fn seconds_left_range(&self, status: &Status) -> Option<(f64, f64)> {
+        let progress = &status.progress;
+        let left = self.seconds_left(status).filter(|_| progress.phase == Phase::Download)?;
+        let (likely, (least, most)) = progress.remaining_bytes.zip(progress.remaining_range)?;
+        let (rate, mean_rate) = (self.pace.rate, progress.stored_bytes as f64 / self.pace.seconds);
+        let seconds = |bytes: u64, at: f64| left * bytes as f64 / likely.max(1) as f64 * rate / at;
+        let range = (seconds(least, rate.max(mean_rate)), seconds(most, rate.min(mean_rate)));
+        (range.1 - range.0 > (self.pace.seconds + left) * MAX_DOUBT).then_some(range)
+    }
+
     /// Whether healing repairs the tree faster than the chain changes it, once that can be told.
     pub(crate) fn gaining(&self, status: &Status) -> Option<bool> {
         self.pass.filter(|_| status.progress.phase == Phase::Heal)?.gaining()
@@ -247,7 +262,24 @@ mod tests {
         let mut join = Join::default();
         join.download(5, 100_000);
         join.download(25, 1_000_000);
-        join.assert_left(80.0);
+        join.assert_left(76.0);
+    }
+
+    #[test]
+    fn a_range_is_given_while_the_size_or_the_rate_is_in_doubt() {
+        let mut join = Join::default();
+        let range = |join: &mut Join, doubt: u64| {
+            let progress = &mut join.status.progress;
+            progress.remaining_range = progress.remaining_bytes.map(|left| (left, left * doubt));
+            join.forecast
+                .seconds_left_range(&join.status)
+                .map(|(least, most)| (least as u32, most as u32))
+        };
+        join.download(20, 1_000_000);
+        assert_eq!(range(&mut join, 1), None);
+        assert!(matches!(range(&mut join, 3), Some((70..=85, 235..=255))));
+        join.download(30, 300_000);
+        assert!(matches!(range(&mut join, 1), Some((115..=135, 220..=245))));
     }
 
     #[test]
@@ -257,7 +289,7 @@ mod tests {
         join.run(600, Reason::NoPeers(Vec::new()), |_| {});
         assert_eq!(join.forecast.seconds_left(&join.status), None);
         join.download(1, 1_000_000);
-        join.assert_left(54.0);
+        join.assert_left(51.0);
     }
 
     #[test]
@@ -270,7 +302,7 @@ mod tests {
         assert_eq!(join.forecast.done(&Status::default()), done);
         join.run(3, Reason::Downloading, |_| {});
         assert_eq!(join.forecast.done(&join.status), done);
-        join.assert_left(55.0);
+        join.assert_left(52.0);
     }
 
     #[test]

@@ -81,6 +81,7 @@ impl Monitor {
             warnings: warnings(&status, watch.disk_free_bytes, heal_gaining),
             progress: watch.forecast.done(&status),
             seconds_left: watch.forecast.seconds_left(&status),
+            seconds_left_range: watch.forecast.seconds_left_range(&status),
             rate: watch.gauge.rate(|sample| sample.status.progress.verified_bytes as f64),
             limit: watch.gauge.limit().filter(|_| working),
             heal_gaining,

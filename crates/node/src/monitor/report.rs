@@ -35,6 +35,8 @@ pub struct Report {
     pub progress: f64,
     /// The time until it is synced, if that can be told.
     pub seconds_left: Option<f64>,
+    /// The least and the most that it may be, when that one figure cannot be relied on.
+    pub seconds_left_range: Option<(f64, f64)>,
     /// Bytes verified a second, lately.
     pub rate: f64,
     /// What holds the join back.
@@ -61,8 +63,13 @@ impl Report {
 
     /// The time left, in words.
     fn time_left(&self) -> String {
-        match self.seconds_left.and_then(|left| Duration::try_from_secs_f64(left.ceil()).ok()) {
-            Some(left) => format!("{} left", units::time(left)),
+        let words =
+            |seconds: f64| Duration::try_from_secs_f64(seconds.ceil()).ok().map(units::time);
+        let range = self
+            .seconds_left_range
+            .and_then(|(least, most)| Some(format!("{} to {}", words(least)?, words(most)?)));
+        match range.or_else(|| words(self.seconds_left?)) {
+            Some(left) => format!("{left} left"),
             None => "no estimate".to_owned(),
         }
     }

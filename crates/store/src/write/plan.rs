@@ -51,6 +51,7 @@ pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta
     if set.roots == StorageRoots::Named {
         set.split().0.iter().for_each(|edit| meta.gaps.remove(edit.span));
     }
+    meta.stored_bytes = meta.stored_bytes.saturating_add_signed(changes.added_bytes);
     meta.released_code_bytes += changes.released_code_bytes;
     meta.orphans.retain(|account| changes.adopted.binary_search(account).is_err());
     Ok((changes, meta))

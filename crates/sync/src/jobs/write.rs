@@ -40,12 +40,18 @@ pub(crate) struct Held {
     /// The numbers of the newest ones, with none missing between.
     pub numbers: Option<RangeInclusive<u64>>,
     pub newest: Option<TrustedHeader>,
+    /// The size of the state, if the store is complete now.
+    pub stored_bytes: Option<u64>,
 }
 
 impl Held {
     pub(crate) fn of(store: &Store) -> Self {
         let reader = store.reader();
-        Self { numbers: reader.held_numbers(), newest: reader.latest().map(|(header, _)| header) }
+        Self {
+            numbers: reader.held_numbers(),
+            newest: reader.latest().map(|(header, _)| header),
+            stored_bytes: store.head().map(|_| store.stored_bytes()),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ pub(crate) struct Holdings {
     blocks: Option<RangeInclusive<u64>>,
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
+    state_bytes: Option<u64>,
     /// Whether its oldest root has been seen to move, so that its window is known to be full.
     sliding: bool,
 }
@@ -37,6 +38,10 @@ impl Holdings {
         Some(oldest + margin..=newest)
     }
 
+    pub(super) fn state_bytes(&self) -> Option<u64> {
+        self.state_bytes
+    }
+
     pub(crate) fn has_block(&self, number: u64) -> bool {
         self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }
@@ -54,13 +59,14 @@ impl Holdings {
         &mut self,
         roots: Option<RangeInclusive<u64>>,
         blocks: Option<RangeInclusive<u64>>,
+        state_bytes: Option<u64>,
     ) {
         self.sliding = match (&self.roots, &roots) {
             (Some(was), Some(is)) if is.start() == was.start() => self.sliding,
             (Some(was), Some(is)) => is.start() > was.start(),
             _ => false,
         };
-        (self.roots, self.blocks) = (roots, blocks);
+        (self.roots, self.blocks, self.state_bytes) = (roots, blocks, state_bytes);
     }
 
     /// A peer that speaks only snap/1 cannot say what it holds. It is taken to hold the `window`,

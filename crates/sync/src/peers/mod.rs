@@ -65,6 +65,13 @@ impl Peers {
         1.0 / f64::from(self.subnets[&peer.connection().subnet])
     }
 
+    /// The median of what the peers say that the state's size is.
+    pub(crate) fn state_bytes(&self) -> Option<u64> {
+        let said =
+            self.all().filter_map(|peer| Some((peer.holdings().state_bytes()?, self.weight(peer))));
+        quantile(said.collect(), 0.5)
+    }
+
     /// The combined rate of the peers that are delivering, in bytes a second.
     pub(crate) fn total_rate(&self) -> f64 {
         let delivering =
@@ -76,6 +83,18 @@ impl Peers {
     pub(crate) fn assume_window(&mut self, window: &RangeInclusive<u64>) {
         self.by_id.values_mut().for_each(|peer| peer.assume_window(window.clone()));
     }
+}
+
+/// The least of the weighted `values` that is left once `share` of the weight is skipped.
+pub(crate) fn quantile<T: Ord + Copy>(mut values: Vec<(T, f64)>, share: f64) -> Option<T> {
+    values.sort_by_key(|(value, _)| *value);
+    // Exactly that share must be skipped whole, whatever the rounding.
+    let mut to_skip = values.iter().map(|(_, weight)| weight).sum::<f64>() * share + 1e-9;
+    let found = values.iter().find(|(_, weight)| {
+        to_skip -= weight;
+        to_skip < 0.0
+    });
+    found.map(|(value, _)| *value)
 }
 
 /// For a peer that is known to be connected.

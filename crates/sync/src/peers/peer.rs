@@ -79,8 +79,9 @@ impl Peer {
         &mut self,
         roots: Option<RangeInclusive<u64>>,
         blocks: Option<RangeInclusive<u64>>,
+        state_bytes: Option<u64>,
     ) {
-        self.holdings.announced(roots, blocks);
+        self.holdings.announced(roots, blocks, state_bytes);
     }
 
     /// Notes from which epoch it is to be asked for handovers, if it is.

@@ -143,6 +143,11 @@ impl Syncer {
         self.held.numbers.clone().filter(|_| self.readiness.is_ready())
     }
 
+    /// The size of the state that peers may ask us for.
+    pub(crate) fn served_bytes(&self) -> Option<u64> {
+        self.held.stored_bytes.filter(|_| self.readiness.is_ready())
+    }
+
     pub(crate) fn on_files_checked(&mut self) {
         self.readiness.on_files_checked();
     }

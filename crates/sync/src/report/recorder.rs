@@ -27,10 +27,10 @@ const RECENT_PIVOTS: usize = 16;
 /// A tree with more than this share of the state says nothing about the trees yet to be found.
 const OUTLIER_SHARE: f64 = 0.03;
 
-/// A giant cannot be seen until its account arrives. Until then, outliers and code are taken to add
-/// this share to the rest: about as wrong for a state without giants as for one that is a third
-/// giant.
-const OUTLIERS_EXPECTED: f64 = 0.3;
+/// A giant cannot be seen until its account arrives. If no peer says how large the state is, outliers
+/// and code are taken to add these shares to the rest: at least, probably, and at most. The last is
+/// a state of which three quarters are one tree.
+const OUTLIERS_EXPECTED: [f64; 3] = [0.0, 0.3, 3.0];
 
 /// Counts since the engine started, across every opening of the store.
 #[derive(Debug, Default)]
@@ -162,6 +162,7 @@ impl Recorder {
         peers: &Peers,
         now: Duration,
     ) -> Report {
+        let state_bytes = peers.state_bytes();
         let peers = peers.iter().map(|(id, peer)| PeerReport {
             id,
             reputation: peer.reputation(),
@@ -170,7 +171,7 @@ impl Recorder {
         });
         Report {
             progress: match store {
-                Some((snap, is_complete)) => self.progress(snap, is_complete),
+                Some((snap, is_complete)) => self.progress(snap, is_complete, state_bytes),
                 None => self.progress.clone(),
             },
             served_ago: now - self.served_at,
@@ -183,7 +184,8 @@ impl Recorder {
         }
     }
 
-    fn progress(&self, snap: &SnapSync, is_complete: bool) -> Progress {
+    fn progress(&self, snap: &SnapSync, is_complete: bool, state_bytes: Option<u64>) -> Progress {
+        let remaining = self.remaining_bytes(snap, state_bytes);
         let heal = snap.heal();
         let phase = match heal.pivot() {
             Some(_) => Phase::Heal,
@@ -194,7 +196,8 @@ impl Recorder {
         Progress {
             phase,
             stored_bytes: snap.stored_bytes(),
-            remaining_bytes: self.remaining_bytes(snap).map(|bytes| bytes as u64),
+            remaining_bytes: remaining.map(|[_, likely, _]| likely),
+            remaining_range: remaining.map(|[least, _, most]| (least, most)),
             debts: snap.debts().len() as u64,
             heal_passes: self.progress.heal_passes + heal.passes(),
             heal_share: heal.pivot().map_or(0.0, |_| heal.share_done()),
@@ -205,16 +208,23 @@ impl Recorder {
         }
     }
 
-    /// What is owed, and what the accounts still to come will bring.
-    fn remaining_bytes(&self, snap: &SnapSync) -> Option<f64> {
+    /// The least, the likely and the most bytes that are left: what is owed, and what the accounts
+    /// still to come will bring. `state_bytes` is what peers say that the whole is.
+    fn remaining_bytes(&self, snap: &SnapSync, state_bytes: Option<u64>) -> Option<[u64; 3]> {
         let (open, owed) = (snap.accounts().open().share(), snap.debts().free_bytes());
+        let said = state_bytes.and_then(|whole| whole.checked_sub(snap.stored_bytes()));
+        if let Some(left) = said.filter(|_| snap.is_downloading()) {
+            return Some([left; 3]);
+        }
         if open == 0.0 {
-            return Some(owed);
+            return Some([owed as u64; 3]);
         }
         let typical = (self.share > 0.0).then(|| self.typical_bytes / self.share)?;
         let outliers_found = snap.stored_bytes() as f64 + owed - typical * (1.0 - open);
-        let outliers_hidden = (typical * OUTLIERS_EXPECTED - outliers_found.max(0.0)).max(0.0);
-        Some(owed + (typical + outliers_hidden) * open)
+        Some(OUTLIERS_EXPECTED.map(|share| {
+            let outliers_hidden = (typical * share - outliers_found.max(0.0)).max(0.0);
+            (owed + (typical + outliers_hidden) * open) as u64
+        }))
     }
 
     fn cell(&self, snap: &SnapSync, byte: u8) -> Cell {

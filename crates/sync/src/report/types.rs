@@ -75,6 +75,8 @@ pub struct Progress {
     pub stored_bytes: u64,
     /// An estimate of the leaves and code still to download; none until there is a basis for one.
     pub remaining_bytes: Option<u64>,
+    /// The least and the most that this may turn out to be.
+    pub remaining_range: Option<(u64, u64)>,
     /// How many different roots stored ranges were verified against.
     pub pivots: u64,
     /// Accounts whose storage or code does not match them yet.

@@ -8,7 +8,7 @@ use larkspur_wire::PeerId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::peers::{Peer, Peers};
+use crate::peers::{Peer, Peers, quantile};
 
 /// Peers are ranked by when they would deliver one part in this many of an urgent request, so that
 /// both their round trip and their rate count.
@@ -70,14 +70,8 @@ pub(super) fn reference_time(bytes: usize, peers: &Peers) -> Duration {
     let weighed = |peer: &Peer| {
         (time(peer.pace().round_trip(), peer.pace().measured_rate()), peers.weight(peer))
     };
-    let mut times: Vec<_> = peers.all().map(weighed).collect();
-    times.sort_by_key(|(time, _)| *time);
-    let cap = times[0].0.max(time(None, None)) * 2;
-    // Exactly a third must be left out whole, whatever the rounding.
-    let mut to_skip = times.iter().map(|(_, weight)| weight).sum::<f64>() * GANG_SHARE + 1e-9;
-    let reference = times.iter().find(|(_, weight)| {
-        to_skip -= weight;
-        to_skip < 0.0
-    });
-    reference.map_or(cap, |(time, _)| cap.min(*time))
+    let times: Vec<_> = peers.all().map(weighed).collect();
+    let fastest = times.iter().map(|(time, _)| *time).min().unwrap_or_default();
+    let cap = fastest.max(time(None, None)) * 2;
+    quantile(times, GANG_SHARE).map_or(cap, |time| time.min(cap))
 }

@@ -64,7 +64,7 @@ impl Bench {
         for (id, (subnet, dialled)) in (0..).zip(connections) {
             let subnet = Subnet::of([10, 0, subnet, 1].into());
             peers.add(id, Connection { lark: true, subnet, dialled }, Duration::ZERO);
-            peers[id].announced(Some(0..=0), None);
+            peers[id].announced(Some(0..=0), None, None);
         }
         let config = Config { seed, ..Config::new(network) };
         let chain = Chain::new(&config, ValidatorHistory::new(config.network.clone()));
@@ -140,9 +140,9 @@ fn slow_holders_do_not_lengthen_the_deadline_even_if_they_alone_offer_the_data()
     let second_round_at = |slow_peers| {
         let mut bench = Bench::with_peers(LARGE, 30);
         (0..slow_peers).for_each(|peer| bench.measure(peer, 2_000.0));
-        (1..30).for_each(|peer| bench.peers[peer].announced(None, None));
+        (1..30).for_each(|peer| bench.peers[peer].announced(None, None, None));
         bench.next_round();
-        (1..30).for_each(|peer| bench.peers[peer].announced(Some(0..=0), None));
+        (1..30).for_each(|peer| bench.peers[peer].announced(Some(0..=0), None, None));
         bench.next_round();
         bench.now
     };

@@ -78,7 +78,7 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
     let (mut joiner, chain) = half_healed(2).unwrap();
     joiner.connect_quietly(5);
-    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4) });
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4), state_bytes: None });
     joiner.finish_with(&chain, |exchange: &mut Exchange| {
         let Request::GetBlocks { first, count, bytes } = exchange.request else { return false };
         let all = chain.headers.iter().map(|it| it.signed().clone()).zip(chain.blocks.clone());

@@ -56,7 +56,10 @@ impl History {
     fn announce(&self, joiner: &mut Joiner, peer: PeerId) {
         joiner.connect_quietly(peer);
         joiner.gossip(peer, &Gossip::Headers(vec![self.0[HANDOVERS].clone()]));
-        joiner.gossip(peer, &Gossip::Holding { roots: Some(0..=u64::MAX), blocks: None });
+        joiner.gossip(
+            peer,
+            &Gossip::Holding { roots: Some(0..=u64::MAX), blocks: None, state_bytes: None },
+        );
     }
 
     /// Answers with `most` handovers, if that is what was asked for.

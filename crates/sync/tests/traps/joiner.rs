@@ -317,7 +317,10 @@ impl Joiner {
                 let headers =
                     Gossip::Headers(headers.map(|header| header.signed().clone()).collect());
                 self.handle(Event::Message(peer, headers.encode()));
-                self.handle(Event::Message(peer, Gossip::Holding { roots, blocks: None }.encode()));
+                self.handle(Event::Message(
+                    peer,
+                    Gossip::Holding { roots, blocks: None, state_bytes: None }.encode(),
+                ));
             }
         }
     }

@@ -44,7 +44,8 @@ function showState(state, notices) {
 function showHeadline(status) {
   const synced = status.state === "synced";
   const figure = synced ? "Synced" : percent(status.progress, 1);
-  const left = status.seconds_left === null ? "no estimate" : `${time(status.seconds_left)} left`;
+  const times = status.seconds_left_range ?? [status.seconds_left];
+  const left = status.seconds_left === null ? "no estimate" : `${times.map((seconds) => time(seconds)).join(" to ")} left`;
   showState(status.advice ? "stuck" : status.state, [status.advice ?? [], status.warnings].flat());
   document.title = `${figure} · Larkspur`;
   show("identity", `network ${status.network} · ${status.version.split("/").at(-1)}`);
