@@ -265,7 +265,7 @@ impl Engine {
                 self.chain.on_handovers(reply.peer(), *first, &answer);
                 self.on_offers_changed();
             }
-            (Verdict::Refusal, task) => syncer.on_refused(task),
+            (Verdict::Refusal, task) => syncer.on_refused(task, self.peers.all().count()),
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
                 if syncer.accept(assignment, proven) {

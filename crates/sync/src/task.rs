@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
 use larkspur_trie::{Diff, Malformed, NodeRef, Path, Span, Target, Tree};
 use larkspur_wire::{Encoding, PeerId, Request};
 
@@ -165,10 +165,12 @@ impl Assignment {
         Self { task, pivot, expected_bytes: expected_bytes.min(budget_bytes), budget_bytes }
     }
 
-    /// The room to keep for its answer. A block cannot be cut to fit, and has a bound of its own:
-    /// were room kept for one, a silent peer could hold all of it.
+    /// The room to keep for its answer. A block or a very large code cannot be cut to fit: were
+    /// room kept for one, a silent peer could hold all of it.
     pub(crate) fn backlog_bytes(&self) -> usize {
-        if matches!(self.task, Task::Blocks(_)) { 0 } else { self.expected_bytes }
+        let is_uncut =
+            matches!(self.task, Task::Blocks(_)) || self.expected_bytes >= MAX_BLOCK_BYTES;
+        if is_uncut { 0 } else { self.expected_bytes }
     }
 
     /// The request for a peer that is spoken to in `encoding`.

@@ -197,9 +197,9 @@ impl Syncer {
         self.pivot.reconsider();
     }
 
-    /// Notes that a peer has refused `task`, perhaps because it has lost the pivot.
-    pub(crate) fn on_refused(&mut self, task: &Task) {
-        self.snap.on_refused(task);
+    /// Notes that one of our `peers` has refused `task`, perhaps because it has lost the pivot.
+    pub(crate) fn on_refused(&mut self, task: &Task, peers: usize) {
+        self.snap.on_refused(task, peers);
         self.reconsider_pivot();
     }
 

@@ -6,7 +6,7 @@
 //!
 //! Nothing tells a code's size beforehand. A reply of megabytes that was expected to be small would be
 //! late, and be asked of ever more peers until none could finish. So servers send a very large code
-//! only to a request that has room for it, and a code that is refused a few times is asked for so.
+//! only to a request that has room for it, and a code that is refused again and again is asked for so.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -23,9 +23,10 @@ const MAX_CODES: usize = 1024;
 /// A guess for the first request, from Ethereum's main network.
 const CODE_BYTES: f64 = 6000.0;
 
-/// A code that has been refused this often is taken to be very large. One refusal is not enough,
-/// because such a request has a long deadline. After three it goes to four peers, drawn by lot.
-const LARGE_AFTER_REFUSALS: u8 = 3;
+/// A code is taken to be very large once it has been refused as many times as we have peers, within
+/// these bounds. Such a request has a long deadline, so a gang must not be able to bring it about:
+/// the upper bound is five rounds of ever more peers, in which an honest one is sure to be asked.
+const LARGE_AFTER_REFUSALS: (usize, usize) = (3, 24);
 
 /// The missing codes, by their hashes.
 #[derive(Debug, Default)]
@@ -42,7 +43,8 @@ struct Code {
     accounts: usize,
     /// The pivot at which one of them was last confirmed.
     confirmed: Option<Pivot>,
-    refusals: u8,
+    refusals: usize,
+    is_large: bool,
     is_accepted: bool,
 }
 
@@ -86,7 +88,7 @@ impl ByteCodes {
         let (pivot, hashes) = super::first_held(&self.free, peer)?;
         let (count, each) = self.code_bytes.fit(peer.bytes, CODE_BYTES, MAX_CODES);
         let hashes: Vec<_> = hashes.take(count).collect();
-        let large = hashes.iter().find(|hash| self.missing[*hash].refusals >= LARGE_AFTER_REFUSALS);
+        let large = hashes.iter().find(|hash| self.missing[*hash].is_large);
         if let Some(&hash) = large {
             self.free.remove(&(Some(pivot), hash));
             let task = Task::ByteCodes(vec![hash]);
@@ -106,11 +108,13 @@ impl ByteCodes {
         }
     }
 
-    /// Notes that a peer sent none of `hashes`. Only the first is suspected of being large, or a peer
+    /// Notes that one of our `peers` sent none of `hashes`. Only the first is suspected of being large, or a peer
     /// that refuses everything would have whole batches asked for one by one.
-    pub(super) fn on_refused(&mut self, hashes: &[B256]) {
+    pub(super) fn on_refused(&mut self, hashes: &[B256], peers: usize) {
         if let Some(code) = hashes.first().and_then(|hash| self.missing.get_mut(hash)) {
-            code.refusals = code.refusals.saturating_add(1);
+            code.refusals += 1;
+            code.is_large |=
+                code.refusals >= peers.clamp(LARGE_AFTER_REFUSALS.0, LARGE_AFTER_REFUSALS.1);
         }
     }
 

@@ -215,8 +215,8 @@ impl DebtQueue {
         self.codes.release(hashes);
     }
 
-    pub(crate) fn on_codes_refused(&mut self, hashes: &[B256]) {
-        self.codes.on_refused(hashes);
+    pub(crate) fn on_codes_refused(&mut self, hashes: &[B256], peers: usize) {
+        self.codes.on_refused(hashes, peers);
     }
 
     /// Closes the code with these hashes. False if none of it was open.

@@ -323,10 +323,10 @@ impl SnapSync {
         Some(Assignment::new(Task::AccountRange(span), pivot, expected, peer.bytes))
     }
 
-    /// Notes that a peer has refused `task`.
-    pub(crate) fn on_refused(&mut self, task: &Task) {
+    /// Notes that one of our `peers` has refused `task`.
+    pub(crate) fn on_refused(&mut self, task: &Task, peers: usize) {
         if let Task::ByteCodes(hashes) = task {
-            self.debts.on_codes_refused(hashes);
+            self.debts.on_codes_refused(hashes, peers);
         }
     }
 
