@@ -94,10 +94,14 @@ pub(crate) fn put_path(path: &Path, above: &Path, out: &mut Vec<u8>) {
 
 #[inline]
 pub(crate) fn take_path(input: &mut &[u8], above: &Path) -> Result<Path, Malformed> {
-    let (depth, mut key) = (usize::from(take_byte(input)?), *above.first_key());
-    let own = key.get_mut(above.depth() / 2..depth.div_ceil(2)).ok_or(Malformed)?;
-    own.copy_from_slice(take(input, own.len())?);
-    Some(Path::new(&key, depth)).filter(|path| above.leads_to(path)).ok_or(Malformed)
+    let depth = usize::from(take_byte(input)?);
+    if !(above.depth()..=64).contains(&depth) {
+        return Err(Malformed);
+    }
+    let first = above.depth() / 2;
+    let own = take(input, depth.div_ceil(2) - first)?;
+    let nibble = |at: usize| own[at / 2 - first] >> (4 - at % 2 * 4) & 0x0f;
+    Ok((above.depth()..depth).fold(*above, |path, at| path.child(nibble(at))))
 }
 
 #[inline]

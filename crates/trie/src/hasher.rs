@@ -205,7 +205,10 @@ impl Hasher {
 
     fn given(&mut self, subtree: &Subtree) -> Handle {
         let (at, bytes) = (self.arena.len() as u32, subtree.node.as_slice());
-        self.arena.extend_from_slice(bytes);
+        match <&[u8; 32]>::try_from(bytes) {
+            Ok(hash) => self.arena.extend_from_slice(hash),
+            Err(_) => self.arena.extend_from_slice(bytes),
+        }
         Handle { at, len: bytes.len() as u16, height: 0, index: 0 }
     }
 
@@ -311,6 +314,7 @@ impl Hasher {
             Some(round) => {
                 self.rounds[usize::from(round)].nodes[child.index as usize].hole = at as u32;
             }
+            None if child.len == 32 => self.arena.copy_within(from..from + 32, at),
             None => self.arena.copy_within(from..from + usize::from(child.len), at),
         }
     }

@@ -38,6 +38,10 @@ impl NodeRef {
     /// From a hash, or an encoding of fewer than 32 bytes. Panics if `slice` is longer.
     #[inline]
     pub fn from_slice(slice: &[u8]) -> Self {
+        // A copy of fixed length is inlined, and nearly every reference is a hash.
+        if let Ok(bytes) = slice.try_into() {
+            return Self { bytes, len: 32 };
+        }
         let mut bytes = [0; 32];
         bytes[..slice.len()].copy_from_slice(slice);
         Self { bytes, len: slice.len() as u8 }

@@ -102,7 +102,10 @@ impl Path {
     /// This path, which must be shorter than a key, and one more nibble.
     #[inline]
     pub fn child(mut self, nibble: u8) -> Self {
-        self.bits[usize::from(self.len / 2)] |= nibble << (4 - self.len % 2 * 4);
+        // A whole word is written, since reading one after a write to one of its bytes stalls.
+        let word = &mut self.bits.as_chunks_mut::<8>().0[usize::from(self.len / 16)];
+        *word = (u64::from_be_bytes(*word) | u64::from(nibble) << (60 - self.len % 16 * 4))
+            .to_be_bytes();
         self.len += 1;
         self
     }

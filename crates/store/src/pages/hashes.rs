@@ -5,8 +5,10 @@
 
 use std::ops::Range;
 
+use alloy_primitives::B256;
 use larkspur_trie::{
-    Hasher, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, nibble, shared_nibbles,
+    Hasher, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch, keccak_all,
+    nibble, shared_nibbles,
 };
 use rayon::prelude::*;
 
@@ -131,21 +133,63 @@ pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
 /// The hashes of each piece, as a page of its own.
 pub(crate) fn page_hashes(pieces: &[Piece<'_>]) -> Vec<PageHashes> {
     let subtrees = small_subtrees(pieces);
-    let (mut hasher, mut added, none) = (Hasher::default(), 0, Leaves::default());
-    let mut nodes = Vec::with_capacity(pieces.len());
-    for (Piece { page, path, .. }, subtrees) in pieces.iter().zip(&subtrees) {
-        let node =
-            if let [small] = subtrees[..] { Some(small.node) } else { page.known_node(path) };
-        if node.is_none() {
+    let known = |(piece, subtrees): (&Piece<'_>, &Vec<Subtree>)| match subtrees[..] {
+        [small] => Some(small.node),
+        _ => piece.page.known_node(&piece.path),
+    };
+    let mut nodes = Vec::from_iter(pieces.iter().zip(&subtrees).map(known));
+    // Most pages are one branch, of which the small subtrees are the children.
+    let (mut branches, mut hasher, none) =
+        (Branches::default(), Hasher::default(), Leaves::default());
+    let (mut flat, mut deep) = (Vec::new(), Vec::new());
+    for (at, Piece { page, path, .. }) in
+        pieces.iter().enumerate().filter(|(at, _)| nodes[*at].is_none())
+    {
+        let subtrees = &subtrees[at];
+        if subtrees.iter().all(|subtree| subtree.path.depth() == path.depth() + 1) {
+            let mut children = [None; 16];
+            subtrees
+                .iter()
+                .for_each(|it| children[usize::from(it.path.nibble(path.depth()))] = Some(it.node));
+            branches.push(|out| encode_branch(&children, out));
+            flat.push(at);
+        } else {
             hasher.add(Parts { subtrees, ..Parts::of(page.kind(), &none) }, path.depth());
-            added += 1;
+            deep.push(at);
         }
-        nodes.push(node);
     }
-    let mut computed = tops(hasher, added);
+    let computed = branches.take_nodes().into_iter().chain(tops(hasher, deep.len()));
+    flat.into_iter().chain(deep).zip(computed).for_each(|(at, node)| nodes[at] = Some(node));
     let finish = |(node, subtrees): (Option<NodeRef>, _)| PageHashes {
-        node: node.or_else(|| computed.next()).expect("each node that is not known was hashed"),
+        node: node.expect("each node that is not known was hashed"),
         subtrees,
     };
     nodes.into_iter().zip(subtrees).map(finish).collect()
+}
+
+/// Encoded nodes that are to be hashed together.
+#[derive(Debug, Default)]
+pub(crate) struct Branches {
+    encoded: Vec<u8>,
+    places: Vec<Range<usize>>,
+}
+
+impl Branches {
+    /// Adds the node that `encode` appends.
+    pub(crate) fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.encoded.len();
+        encode(&mut self.encoded);
+        self.places.push(start..self.encoded.len());
+    }
+
+    /// The references to the nodes so far, which it then forgets.
+    pub(crate) fn take_nodes(&mut self) -> Vec<NodeRef> {
+        let nodes = Vec::from_iter(self.places.drain(..).map(|at| &self.encoded[at]));
+        let refer = |(node, hash): (&&[u8], B256)| {
+            if node.len() < 32 { NodeRef::from_slice(node) } else { hash.into() }
+        };
+        let nodes = nodes.iter().zip(keccak_all(&nodes)).map(refer).collect();
+        self.encoded.clear();
+        nodes
+    }
 }

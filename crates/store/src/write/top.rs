@@ -6,11 +6,12 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension, keccak_all};
+use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
 
 use super::changes::{Changes, Content, PageChange};
 use crate::Options;
 use crate::index::{Index, Slot};
+use crate::pages::Branches;
 
 /// The pages of a branch are merged when together they are under this share of a page's limit. It is
 /// far below the size at which they were split, so that no page goes back and forth.
@@ -158,21 +159,13 @@ impl<'a> Top<'a> {
         let mut order =
             Vec::from_iter(self.branches[first..].iter().map(|it| it.height).zip(first..));
         order.sort_unstable();
-        let (mut encoded, mut ends) = (Vec::new(), Vec::new());
-        for together in
-            order.chunk_by(|a, b| a.0 == b.0).flat_map(|all| all.chunks(HASHED_TOGETHER))
-        {
-            encoded.clear();
-            ends.clear();
-            ends.push(0);
-            for (_, at) in together {
-                self.encode(&self.branches[*at], &mut encoded);
-                ends.push(encoded.len());
-            }
-            let nodes = Vec::from_iter(ends.windows(2).map(|ends| &encoded[ends[0]..ends[1]]));
-            for (((_, at), node), hash) in together.iter().zip(&nodes).zip(keccak_all(&nodes)) {
-                self.branches[*at].node =
-                    if node.len() < 32 { NodeRef::from_slice(node) } else { hash.into() };
+        let (heights, mut encoded) = (order.chunk_by(|a, b| a.0 == b.0), Branches::default());
+        for together in heights.flat_map(|all| all.chunks(HASHED_TOGETHER)) {
+            together
+                .iter()
+                .for_each(|(_, at)| encoded.push(|out| self.encode(&self.branches[*at], out)));
+            for ((_, at), node) in together.iter().zip(encoded.take_nodes()) {
+                self.branches[*at].node = node;
             }
         }
     }

@@ -142,6 +142,7 @@ fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
 #[target_feature(enable = "avx512f")]
 fn permute(a: &mut State) {
     let xor3 = |a, b, c| _mm512_ternarylogic_epi64::<0x96>(a, b, c);
+    let chi = |a, b, c| _mm512_ternarylogic_epi64::<0xd2>(a, b, c);
     for constant in ROUND_CONSTANTS {
         let parity: [_; 5] =
             from_fn(|x| xor3(xor3(a[x], a[x + 5], a[x + 10]), a[x + 15], a[x + 20]));
@@ -159,15 +160,19 @@ fn permute(a: &mut State) {
             4 by 27, 5 by 36, 11 by 10, 17 by 15, 23 by 56,
             2 by 62, 8 by 55, 14 by 39, 15 by 41, 21 by 2
         ];
-        for row in [0, 5, 10, 15, 20] {
-            for x in 0..5 {
-                a[row + x] = _mm512_ternarylogic_epi64::<0xd2>(
-                    b[row + x],
-                    b[row + (x + 1) % 5],
-                    b[row + (x + 2) % 5],
-                );
-            }
+        // Chi. It is spelled out because a loop is not always unrolled, and then takes twice as long.
+        macro_rules! mixed {
+            ($($row:literal),*) => {
+                [$(
+                    chi(b[$row], b[$row + 1], b[$row + 2]),
+                    chi(b[$row + 1], b[$row + 2], b[$row + 3]),
+                    chi(b[$row + 2], b[$row + 3], b[$row + 4]),
+                    chi(b[$row + 3], b[$row + 4], b[$row]),
+                    chi(b[$row + 4], b[$row], b[$row + 1])
+                ),*]
+            };
         }
+        *a = mixed![0, 5, 10, 15, 20];
         a[0] = _mm512_xor_si512(a[0], _mm512_set1_epi64(constant));
     }
 }
