@@ -38,6 +38,9 @@ struct Args {
     /// Multiplies the scenario's state.
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
+    /// Give the copy files of its own, as a node that has joined has. Shared ones are not cleaned.
+    #[arg(long)]
+    unshared: bool,
     /// Be the process that draws the blocks.
     #[arg(long, hide = true)]
     draw: bool,
@@ -59,8 +62,19 @@ fn main() -> Result<()> {
         drawer.args(env::args().skip(1)).arg("--draw").stdout(Stdio::piped()).spawn()?;
     let copy = tempfile::tempdir()?;
     clone_store(&args.base, copy.path())?;
+    if args.unshared {
+        unshare(copy.path())?;
+    }
     follow(&args, &scenario, copy.path(), drawer.stdout.take().context("no pipe")?)?;
     drawer.wait()?;
+    Ok(())
+}
+
+fn unshare(dir: &Path) -> Result<()> {
+    for file in fs::read_dir(dir)?.collect::<Result<Vec<_>, _>>()? {
+        fs::copy(file.path(), dir.join("copy"))?;
+        fs::rename(dir.join("copy"), file.path())?;
+    }
     Ok(())
 }
 

@@ -16,7 +16,7 @@ impl Reserve {
 
     /// Holds about `wanted` bytes, if the disk has them. It is not made again for a small change.
     pub(super) fn keep(&mut self, folder: &Folder, wanted: u64) -> Result<()> {
-        if (wanted..=wanted * 2).contains(&self.bytes) {
+        if (wanted..=wanted + wanted / 2).contains(&self.bytes) {
             return Ok(());
         }
         let bytes = wanted + wanted / 4;

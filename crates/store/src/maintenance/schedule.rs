@@ -14,7 +14,7 @@ use crate::meta::Meta;
 use crate::write::{FileUse, Writer};
 
 /// Garbage is cleaned once it is this share of the live records. Less would cost more writes.
-const GARBAGE_SHARE: u64 = 4;
+const GARBAGE_SHARE: u64 = 6;
 
 /// Then a file is worth cleaning if this share of it is garbage.
 const WORTHWHILE_SHARE: u64 = 12;
