@@ -11,7 +11,7 @@ pub struct Options {
     /// of processes can have a store open so.
     pub read_only: bool,
     /// The size above which a page is split among the 16 children of its path. The index takes
-    /// about 64 bytes for each page, and a change reads the whole page that it is in.
+    /// about 60 bytes for each page, and a change reads the whole page that it is in.
     pub page_bytes: usize,
     /// The least size of a file of the log. Files grow with the store, to a 64th of it.
     pub file_bytes: u64,

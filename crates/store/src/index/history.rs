@@ -9,48 +9,93 @@
 
 use std::collections::VecDeque;
 
-use larkspur_trie::{NodeRef, Tree};
+use larkspur_trie::{Malformed, NodeRef, Tree};
 
 use super::slot::Slot;
-use crate::codec::{put_bytes, take_bytes};
+use crate::codec::{
+    put_bytes, put_node, put_number, take_byte, take_bytes, take_node, take_number,
+};
 
 /// Counts the writes since the store was opened.
 pub(crate) type Version = u32;
+
+/// A layer is kept in blocks of this size. The allocator reuses those exactly, whereas larger lists
+/// of varying sizes cost a quarter more.
+const BLOCK_BYTES: usize = 8 << 10;
+
+/// Room for a change without its revert.
+const CHANGE_BYTES: usize = 48;
 
 /// Names a change. The default is older than every version.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Link {
     pub version: Version,
+    /// Its block in that version's layer, times [`BLOCK_BYTES`], and its offset in the block.
     at: u32,
 }
 
-/// What one slot of a branch was before a change. These are most of a following node's memory.
-#[derive(Debug)]
-struct Change {
-    previous: Link,
-    nibble: u8,
-    what: What,
-    node: NodeRef,
-    /// For [`What::Leaves`] an offset in `reverts`, and for [`What::Slot`] an index of `slots`.
-    detail: u32,
+/// What one slot of a branch was before a change. Encoded, these are a third of a following node's
+/// memory.
+enum Was<'a> {
+    /// It had this node. If it is a page, the revert gives it the leaves that it had.
+    Node(NodeRef, &'a [u8]),
+    /// It was the one at this index of [`Layer::slots`].
+    Slot(u32),
 }
 
-#[derive(Clone, Copy, Debug)]
-enum What {
-    Node,
-    Leaves,
-    Slot,
-}
+/// Added to the nibble of an encoded change that is a [`Was::Slot`].
+const REPLACED: u8 = 16;
 
 /// The changes of one version.
 #[derive(Debug, Default)]
 pub(super) struct Layer {
-    changes: Vec<Change>,
-    reverts: Vec<u8>,
+    blocks: Vec<Vec<u8>>,
     /// The slots that it replaced outright. Branches among them are freed with the layer.
     pub slots: Vec<Slot>,
     /// The trees whose roots it emptied.
     pub emptied: Vec<Tree>,
+}
+
+impl Layer {
+    /// Adds a change, and returns where it is.
+    fn push(&mut self, previous: Link, nibble: usize, was: Was<'_>) -> u32 {
+        let bytes = CHANGE_BYTES + if let Was::Node(_, revert) = was { revert.len() } else { 0 };
+        if self.blocks.last().is_none_or(|block| block.len() + bytes > BLOCK_BYTES) {
+            self.blocks.push(Vec::with_capacity(bytes.max(BLOCK_BYTES)));
+        }
+        let last = self.blocks.len() - 1;
+        let (at, block) = (last * BLOCK_BYTES + self.blocks[last].len(), &mut self.blocks[last]);
+        block.extend_from_slice(
+            [previous.version, previous.at].map(u32::to_le_bytes).as_flattened(),
+        );
+        match was {
+            Was::Node(node, revert) => {
+                block.push(nibble as u8);
+                put_node(&node, block);
+                put_bytes(revert, block);
+            }
+            Was::Slot(index) => {
+                block.push(nibble as u8 + REPLACED);
+                put_number(index as usize, block);
+            }
+        }
+        u32::try_from(at).expect("a write is under 4 GiB")
+    }
+
+    /// The change at `at`: the one before it in its branch, its nibble, and what that slot was.
+    fn get(&self, at: u32) -> Result<(Link, usize, Was<'_>), Malformed> {
+        let block = &self.blocks[at as usize / BLOCK_BYTES][at as usize % BLOCK_BYTES..];
+        let [version, at] =
+            block.as_chunks().0.first_chunk().ok_or(Malformed)?.map(u32::from_le_bytes);
+        let rest = &mut &block[8..];
+        let tag = take_byte(rest)?;
+        let was = if tag < REPLACED {
+            Was::Node(take_node(rest)?, take_bytes(rest)?)
+        } else {
+            Was::Slot(take_number(rest)?)
+        };
+        Ok((Link { version, at }, usize::from(tag % REPLACED), was))
+    }
 }
 
 /// The slots of a branch at some version.
@@ -83,11 +128,10 @@ impl History {
         self.version
     }
 
-    /// Starts the next version, with room for so many changes and bytes of reverts.
-    pub(super) fn begin(&mut self, changes: usize, revert_bytes: usize) {
+    /// Starts the next version.
+    pub(super) fn begin(&mut self) {
         self.version += 1;
-        let (changes, reverts) = (Vec::with_capacity(changes), Vec::with_capacity(revert_bytes));
-        self.layers.push_back(Layer { changes, reverts, ..Layer::default() });
+        self.layers.push_back(Layer::default());
     }
 
     /// The layer of the newest version. There is none while the store is being opened.
@@ -97,8 +141,8 @@ impl History {
 
     /// The memory that the newest layer takes.
     pub(super) fn newest_bytes(&self) -> usize {
-        self.layers.back().map_or(0, |Layer { changes, reverts, slots, .. }| {
-            size_of_val(&changes[..]) + reverts.len() + size_of_val(&slots[..])
+        self.layers.back().map_or(0, |Layer { blocks, slots, .. }| {
+            blocks.iter().map(Vec::len).sum::<usize>() + size_of_val(&slots[..])
         })
     }
 
@@ -110,28 +154,17 @@ impl History {
         old: NodeRef,
         revert: &[u8],
     ) {
-        let Some(layer) = self.newest() else { return };
-        let detail = layer.reverts.len();
-        let what = if revert.is_empty() { What::Node } else { What::Leaves };
-        if !revert.is_empty() {
-            put_bytes(revert, &mut layer.reverts);
-        }
-        self.push(link, nibble, what, old, detail);
+        let Some(layer) = self.layers.back_mut() else { return };
+        *link =
+            Link { version: self.version, at: layer.push(*link, nibble, Was::Node(old, revert)) };
     }
 
     /// Notes that a slot is replaced outright.
     pub(super) fn slot_changes(&mut self, link: &mut Link, nibble: usize, old: Slot) {
-        let Some(layer) = self.newest() else { return };
-        let detail = layer.slots.len();
+        let Some(layer) = self.layers.back_mut() else { return };
+        let was = Was::Slot(layer.slots.len() as u32);
         layer.slots.push(old);
-        self.push(link, nibble, What::Slot, NodeRef::from_slice(&[]), detail);
-    }
-
-    fn push(&mut self, link: &mut Link, nibble: usize, what: What, node: NodeRef, detail: usize) {
-        let version = self.version;
-        let Some(Layer { changes, .. }) = self.newest() else { return };
-        let previous = std::mem::replace(link, Link { version, at: changes.len() as u32 });
-        changes.push(Change { previous, nibble: nibble as u8, what, node, detail: detail as u32 });
+        *link = Link { version: self.version, at: layer.push(*link, nibble, was) };
     }
 
     /// What `slots`, whose latest change is `link`, were at `version`.
@@ -140,18 +173,16 @@ impl History {
         while link.version > version {
             let layer =
                 &self.layers[self.layers.len() - 1 - (self.version - link.version) as usize];
-            let Change { previous, nibble, what, node, detail } = layer.changes[link.at as usize];
-            let (nibble, detail) = (usize::from(nibble), detail as usize);
-            match what {
-                What::Node => children.slots[nibble].set_node(node),
-                What::Leaves => {
-                    let revert =
-                        take_bytes(&mut &layer.reverts[detail..]).expect("it was put there");
+            let (previous, nibble, was) = layer.get(link.at).expect("a link names a change");
+            match was {
+                Was::Node(node, revert) => {
                     children.slots[nibble].set_node(node);
-                    children.reverts.push((nibble, revert.to_vec()));
+                    children
+                        .reverts
+                        .extend((!revert.is_empty()).then(|| (nibble, revert.to_vec())));
                 }
-                What::Slot => {
-                    children.slots[nibble] = layer.slots[detail];
+                Was::Slot(index) => {
+                    children.slots[nibble] = layer.slots[index as usize];
                     children.reverts.retain(|(of, _)| *of != nibble);
                 }
             }

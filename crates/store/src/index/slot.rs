@@ -16,6 +16,9 @@ pub(crate) enum Slot {
     Branch { node: NodeRef, id: BranchId },
 }
 
+// Slots are most of the index. Sixteen of this size fill one of the allocator's size classes.
+const _: () = assert!(size_of::<Slot>() == 56);
+
 impl Slot {
     #[inline]
     pub(crate) fn node(&self) -> Option<NodeRef> {

@@ -122,8 +122,8 @@ impl Index {
     }
 
     /// Starts the next version. Until the first, changes leave no history.
-    pub(crate) fn begin_version(&mut self, changes: usize, revert_bytes: usize) {
-        self.history.begin(changes, revert_bytes);
+    pub(crate) fn begin_version(&mut self) {
+        self.history.begin();
     }
 
     /// The memory that it takes to undo the newest version.

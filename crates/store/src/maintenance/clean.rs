@@ -72,14 +72,14 @@ impl Cleaning {
             let Slot::Page { node, stored } = shared.index.read().slot(tree, &path) else {
                 continue;
             };
-            if is_inside(&stored.base) {
+            if is_inside(&stored.base()) {
                 whole.push(IndexedPage { tree, path, node, stored });
-            } else if let Some(delta) = stored.delta.filter(is_inside) {
+            } else if let Some(delta) = stored.delta().filter(is_inside) {
                 let mut buffer = vec![0; delta.bytes() as usize];
                 let body = shared.log.read(delta, RecordKind::Delta, &mut buffer)?;
                 let record =
                     out.records.push(RecordKind::Delta, |out| out.extend_from_slice(&buffer[body]));
-                out.moved(tree, path, Content::Page { node, base: Some(stored.base), record });
+                out.moved(tree, path, Content::Page { node, base: Some(stored.base()), record });
             }
         }
         let mut drafts = Vec::new();
@@ -87,7 +87,7 @@ impl Cleaning {
             whole.iter().zip(shared.read_pages(&whole))
         {
             let raw = raw?;
-            if stored.delta.is_some() {
+            if stored.delta().is_some() {
                 drafts.push(Draft::moved(tree, raw)?);
             } else {
                 let record =

@@ -14,10 +14,10 @@ use crate::meta::Meta;
 use crate::write::{FileUse, Writer};
 
 /// Garbage is cleaned once it is this share of the live records. Less would cost more writes.
-const GARBAGE_SHARE: u64 = 6;
+const GARBAGE_SHARE: u64 = 7;
 
 /// Then a file is worth cleaning if this share of it is garbage.
-const WORTHWHILE_SHARE: u64 = 12;
+const WORTHWHILE_SHARE: u64 = 14;
 
 /// A file of which at most this share is live is always worth it.
 const NEARLY_EMPTY_SHARE: u64 = 8;
@@ -27,13 +27,13 @@ const NEARLY_EMPTY_SHARE: u64 = 8;
 const PACE: u64 = WORTHWHILE_SHARE;
 
 /// A step moves no more than this many of the least files, so that the next write waits little.
-const MAX_STEP_FILES: u64 = 4;
+const MAX_STEP_FILES: u64 = 3;
 
 /// A snapshot is due when the log since the last is this many times its size, so that snapshots add
 /// a few percent to the writes. It is due sooner if that part of the log, which cannot be cleaned,
 /// has this many times its size in garbage.
 const TAIL_SNAPSHOTS: u64 = 32;
-const TAIL_GARBAGE_SNAPSHOTS: u64 = 8;
+const TAIL_GARBAGE_SNAPSHOTS: u64 = 6;
 
 /// Code is collected when what may be unnamed is this share of the store. A collection reads all
 /// accounts.

@@ -91,8 +91,8 @@ impl SnapshotDraft {
 }
 
 fn put_page(&IndexedPage { tree, path, node, stored }: &IndexedPage, out: &mut Vec<u8>) {
-    Heading { tree, path, node, base: Some(stored.base) }.put(out);
-    put_location(stored.delta, out);
+    Heading { tree, path, node, base: Some(stored.base()) }.put(out);
+    put_location(stored.delta(), out);
 }
 
 fn put_codes(index: &Index, records: &mut Records) {
@@ -135,7 +135,7 @@ pub(crate) fn load_snapshot(file: &dyn File, salt: u64) -> Result<(Snapshot, Ind
 fn take_pages(mut body: &[u8], index: &mut Index) -> Result<(), Malformed> {
     while !body.is_empty() {
         let Heading { tree, path, node, base } = Heading::take(&mut body)?;
-        let stored = Stored { base: base.ok_or(Malformed)?, delta: take_location(&mut body)? };
+        let stored = Stored::new(base.ok_or(Malformed)?, take_location(&mut body)?);
         index.set(tree, &path, Slot::Page { node, stored }, Undo::Replace);
     }
     Ok(())

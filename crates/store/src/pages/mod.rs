@@ -9,6 +9,7 @@ mod entry;
 mod hashes;
 mod page;
 mod record;
+mod stored;
 
 pub(crate) use self::changes::encode_changes;
 pub(crate) use self::entry::{Entry, pack_leaves};
@@ -16,4 +17,5 @@ pub(crate) use self::hashes::{
     Branches, PageHashes, Piece, hash_leaves, page_hashes, small_subtrees,
 };
 pub(crate) use self::page::{Edit, Page};
-pub(crate) use self::record::{Base, Heading, RawPage, Stored, put_base, put_clear, put_delta};
+pub(crate) use self::record::{Base, Heading, RawPage, put_base, put_clear, put_delta};
+pub(crate) use self::stored::Stored;

@@ -18,6 +18,7 @@ use super::changes::{apply_changes, encode_changes, merge_changes};
 use super::entry::{Entry, TYPICAL_LEAF_BYTES, unpack};
 use super::hashes::Piece;
 use super::page::Page;
+use super::stored::Stored;
 use crate::Result;
 use crate::codec::{
     put_bytes_with, put_location, put_node, put_path, put_tree, take_bytes, take_location,
@@ -27,23 +28,6 @@ use crate::files::{Location, Log, RecordKind, Records};
 
 /// Room in a page's buffer for the values that a block adds, so that it seldom has to grow.
 const SPARE_BYTES: usize = 512;
-
-/// Where a page is in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Stored {
-    pub base: Location,
-    pub delta: Option<Location>,
-}
-
-impl Stored {
-    pub(crate) fn records(&self) -> impl Iterator<Item = Location> + Clone + use<> {
-        [self.base].into_iter().chain(self.delta)
-    }
-
-    pub(crate) fn bytes(&self) -> u64 {
-        self.records().map(|record| record.bytes()).sum()
-    }
-}
 
 /// The start of a base or a delta, which is all that the index needs of it.
 #[derive(Clone, Copy, Debug)]
@@ -169,11 +153,11 @@ impl Base {
 
 impl RawPage {
     pub(crate) fn read(log: &Log, stored: &Stored) -> Result<Self> {
-        let (len, split) = (stored.bytes() as usize, stored.base.bytes() as usize);
+        let (len, split) = (stored.bytes() as usize, stored.base().bytes() as usize);
         let mut buffer = Vec::with_capacity(len + SPARE_BYTES);
         buffer.resize(len, 0);
-        let base = log.read(stored.base, RecordKind::Page, &mut buffer[..split])?;
-        let delta = stored.delta.map(|at| log.read(at, RecordKind::Delta, &mut buffer[split..]));
+        let base = log.read(stored.base(), RecordKind::Page, &mut buffer[..split])?;
+        let delta = stored.delta().map(|at| log.read(at, RecordKind::Delta, &mut buffer[split..]));
         let delta = delta.transpose()?.map(|body| split + body.start..split + body.end);
         Ok(Self { buffer, base, delta })
     }

@@ -170,8 +170,8 @@ impl Reader {
         };
         while !walk.is_done() {
             for page in walk.next_pages(&index.read(), SCRUBBED_TOGETHER) {
-                sizes.pages += page.stored.base.bytes();
-                sizes.deltas += page.stored.delta.map_or(0, |delta| delta.bytes());
+                sizes.pages += page.stored.base().bytes();
+                sizes.deltas += page.stored.delta().map_or(0, |delta| delta.bytes());
             }
         }
         sizes.code = index.read().codes().values().map(|code| code.bytes()).sum();

@@ -93,7 +93,10 @@ impl<'a> Trail<'a> {
     fn read(&self, path: &Path, slot: Slot, stored: &Stored) -> Result<Page> {
         let mut page = RawPage::read(&self.shared.log, stored)?.decode()?;
         if page.path() != *path {
-            return Err(Error::Damaged(format!("the page at {} is misplaced", stored.base.start)));
+            return Err(Error::Damaged(format!(
+                "the page at {} is misplaced",
+                stored.base().start
+            )));
         }
         for revert in self.levels[path.depth()].reverts(nibble_above(path, path.depth())) {
             page.apply(revert)?;

@@ -123,7 +123,7 @@ fn drop_bad_pages(
         if rehashes { check_page(page, raw).map(drop) } else { Ok(()) }
     };
     let base_alone = |page: &IndexedPage| {
-        let stored = Stored { delta: None, ..page.stored };
+        let stored = Stored::new(page.stored.base(), None);
         let raw = RawPage::read(&shared.log, &stored)?;
         let page = IndexedPage { node: Heading::take(&mut raw.base())?.node, stored, ..*page };
         check(&page, raw).map(|()| page)
@@ -133,7 +133,7 @@ fn drop_bad_pages(
             return Ok(None);
         }
         let left =
-            if page.stored.delta.is_some() { unless_damaged(base_alone(page))? } else { None };
+            if page.stored.delta().is_some() { unless_damaged(base_alone(page))? } else { None };
         Ok(Some((*page, left)))
     };
     let mut walk = Walk::all();

@@ -194,10 +194,9 @@ impl Replay {
         match kind {
             RecordKind::Page | RecordKind::Delta => {
                 let Heading { tree, path, node, base } = Heading::take(&mut body)?;
-                let stored =
-                    Stored { base: base.unwrap_or(location), delta: base.map(|_| location) };
+                let stored = Stored::new(base.unwrap_or(location), base.map(|_| location));
                 // A delta for another base is one that the snapshot is ahead of, or whose base is lost.
-                let is_base = |slot| matches!(slot, Slot::Page { stored: now, .. } if now.base == stored.base);
+                let is_base = |slot| matches!(slot, Slot::Page { stored: now, .. } if now.base() == stored.base());
                 if base.is_none() || is_base(self.index.slot(tree, &path)) {
                     self.index.set(tree, &path, Slot::Page { node, stored }, Undo::Replace);
                 }

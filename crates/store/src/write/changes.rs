@@ -25,7 +25,7 @@ impl Content {
     pub(super) fn slot(&self, start: Position) -> Slot {
         let Self::Page { node, base, record } = self else { return Slot::Empty };
         let record = start.locate(record.clone());
-        let stored = Stored { base: base.unwrap_or(record), delta: base.map(|_| record) };
+        let stored = Stored::new(base.unwrap_or(record), base.map(|_| record));
         Slot::Page { node: *node, stored }
     }
 }

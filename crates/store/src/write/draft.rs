@@ -55,12 +55,12 @@ impl Draft {
 
     /// The page at `target`, edited.
     pub(super) fn edited(log: &Log, target: &Target<'_>, stored: &Stored) -> Result<Self> {
-        let delta_bytes = stored.delta.map_or(0, |delta| delta.bytes());
-        if delta_bytes + target.new_bytes() as u64 <= delta_limit(stored.base.bytes()) {
+        let delta_bytes = stored.delta().map_or(0, |delta| delta.bytes());
+        if delta_bytes + target.new_bytes() as u64 <= delta_limit(stored.base().bytes()) {
             let (page, base) =
                 RawPage::read(log, stored)?.decode_part(|path| target.reaches(path))?;
             let draft =
-                Self::new(target.tree, page, Origin::Delta(stored.base, base)).edit(target.edits);
+                Self::new(target.tree, page, Origin::Delta(stored.base(), base)).edit(target.edits);
             if matches!(&draft.origin, Origin::Delta(_, base) if base.fits(&draft.page)) {
                 return Ok(draft);
             }

@@ -17,7 +17,7 @@ use crate::pages::{Edit, RawPage};
 use crate::{Debt, DebtChange, Result};
 
 /// About what an edit costs in records beside its own leaves: the delta of the page that it is in.
-const EDIT_BYTES: usize = 512;
+const EDIT_BYTES: usize = 256;
 
 /// The changes that make `set` true of the store, and the store's state after them.
 pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {

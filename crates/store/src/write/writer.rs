@@ -170,14 +170,7 @@ impl Writer {
     /// Makes the next version of the index, for records that were written at `start`.
     fn install(&mut self, changes: &Changes, start: Position) {
         let (index, version) = (&self.shared.index, self.version() + 1);
-        let undone = changes
-            .pages
-            .iter()
-            .filter(|page| page.revert.as_ref().is_none_or(|at| !at.is_empty()))
-            .count();
-        index
-            .write()
-            .begin_version(undone + changes.branches.len(), changes.reverts.len() + 2 * undone);
+        index.write().begin_version();
         let mut replaced = Vec::with_capacity(SET_TOGETHER);
         for pages in changes.pages.chunks(SET_TOGETHER) {
             index.read().warm(pages.iter().map(|page| (page.tree, page.path.first_key())), false);

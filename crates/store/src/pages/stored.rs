@@ -1,0 +1,50 @@
+//! Where a page is in the log.
+
+use std::num::NonZeroU32;
+
+use crate::files::{Location, Position};
+
+/// The locations of a page's base and delta. The index has millions of these, so each is packed
+/// into eleven bytes: the position, and three for the length, which is zero for no delta.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Stored([[u8; 11]; 2]);
+
+/// A longer record is no page. It is taken to have this length, and then fails its checksum.
+const MAX_BYTES: u32 = (1 << 24) - 1;
+
+impl Stored {
+    pub(crate) fn new(base: Location, delta: Option<Location>) -> Self {
+        let pack = |Location { start, len }| {
+            let mut bytes = [0; 11];
+            bytes[..8].copy_from_slice(&start.to_word().to_le_bytes());
+            bytes[8..].copy_from_slice(&len.get().min(MAX_BYTES).to_le_bytes()[..3]);
+            bytes
+        };
+        Self([pack(base), delta.map_or([0; 11], pack)])
+    }
+
+    #[inline]
+    fn unpack([start @ .., low, middle, high]: [u8; 11]) -> Option<Location> {
+        let len = NonZeroU32::new(u32::from_le_bytes([low, middle, high, 0]))?;
+        Some(Location { start: Position::from_word(u64::from_le_bytes(start)), len })
+    }
+
+    #[inline]
+    pub(crate) fn base(&self) -> Location {
+        Self::unpack(self.0[0]).expect("a base has a length")
+    }
+
+    #[inline]
+    pub(crate) fn delta(&self) -> Option<Location> {
+        Self::unpack(self.0[1])
+    }
+
+    pub(crate) fn records(&self) -> impl Iterator<Item = Location> + Clone + use<> {
+        self.0.into_iter().filter_map(Self::unpack)
+    }
+
+    #[inline]
+    pub(crate) fn bytes(&self) -> u64 {
+        self.records().map(|record| record.bytes()).sum()
+    }
+}
