@@ -119,6 +119,16 @@ fn a_gang_that_never_lies_neither_stalls_a_join_nor_starves_a_server_of_blocks()
 }
 
 #[test]
+fn many_leeches_on_one_address_get_one_share_of_a_servers_uplink() {
+    let report = pass("leeches");
+    let peers = report["peers"].as_array().unwrap();
+    let sent: f64 = peers.iter().filter_map(|peer| peer["bytes_out"].as_f64()).sum();
+    // By the time that the joiner has the state, servers that share by address have sent it twice
+    // over, and servers that share by connection seventeen times.
+    assert!(sent < 7.0 * number(&report["flat_bytes"]), "{sent}");
+}
+
+#[test]
 fn a_network_on_one_address_joins_and_every_peer_serves() {
     let report = pass("one-address");
     // A node that rationed its places by address would be served by a few of them only.

@@ -1,0 +1,75 @@
+//! The audit finds wrong data that no checksum shows, as a bug in the store would leave it.
+
+use alloy_primitives::{B256, U256, keccak256};
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_store::Error;
+use larkspur_trie::EMPTY_CODE;
+use twox_hash::XxHash3_64;
+
+use crate::world::options;
+
+/// Values that each occur once in the store's files.
+const BALANCE: &[u8] = b"a balance";
+const SMALL_TREE_SLOT: &[u8] = b"a slot of a small tree";
+const LARGE_TREE_SLOT: &[u8] = b"a slot of a large tree";
+const CODE: &[u8] = b"the code of a contract";
+
+fn sound_store() -> SimFs {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    let mut import = store.import();
+    import.code(CODE).unwrap();
+    let [user, small, large] = [1, 2, 3].map(B256::repeat_byte);
+    import.account(user, 0, U256::from_be_slice(BALANCE), EMPTY_CODE).unwrap();
+    import.slot(small, B256::ZERO, SMALL_TREE_SLOT).unwrap();
+    import.account(small, 0, U256::ZERO, keccak256(CODE)).unwrap();
+    for first_byte in 0..=255 {
+        let value = if first_byte == 100 { LARGE_TREE_SLOT } else { &[1; 32] };
+        import.slot(large, B256::repeat_byte(first_byte), value).unwrap();
+    }
+    import.account(large, 0, U256::ZERO, EMPTY_CODE).unwrap();
+    let header = Header { root: import.finish().unwrap(), ..Header::default() };
+    store.declare(TrustedHeader::vouched(header, B256::ZERO)).unwrap();
+    disk
+}
+
+/// Alters the last byte of `value` in the log, and gives its record the checksum that then fits.
+/// `files/header.rs` and `files/record.rs` describe the layout.
+fn forge(disk: &SimFs, value: &[u8]) {
+    let logs = disk.files().into_iter().filter(|path| path.extension() == Some("log".as_ref()));
+    let mut found = logs.filter_map(|path| {
+        let bytes = disk.read(&path);
+        Some((bytes.windows(value.len()).position(|window| window == value)?, path, bytes))
+    });
+    let (at, path, mut bytes) = found.next().expect("the value is in the log");
+    let word = |bytes: &[u8], at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().unwrap());
+    let file: u64 = path.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+    let salt = word(&bytes, 16);
+    // The checksum of the record that starts at `start`, if one does.
+    let checksum = |bytes: &[u8], start: usize| {
+        let payload = bytes.get(start + 16..start + word(bytes, start) as u32 as usize)?;
+        Some(XxHash3_64::oneshot_with_seed(salt ^ (file << 32 | start as u64), payload))
+    };
+    let start =
+        (0..at - 16).rfind(|&start| checksum(&bytes, start) == Some(word(&bytes, start + 8)));
+    let start = start.expect("the value is in a record");
+
+    bytes[at + value.len() - 1] ^= 1;
+    let fitting = checksum(&bytes, start).unwrap();
+    bytes[start + 8..start + 16].copy_from_slice(&fitting.to_le_bytes());
+    disk.replace(&path, Some(bytes));
+}
+
+#[test]
+fn a_wrong_account_slot_or_code_under_a_valid_checksum_fails_the_audit() {
+    let sound = sound_store();
+    sound.open_store(options()).unwrap().audit(|_| {}).unwrap();
+    for value in [BALANCE, SMALL_TREE_SLOT, LARGE_TREE_SLOT, CODE] {
+        let (disk, what) = (sound.copy(), String::from_utf8_lossy(value));
+        forge(&disk, value);
+        let store = disk.open_store(options()).expect(&what);
+        assert!(store.reader().scrub(|| true).expect(&what), "every checksum fits");
+        assert!(matches!(store.audit(|_| {}), Err(Error::Damaged(_))), "{what} went unnoticed");
+    }
+}
