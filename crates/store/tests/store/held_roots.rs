@@ -119,3 +119,14 @@ fn a_state_with_the_right_root_is_not_declared_while_it_owes_code() {
     assert!(matches!(store.declare(header("A1", "A0", 1, root)), Err(Error::NotWhole(_))));
     assert!(!holds(&store, root));
 }
+
+#[test]
+fn a_block_that_was_prepared_before_another_was_committed_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = genesis(dir.path());
+    let outdated = store.prepare(&[block(1, EMPTY_CODE, &[])]).unwrap();
+    let root = outdated.root();
+    commit(&mut store, ("A1", "A0", 1), block(2, EMPTY_CODE, &[])).1.unwrap();
+    assert!(matches!(store.commit(outdated, header("A2", "A1", 2, root)), Err(Error::NotWhole(_))));
+    assert!(!holds(&store, root));
+}

@@ -4,12 +4,13 @@
 //! These tests look at the store after every turn, and at who is blamed.
 
 use alloy_primitives::Bytes;
+use larkspur_chain::Block;
 use larkspur_sync::Reputation;
 use larkspur_trie::{Account, Leaves, Tree};
-use larkspur_wire::Response;
+use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, GIANT, SMALL, leaves};
-use crate::joiner::{ENCODINGS, Joiner};
+use crate::joiner::{ENCODINGS, Exchange, Joiner};
 
 /// Changes the last of `leaves` to another well-formed value, and says whether there was one.
 fn alter_last(leaves: &mut Leaves, alter: impl Fn(&[u8]) -> Vec<u8>) -> bool {
@@ -74,10 +75,11 @@ fn an_altered_slot_that_comes_with_its_account_is_never_stored() {
 
 #[test]
 fn an_altered_slot_of_a_whole_tree_or_of_a_range_is_never_stored() {
-    for whole in [true, false] {
+    // One whole tree, several whole trees, and part of a tree are each verified in their own way.
+    for (whole, several) in [(true, false), (true, true), (false, false)] {
         assert_caught(|response| {
-            let Response::StorageRanges { slots, proof, .. } = response else { return false };
-            proof.is_empty() == whole && alter_slot(slots)
+            let Response::StorageRanges { slots, counts, proof } = response else { return false };
+            (proof.is_empty(), counts.len() > 1) == (whole, several) && alter_slot(slots)
         });
     }
 }
@@ -88,4 +90,26 @@ fn altered_code_is_a_lie() {
         let Response::ByteCodes(codes) = response else { return false };
         codes.last_mut().map(|code| *code = Bytes::from([code, &[0][..]].concat())).is_some()
     });
+}
+
+#[test]
+fn an_altered_block_under_its_real_header_is_a_lie() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    chain.change(|state| state.get_mut(&SMALL).unwrap().nonce += 1);
+    let (header, real) = (chain.head().signed().clone(), &chain.blocks[1]);
+    let mut block = Block::decode(real).unwrap();
+    block.accounts[0].state.as_mut().unwrap().nonce += 1;
+    assert_eq!(block.encode().len(), real.len(), "the size alone would give it away");
+
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![header.clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1) });
+    let lie = |exchange: &mut Exchange| {
+        exchange.response = Response::Blocks(vec![(header.clone(), block.encode())]);
+        matches!(exchange.request, Request::GetBlocks { .. })
+    };
+    joiner.run(&chain, lie, |joiner| joiner.judged.contains(&(5, Reputation::Liar)));
+    assert_eq!(joiner.store().root(), chain.headers[0].root);
 }
