@@ -284,7 +284,9 @@ impl Liar {
             Behaviour::Stale | Behaviour::Refuser | Behaviour::Leech | Behaviour::Flood => {
                 refusal()
             }
-            Behaviour::Sybil => ("answers at 1 kB a second", drip(asked, replica)),
+            Behaviour::Sybil | Behaviour::Noisy => {
+                ("answers at 1 kB a second", drip(asked, replica))
+            }
             Behaviour::Corrupt => at_once(corrupt::alter(truth(), dice)?),
             Behaviour::Gappy => at_once(gappy::rearrange(asked, replica, dice)?),
             Behaviour::WrongRoot => at_once(from_other_root(asked, replica, dice)?),

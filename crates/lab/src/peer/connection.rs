@@ -138,7 +138,8 @@ impl Connection {
         }
     }
 
-    async fn send_frames(&self, frames: &[(u8, &[u8])]) -> io::Result<()> {
+    /// Sends messages by their ids on this connection.
+    pub(super) async fn send_frames(&self, frames: &[(u8, &[u8])]) -> io::Result<()> {
         let (write, sealer) = &mut *self.writer.lock().await;
         let mut bytes = Vec::new();
         frames.iter().for_each(|(id, payload)| sealer.seal(*id, payload, &mut bytes));

@@ -85,7 +85,7 @@ pub struct Args {
     #[arg(long)]
     victims: PathBuf,
     /// For a sybil group, a file with each identity that this process plays, one a line.
-    #[arg(long, required_if_eq("behaviour", "sybil"))]
+    #[arg(long, required_if_eq_any([("behaviour", "sybil"), ("behaviour", "noisy")]))]
     identities: Option<PathBuf>,
     /// For a gang, a file with the record of each member, one a line.
     #[arg(long, required_if_eq("behaviour", "gang"), requires = "strategy")]
@@ -135,6 +135,7 @@ fn run(args: &Args) -> Result<(), Error> {
         allies: read_records(&args.allies)?,
         network: chain.id,
         seed: scenario.seed,
+        is_noisy: args.behaviour == Behaviour::Noisy,
     };
     sybil::run(group, follower, records)
 }

@@ -65,7 +65,7 @@ impl Member {
 
     /// Whether it is only an identity, which a process plays together with the rest of its group.
     pub(crate) fn is_sybil(&self) -> bool {
-        matches!(&self.role, Role::Peer(group) if group.behaviour == Behaviour::Sybil)
+        matches!(&self.role, Role::Peer(group) if matches!(group.behaviour, Behaviour::Sybil | Behaviour::Noisy))
     }
 
     /// Whether it has a process and a disk. Of a sybil group, the first on each machine has.

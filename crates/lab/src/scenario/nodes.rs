@@ -169,6 +169,8 @@ pub enum Behaviour {
     Gang,
     /// Takes every place that it can on every node, and answers rightly at 1 kB a second.
     Sybil,
+    /// A sybil that also fills its connections with messages that break no rule.
+    Noisy,
     /// Sends every node forged headers and the largest messages, under ever new identities.
     Flood,
 }

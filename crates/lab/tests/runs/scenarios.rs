@@ -92,7 +92,7 @@ fn a_joiner_that_knows_none_of_the_validators_in_office_follows_their_handovers(
 }
 
 /// Passes a scenario in which the attackers did all of `deeds`, and no honest node was harmed.
-fn withstand(name: &str, deeds: &[&str]) {
+fn withstand(name: &str, deeds: &[&str]) -> Value {
     let report = pass(name);
     assert!(number(&report["honest_peak_rss_bytes"]) <= f64::from(512 << 20));
     // Any further behind, and a server would have stopped being synced.
@@ -101,6 +101,7 @@ fn withstand(name: &str, deeds: &[&str]) {
     for deed in deeds {
         assert!(peers.iter().any(|peer| peer["deeds"][deed].is_u64()), "no {deed}");
     }
+    report
 }
 
 #[test]
@@ -126,6 +127,14 @@ fn many_leeches_on_one_address_get_one_share_of_a_servers_uplink() {
     // By the time that the joiner has the state, servers that share by address have sent it twice
     // over, and servers that share by connection seventeen times.
     assert!(sent < 7.0 * number(&report["flat_bytes"]), "{sent}");
+}
+
+#[test]
+fn noise_that_breaks_no_rule_gets_little_of_a_joiners_downlink() {
+    let report = withstand("noise", &["connections filled with noise"]);
+    // A joiner that reads all connections alike receives the state's size seven times over.
+    let received = number(&report["joiners"][0]["bytes_in"]);
+    assert!(received < 3.0 * number(&report["flat_bytes"]), "{received}");
 }
 
 #[test]

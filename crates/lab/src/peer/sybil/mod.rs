@@ -6,6 +6,7 @@
 
 mod discovery;
 mod identity;
+mod noise;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -44,6 +45,7 @@ pub(super) struct Group {
     pub(super) allies: Vec<Enr>,
     pub(super) network: u64,
     pub(super) seed: u64,
+    pub(super) is_noisy: bool,
 }
 
 /// What all identities share.
@@ -53,6 +55,8 @@ struct Swarm {
     announcement: watch::Sender<Vec<Raw>>,
     /// Whether it has stopped being honest.
     turned: watch::Sender<bool>,
+    /// Whether it then also sends [`noise`].
+    is_noisy: bool,
     /// Takes the error that ends the whole swarm.
     failure: mpsc::Sender<Error>,
 }
@@ -80,6 +84,7 @@ pub(super) fn run(group: Group, follower: Follower, records: Records) -> Result<
         server: Mutex::new(Server { follower, liar, records }),
         announcement: watch::Sender::default(),
         turned: watch::Sender::new(false),
+        is_noisy: group.is_noisy,
         failure,
     });
     super::runtime()?.block_on(async {
@@ -152,7 +157,13 @@ impl Swarm {
                 announcement.changed().await.map_err(io::Error::other)?;
             }
         };
+        let make_noise = async {
+            let _ = self.turned.subscribe().wait_for(|turned| *turned).await;
+            self.count("connections filled with noise").await;
+            noise::send(connection).await
+        };
         tokio::select! {
+            ended = make_noise, if self.is_noisy => ended,
             ended = listen => ended,
             ended = announce => ended,
             ended = self.answer(connection, waiting) => ended,
