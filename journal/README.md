@@ -72,6 +72,7 @@ Figures are of the code as it was then.
 
 - [The synthetic state is a function of leaf numbers](lab-state-by-number.md)
 - [The lab's links are a relay with timetables](lab-links.md)
+- [The lab's attackers share only the handshake with the node](lab-attackers.md)
 - [The checker judges visits, and leaves claims for the chain's log](lab-checker.md)
 - [Disk faults come from a preloaded library with a ledger](disk-faults-from-outside.md)
 - [On many machines, the nodes still live on loopback](lab-many-machines.md)

@@ -21,6 +21,8 @@ stop applying at the next rewrite.
 | Every root is fresh. | In `no-fresh-root.toml` nobody serves any root, so the joiner had nothing to be wrong about. The HTTP test put a fake node behind the server and told it that it was stale. | `stale-root.toml`, `node/tests/cli/freshness.rs` |
 | Freshness is checked once, and not at each read. | The same. | the same |
 | Altered code is taken for an answer. | Only the simulator's random runs noticed. | `sync/tests/traps/lies.rs` |
+| A block is accepted whatever its hash. | The same. Its root is checked when it is applied, but by then it may have been passed on. | the same |
+| `larkspur verify` compares no hashes, or looks at no code. | Its only failing case was a flipped bit, which the checksum finds before any hash is computed. | `store/tests/store/audit.rs`, which forges the checksum |
 | A node that is killed starts over. | Only `gauntlet.toml` had a refetch limit below its state. | six scenarios: see below |
 
 Two more were caught by the verifier's own tests and by nothing above it: a range, and a whole storage tree,
@@ -59,3 +61,13 @@ refuses one that restarts a joiner under a limit of more than a third of its sta
 
 A compression bomb that is unpacked before its size is checked passes `net/tests/sockets/hostile.rs`, since the
 connection ends either way. A unit test in `rlpx/snappy.rs` catches it. The fuzzers were not tried.
+
+## A second round
+
+The store and healing were then rewritten, so 30 bugs were planted in the new code, five of them in the
+verifier of healing's diffs. One more got through: a block that was prepared against an older state could be
+committed. `held_roots.rs` now has that too.
+
+This round also ran the tests with no bug planted, and that mattered: one new test failed there as well, and so
+had seemed to catch every bug. It had hidden that `traps/lies.rs` missed a storage tree accepted whatever its
+hash, since a tree that is sent alone is verified by other code than one among several.
