@@ -105,7 +105,7 @@ fn an_altered_block_under_its_real_header_is_a_lie() {
 
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![header.clone()]));
-    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1) });
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None });
     let lie = |exchange: &mut Exchange| {
         exchange.response = Response::Blocks(vec![(header.clone(), block.encode())]);
         matches!(exchange.request, Request::GetBlocks { .. })
