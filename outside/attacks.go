@@ -183,7 +183,7 @@ func (a *attacker) extremeMessages() {
 			0x01: encode(uint(4)), ping: encode(), larkStatus: encode(uint(networkID)), headers: encode(a.chain.sign(head.header)),
 			getBlocks + 1:   encode(most, [][]any{{a.chain.sign(head.header), head.body}}),
 			getAccounts:     encode(most, head.Root, key, lastKey, uint(999)),
-			getAccounts + 1: encode(most, noise(99), []uint{0, 1}, noise(40), [][]byte{noise(40)}),
+			getAccounts + 1: encode(most, uint(200), []uint{0, 1}, noise(99), noise(9), [][]byte{noise(40)}),
 			getStorage:      encode(most, head.Root, []hash{key, key}, key, lastKey, uint(999)),
 			getHandovers:    encode(most, pick(edges...), most),
 			getAccountRange: encode(most, head.Root, key, lastKey, uint(999)),

@@ -122,23 +122,11 @@ func extreme() any {
 		uint(math.MaxUint64-1), uint(math.MaxUint64), hash{}, lastKey, []any{}, noise(rand.N(70)))
 }
 
-// leaves names each leaf of an answer by its value and all of its key but the first 7 bytes, which
-// packing may leave out.
+// leaves names each leaf of an answer by its value and all of its key but the first 7 bytes.
 func leaves(id byte, message []byte) (names []string) {
 	var fields []any
 	if rlp.DecodeBytes(message, &fields) != nil {
 		return nil
-	}
-	unpack := func(run []byte, ofAccounts bool) {
-		for len(run) > 0 {
-			value := 33 - int(run[0]>>5)
-			end := value + int(run[0]&31) + 1
-			if ofAccounts {
-				_, rest, _ := rlp.SplitList(run[value:])
-				end = len(run) - len(rest)
-			}
-			names, run = append(names, string(run[value-25:end])), run[end:]
-		}
 	}
 	pairs := func(list any) {
 		for _, pair := range list.([]any) {
@@ -146,11 +134,10 @@ func leaves(id byte, message []byte) (names []string) {
 		}
 	}
 	switch id - 1 {
-	case getAccounts:
-		unpack(fields[1].([]byte), true)
-		unpack(fields[3].([]byte), false)
-	case getStorage:
-		unpack(fields[2].([]byte), false)
+	case getAccounts, getStorage:
+		for _, leaf := range unpack(message, id-1 == getAccounts) {
+			names = append(names, string(leaf.key[7:])+string(leaf.value))
+		}
 	case getAccountRange:
 		pairs(fields[1])
 	case getSlots:

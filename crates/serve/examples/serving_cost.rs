@@ -2,7 +2,7 @@
 //!
 //! It asks a closed store for its whole state as a joiner would, in each encoding, and then makes
 //! the costliest requests that there are. The time is that of answering and encoding, on one
-//! thread.
+//! thread. What the asker then spends on decoding is given apart.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ struct Meter {
     root: B256,
     encoding: Encoding,
     time: Duration,
+    decoding_time: Duration,
     sent: usize,
     leaves: usize,
 }
@@ -34,7 +35,7 @@ fn main() -> Result<()> {
     store.declare(head.clone())?;
     let meter = |encoding| {
         let (reader, time) = (store.reader(), Duration::ZERO);
-        Meter { reader, root: head.root, encoding, time, sent: 0, leaves: 0 }
+        Meter { reader, root: head.root, encoding, time, decoding_time: time, sent: 0, leaves: 0 }
     };
     for encoding in [Encoding::Snap, Encoding::Packed] {
         let mut meter = meter(encoding);
@@ -42,9 +43,10 @@ fn main() -> Result<()> {
         let [nanos, sent] = [meter.time.as_nanos() as f64, meter.sent as f64];
         let (leaves, count) = (meter.leaves, meter.leaves as f64);
         println!(
-            "{encoding:?}: {leaves} leaves, {:.0} ns and {:.2} bytes each",
+            "{encoding:?}: {leaves} leaves, {:.0} ns and {:.2} bytes each; {:.0} ns to decode",
             nanos / count,
-            sent / count
+            sent / count,
+            meter.decoding_time.as_nanos() as f64 / count
         );
     }
     for (name, request) in costliest(head.root) {
@@ -74,8 +76,12 @@ impl Meter {
     fn ask(&mut self, request: &Request) -> Result<Response> {
         let start = Instant::now();
         let response = answer(&self.reader, request, self.encoding)?;
-        self.sent += response.encode(1, self.encoding).payload.len();
-        self.time += start.elapsed();
+        let raw = response.encode(1, self.encoding);
+        self.sent += raw.payload.len();
+        let sent_at = Instant::now();
+        let response = Response::decode(&raw)?;
+        self.time += sent_at - start;
+        self.decoding_time += sent_at.elapsed();
         Ok(response)
     }
 

@@ -1,4 +1,4 @@
-//! The packed encoding of a run of leaves, used in pages and in lark/1.
+//! The packed encoding of a run of leaves, used in pages and in lark/1's diffs.
 //!
 //! Each leaf is one tag byte, the part of its key that it does not share with the leaf before it,
 //! and its value. The tag's top three bits count the shared bytes. A slot's tag has its length

@@ -1,11 +1,10 @@
-//! Runs of leaves in both encodings. Nearly every byte of a join passes through here, so each
-//! direction is one pass that allocates nothing for a leaf.
+//! Runs of leaves as snap/1 has them. Each direction is one pass that allocates nothing for a leaf.
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 use alloy_rlp::{EMPTY_STRING_CODE, Encodable, Header};
-use larkspur_trie::{Kind, Leaves, Packer, Unpacker};
+use larkspur_trie::{Kind, Leaves};
 
 use crate::Malformed;
 use crate::reader::Reader;
@@ -57,39 +56,6 @@ pub(crate) fn read_pairs(
         count += 1;
     }
     Ok(count)
-}
-
-/// Appends one packed run.
-pub(crate) fn put_run(kind: Kind, leaves: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
-    let mut packer = Packer::new(kind);
-    leaves.slice(at).for_each(|(key, value)| packer.pack(key, value, out));
-}
-
-/// Reads a packed run of accounts that fills `input`.
-pub(crate) fn read_accounts(mut input: &[u8]) -> Result<Leaves, Malformed> {
-    let mut accounts = Leaves::with_capacity(input.len());
-    let mut unpacker = Unpacker::new(Kind::Account);
-    while !input.is_empty() {
-        let (key, value) = unpacker.unpack(&mut input)?;
-        accounts.push(key, value);
-    }
-    Ok(accounts)
-}
-
-/// Reads packed runs of slots, of these sizes, that together fill `input`.
-pub(crate) fn read_slots(
-    mut input: &[u8],
-    counts: impl Iterator<Item = u32>,
-) -> Result<Leaves, Malformed> {
-    let mut slots = Leaves::with_capacity(input.len());
-    for count in counts {
-        let mut unpacker = Unpacker::new(Kind::Slot);
-        for _ in 0..count {
-            let (key, value) = unpacker.unpack(&mut input)?;
-            slots.push(key, value);
-        }
-    }
-    if input.is_empty() { Ok(slots) } else { Err(Malformed) }
 }
 
 /// The indexes of consecutive runs of these sizes, none of them past `total`.

@@ -2,11 +2,12 @@
 //!
 //! A message arrives as a [`Raw`]. Its [`Class`] is read from its first bytes, so a reply can be
 //! matched to its request before any work is spent on it. Decoding never panics, and takes memory
-//! in proportion to the message. It checks form only: what a reply says is still a claim.
+//! in proportion to [`Raw::unpacked_bytes`]. It checks form only: what a reply says is still a claim.
 
 pub mod eth;
 mod gossip;
 mod leaves;
+mod packed;
 mod peer;
 mod raw;
 mod reader;

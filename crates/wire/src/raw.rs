@@ -32,7 +32,7 @@ impl Protocol {
 pub enum Encoding {
     /// snap/1.
     Snap,
-    /// lark/1: keys without their shared prefixes, and small storage trees with their accounts.
+    /// lark/1: leaves without what the receiver can derive, and small storage trees with their accounts.
     Packed,
 }
 
@@ -73,6 +73,13 @@ pub(crate) enum Subject {
     Diffs,
     Blocks,
     Handovers,
+}
+
+impl Subject {
+    /// Whether its answer has its unpacked size after its id.
+    fn states_size(self) -> bool {
+        matches!(self, Self::Accounts(Encoding::Packed) | Self::Storage(Encoding::Packed))
+    }
 }
 
 /// What a message code means.
@@ -125,6 +132,19 @@ impl Raw {
             (Code::Response(_), mut fields) => Class::Response { id: fields.item()? },
             (Code::Status | Code::Headers | Code::Holding, _) => Class::Gossip,
         })
+    }
+
+    /// What it takes once it is decoded: its length, or the size that a packed answer states if that
+    /// is more. Such an answer decodes only if the size is true.
+    pub fn unpacked_bytes(&self) -> usize {
+        let stated = || match self.open()? {
+            (Code::Response(subject), mut fields) if subject.states_size() => {
+                fields.item::<u64>()?;
+                fields.size()
+            }
+            _ => Ok(0),
+        };
+        self.payload.len().max(stated().unwrap_or(0))
     }
 
     /// Whether it is a request for blocks or handovers, which are not read from the store.

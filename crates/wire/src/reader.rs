@@ -2,7 +2,7 @@
 
 use alloy_rlp::{Decodable, Header};
 
-use crate::Malformed;
+use crate::{MAX_MESSAGE_BYTES, Malformed};
 
 /// The items of a list that have not been read yet.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +25,11 @@ impl<'a> Reader<'a> {
     #[inline]
     pub(crate) fn item<T: Decodable>(&mut self) -> Result<T, Malformed> {
         Ok(T::decode(&mut self.0)?)
+    }
+
+    /// The size that a message says it has unpacked, which has the same limit as any message.
+    pub(crate) fn size(&mut self) -> Result<usize, Malformed> {
+        Some(self.item()?).filter(|size| *size <= MAX_MESSAGE_BYTES).ok_or(Malformed)
     }
 
     #[inline]

@@ -5,20 +5,23 @@
 
 use alloy_primitives::Bytes;
 use alloy_rlp::Encodable;
-use larkspur_chain::rlp::{put_list, put_string};
+use larkspur_chain::rlp::put_list;
 use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader, TrustedHeader};
 use larkspur_trie::{Kind, Leaves};
 
-use crate::leaves::{put_pairs, put_run, read_accounts, read_pairs, read_slots, runs};
+use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request};
+use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, packed};
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
 const MAX_PROOF_NODES: usize = 1 + 2 * 64;
 
 /// The most that either encoding adds to a leaf's key and value: snap/1's five header bytes.
 const LEAF_OVERHEAD: usize = 5;
+
+/// What an account grows by when its storage root is put back: the hash, and a longer RLP header.
+const STORAGE_ROOT_BYTES: usize = 33;
 
 /// Room for a message's id and outer headers, and for those of one item in a list.
 const HEADER_ROOM: usize = 32;
@@ -238,7 +241,7 @@ fn put_accounts(
     if encoding == Encoding::Snap {
         return put_list(out, |out| put_pairs(Kind::Account, accounts, all, out));
     }
-    put_string(out, |out| put_run(Kind::Account, accounts, all, out));
+    (accounts.bytes() + slots.bytes() + inline.len() * STORAGE_ROOT_BYTES).encode(out);
     put_list(out, |out| {
         let mut next = 0;
         for tree in inline {
@@ -247,7 +250,7 @@ fn put_accounts(
             next = tree.account.wrapping_add(1);
         }
     });
-    put_packed_slots(slots, inline.iter().map(|tree| tree.slots), out);
+    packed::put(accounts, slots, inline.iter().map(|tree| tree.slots), out);
 }
 
 fn accounts(
@@ -259,19 +262,16 @@ fn accounts(
         read_pairs(Kind::Account, fields.list()?, &mut accounts)?;
         return Ok((accounts, Vec::new(), Leaves::default()));
     }
-    let accounts = read_accounts(fields.string()?)?;
-    let mut next = 0u32;
-    let inline = fields.list()?.all(accounts.len(), |numbers| {
+    let (size, mut next) = (fields.size()?, 0u32);
+    let inline = fields.list()?.all(size / STORAGE_ROOT_BYTES, |numbers| {
         let account = next.checked_add(numbers.item()?).ok_or(Malformed)?;
-        let slots = numbers.item()?;
-        if account as usize >= accounts.len() || slots == 0 {
-            return Err(Malformed);
-        }
-        next = account + 1;
+        next = account.checked_add(1).ok_or(Malformed)?;
+        let slots = Some(numbers.item()?).filter(|slots| *slots > 0).ok_or(Malformed)?;
         Ok(Inline { account, slots })
     })?;
-    let slots = read_slots(fields.string()?, inline.iter().map(|tree| tree.slots))?;
-    Ok((accounts, inline, slots))
+    let size = size - inline.len() * STORAGE_ROOT_BYTES;
+    let (accounts, slots) = packed::read(size, inline.iter().map(|tree| tree.slots), fields)?;
+    if next as usize <= accounts.len() { Ok((accounts, inline, slots)) } else { Err(Malformed) }
 }
 
 fn put_storage(encoding: Encoding, slots: &Leaves, counts: &[u32], out: &mut Vec<u8>) {
@@ -283,32 +283,29 @@ fn put_storage(encoding: Encoding, slots: &Leaves, counts: &[u32], out: &mut Vec
             }
         }),
         Encoding::Packed => {
+            slots.bytes().encode(out);
             put_list(out, |out| counts.clone().for_each(|count| count.encode(out)));
-            put_packed_slots(slots, counts, out);
+            packed::put(&Leaves::default(), slots, counts, out);
         }
     }
 }
 
 fn storage(encoding: Encoding, fields: &mut Reader) -> Result<(Leaves, Vec<u32>), Malformed> {
-    let trees = fields.list()?;
     match encoding {
         Encoding::Snap => {
+            let trees = fields.list()?;
             let mut slots = Leaves::with_capacity(trees.rest().len());
             let counts =
                 trees.all(MAX_ITEMS, |trees| read_pairs(Kind::Slot, trees.list()?, &mut slots))?;
             Ok((slots, counts))
         }
         Encoding::Packed => {
-            let counts = trees.all(MAX_ITEMS, Reader::item)?;
-            Ok((read_slots(fields.string()?, counts.iter().copied())?, counts))
+            let size = fields.size()?;
+            let counts = fields.list()?.all(MAX_ITEMS, Reader::item)?;
+            let (accounts, slots) = packed::read(size, counts.iter().copied(), fields)?;
+            if accounts.is_empty() { Ok((slots, counts)) } else { Err(Malformed) }
         }
     }
-}
-
-fn put_packed_slots(slots: &Leaves, counts: impl Iterator<Item = u32>, out: &mut Vec<u8>) {
-    put_string(out, |out| {
-        runs(counts, slots.len()).for_each(|tree| put_run(Kind::Slot, slots, tree, out));
-    });
 }
 
 fn put_blocks(blocks: &[(SignedHeader, Bytes)], out: &mut Vec<u8>) {

@@ -1,6 +1,6 @@
 //! Messages written out by hand: the bytes that other clients send, and those that liars do.
 
-use alloy_primitives::{B256, Bytes, hex};
+use alloy_primitives::{B256, Bytes, hex, keccak256};
 use larkspur_chain::rlp::put_list;
 use larkspur_chain::{Header, MAX_BLOCK_BYTES, MAX_VALIDATORS, Signature, SignedHeader};
 use larkspur_trie::{Account, Leaves, Path, Span, Tree};
@@ -57,11 +57,11 @@ fn the_example_in_the_specification_is_what_is_sent() {
     let response = Response::AccountRange {
         accounts: Leaves::from_iter([(key(1), &slim), (key(2), &slim)]),
         inline: vec![Inline { account: 1, slots: 1 }],
-        slots: Leaves::from_iter([(key(3), [0x12, 0x34])]),
+        slots: Leaves::from_iter([(keccak256(B256::ZERO), [0x12, 0x34])]),
         proof: vec![],
     };
-    let expected = "f876 07 b84b 00 aa01Z c401808080 20 02Z c401808080 c20101 a3 01 aa03Z 1234 c0";
-    let expected = expected.replace('Z', &"00".repeat(30)).replace(' ', "");
+    let expected = "f852 07 818d c20101 b841 aa01000000Z 0180 Z 0180 1234 87 86800000001c00 c0";
+    let expected = expected.replace('Z', &"00".repeat(27)).replace(' ', "");
     assert_eq!(hex::encode(response.encode(7, Encoding::Packed).payload), expected);
 }
 
@@ -153,23 +153,6 @@ fn deep_nesting_is_refused_without_recursion() {
             assert!(Response::decode(&raw).is_err());
             assert!(Gossip::decode(&raw).is_err());
         }
-    }
-}
-
-#[test]
-fn inline_storage_must_add_up() {
-    let account = [&[0], &KEY[..], &Account::default().slim()].concat();
-    let slot = [&[0], &KEY[..], &[1]].concat();
-    let decodes = |numbers: &[u32]| {
-        let numbers = alloy_rlp::encode(numbers.to_vec());
-        let fields = [string(account.repeat(2)), numbers, string(slot.repeat(2)), list(&[])];
-        Response::decode(&message(Lark, 6, &fields)).is_ok()
-    };
-    assert!(decodes(&[1, 2]) && decodes(&[0, 1, 0, 1]));
-    let wrong: [&[u32]; 8] =
-        [&[], &[0], &[0, 1], &[0, 3], &[2, 2], &[0, 0, 0, 2], &[0, u32::MAX], &[0, 1, u32::MAX, 1]];
-    for numbers in wrong {
-        assert!(!decodes(numbers), "{numbers:?}");
     }
 }
 

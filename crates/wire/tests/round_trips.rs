@@ -1,6 +1,6 @@
 //! Every message decodes to what was encoded, in both encodings.
 
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{Header, Signature, SignedHeader};
 use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves, Path, Span, Tree};
 use larkspur_wire::{Class, Encoding, Gossip, Inline, Request, Response};
@@ -30,11 +30,14 @@ fn headers() -> impl Strategy<Value = SignedHeader> {
 }
 
 fn slots() -> impl Strategy<Value = Vec<(B256, Vec<u8>)>> {
-    vec((keys(), prop_oneof![vec(1..=255u8, 1), vec(1..=255u8, 1..=32)]), 0..6)
+    let numbered = (0..1100).prop_map(|number| keccak256(B256::from(U256::from(number))));
+    let keys = prop_oneof![keys(), numbered];
+    vec((keys, prop_oneof![vec(1..=255u8, 1), vec(1..=255u8, 1..=32)]), 0..6)
 }
 
 fn accounts() -> impl Strategy<Value = (B256, Vec<u8>)> {
-    (keys(), any::<u64>(), keys(), option::of(keys()), option::of(keys())).prop_map(
+    let codes = prop_oneof![keys(), (0..3u8).prop_map(B256::repeat_byte)];
+    (keys(), any::<u64>(), keys(), option::of(keys()), option::of(codes)).prop_map(
         |(key, nonce, balance, root, code)| {
             let account = Account {
                 nonce,

@@ -1,5 +1,5 @@
 //! Every message of snap/1 and lark/1. What decodes is of the class that its first bytes promised,
-//! is not much larger than its payload, encodes to the same again, and is safe to verify.
+//! is no larger than it said it would be, encodes to the same again, and is safe to verify.
 
 #![no_main]
 
@@ -30,7 +30,13 @@ fn check(raw: &Raw) {
         let Ok(Class::Response { id }) = raw.class() else { panic!("{:?}", raw.class()) };
         let encoding =
             if raw.protocol == Protocol::Snap { Encoding::Snap } else { Encoding::Packed };
-        assert!(response.bytes() <= 2 * raw.payload.len());
+        let proof_bytes = match &response {
+            Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. } => {
+                proof.iter().map(|node| node.len()).sum()
+            }
+            _ => 0,
+        };
+        assert!(response.bytes() <= raw.unpacked_bytes() + proof_bytes);
         assert_eq!(Response::decode(&response.encode(id, encoding)).as_ref(), Ok(&response));
         assert_proves_nothing(response);
     }

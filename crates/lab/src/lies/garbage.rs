@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE, Encodable, Header};
 use larkspur_chain::rlp::put_list;
 use larkspur_trie::{Span, Tree};
@@ -26,7 +26,7 @@ pub(super) fn instead_of(
 ) -> (Deed, Vec<Act>) {
     let Asked { id, encoding, .. } = *asked;
     let raw = truth.encode(id, encoding);
-    let (deed, messages) = match dice.random_range(0..8) {
+    let (deed, messages) = match dice.random_range(0..9) {
         0 => ("duplicate replies", vec![raw; dice.random_range(2..5)]),
         // The neighbours are likely to be open too, at this peer or at another.
         1 => {
@@ -35,6 +35,7 @@ pub(super) fn instead_of(
         }
         2 => ("replies of another kind", vec![any_reply(id, dice)]),
         3 => return unasked(bulk_bytes, dice),
+        4 => ("highly compressible messages", vec![packed_bomb(id, bulk_bytes, dice)]),
         _ => {
             let (deed, payload) = mangle(&raw.payload, id, bulk_bytes, dice);
             (deed, vec![Raw { payload, ..raw }])
@@ -102,6 +103,15 @@ fn mangle(sound: &Bytes, id: u64, bulk_bytes: usize, dice: &mut Dice) -> (Deed, 
             ("highly compressible messages", with_id(&items))
         }
     }
+}
+
+/// A reply that unpacks to some twenty times its length, because all its slots are number 0. It may
+/// fit the limits on an unpacked reply, or not.
+fn packed_bomb(id: u64, bulk_bytes: usize, dice: &mut Dice) -> Raw {
+    let count = dice.random_range(0..=bulk_bytes / 16);
+    let slots = std::iter::repeat_n((keccak256(B256::ZERO), [1]), count).collect();
+    Response::StorageRanges { slots, counts: vec![count as u32], proof: Vec::new() }
+        .encode(id, Encoding::Packed)
 }
 
 /// An empty list inside `depth` others.

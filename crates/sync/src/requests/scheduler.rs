@@ -38,7 +38,8 @@ const FAIR_PART_BYTES: usize = 64 << 10;
 /// fill a message by itself.
 const OVERSHOOT_BYTES: usize = 1 << 20;
 
-/// Keys that share leading bytes are larger unpacked, by about one part in this many.
+/// A diff's keys share leading bytes, and are larger unpacked by about one part in this many. Other
+/// replies state their unpacked size.
 const UNPACKING_GROWTH: usize = 16;
 
 /// The requests in flight, and the choice of who gets the next.
@@ -149,16 +150,17 @@ impl Scheduler {
         let Assignment { task, expected_bytes, budget_bytes, .. } = &*request.assignment;
         peer.pace_mut().on_request_ended(*expected_bytes, now);
         let timing = peer.pace_mut().on_reply(request.sent, now);
-        if raw.payload.len() > budget_bytes * 2 + OVERSHOOT_BYTES
-            && !matches!(task, Task::Blocks(_))
-        {
+        let mut bytes = raw.unpacked_bytes();
+        if bytes > budget_bytes * 2 + OVERSHOOT_BYTES && !matches!(task, Task::Blocks(_)) {
             self.attempts.on_ended(request.attempt, from, Ending::Failed);
             return Err("a reply far larger than was asked for");
         }
         self.attempts.on_replied(request.attempt, from);
         self.link.on_reply(raw.payload.len(), now);
         self.width.on_reply(raw.payload.len());
-        let bytes = raw.payload.len() + raw.payload.len() / UNPACKING_GROWTH;
+        if matches!(task, Task::Heal { .. }) {
+            bytes += bytes / UNPACKING_GROWTH;
+        }
         self.table.push_waiting(Reply { id, request, bytes, timing }, raw);
         Ok(())
     }

@@ -1,0 +1,98 @@
+//! The keys of one run of leaves, each written as its distance from the one before.
+//!
+//! Keys are hashes, so all that can be saved is what their order gives away: about log2(n) bits of
+//! each in a tree of n leaves. A Rice code of the gaps between their first bytes comes within a
+//! tenth of a bit of that. Keys that are clustered, or not in order, cost less than a bit more than
+//! they would in full.
+
+use alloy_primitives::B256;
+
+use super::slot_numbers::first_word;
+use super::streams::{Input, Output};
+use crate::Malformed;
+
+/// The leading bytes of a key that are sent as a gap. Nothing is lost below 2^40 leaves a tree.
+const HEAD_BYTES: usize = 5;
+const HEAD_BITS: u32 = 8 * HEAD_BYTES as u32;
+const TAIL_BYTES: usize = 32 - HEAD_BYTES;
+
+/// The state that the writer and the reader of a run both keep.
+pub(super) struct KeyCoder {
+    /// How many low bits of a gap are sent as they are. The rest of it is sent in unary.
+    width: u32,
+    /// The head of the last key, unless the run has just begun.
+    previous: Option<u64>,
+    /// What the unary parts may still add up to. An honest width keeps them under two a key, and the
+    /// reader insists on it, so that nobody can pad a reply with them.
+    unary_left: u64,
+}
+
+impl KeyCoder {
+    fn new(width: u32, count: usize) -> Self {
+        Self { width, previous: None, unary_left: 2 * count as u64 }
+    }
+
+    /// Begins to write a run of these keys.
+    pub(super) fn begin_writing(keys: &[B256], out: &mut Output) -> Self {
+        if keys.len() < 2 {
+            return Self::new(0, 0);
+        }
+        let total: u64 = keys.windows(2).map(|pair| gap(head(&pair[0]), head(&pair[1]))).sum();
+        let width = (total / (keys.len() as u64 - 1)).max(1).ilog2();
+        out.bits.put_number(HEAD_BITS - 1 - width);
+        Self::new(width, keys.len())
+    }
+
+    /// Begins to read a run of `count` keys.
+    pub(super) fn begin_reading(count: u32, input: &mut Input) -> Result<Self, Malformed> {
+        if count < 2 {
+            return Ok(Self::new(0, 0));
+        }
+        Ok(Self::new(HEAD_BITS - 1 - input.bits.number(HEAD_BITS - 1)?, count as usize))
+    }
+
+    #[inline]
+    pub(super) fn put(&mut self, key: &B256, out: &mut Output) {
+        let Some(previous) = self.previous.replace(head(key)) else {
+            return out.bytes.extend_from_slice(key.as_slice());
+        };
+        let gap = gap(previous, head(key));
+        out.bits.put_unary(gap >> self.width);
+        out.bits.put(gap, self.width);
+        out.bytes.extend_from_slice(&key[HEAD_BYTES..]);
+    }
+
+    #[inline]
+    pub(super) fn read(&mut self, input: &mut Input) -> Result<B256, Malformed> {
+        let mut key = B256::ZERO;
+        let Some(previous) = self.previous else {
+            key.0 = *input.array()?;
+            self.pass(&key);
+            return Ok(key);
+        };
+        let high = input.bits.unary(self.unary_left)?;
+        self.unary_left -= high;
+        let head = previous.wrapping_add(high << self.width | input.bits.take(self.width));
+        self.previous = Some(head);
+        key[..8].copy_from_slice(&(head << (64 - HEAD_BITS)).to_be_bytes());
+        key[HEAD_BYTES..].copy_from_slice(input.array::<TAIL_BYTES>()?);
+        Ok(key)
+    }
+
+    /// Moves on to a key of the run that is sent in some other way.
+    #[inline]
+    pub(super) fn pass(&mut self, key: &B256) {
+        self.previous = Some(head(key));
+    }
+}
+
+#[inline]
+fn head(key: &B256) -> u64 {
+    first_word(key) >> (64 - HEAD_BITS)
+}
+
+/// It wraps around, so that any order of keys can be written.
+#[inline]
+fn gap(from: u64, to: u64) -> u64 {
+    to.wrapping_sub(from) % (1 << HEAD_BITS)
+}

@@ -1,0 +1,56 @@
+//! The leaves of lark/1's ranges, without what the receiver can work out for itself.
+//!
+//! "Packed ranges" in `docs/lark-1.md` has the format. Nothing is carried from one reply to the next.
+//! A reply can unpack to many times its length, so it states its unpacked size first. The receiver
+//! makes room for that, or refuses it unread, and unpacking stops as soon as it is exceeded.
+
+mod accounts;
+mod bits;
+mod keys;
+mod slot_numbers;
+mod slots;
+mod streams;
+
+use alloy_rlp::Encodable;
+use larkspur_chain::rlp::put_string;
+use larkspur_trie::Leaves;
+
+use self::bits::{BitReader, BitWriter};
+use self::streams::{Input, Output};
+use crate::Malformed;
+use crate::leaves::runs;
+use crate::reader::Reader;
+
+/// Appends the two strings that hold `accounts`, and `slots` in runs of these sizes.
+pub(crate) fn put(
+    accounts: &Leaves,
+    slots: &Leaves,
+    counts: impl Iterator<Item = u32>,
+    out: &mut Vec<u8>,
+) {
+    let mut bits = Vec::new();
+    put_string(out, |bytes| {
+        let mut out = Output { bytes, bits: BitWriter::default() };
+        accounts::put(accounts, &mut out);
+        runs(counts, slots.len()).for_each(|tree| slots::put(slots, tree, &mut out));
+        bits = out.bits.finish();
+    });
+    bits.as_slice().encode(out);
+}
+
+/// Reads what [`put`] wrote: accounts and slots, which must come to exactly `size` bytes.
+pub(crate) fn read(
+    size: usize,
+    counts: impl Iterator<Item = u32>,
+    fields: &mut Reader,
+) -> Result<(Leaves, Leaves), Malformed> {
+    let mut input = Input { bytes: fields.string()?, bits: BitReader::new(fields.string()?) };
+    let accounts = accounts::read(size, &mut input)?;
+    let slot_bytes = size - accounts.bytes();
+    let mut slots = Leaves::with_capacity(slot_bytes);
+    for count in counts {
+        slots::read(count, slot_bytes, &mut input, &mut slots)?;
+    }
+    input.finish()?;
+    if slots.bytes() == slot_bytes { Ok((accounts, slots)) } else { Err(Malformed) }
+}

@@ -1,0 +1,34 @@
+//! The two strings that hold a reply's leaves: one of whole bytes for all that is random, and one of
+//! bits for the lengths, flags and gaps that say what those bytes are.
+
+use super::bits::{BitReader, BitWriter};
+use crate::Malformed;
+
+pub(super) struct Output<'a> {
+    pub bytes: &'a mut Vec<u8>,
+    pub bits: BitWriter,
+}
+
+pub(super) struct Input<'a> {
+    pub bytes: &'a [u8],
+    pub bits: BitReader<'a>,
+}
+
+impl<'a> Input<'a> {
+    #[inline]
+    pub(super) fn slice(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        self.bytes.split_off(..length).ok_or(Malformed)
+    }
+
+    #[inline]
+    pub(super) fn array<const N: usize>(&mut self) -> Result<&'a [u8; N], Malformed> {
+        let array;
+        (array, self.bytes) = self.bytes.split_first_chunk().ok_or(Malformed)?;
+        Ok(array)
+    }
+
+    /// Checks that nothing is left of either string.
+    pub(super) fn finish(self) -> Result<(), Malformed> {
+        if self.bytes.is_empty() { self.bits.finish() } else { Err(Malformed) }
+    }
+}
