@@ -5,11 +5,12 @@
 //! at any moment: the next one finds equal hashes wherever this one finished, and in `known.rs` the
 //! nodes that it had fetched and not finished.
 //!
-//! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). While the
-//! download goes on, passes do only that, and visit only the paths that lead to those accounts.
+//! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). For most of
+//! the download, passes do only that, and visit only the paths that lead to those accounts.
 
 use std::collections::BTreeSet;
 
+use larkspur_store::Gaps;
 use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
 use larkspur_wire::PeerId;
 
@@ -32,11 +33,13 @@ const NODE_BYTES: f64 = 500.0;
 const RANGE_CHILDREN: usize = 14;
 
 /// Which of the nodes that differ a pass visits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Scope {
     /// Those of the account tree that lead to an account which is being confirmed.
     Debts,
-    /// All, in every tree.
+    /// Those of every tree that has been downloaded, while the download is still going on.
+    Downloaded,
+    /// The same, once the download is done. Only now does the join wait for the pass.
     Everything,
 }
 
@@ -46,7 +49,7 @@ pub(crate) struct Heal {
     pass: Option<Pass>,
     /// Counts all passes, so that a reply to an earlier one is known for what it is.
     last_id: u64,
-    full_passes: u64,
+    wide_passes: u64,
     known: KnownNodes,
     node_bytes: Ewma,
 }
@@ -78,9 +81,9 @@ struct Progress {
 }
 
 impl Heal {
-    /// How many passes over everything have begun.
+    /// How many passes have begun, apart from those that only confirm debts.
     pub(crate) fn passes(&self) -> u64 {
-        self.full_passes
+        self.wide_passes
     }
 
     /// The pivot of the pass over everything, if one is under way.
@@ -112,7 +115,7 @@ impl Heal {
     pub(super) fn start(&mut self, pivot: Pivot, scope: Scope, is_equal: bool) {
         assert!(self.pass.is_none(), "one pass at a time");
         self.last_id += 1;
-        self.full_passes += u64::from(scope == Scope::Everything);
+        self.wide_passes += u64::from(scope > Scope::Debts);
         let salt = pivot.root[0].wrapping_add(self.last_id as u8);
         let (frontier, unwritten, unwritten_bytes, progress) = Default::default();
         let pass = self.pass.insert(Pass {
@@ -129,6 +132,12 @@ impl Heal {
             Some(empty) => pass.add_healed([empty]),
             None => pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into())),
         }
+    }
+
+    /// Makes the pass over what has been downloaded the pass over everything.
+    pub(super) fn widen(&mut self) {
+        let pass = self.pass.as_mut().filter(|pass| pass.scope == Scope::Downloaded);
+        pass.expect("such a pass is under way").scope = Scope::Everything;
     }
 
     /// Ends the pass, and returns the healed leaves that have yet to be written.
@@ -161,7 +170,7 @@ impl Heal {
         if let Some(passed) = written.and_then(|written| written.passed) {
             debts.confirm(passed, pass.pivot);
         }
-        if pass.scope == Scope::Everything {
+        if pass.scope > Scope::Debts {
             for (account, root) in debts.start_healing(pass.pivot) {
                 pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
             }
@@ -231,7 +240,7 @@ impl Heal {
         &mut self,
         pass: u64,
         (place @ (tree, path), diff): (Place, ProvenDiff),
-        debts: &DebtQueue,
+        (debts, account_gaps): (&DebtQueue, &Gaps),
         findings: &mut Findings,
     ) {
         let current = self.pass.as_mut().filter(|_| pass == self.last_id);
@@ -247,8 +256,13 @@ impl Heal {
         if node.target.local.is_empty() && diff.missing.len() >= RANGE_CHILDREN {
             return findings.ranges.push((tree, path.span()));
         }
-        let is_full = pass.scope == Scope::Everything;
-        let in_scope = |span| is_full || debts.is_confirming(span);
+        let scope = pass.scope;
+        let in_scope = |span: Span| {
+            let is_gap = || account_gaps.spans().iter().any(|gap| gap.encloses(&span));
+            tree != Tree::Accounts
+                || debts.is_confirming(span)
+                || (scope > Scope::Debts && !is_gap())
+        };
         pass.add_healed(diff.healed.into_iter().filter(|healed| in_scope(healed.place().1)));
         for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
             pass.frontier.open((tree, path, node));

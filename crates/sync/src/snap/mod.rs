@@ -30,6 +30,11 @@ use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 /// Accounts stop running ahead at this many debts, which take about 60 MB in all.
 const MAX_DEBTS: usize = 100_000;
 
+/// What has been downloaded under older pivots is healed once this share of the download is left.
+/// A heal by diffs sends a third as much as it receives, so a thin uplink can make it as long as
+/// that, and the download leaves the uplink idle. Starting sooner would heal hot leaves more often.
+const EARLY_HEAL_SHARE: f64 = 0.1;
+
 /// A change for the store. The caller must make it the backlog's next write.
 #[derive(Debug)]
 pub(crate) struct NewWrite {
@@ -53,6 +58,8 @@ pub(crate) struct SnapSync {
     passes_lost: u32,
     /// Whether some debt may not be confirmed at the pivot, and no pass has begun to confirm it.
     has_unconfirmed: bool,
+    /// Whether the store has leaves from before the pivot, and no pass has begun to heal them.
+    has_stale: bool,
     /// Whether healing or the debts get the next request. They take turns, so that debts stay few
     /// and yet no debt can keep a heal waiting.
     is_heals_turn: bool,
@@ -83,6 +90,7 @@ impl SnapSync {
             heal: Heal::default(),
             passes_lost: 0,
             has_unconfirmed: false,
+            has_stale: false,
             is_heals_turn: true,
             last_accounts_write: 0,
         }
@@ -194,7 +202,9 @@ impl SnapSync {
 
     fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) -> BTreeSet<PeerId> {
         let mut findings = Findings::default();
-        diffs.into_iter().for_each(|diff| self.heal.accept(pass, diff, &self.debts, &mut findings));
+        diffs.into_iter().for_each(|diff| {
+            self.heal.accept(pass, diff, (&self.debts, self.accounts.open()), &mut findings)
+        });
         for (tree, span) in findings.ranges {
             match tree {
                 Tree::Accounts => self.accounts.add(span),
@@ -253,7 +263,7 @@ impl SnapSync {
         if self.pivot == pivot {
             return None;
         }
-        (self.pivot, self.has_unconfirmed) = (pivot, true);
+        (self.pivot, self.has_unconfirmed, self.has_stale) = (pivot, true, self.stored_bytes > 0);
         if self.heal.pivot().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
         }
@@ -261,12 +271,7 @@ impl SnapSync {
     }
 
     /// Starts, continues or ends a heal pass, and returns the write of the leaves that it has
-    /// healed. Call it again after a write.
-    ///
-    /// A pass over everything starts when the accounts are in and large trees have at most
-    /// `lead_bytes` left to ask for, so that the link stays busy through its first, narrow levels.
-    /// With `None` it does not start. Until then, passes keep the debts confirmed, so that each is
-    /// either payable or found to be void.
+    /// healed. Call it again after a write. See [`Self::scope_due`] for `lead_bytes`.
     pub(crate) fn advance_heal(
         &mut self,
         lead_bytes: Option<f64>,
@@ -276,26 +281,46 @@ impl SnapSync {
         if let Some(healed) = self.heal.advance(&mut self.debts, backlog) {
             return Some(self.write_healed(healed, backlog));
         }
-        let is_equal = self.root == pivot.root;
-        let is_due = (!is_equal || self.debts.needs_healing())
-            && self.accounts.open().is_empty()
-            && backlog.is_written(self.last_accounts_write)
-            && lead_bytes.is_some_and(|lead| self.debts.large_tree_bytes() <= lead);
-        let scope = match self.heal.scope() {
-            None | Some(Scope::Debts) if is_due => Scope::Everything,
-            None if self.has_unconfirmed => Scope::Debts,
-            _ => return None,
-        };
+        let scope = self
+            .scope_due(pivot, lead_bytes, backlog)
+            .filter(|due| Some(*due) > self.heal.scope())?;
+        if self.heal.scope() == Some(Scope::Downloaded) {
+            self.heal.widen();
+            return None;
+        }
         if let Some(healed) = self.heal.stop(&mut self.debts) {
             self.has_unconfirmed = true;
             return Some(self.write_healed(healed, backlog));
         }
-        self.has_unconfirmed = false;
-        let is_full = scope == Scope::Everything;
-        if self.debts.begin_confirming(pivot, is_full) || is_full {
-            self.heal.start(pivot, scope, is_equal);
+        let is_wide = scope > Scope::Debts;
+        (self.has_unconfirmed, self.has_stale) = (false, self.has_stale && !is_wide);
+        if self.debts.begin_confirming(pivot, is_wide) || is_wide {
+            self.heal.start(pivot, scope, self.root == pivot.root);
         }
         self.heal.advance(&mut self.debts, backlog).map(|healed| self.write_healed(healed, backlog))
+    }
+
+    /// The widest pass that there is reason for now.
+    ///
+    /// The download counts as done when the accounts are in and large trees have at most
+    /// `lead_bytes` left to ask for, so that the link stays busy through a pass's first, narrow
+    /// levels. Without `lead_bytes`, blocks are about to be applied, and only debts are looked at.
+    /// No debt can put a pass off for good, since each is kept confirmed: payable, or found void.
+    fn scope_due(&self, pivot: Pivot, lead_bytes: Option<f64>, backlog: &Backlog) -> Option<Scope> {
+        let (accounts, trees) = (self.accounts.open(), self.debts.large_tree_bytes());
+        let accounts_in = accounts.is_empty() && backlog.is_written(self.last_accounts_write);
+        let share_left = accounts.share() + trees / self.stored_bytes.max(1) as f64;
+        match lead_bytes.filter(|_| self.root != pivot.root || self.debts.needs_healing()) {
+            Some(lead) if accounts_in && trees <= lead => Some(Scope::Everything),
+            Some(lead)
+                if self.has_stale
+                    && share_left < EARLY_HEAL_SHARE
+                    && (!accounts.is_empty() || trees > lead) =>
+            {
+                Some(Scope::Downloaded)
+            }
+            _ => self.has_unconfirmed.then_some(Scope::Debts),
+        }
     }
 
     fn write_healed(&mut self, healed: Healed, backlog: &Backlog) -> NewWrite {

@@ -184,3 +184,29 @@ fn a_late_reply_to_an_old_request_is_never_taken_for_the_answer_to_a_new_one() {
     joiner.deliver(new);
     joiner.finish(&chain);
 }
+
+#[test]
+fn what_older_pivots_left_is_healed_while_the_last_accounts_are_still_on_their_way() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::new(&chain, encoding);
+        joiner.answers_per_turn = 1;
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(SMALL)) > 0);
+        chain.change(|state| state.get_mut(&SMALL).unwrap().nonce = 77);
+        // Each answer has one account, so that the end of the download takes a while.
+        let trickle = |exchange: &mut Exchange| {
+            if matches!(exchange.response, Response::AccountRange { .. }) {
+                exchange.request.limit(0);
+                exchange.response = chain.answer(&exchange.request, exchange.encoding);
+            }
+            true
+        };
+        let is_healed = |joiner: &Joiner| {
+            joiner.store().reader().working().account(&SMALL).unwrap().unwrap().nonce == 77
+        };
+        joiner.run(&chain, |_| true, |joiner| joiner.store().gaps().share() < 0.3);
+        joiner.run(&chain, trickle, is_healed);
+        assert!(!joiner.store().gaps().is_empty());
+        joiner.finish(&chain);
+    }
+}
