@@ -30,9 +30,14 @@ That list is a file beside the store, and not a part of it, so that repairing th
 each handover and 64 times a period. The network file overrules it wherever the two disagree, which is how an operator
 chooses between two histories.
 
+**The largest set.** With 256 validators and a handover at every root, a header has 17 KB, which was just what a peer may
+send unasked. The four headers that a new peer sends were never made up for, and its replies waited behind them: a join of
+5 MB with one restart took 20 to 31 s, against 10 s with 12 validators. The allowance now grows with the set in the network
+file, and that join took 15 s. Every peer still sends every header, so such a set doubles what a small join receives.
+
 **What is not done.** A node does not fetch handovers from before its own first network file, so it cannot serve them. It
 could check them only backward, by hash.
 
 **Checks.** The simulator's validators hand over in a quarter of its seeds, and retired sets sign second histories. With
 the end of their period ignored, 13 of the first 400 seeds fail. `scenarios/handover.toml` passes: on a shared 32-core Xeon
-under other load, the join took 62.9 s, of which 15 were its outage, against 40.7 s for a plain copy.
+under other load, the join took 58.3 s, of which 15 were its outage, against 40.7 s for a plain copy.

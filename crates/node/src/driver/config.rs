@@ -22,6 +22,10 @@ const BLOCKS_SHARE: u64 = 10;
 /// A header with the most signatures that one can have, and what a peer says that it holds.
 const GOSSIP_BYTES_A_ROOT: f64 = 18_000.0;
 
+/// A large set of validators gets more: three times its signatures and, for a handover, its addresses.
+/// A new peer sends four headers at once, and without room to spare its replies stay behind them.
+const GOSSIP_BYTES_A_VALIDATOR: f64 = 3.0 * (67.0 + 21.0);
+
 /// However seldom roots come, a peer may send this many bytes a second unasked.
 const MIN_GOSSIP_RATE: f64 = 4_000.0;
 
@@ -66,5 +70,6 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
 
 /// Enough for a peer to announce every root.
 fn gossip_rate(network: &Network) -> u64 {
-    (GOSSIP_BYTES_A_ROOT / network.root_interval.as_secs_f64()).max(MIN_GOSSIP_RATE) as u64
+    let bytes = GOSSIP_BYTES_A_ROOT.max(GOSSIP_BYTES_A_VALIDATOR * network.validators.len() as f64);
+    (bytes / network.root_interval.as_secs_f64()).max(MIN_GOSSIP_RATE) as u64
 }
