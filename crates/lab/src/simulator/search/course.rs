@@ -23,17 +23,37 @@ use crate::scenario::Behaviour;
 
 const ROOT_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The window, except for joins that are to outlast it, which have half of this.
+/// The longest window of any course.
 const RETAINED_ROOTS: u32 = 16;
 
-/// How long a plain copy takes, for joins that fit in the window and those that outlast it.
-const FITTING_SECONDS: u64 = 4;
-const OUTLASTING_SECONDS: u64 = 20;
+/// The size and the speed of a join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Length {
+    name: &'static str,
+    /// Each account has about 350 bytes with its storage.
+    accounts: u32,
+    /// How long a plain copy takes.
+    seconds: u64,
+    retained_roots: u32,
+    roll_forward: &'static [RollForward],
+}
 
-/// The accounts in their states, each of which has about 350 bytes with its storage. With fewer,
-/// each peer's share of the link would be so small that proofs took much of it.
-const FITTING_ACCOUNTS: u32 = 20_000;
-const OUTLASTING_ACCOUNTS: u32 = 70_000;
+/// It fits in the window, and shows the harm that is done once, at the end of a join.
+const SHORT: Length = Length {
+    name: "short",
+    accounts: 20_000,
+    seconds: 4,
+    retained_roots: RETAINED_ROOTS,
+    roll_forward: &[RollForward::Always, RollForward::Never],
+};
+
+/// It outlasts the window, and shows the harm that grows with the download.
+const LONG: Length =
+    Length { name: "long", accounts: 70_000, seconds: 20, retained_roots: 8, ..SHORT };
+
+/// Its links are so slow, for so long, that the engine tries to do with fewer peers.
+const THIN: Length =
+    Length { name: "thin", seconds: 72, roll_forward: &[RollForward::Always], ..LONG };
 
 /// What a following node does is the same for any size of state.
 const FOLLOWING_ACCOUNTS: u32 = 300;
@@ -75,13 +95,13 @@ pub(super) struct Network {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub(super) scale: u32,
     /// The virtual time after which a join counts as stalled.
-    #[arg(long, default_value = "90s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     pub(super) limit: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Goal {
-    Join { outlasts_window: bool, limit: Limit, roll_forward: RollForward },
+    Join { length: Length, limit: Limit, roll_forward: RollForward },
     Follow,
 }
 
@@ -96,7 +116,7 @@ enum Limit {
 pub(super) struct Course {
     goal: Goal,
     network: Network,
-    /// Made when first needed, and shared by the joins of one length.
+    /// Made when first needed, and shared by the joins of one state.
     chain: Arc<OnceLock<Chain>>,
     baseline: OnceLock<Duration>,
 }
@@ -105,13 +125,12 @@ impl Course {
     pub(super) fn all(network: &Network) -> Vec<Self> {
         let course =
             |goal, chain| Self { goal, network: network.clone(), chain, baseline: OnceLock::new() };
-        let mut courses = Vec::new();
-        for outlasts_window in [false, true] {
-            let chain = Arc::default();
+        let (mut courses, small, large) = (Vec::new(), Arc::default(), Arc::default());
+        for (length, chain) in [(SHORT, &small), (LONG, &large), (THIN, &large)] {
             for limit in [Limit::Downlink, Limit::Uplinks] {
-                for roll_forward in [RollForward::Always, RollForward::Never] {
-                    let goal = Goal::Join { outlasts_window, limit, roll_forward };
-                    courses.push(course(goal, Arc::clone(&chain)));
+                for &roll_forward in length.roll_forward {
+                    let goal = Goal::Join { length, limit, roll_forward };
+                    courses.push(course(goal, Arc::clone(chain)));
                 }
             }
         }
@@ -120,12 +139,11 @@ impl Course {
     }
 
     pub(super) fn name(&self) -> String {
-        let Goal::Join { outlasts_window, limit, roll_forward } = self.goal else {
+        let Goal::Join { length, limit, roll_forward } = self.goal else {
             return "follow".into();
         };
-        let length = if outlasts_window { "long" } else { "short" };
         let rolling = if roll_forward == RollForward::Never { "heal" } else { "roll" };
-        format!("{length}-{limit:?}-{rolling}").to_lowercase()
+        format!("{}-{limit:?}-{rolling}", length.name).to_lowercase()
     }
 
     /// What a run takes when the gang's peers are not there.
@@ -187,10 +205,9 @@ impl Course {
             roll_forward: RollForward::Always,
             gang_dials_after: ROOT_INTERVAL * CATCH_UP_ROOTS as u32,
         };
-        if let Goal::Join { outlasts_window, limit, roll_forward } = self.goal {
-            let seconds = if outlasts_window { OUTLASTING_SECONDS } else { FITTING_SECONDS };
-            let rate = (state_bytes / seconds) as u32;
-            window /= if outlasts_window { 2 } else { 1 };
+        if let Goal::Join { length, limit, roll_forward } = self.goal {
+            let rate = (state_bytes / length.seconds) as u32;
+            window = length.retained_roots;
             (timed.roll_forward, timed.gang_dials_after) = (roll_forward, Duration::ZERO);
             match limit {
                 Limit::Downlink => timed.downlink = rate,
@@ -240,8 +257,7 @@ impl Course {
 
     fn shape(&self) -> Shape {
         let accounts = match self.goal {
-            Goal::Join { outlasts_window: false, .. } => FITTING_ACCOUNTS * self.network.scale,
-            Goal::Join { outlasts_window: true, .. } => OUTLASTING_ACCOUNTS * self.network.scale,
+            Goal::Join { length, .. } => length.accounts * self.network.scale,
             Goal::Follow => FOLLOWING_ACCOUNTS,
         };
         Shape {
