@@ -1,8 +1,11 @@
 //! A file's bytes, and what a power cut leaves of them.
 
+use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::Rng;
+use rustix::io::Errno;
 
 /// How much of what was not synced outlasts a power cut.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,28 +16,45 @@ pub enum Survives {
     Some,
     /// Everything.
     All,
+    /// Every creation, rename and removal, and no write.
+    Names,
+    /// Of the changes to names and of each file's writes, all but the oldest. This is the order
+    /// that a missing sync is least likely to survive.
+    AllButOldest,
 }
 
 impl Survives {
-    /// Whether one more write, or change of a name, survives.
-    pub(crate) fn draw(self, dice: &mut impl Rng) -> bool {
-        self == Self::All || (self == Self::Some && dice.random_ratio(2, 3))
+    /// Whether the change of a name survives that has `older` unsynced ones before it.
+    pub(crate) fn keeps_name(self, older: usize, dice: &mut impl Rng) -> bool {
+        self == Self::Names || self.keeps_write(older, dice)
+    }
+
+    fn keeps_write(self, older: usize, dice: &mut impl Rng) -> bool {
+        match self {
+            Self::None | Self::Names => false,
+            Self::Some => dice.random_ratio(2, 3),
+            Self::All => true,
+            Self::AllButOldest => older > 0,
+        }
     }
 }
 
 /// One file. Copies share their memory until they change.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Contents {
+    /// The file as the page cache has it, and as the device has it.
     bytes: Arc<Vec<u8>>,
     synced: Arc<Vec<u8>>,
     /// The writes since the last sync, each with its offset.
     unsynced: Vec<(usize, Arc<[u8]>)>,
+    /// The bytes that the device cannot read.
+    pub unreadable: Range<usize>,
 }
 
 impl Contents {
     pub(crate) fn durable(bytes: Vec<u8>) -> Self {
         let bytes = Arc::new(bytes);
-        Self { synced: bytes.clone(), bytes, unsynced: Vec::new() }
+        Self { synced: bytes.clone(), bytes, ..Self::default() }
     }
 
     pub(crate) fn bytes(&self) -> &[u8] {
@@ -43,6 +63,15 @@ impl Contents {
 
     pub(crate) fn is_synced(&self) -> bool {
         self.unsynced.is_empty()
+    }
+
+    pub(crate) fn read(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        let end = offset + buffer.len();
+        if offset.max(self.unreadable.start) < end.min(self.unreadable.end) {
+            return Err(Errno::IO.into());
+        }
+        buffer.copy_from_slice(self.bytes.get(offset..end).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
     }
 
     pub(crate) fn write(&mut self, offset: usize, bytes: &[u8]) {
@@ -56,15 +85,33 @@ impl Contents {
         }
     }
 
+    /// Does what Linux does when a sync fails: it marks the dirty pages clean. They can still be
+    /// read while they are cached, but they never reach the device, and the next sync succeeds.
+    pub(crate) fn fail_sync(&mut self) {
+        self.unsynced.clear();
+    }
+
+    /// Drops the clean pages from the cache. The file keeps its length.
+    pub(crate) fn drop_cache(&mut self) {
+        let len = self.bytes.len();
+        self.bytes = self.synced.clone();
+        if self.bytes.len() < len {
+            Arc::make_mut(&mut self.bytes).resize(len, 0);
+        }
+        for (offset, bytes) in &self.unsynced {
+            overwrite(Arc::make_mut(&mut self.bytes), *offset, bytes);
+        }
+    }
+
     /// Keeps what `survives` of the unsynced writes. Each is kept whole, lost, or torn: cut short,
     /// or with a hole or garbage in it.
     pub(crate) fn cut_power(&mut self, survives: Survives, dice: &mut impl Rng) {
-        for (offset, bytes) in std::mem::take(&mut self.unsynced) {
-            if !survives.draw(dice) {
+        for (older, (offset, bytes)) in std::mem::take(&mut self.unsynced).into_iter().enumerate() {
+            if !survives.keeps_write(older, dice) {
                 continue;
             }
             let mut bytes = bytes.to_vec();
-            if !survives.draw(dice) {
+            if !survives.keeps_write(older, dice) {
                 let start = dice.random_range(0..=bytes.len());
                 let torn = start..dice.random_range(start..=bytes.len());
                 match dice.random_range(0..3) {

@@ -49,10 +49,10 @@ impl Disk {
         self.files.get_mut(&file).expect("no file is used after the power cut that lost it")
     }
 
-    /// The room that the files with names take.
-    pub(crate) fn used_bytes(&self) -> u64 {
-        let named = BTreeSet::from_iter(self.names.values().filter_map(Node::file));
-        named.iter().map(|file| self.files[file].bytes().len() as u64).sum()
+    /// The room that files take while they have a name or are `open`.
+    pub(crate) fn used_bytes(&self, open: impl Iterator<Item = u64>) -> u64 {
+        let kept = BTreeSet::from_iter(self.names.values().filter_map(Node::file).chain(open));
+        kept.iter().filter_map(|file| self.files.get(file)).map(|it| it.bytes().len() as u64).sum()
     }
 
     /// A file that has no name yet.
@@ -90,8 +90,10 @@ impl Disk {
     }
 
     pub(crate) fn cut_power(&mut self, survives: Survives, dice: &mut impl Rng) {
-        for renaming in self.unsynced.drain(..).filter(|_| survives.draw(dice)) {
-            apply(&mut self.synced_names, &renaming);
+        for (older, renaming) in self.unsynced.drain(..).enumerate() {
+            if survives.keeps_name(older, dice) {
+                apply(&mut self.synced_names, &renaming);
+            }
         }
         // A folder sorts before what is in it, so this drops all that is under a lost one.
         self.names.clear();

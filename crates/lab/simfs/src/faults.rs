@@ -2,6 +2,8 @@
 
 use std::io;
 
+use rustix::io::Errno;
+
 /// A kind of call to the file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Call {
@@ -21,8 +23,8 @@ pub(crate) struct Faults {
     /// All calls so far, and those of them that were not reads.
     pub calls: u64,
     pub changes: u64,
-    /// The number of the call that fails.
-    pub failing_call: Option<u64>,
+    /// The number of the call that fails, and its error.
+    pub failing_call: Option<(u64, Errno)>,
     /// The number of the change in which the power goes.
     pub fatal_change: Option<u64>,
     pub is_full: bool,
@@ -31,7 +33,8 @@ pub(crate) struct Faults {
 /// Whether a call takes effect, and whether it then says so.
 pub(crate) enum Fate {
     Succeeds,
-    /// It has no effect, except that half of a write is made.
+    /// It has no effect, except that half of a write is made, and that a file's dirty pages are
+    /// lost by a sync.
     Fails(io::Error),
     /// It takes effect, and the power goes before it returns.
     Dies(io::Error),
@@ -50,9 +53,12 @@ impl Faults {
         self.calls += 1;
         self.changes += u64::from(call != Call::Read);
         Ok(if self.is_dead() {
-            if call == Call::Sync { Fate::Fails(power_off()) } else { Fate::Dies(power_off()) }
-        } else if self.failing_call == Some(self.calls) {
-            Fate::Fails(io::Error::other("the call was made to fail"))
+            if call == Call::Sync {
+                return Err(power_off());
+            }
+            Fate::Dies(power_off())
+        } else if let Some((_, errno)) = self.failing_call.filter(|(at, _)| *at == self.calls) {
+            Fate::Fails(errno.into())
         } else if self.is_full && call == Call::Write {
             Fate::Fails(io::ErrorKind::StorageFull.into())
         } else {

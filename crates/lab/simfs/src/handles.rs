@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use larkspur_store::{File, FileSystem, Lock, Options, Repair, Result, Store};
 use parking_lot::Mutex;
 use rand::Rng;
+use rustix::io::Errno;
 
 use crate::contents::{Contents, Survives};
 use crate::disk::{Disk, Node};
@@ -24,6 +26,31 @@ struct State {
     capacity_bytes: Option<u64>,
     /// Each lock, and whether it is shared.
     locks: BTreeMap<PathBuf, Weak<bool>>,
+    /// The files that have been opened. One keeps its room for as long as it is open.
+    opened: Vec<(u64, Weak<SimFile>)>,
+    /// While it is recording, the disk as it was before each change.
+    recorded: Option<Vec<Disk>>,
+}
+
+impl State {
+    fn fate(&mut self, call: Call) -> io::Result<Fate> {
+        if let Some(recorded) = self.recorded.as_mut().filter(|_| call != Call::Read) {
+            recorded.push(self.disk.clone());
+        }
+        self.faults.fate(call)
+    }
+
+    fn used_bytes(&self) -> u64 {
+        let open = self.opened.iter().filter(|(_, handle)| handle.strong_count() > 0);
+        self.disk.used_bytes(open.map(|(file, _)| *file))
+    }
+
+    fn open(&mut self, fs: &SimFs, file: u64, is_writable: bool) -> Arc<dyn File> {
+        let handle = Arc::new(SimFile { fs: fs.clone(), file, is_writable });
+        self.opened.retain(|(_, handle)| handle.strong_count() > 0);
+        self.opened.push((file, Arc::downgrade(&handle)));
+        handle
+    }
 }
 
 impl SimFs {
@@ -41,9 +68,21 @@ impl SimFs {
     }
 
     /// Another file system with the same files, synced and not, and with no faults or locks.
+    /// It is what the next process finds if this one is killed.
     pub fn copy(&self) -> Self {
-        let disk = self.0.lock().disk.clone();
+        Self::with_disk(self.0.lock().disk.clone())
+    }
+
+    fn with_disk(disk: Disk) -> Self {
         Self(Arc::new(Mutex::new(State { disk, ..State::default() })))
+    }
+
+    /// Runs `work`, and returns a [copy](Self::copy) from just before each change that it made.
+    pub fn record<T>(&self, work: impl FnOnce() -> T) -> (T, Vec<Self>) {
+        self.0.lock().recorded = Some(Vec::new());
+        let result = work();
+        let recorded = self.0.lock().recorded.take().unwrap_or_default();
+        (result, recorded.into_iter().map(Self::with_disk).collect())
     }
 
     /// Cuts the power and brings it back. Nothing that was opened before may be used afterwards.
@@ -72,10 +111,10 @@ impl SimFs {
         self.0.lock().faults.changes
     }
 
-    /// Lets so many more calls succeed, and makes the one after them fail.
-    pub fn fail_after(&self, calls: u64) {
+    /// Lets so many more calls succeed, and makes the one after them fail with `errno`.
+    pub fn fail_after(&self, calls: u64, errno: Errno) {
         let faults = &mut self.0.lock().faults;
-        faults.failing_call = Some(faults.calls + calls + 1);
+        faults.failing_call = Some((faults.calls + calls + 1, errno));
     }
 
     /// Lets so many more changes succeed. The power goes during the next, and every call fails until
@@ -102,7 +141,7 @@ impl SimFs {
 
     /// The size of all files together. One with several names counts once.
     pub fn used_bytes(&self) -> u64 {
-        self.0.lock().disk.used_bytes()
+        self.0.lock().used_bytes()
     }
 
     /// The names of all files, ascending.
@@ -116,7 +155,7 @@ impl SimFs {
             .collect()
     }
 
-    fn with_file<T>(&self, path: &Path, look: impl FnOnce(&Contents) -> T) -> T {
+    fn with_file<T>(&self, path: &Path, look: impl FnOnce(&mut Contents) -> T) -> T {
         let disk = &mut self.0.lock().disk;
         look(disk.contents(disk.file_at(path).expect("the test names a file that exists")))
     }
@@ -128,7 +167,12 @@ impl SimFs {
 
     /// Whether a power cut would leave a file's bytes as they are.
     pub fn is_synced(&self, path: &Path) -> bool {
-        self.with_file(path, Contents::is_synced)
+        self.with_file(path, |contents| contents.is_synced())
+    }
+
+    /// Makes every read that touches these bytes of a file fail with `EIO`, as a bad sector does.
+    pub fn make_unreadable(&self, path: &Path, bytes: Range<usize>) {
+        self.with_file(path, |contents| contents.unreadable = bytes);
     }
 
     /// Durably gives a name a file of its own with these bytes, or removes it.
@@ -141,15 +185,11 @@ impl SimFs {
     /// Counts a call, and makes it unless it is to fail.
     fn call<T>(&self, call: Call, make: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
         let mut state = self.0.lock();
-        match state.faults.fate(call)? {
+        match state.fate(call)? {
             Fate::Succeeds => make(&mut state),
             Fate::Fails(error) => Err(error),
             Fate::Dies(error) => make(&mut state).and(Err(error)),
         }
-    }
-
-    fn handle(&self, file: u64, is_writable: bool) -> Arc<dyn File> {
-        Arc::new(SimFile { fs: self.clone(), file, is_writable })
     }
 }
 
@@ -186,14 +226,14 @@ impl FileSystem for SimFs {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.call(Call::Write, |State { disk, .. }| {
-            let file = disk.new_file(Contents::default());
-            disk.add_name(path, Node::File(file)).map(|()| self.handle(file, true))
+        self.call(Call::Write, |state| {
+            let file = state.disk.new_file(Contents::default());
+            state.disk.add_name(path, Node::File(file)).map(|()| state.open(self, file, true))
         })
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        self.call(Call::Read, |state| Ok(self.handle(state.disk.file_at(path)?, false)))
+        self.call(Call::Read, |state| Ok(state.open(self, state.disk.file_at(path)?, false)))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -225,14 +265,14 @@ struct SimFile {
 }
 
 impl SimFile {
-    fn look<T>(&self, look: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {
-        self.fs.call(Call::Read, |state| look(state.disk.contents(self.file).bytes()))
+    fn look<T>(&self, look: impl FnOnce(&mut Contents) -> io::Result<T>) -> io::Result<T> {
+        self.fs.call(Call::Read, |state| look(state.disk.contents(self.file)))
     }
 }
 
 impl File for SimFile {
     fn size(&self) -> io::Result<u64> {
-        self.look(|bytes| Ok(bytes.len() as u64))
+        self.look(|contents| Ok(contents.bytes().len() as u64))
     }
 
     fn links(&self) -> io::Result<u64> {
@@ -242,27 +282,31 @@ impl File for SimFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.look(|bytes| {
-            let bytes = bytes.get(offset as usize..offset as usize + buffer.len());
-            buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        self.look(|contents| contents.read(offset as usize, buffer))
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.look(|contents| {
+            contents.drop_cache();
             Ok(())
         })
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert!(self.is_writable, "a file is written only by the opening that created it");
-        let State { disk, faults, capacity_bytes, .. } = &mut *self.fs.0.lock();
-        let inside = (disk.contents(self.file).bytes().len() as u64).saturating_sub(offset);
-        let room =
-            capacity_bytes.map_or(u64::MAX, |all| all.saturating_sub(disk.used_bytes()) + inside);
+        let state = &mut *self.fs.0.lock();
+        let inside = (state.disk.contents(self.file).bytes().len() as u64).saturating_sub(offset);
+        let room = state
+            .capacity_bytes
+            .map_or(u64::MAX, |all| all.saturating_sub(state.used_bytes()) + inside);
         let fits = bytes.len().min(room as usize);
-        let (len, result) = match faults.fate(Call::Write)? {
+        let (len, result) = match state.fate(Call::Write)? {
             Fate::Succeeds if fits < bytes.len() => (fits, Err(ErrorKind::StorageFull.into())),
             Fate::Succeeds => (fits, Ok(())),
             Fate::Fails(error) => (fits / 2, Err(error)),
             Fate::Dies(error) => (fits, Err(error)),
         };
-        disk.contents(self.file).write(offset as usize, &bytes[..len]);
+        state.disk.contents(self.file).write(offset as usize, &bytes[..len]);
         result
     }
 
@@ -271,9 +315,13 @@ impl File for SimFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.fs.call(Call::Sync, |state| {
-            state.disk.contents(self.file).sync();
-            Ok(())
-        })
+        let state = &mut *self.fs.0.lock();
+        let (fate, contents) = (state.fate(Call::Sync)?, state.disk.contents(self.file));
+        if let Fate::Fails(error) = fate {
+            contents.fail_sync();
+            return Err(error);
+        }
+        contents.sync();
+        Ok(())
     }
 }

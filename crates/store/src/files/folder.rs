@@ -22,6 +22,8 @@ pub(crate) enum Name {
     SnapshotDraft,
     /// How far the log has been synced, which tells damage from a torn write.
     Mark,
+    /// The mark of a new opening, until it is durable.
+    MarkDraft,
     /// Room that is kept for cleaning a full disk.
     Reserve,
 }
@@ -49,6 +51,7 @@ impl Folder {
             Name::Snapshot => self.dir.join("index"),
             Name::SnapshotDraft => self.dir.join("index.draft"),
             Name::Mark => self.dir.join("mark"),
+            Name::MarkDraft => self.dir.join("mark.draft"),
             Name::Reserve => self.dir.join("reserve"),
         }
     }

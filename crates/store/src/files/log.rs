@@ -29,7 +29,7 @@ pub(crate) struct Log {
     network: u64,
     files: RwLock<BTreeMap<u32, Arc<dyn File>>>,
     tail: Mutex<Tail>,
-    /// The mark, once there is a head. Its lock is held for the whole of a sync.
+    /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
     mark: Mutex<Option<Arc<dyn File>>>,
     /// Held while a clone is made, and while a file that it would need is removed or replaced.
     names: Mutex<()>,
@@ -117,14 +117,10 @@ impl Log {
     }
 
     fn create_head(&self) -> Result<Arc<dyn File>> {
+        self.make_mark()?;
         let before = self.end();
-        let mut mark = self.mark.lock();
-        if mark.is_none() {
-            let file = self.folder.create(Name::Mark)?;
-            self.write_mark(&*file, before)?;
-            *mark = Some(file);
-        }
-        let number = before.file + 1;
+        let exhausted = || Error::Io("the log has run out of file numbers".into());
+        let number = before.file.checked_add(1).ok_or_else(exhausted)?;
         let head = self.folder.create(Name::Log(number))?;
         self.header(before).write(&*head)?;
         self.folder.sync()?;
@@ -133,6 +129,20 @@ impl Log {
         (tail.head, tail.end) =
             (Some(head.clone()), Position { file: number, offset: HEADER_BYTES });
         Ok(head)
+    }
+
+    /// Replaces the mark of an earlier opening by one at the end of the log, unless that is done.
+    /// No crash leaves the store without either.
+    pub(crate) fn make_mark(&self) -> Result<()> {
+        let mut mark = self.mark.lock();
+        if mark.is_none() {
+            let file = self.folder.create(Name::MarkDraft)?;
+            self.write_mark(&*file, self.durable())?;
+            self.folder.rename(Name::MarkDraft, Name::Mark)?;
+            self.folder.sync()?;
+            *mark = Some(file);
+        }
+        Ok(())
     }
 
     /// Makes every append that has returned durable. Appends and reads go on meanwhile.

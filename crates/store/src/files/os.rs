@@ -102,6 +102,11 @@ impl File for OsFile {
         rustix::fs::fadvise(&self.0, bytes.start, len, rustix::fs::Advice::WillNeed).ok();
     }
 
+    #[cfg(target_os = "linux")]
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_all_at(bytes, offset)
     }
@@ -115,13 +120,6 @@ impl File for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let synced = self.0.sync_data();
-        // After a failed sync Linux keeps the unwritten bytes in its cache and calls them clean.
-        // Dropping them makes the next opening of the store see what the disk really has.
-        #[cfg(target_os = "linux")]
-        if synced.is_err() {
-            rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed).ok();
-        }
-        synced
+        self.0.sync_data()
     }
 }

@@ -74,11 +74,16 @@ impl<'a> Scanner<'a> {
         self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
         let start = u64::from(self.window_start);
         if !read_unless_damaged(self.file, &mut self.window, start)? {
-            let offsets = (start..).step_by(SECTOR_BYTES);
-            for (sector, offset) in self.window.chunks_mut(SECTOR_BYTES).zip(offsets) {
+            // No read crosses the edge of a sector, so that a bad one costs nothing of the next.
+            let (mut rest, mut offset) = (&mut self.window[..], start);
+            while !rest.is_empty() {
+                let sector;
+                let len = SECTOR_BYTES - offset as usize % SECTOR_BYTES;
+                (sector, rest) = rest.split_at_mut(len.min(rest.len()));
                 if !read_unless_damaged(self.file, sector, offset)? {
                     sector.fill(0);
                 }
+                offset += len as u64;
             }
         }
         Ok(())

@@ -65,6 +65,11 @@ pub trait File: Send + Sync {
     /// Has the device start on a read that is about to be made.
     fn prefetch(&self, _bytes: Range<u64>) {}
 
+    /// Drops its clean pages from the cache, so that the next reads show what the device has.
+    fn drop_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 

@@ -20,7 +20,14 @@ impl Reserve {
             return Ok(());
         }
         let bytes = wanted + wanted / 4;
-        match folder.create(Name::Reserve).and_then(|file| Ok(file.allocate(bytes)?)) {
+        let allocate = || {
+            let file = folder.create(Name::Reserve)?;
+            file.allocate(bytes)?;
+            // It is needed most by the repair after a crash, which comes before any write.
+            file.sync()?;
+            folder.sync()
+        };
+        match allocate() {
             // What little room there is goes to the next write, or to the cleaning after it.
             Err(Error::Full) => self.release(folder),
             allocated => allocated.map(|()| self.bytes = bytes),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::clean::Cleaning;
 use super::collect::Collection;
 use super::reserve::Reserve;
-use super::snapshot::{Snapshot, SnapshotDraft};
+use super::snapshot::{Snapshot, SnapshotDraft, next_snapshot_bytes};
 use crate::Result;
 use crate::debts::Debts;
 use crate::files::Position;
@@ -260,7 +260,7 @@ impl Maintenance {
     fn keep_reserve(&mut self, writer: &Writer) -> Result<()> {
         let own = writer.space().files().map(|(_, file)| file).filter(|file| !file.is_shared);
         let sizes = own.map(|file| file.bytes);
-        let needed = sizes.clone().max().unwrap_or(0).max(self.snapshot.bytes);
+        let needed = sizes.clone().max().unwrap_or(0).max(next_snapshot_bytes(writer));
         let wanted = needed.min(sizes.sum::<u64>() / 2);
         if wanted < writer.options().file_bytes / 2 {
             return Ok(());

@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, keccak256};
 use larkspur_trie::{Path, Tree};
 
 use super::audit::check_page;
@@ -68,12 +68,12 @@ pub(crate) fn repair(
     options: Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<Repair> {
-    let Replayed { shared, meta, debts, snapshot, rebuilt, damage, .. } =
+    let Replayed { shared, meta, debts, snapshot, damage, .. } =
         replay(folder, &options, OnDamage::GoOn)?;
     let mut repair = Repair { log_damage: damage, ..Repair::default() };
-    drop_bad_pages(&shared, rebuilt, go_on, &mut repair)?;
+    drop_bad_pages(&shared, go_on, &mut repair)?;
     for hash in shared.code_hashes() {
-        if unless_damaged(shared.code(&hash))?.is_none() {
+        if unless_damaged(shared.code(&hash))?.flatten().is_none_or(|it| keccak256(it) != hash) {
             repair.lost_bytes +=
                 shared.index.write().set_code(hash, None).map_or(0, |at| at.bytes());
             repair.lost_codes.push(hash);
@@ -99,8 +99,8 @@ pub(crate) fn repair(
     let (root, unlisted) = (index.root_hash(Tree::Accounts), listing.unlisted);
     drop(index);
     let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
-    if meta.base.as_ref().is_some_and(|base| base.root == root) {
-        // No account is missing, so these trees are deleted ones that a scan has brought back.
+    if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
+        // The store is whole without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();
         meta.orphans
             .drain(..)
@@ -111,25 +111,17 @@ pub(crate) fn repair(
     Ok(repair)
 }
 
-/// Reads every page. One whose delta is bad goes back to its base, and one whose base is bad is
-/// dropped. With `rehashes`, a page is also bad if its leaves do not have its hashes.
-fn drop_bad_pages(
-    shared: &Shared,
-    rehashes: bool,
-    go_on: &dyn Fn() -> bool,
-    repair: &mut Repair,
-) -> Result<()> {
-    let check = |page: &IndexedPage, raw: RawPage| {
-        if rehashes { check_page(page, raw).map(drop) } else { Ok(()) }
-    };
+/// Reads and rehashes every page. One whose delta is bad goes back to its base, and one whose base
+/// is bad is dropped. Checksums are not enough, as a page may have been wrong when it was written.
+fn drop_bad_pages(shared: &Shared, go_on: &dyn Fn() -> bool, repair: &mut Repair) -> Result<()> {
     let base_alone = |page: &IndexedPage| {
         let stored = Stored::new(page.stored.base(), None);
         let raw = RawPage::read(&shared.log, &stored)?;
         let page = IndexedPage { node: Heading::take(&mut raw.base())?.node, stored, ..*page };
-        check(&page, raw).map(|()| page)
+        check_page(&page, raw).map(|_| page)
     };
     let salvage = |page: &IndexedPage, raw: Result<RawPage>| {
-        if unless_damaged(raw.and_then(|raw| check(page, raw)))?.is_some() {
+        if unless_damaged(raw.and_then(|raw| check_page(page, raw)))?.is_some() {
             return Ok(None);
         }
         let left =

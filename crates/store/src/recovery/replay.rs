@@ -34,8 +34,6 @@ pub(super) struct Replayed {
     pub meta: Meta,
     pub debts: Debts,
     pub snapshot: Snapshot,
-    /// Whether the index had to be made from the log alone, which may bring back deleted pages.
-    pub rebuilt: bool,
     /// The damage that was met in the log.
     pub damage: Vec<String>,
     /// The bytes after the last complete write.
@@ -68,7 +66,7 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
         folder.make()?;
     }
     let lock = folder.lock(options.read_only)?;
-    let mut files = LogFiles::open(folder)?;
+    let mut files = LogFiles::open(folder, options.read_only)?;
     let new = || Header {
         salt: folder.random(),
         network: options.network,
@@ -83,18 +81,17 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
     let (end, torn_bytes) = files.find_end()?;
     replay.read_log(&files, snapshot.position, end)?;
 
-    // After a kill the last writes are in the page cache alone. What is served from them, and what
-    // is removed because of them, must not outlast them.
-    if let Some(last) = files.files.get(&end.file).filter(|_| !options.read_only) {
-        last.sync()?;
-        folder.sync()?;
-    }
     // No position that was ever synced is used again, even if its file is lost.
     let position = end.max(files.synced);
     let log = Log::new(folder.clone(), lock, files.files, Header { position, ..identity });
-    let Replay { index, meta, debts, rebuilt, damage, .. } = replay;
+    if position != Position::default() && !options.read_only {
+        // What was found after the mark now counts as durable, so its loss would be damage. A full
+        // disk must still open, to be cleaned, and gets its mark with the next write.
+        log.make_mark().or_else(|error| if error == Error::Full { Ok(()) } else { Err(error) })?;
+    }
+    let Replay { index, meta, debts, damage, .. } = replay;
     let shared = Shared { log, index: RwLock::new(index) };
-    Ok(Replayed { shared, meta, debts, snapshot, rebuilt, damage, torn_bytes })
+    Ok(Replayed { shared, meta, debts, snapshot, damage, torn_bytes })
 }
 
 struct Replay {
@@ -103,6 +100,7 @@ struct Replay {
     index: Index,
     meta: Meta,
     debts: Debts,
+    /// Whether the index has to be made from the log alone, which may bring back deleted pages.
     rebuilt: bool,
     damage: Vec<String>,
 }

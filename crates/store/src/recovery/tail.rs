@@ -24,12 +24,23 @@ pub(super) struct LogFiles {
 }
 
 impl LogFiles {
-    pub(super) fn open(folder: &Folder) -> Result<Self> {
+    /// Unless it is `read_only`, all that is read from the files afterwards is durable.
+    pub(super) fn open(folder: &Folder, read_only: bool) -> Result<Self> {
         let (mut files, mut headers) = (BTreeMap::new(), BTreeMap::new());
         for number in folder.log_numbers()? {
-            let Some(file) = folder.open(Name::Log(number))? else { continue };
-            headers.extend(Header::read(&*file)?.map(|header| (number, header)));
-            files.insert(number, file);
+            files.extend(folder.open(Name::Log(number))?.map(|file| (number, file)));
+        }
+        if let Some(last) = files.values().next_back().filter(|_| !read_only) {
+            // After a kill the last writes are in the page cache alone. What is served from them,
+            // and what is removed because of them, must not outlast them.
+            last.sync()?;
+            folder.sync()?;
+            // If an earlier sync failed, Linux has kept its bytes in the cache and calls them
+            // clean. They are not on the disk, though this sync has succeeded.
+            last.drop_cache()?;
+        }
+        for (number, file) in &files {
+            headers.extend(Header::read(&**file)?.map(|header| (*number, header)));
         }
         let header = |name| folder.open(name)?.map_or(Ok(None), |file| Header::read(&*file));
         let (mark, snapshot) = (header(Name::Mark)?, header(Name::Snapshot)?);

@@ -37,6 +37,7 @@ impl FileUse {
 pub(crate) struct Space {
     files: BTreeMap<u32, FileUse>,
     live_bytes: u64,
+    live_records: u64,
 }
 
 impl Space {
@@ -83,6 +84,10 @@ impl Space {
         self.live_bytes
     }
 
+    pub(crate) fn live_records(&self) -> u64 {
+        self.live_records
+    }
+
     /// The size at which the head is ended.
     pub(crate) fn file_bytes(&self, options: &Options) -> u64 {
         (self.live_bytes / FILES).min(MAX_FILE_BYTES).max(options.file_bytes)
@@ -96,6 +101,7 @@ impl Space {
     pub(super) fn add(&mut self, record: Location) {
         self.file_of(record).live_bytes += record.bytes();
         self.live_bytes += record.bytes();
+        self.live_records += 1;
     }
 
     /// Notes that the index no longer names `record`, though versions before `needed_before` do.
@@ -104,6 +110,7 @@ impl Space {
         file.live_bytes -= record.bytes();
         file.needed_before = file.needed_before.max(needed_before);
         self.live_bytes -= record.bytes();
+        self.live_records -= 1;
     }
 
     pub(super) fn remove(&mut self, number: u32) {
