@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use larkspur_store::{Options, Store};
 use serde_json::json;
 
 use crate::RUN;
@@ -52,4 +53,42 @@ fn a_damaged_store_is_repaired_in_its_own_folder() {
     place.output("verify --datadir data");
     let entries = fs::read_dir(place.path("data")).unwrap().map(|entry| entry.unwrap().path());
     assert!(entries.filter(|path| path.is_dir()).eq([place.path("data/state")]));
+}
+
+/// Gives the store in `data` a snapshot of its index, so that opening it reads none of its pages,
+/// and then flips a bit in one that no block touches.
+fn rot_unseen(place: &Place) {
+    let options = Options { network: 7, file_bytes: 1 << 10, ..Options::default() };
+    Store::open(place.path("data/state"), options).unwrap().close().unwrap();
+    place.flip_a_bit("data");
+    Store::open(place.path("data/state"), Options::default()).unwrap();
+}
+
+#[test]
+fn after_an_unclean_stop_damage_is_repaired_before_the_node_says_that_it_is_synced() {
+    let (place, _peer, line) = with_peer();
+    let node = place.start(&line);
+    node.wait_for("following");
+    drop(node);
+    rot_unseen(&place);
+
+    let node = place.start(&line);
+    node.wait_for("following");
+    node.stop();
+    place.output("verify --datadir data");
+}
+
+#[test]
+fn the_background_scrub_finds_rot_in_a_page_that_nobody_reads() {
+    let (place, _peer, line) = with_peer();
+    let node = place.start(&line);
+    node.wait_for("following");
+    node.stop();
+    rot_unseen(&place);
+
+    let node = place.start(&line);
+    node.wait_for_log("lost 1 pages and 0 codes");
+    assert_recovers(&node);
+    node.stop();
+    place.output("verify --datadir data");
 }

@@ -1,9 +1,13 @@
 //! The store, on a simulated file system unless the real one is what is tested.
 
 mod audit;
+mod crashes;
 mod folder;
+mod forgeries;
+mod harms;
 mod held_roots;
 mod model;
 mod recovery;
+mod script;
 mod space;
 mod world;

@@ -36,7 +36,7 @@ fn a_power_cut_at_any_change_leaves_the_last_block_or_the_one_under_way() {
 
 /// Opens the store and reads all of it, after repairing it if it says that it is damaged.
 fn open_sound(disk: &SimFs) -> Store {
-    let open = || disk.open_store(options()).and_then(|it| it.reader().scrub(|| true).map(|_| it));
+    let open = || world::open_checked(disk);
     open().unwrap_or_else(|error| {
         assert!(matches!(error, Error::Damaged(_)), "{error}");
         disk.repair_store(options()).unwrap();

@@ -6,7 +6,7 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_trie::{HashBuilder, Nibbles, TrieAccount};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Options, Store, View};
+use larkspur_store::{Debt, Gaps, Options, Store, View};
 use larkspur_trie::{
     Account, EMPTY_CODE, EMPTY_ROOT, Leaves, NodeSet, Proven, Sketch, Span, Target, Tree,
     verify_range,
@@ -26,7 +26,7 @@ impl State {
         accounts_root(&self.leaves(Tree::Accounts))
     }
 
-    fn leaves(&self, tree: Tree) -> Leaves {
+    pub(crate) fn leaves(&self, tree: Tree) -> Leaves {
         let Tree::Storage(key) = tree else {
             let slim = |(AccountState { nonce, balance, code_hash }, _): &(_, Slots),
                         key: &B256| {
@@ -65,7 +65,7 @@ fn accounts_root(leaves: &Leaves) -> B256 {
     }))
 }
 
-fn read(view: &View, tree: Tree) -> Leaves {
+pub(crate) fn read(view: &View, tree: Tree) -> Leaves {
     let mut leaves = Leaves::default();
     let keep = |key: &B256, value: &[u8]| {
         leaves.push(*key, value);
@@ -106,6 +106,44 @@ pub(crate) fn options() -> Options {
     }
 }
 
+/// The seeds of the tests that try every fault. `LARKSPUR_SWEEP=50` tries fifty, and not one.
+pub(crate) fn sweep_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("LARKSPUR_SWEEP").map_or(1, |seeds| seeds.parse().expect("a number of seeds"))
+}
+
+/// Runs `check`, and says which case it was if that panics.
+pub(crate) fn in_case<T>(case: impl std::fmt::Display, check: impl FnOnce() -> T) -> T {
+    let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(check));
+    outcome.unwrap_or_else(|_| panic!("that was {case}"))
+}
+
+/// Opens the store and reads all of it, as a node does after an unclean stop.
+pub(crate) fn open_checked(disk: &SimFs) -> larkspur_store::Result<Store> {
+    disk.open_store(options()).and_then(|store| store.reader().scrub(|| true).map(|_| store))
+}
+
+/// All that a store says of itself. Given the invariant, that fixes every leaf that it has.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Summary {
+    pub root: B256,
+    pub debts: Vec<(B256, Debt)>,
+    pub gaps: Gaps,
+    pub base: Option<TrustedHeader>,
+    stored_bytes: u64,
+}
+
+impl Summary {
+    pub(crate) fn of(store: &Store) -> Self {
+        Self {
+            root: store.root(),
+            debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
+            gaps: store.gaps().clone(),
+            base: store.base(),
+            stored_bytes: store.stored_bytes(),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct World {
     pub rng: ChaCha8Rng,
@@ -116,15 +154,20 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(seed: u64) -> Self {
+        Self::sized(seed, [3, 150, 700][seed as usize % 3], 900)
+    }
+
+    /// A state of so many accounts, the first two of which have `large_slots` slots each.
+    pub(crate) fn sized(seed: u64, accounts: usize, large_slots: usize) -> Self {
         let codes = (0..4).map(|byte| Bytes::from(vec![byte; 40])).collect();
         let rng = ChaCha8Rng::seed_from_u64(seed);
         let mut world = Self { rng, state: State::default(), number: 0, codes };
-        for _ in 0..[3, 150, 700][seed as usize % 3] {
+        for _ in 0..accounts {
             let key = world.key(Tree::Accounts);
             let account = world.account();
             world.state.accounts.insert(key, (account, Slots::new()));
             let count = [0, 0, 0, 0, 0, 0, 1, 5][world.rng.random_range(0..8)];
-            for _ in 0..if world.state.accounts.len() < 3 { 900 } else { count } {
+            for _ in 0..if world.state.accounts.len() < 3 { large_slots } else { count } {
                 let slot = (world.key(Tree::Storage(key)), world.value());
                 world.state.accounts.get_mut(&key).unwrap().1.extend([slot]);
             }

@@ -1,0 +1,97 @@
+//! Wrong bytes under valid checksums, as bad memory or a defect would write them. Only hashing
+//! finds those. An audit must, and a repair must then mend them.
+
+use std::path::Path;
+
+use alloy_primitives::{Bytes, keccak256};
+use larkspur_simfs::{Holds, SimFs, StoreFile};
+use larkspur_store::{Error, Store};
+use larkspur_trie::Tree;
+use rayon::prelude::*;
+
+use crate::harms::leaves;
+use crate::world::{self, World, in_case, options, sweep_seeds};
+
+fn audited(disk: &SimFs) -> Result<Store, Error> {
+    disk.open_store(options()).and_then(|store| store.audit(|_| {}).map(|_| store))
+}
+
+fn forged(sound: &SimFs, path: &Path, forge: impl FnOnce(&mut StoreFile)) -> SimFs {
+    let (disk, mut file) = (sound.copy(), StoreFile::read(sound, path));
+    forge(&mut file);
+    file.write(&disk, path);
+    disk
+}
+
+#[test]
+fn an_audit_passes_no_forged_page_or_code_and_a_repair_mends_what_it_finds() {
+    for seed in sweep_seeds() {
+        // Pages this large have several small subtrees, deltas, and slots beside their accounts.
+        let large = larkspur_store::Options { page_bytes: 6_000, file_bytes: 1 << 20, ..options() };
+        let (mut world, sound) = (World::sized(seed, 120, 100), SimFs::default());
+        let mut store = world.import(&sound, large);
+        world.follow(&mut store).unwrap();
+        let (truth, source) = (leaves(&store).unwrap(), world.import(&SimFs::default(), options()));
+
+        let path = Path::new("/state/00000001.log");
+        let records = StoreFile::read(&sound, path).records;
+        let data = records.iter().enumerate().filter(|(_, it)| it.holds() != Holds::Commit);
+        let places = data.flat_map(|(index, record)| {
+            let len = record.payload.len();
+            (0..len)
+                .filter(move |at| at % 41 == index % 41 || at + 1 == len)
+                .map(move |at| (index, at))
+        });
+        places.par_bridge().for_each(|(index, at)| {
+            in_case(format_args!("seed {seed}, record {index}, byte {at}"), || {
+                let disk =
+                    forged(&sound, path, |file| file.records[index].payload[at] ^= 1 << (at % 8));
+                let mut store = audited(&disk).unwrap_or_else(|error| {
+                    assert!(matches!(error, Error::Damaged(_)), "{error}");
+                    disk.repair_store(options()).unwrap();
+                    let mut store = disk.open_store(options()).unwrap();
+                    world::assert_consistent(&store);
+                    world.finish(&source, &mut store);
+                    store
+                });
+                store.declare(world.header()).unwrap();
+                store.audit(|_| {}).unwrap();
+                assert!(leaves(&store).unwrap() == truth);
+                let has =
+                    |code: &Bytes| store.reader().code(&keccak256(code)) == Ok(Some(code.clone()));
+                assert!(world.codes.iter().all(has));
+            })
+        });
+    }
+}
+
+#[test]
+fn a_store_whose_pages_do_not_have_its_root_does_not_open() {
+    let sound = SimFs::default();
+    World::sized(0, 1, 0).import(&sound, options());
+    let disk = forged(&sound, Path::new("/state/00000001.log"), |file| {
+        let is_page = |it: Holds| matches!(it, Holds::Leaves(Tree::Accounts, _));
+        // This is in the page's hash, which follows its kind, its tree and its path.
+        file.records.iter_mut().find(|it| is_page(it.holds())).unwrap().payload[10] ^= 1;
+    });
+    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn the_snapshot_or_the_mark_of_another_store_is_not_believed() {
+    let (mut world, sound) = (World::sized(0, 100, 200), SimFs::default());
+    let mut store = world.import(&sound, options());
+    (0..8).for_each(|_| world.follow(&mut store).unwrap());
+    let foreign = |name| {
+        forged(&sound, Path::new(name), |file| {
+            file.header[2] ^= 1;
+            file.header[4] += 1 << 32;
+        })
+    };
+    assert_eq!(audited(&foreign("/state/mark")).unwrap().head(), store.head());
+
+    let disk = foreign("/state/index");
+    assert!(matches!(audited(&disk), Err(Error::Damaged(_))));
+    disk.repair_store(options()).unwrap();
+    world::assert_consistent(&disk.open_store(options()).unwrap());
+}
