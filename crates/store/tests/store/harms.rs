@@ -182,7 +182,7 @@ impl Victim {
         let touched = harm.apply(&disk, path);
         let is_touched = |at: &Range<usize>| at.start < touched.end && touched.start < at.end;
         let harmed = Vec::from_iter(file.records.iter().filter(|record| is_touched(&record.at)));
-        let held = Vec::from_iter(harmed.iter().map(|record| record.holds()));
+        let mut held = Vec::from_iter(harmed.iter().map(|record| record.holds()));
         self.assert_nothing_wrong_is_read(&disk);
 
         let mut repair = Repair::default();
@@ -197,6 +197,13 @@ impl Victim {
         world::assert_consistent(&store);
         if !held.contains(&Holds::Commit) {
             assert!(*store.gaps() == self.summary.gaps && store.base() == self.summary.base);
+        }
+        if store.head().is_some_and(|head| Some(head) != self.summary.base) {
+            // The last commit is lost, and the store is whole at the root before it. To be so it
+            // has dropped the first records of that write too.
+            let before = file.records.iter().take_while(|record| record.at.end <= touched.start);
+            let before = Vec::from_iter(before.map(|record| record.holds()));
+            held.extend(before.rsplit(|it| *it == Holds::Commit).next().unwrap());
         }
         let fetched = self.fetch_again(&mut store, &held, &repair);
         self.world.finish(&self.source, &mut store);
