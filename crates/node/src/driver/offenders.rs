@@ -89,7 +89,7 @@ impl Offenders {
                 worst.map(|it| format!("{} ({:.1} s)", it.addr, it.seconds)).collect();
             let (count, worst) = (stallers.len(), worst.join(", "));
             info!(
-                "{count} peers have lately held up requests, which were asked of others; the longest: {worst}"
+                "requests had to be asked of other peers; {count} held them up lately, longest {worst}"
             );
         }
     }
