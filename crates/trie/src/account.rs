@@ -52,6 +52,22 @@ impl Account {
         if fields.is_empty() && slim.is_empty() { Ok(account) } else { Err(Malformed) }
     }
 
+    /// Whether [`Self::from_slim`] would succeed. It is asked of every account that a peer sends,
+    /// and decodes no number.
+    pub(crate) fn is_slim(mut slim: &[u8]) -> bool {
+        let Ok(mut fields) = Header::decode_bytes(&mut slim, true) else { return false };
+        let mut is_number = |max_bytes| {
+            let digits = Header::decode_bytes(&mut fields, false);
+            digits.is_ok_and(|digits| digits.len() <= max_bytes && digits.first() != Some(&0))
+        };
+        is_number(size_of::<u64>())
+            && is_number(U256::BYTES)
+            && hash_or(&mut fields, EMPTY_ROOT).is_ok()
+            && hash_or(&mut fields, EMPTY_CODE).is_ok()
+            && fields.is_empty()
+            && slim.is_empty()
+    }
+
     /// Decodes the full encoding, as found in a leaf node.
     pub fn from_full(mut full: &[u8]) -> Result<Self, Malformed> {
         let mut fields = Header::decode_bytes(&mut full, true)?;
@@ -81,6 +97,7 @@ impl Account {
     }
 }
 
+#[inline]
 fn hash_or(fields: &mut &[u8], empty: B256) -> Result<B256, Malformed> {
     match Header::decode_bytes(fields, false)? {
         [] => Ok(empty),
@@ -108,6 +125,34 @@ impl<'a> Fields<'a> {
             numbers,
             storage_root: root.last_chunk().unwrap_or(&EMPTY_ROOT.0),
             code_hash: code.last_chunk().unwrap_or(&EMPTY_CODE.0),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_quick_check_agrees_with_decoding_whichever_byte_is_changed() {
+        let (storage_root, code_hash) = (B256::repeat_byte(1), B256::repeat_byte(2));
+        let largest = Account { nonce: u64::MAX, balance: U256::MAX, storage_root, code_hash };
+        let small = Account { nonce: 1, balance: U256::from(0x80), ..Account::default() };
+        for slim in [Account::default().slim(), small.slim(), largest.slim()] {
+            for (at, byte) in (0..slim.len()).flat_map(|at| (0..=255).map(move |byte| (at, byte))) {
+                let (mut changed, mut longer) = (slim.clone(), slim.clone());
+                changed[at] = byte;
+                longer.insert(at + 1, byte);
+                longer[at] = longer[at].wrapping_add(1);
+                longer[usize::from(slim[0] >= LONG_LIST)] += u8::from(at > 1);
+                for slim in [changed, longer] {
+                    assert_eq!(
+                        Account::is_slim(&slim),
+                        Account::from_slim(&slim).is_ok(),
+                        "{slim:x?}"
+                    );
+                }
+            }
         }
     }
 }

@@ -49,7 +49,7 @@ impl Kind {
     /// Whether `value` is well formed. An empty value never is: it would act as a deletion.
     pub fn admits(self, value: &[u8]) -> bool {
         match self {
-            Self::Account => Account::from_slim(value).is_ok(),
+            Self::Account => Account::is_slim(value),
             Self::Slot => matches!(value, [1..=255, rest @ ..] if rest.len() < 32),
         }
     }

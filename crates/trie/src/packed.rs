@@ -8,7 +8,7 @@ use alloy_primitives::B256;
 
 use crate::Kind;
 use crate::node::{LIST, LONG_LIST};
-use crate::path::head;
+use crate::path::{append_key, head};
 
 /// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
 const MAX_SHARED: usize = 7;
@@ -53,13 +53,8 @@ impl Packer {
             Kind::Slot => value.len().wrapping_sub(1) & 0x1f,
             Kind::Account => 0,
         };
-        // Copies of fixed length are inlined, where one that varies would be a call.
-        let start = out.len();
-        let mut packed = [(shared << 5 | length) as u8; 33];
-        packed[1..9].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
-        out.extend_from_slice(&packed);
-        out[start + 9 - shared..][..24].copy_from_slice(&key[8..]);
-        out.truncate(start + 33 - shared);
+        out.push((shared << 5 | length) as u8);
+        append_key(key, shared, out);
         out.extend_from_slice(value);
     }
 }

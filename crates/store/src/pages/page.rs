@@ -23,6 +23,13 @@ pub(crate) struct Edit<'a> {
     pub root: Option<B256>,
 }
 
+impl Edit<'_> {
+    /// The size of its leaves.
+    pub(crate) fn bytes(&self) -> usize {
+        self.leaves.bytes_at(self.at.clone())
+    }
+}
+
 /// The leaves under one path, decoded.
 #[derive(Debug)]
 pub(crate) struct Page {
@@ -203,6 +210,11 @@ impl Page {
     pub(crate) fn set_value(&mut self, at: usize, value: &[u8]) {
         debug_assert!(self.known.iter().all(|it| !it.path.covers(&self.entries[at].key)));
         self.entries[at].value = Extent::append(value, &mut self.buffer);
+    }
+
+    /// Makes room in its buffer for this much inline storage.
+    pub(crate) fn reserve(&mut self, bytes: usize) {
+        self.buffer.reserve(bytes);
     }
 
     /// Replaces an account's inline storage by what `fill` appends.

@@ -194,8 +194,7 @@ impl<'a> Touched<'a> {
         let inline = self.at.map_or(&[][..], |at| page.inline(&page.entries()[at]));
         // Pages take the place of inline slots. A tree can have both only after a repair.
         let inline = if wipes || root != Slot::Empty { &[] } else { inline };
-        let new_bytes: usize =
-            self.storage.iter().map(|edit| edit.leaves.bytes_at(edit.at.clone())).sum();
+        let new_bytes: usize = self.storage.iter().map(Edit::bytes).sum();
         let stays_inline = (wipes || root == Slot::Empty)
             && inline.len() + new_bytes <= planner.options.inline_limit();
         if !stays_inline {

@@ -39,10 +39,14 @@ impl<'a> Target<'a> {
         if let Slot::Page { stored, .. } = self.slot { Some(stored) } else { None }
     }
 
-    /// About how much its edits add to its page: their leaves, and whole trees that may lie inline.
+    /// About how much its edits add to its page.
     pub(super) fn new_bytes(&self) -> usize {
-        let whole_trees = self.storage.iter().filter(|edit| edit.span == Span::ALL);
-        self.edits.iter().chain(whole_trees).map(|edit| edit.leaves.bytes_at(edit.at.clone())).sum()
+        self.edits.iter().map(Edit::bytes).sum::<usize>() + self.new_storage_bytes()
+    }
+
+    /// The size of the whole storage trees that it brings, most of which will lie inline.
+    pub(super) fn new_storage_bytes(&self) -> usize {
+        self.storage.iter().filter(|edit| edit.span == Span::ALL).map(Edit::bytes).sum()
     }
 
     /// Whether it edits a key under `path`, or the storage of an account there.

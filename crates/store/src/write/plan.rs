@@ -59,8 +59,7 @@ pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta
 
 fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let (mut changes, mut targets) = (Changes::default(), Vec::new());
-    let bytes =
-        set.edits.iter().map(|edit| edit.leaves.bytes_at(edit.at.clone()) * 5 / 4 + EDIT_BYTES);
+    let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
     changes.records.reserve(bytes.sum());
     let (edits, storage) = set.split();
     if !set.edits.is_empty() {

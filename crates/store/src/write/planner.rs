@@ -52,7 +52,7 @@ impl Planner<'_> {
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
         let mut drafts = Vec::with_capacity(targets.len());
         for target @ &Target { tree, path, slot, edits, .. } in targets {
-            let draft = match slot {
+            let mut draft = match slot {
                 Slot::Empty if target.inline.is_empty() => {
                     Draft::fresh(tree, Page::empty(tree.kind(), path)).edit(edits)
                 }
@@ -67,6 +67,7 @@ impl Planner<'_> {
                     Draft::merged((self.log, self.index), (tree, path), slot, wanted)?.edit(edits)
                 }
             };
+            draft.page.reserve(target.new_storage_bytes());
             out.added_bytes += draft.added_bytes();
             drafts.push(draft);
         }
