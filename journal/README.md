@@ -26,10 +26,15 @@ Figures are of the code as it was then.
 ## Hashing and the store
 
 - [One hasher, many nodes at a time](hashing-in-batches.md)
-- [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md)
-- [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md)
-- [Held roots are versions in memory over a snapshot](held-roots.md)
-- [Following: writes and memory were brought within budget, and CPU was not](following-cost.md)
+- [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
+- [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
+- [Damage costs a page, and a synced mark tells it from a torn write](damage-costs-a-page.md)
+- [Cleaning, and collecting code](cleaning.md)
+- [From 76 ms a root to 44: where a change's time went](cost-of-a-change.md)
+- [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md) (the first store, on RocksDB)
+- [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md) (the first store, on RocksDB)
+- [Held roots are versions in memory over a snapshot](held-roots.md) (the first store, on RocksDB)
+- [Following: writes and memory were brought within budget, and CPU was not](following-cost.md) (the first store, on RocksDB)
 - [Every disk failure has the remedy of a crash](one-remedy-for-disks.md)
 - [A state file is sorted on disk, and header 0 needs no signature](loading-a-state.md)
 

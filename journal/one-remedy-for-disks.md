@@ -13,3 +13,6 @@ store, carrying over no hash. The invariant then holds by construction, and heal
 
 **What it costs.** A repair rewrites the whole store and needs room for a second copy while it runs. A store
 whose manifest is lost cannot be opened at all, and is set aside.
+
+**Since then** the store has [left RocksDB](pages-in-a-log.md). Closing and reopening is still the one remedy, but a repair is
+[made in place](damage-costs-a-page.md).

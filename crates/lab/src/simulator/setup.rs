@@ -1,7 +1,7 @@
 //! All that a seed decides before a run starts.
 //!
 //! Each setting is drawn from far below its production value, so that a state of a few hundred
-//! leaves has many pages, requests, checkpoints, folds and pivots.
+//! leaves has many pages, requests, checkpoints, files and pivots.
 
 use std::time::Duration;
 
