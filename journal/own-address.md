@@ -33,7 +33,7 @@ addresses spread the record. It took a test in which all but the bootnode are be
 The usual rule is to warn after some minutes without an inbound connection. In a small network it is wrong
 for the newest node, which has dialled everyone and left nobody to dial it. So a node without inbound peers
 asks another to dial it back, and the rule of silence remains only for networks where nobody will. The
-helper does the RLPx handshake, since an open port may belong to another node behind the same router. Only
+witness does the RLPx handshake, since an open port may belong to another node behind the same router. Only
 TCP is tested: a node whose UDP port alone is closed is not warned.
 
 ## Wrong guesses

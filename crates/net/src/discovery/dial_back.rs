@@ -30,15 +30,15 @@ const MAX_ATTEMPTS: usize = 16;
 /// As many as the `discv5` crate keeps.
 const MAX_SESSIONS: usize = 1000;
 
-/// Asks `helper` to connect to `us`. The result says whether it could, or is `None` if it did not try.
+/// Asks `witness` to connect to `us`. The result says whether it could, or is `None` if it did not try.
 pub(super) fn request(
     discv5: &Discv5,
-    helper: &Queryable,
+    witness: &Queryable,
     us: Contact,
 ) -> impl Future<Output = Option<bool>> + use<> {
-    let record = helper.record();
-    let helper = NodeContact::new(record.public_key(), helper.addr(), Some(record.clone()));
-    let response = discv5.talk_req(helper, PROTOCOL.into(), us.to_string().into());
+    let record = witness.record();
+    let witness = NodeContact::new(record.public_key(), witness.addr(), Some(record.clone()));
+    let response = discv5.talk_req(witness, PROTOCOL.into(), us.to_string().into());
     async { alloy_rlp::decode_exact(response.await.ok()?).ok() }
 }
 

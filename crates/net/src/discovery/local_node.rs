@@ -88,15 +88,15 @@ impl LocalNode {
         now: Duration,
         choose: impl FnOnce() -> Option<Queryable>,
     ) -> Option<(Queryable, Contact)> {
-        let helper = self.reachability.is_request_due(now).then(choose)??;
-        let addr = self.address.toward(helper.addr().ip())?.tcp();
+        let witness = self.reachability.is_request_due(now).then(choose)??;
+        let addr = self.address.toward(witness.addr().ip())?.tcp();
         self.reachability.on_request(now);
-        may_relay(addr.ip(), helper.addr().ip())
-            .then_some((helper, Contact { addr, ..self.snapshot.contact }))
+        may_relay(addr.ip(), witness.addr().ip())
+            .then_some((witness, Contact { addr, ..self.snapshot.contact }))
     }
 
-    pub(super) fn on_dial_back(&mut self, now: Duration, helper: Host, connected: bool) {
-        self.reachability.on_report(now, helper, connected);
+    pub(super) fn on_dial_back(&mut self, now: Duration, witness: Host, connected: bool) {
+        self.reachability.on_report(now, witness, connected);
     }
 }
 

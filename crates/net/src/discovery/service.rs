@@ -165,11 +165,11 @@ impl Service {
             let pong = self.discv5.send_ping(node.record().clone());
             self.send(node, pong, |pong| Outcome::Pong((pong.ip, pong.port).into()));
         }
-        if let Some((helper, us)) =
+        if let Some((witness, us)) =
             self.local.take_dial_back(now, || self.table.random_larkspur_node())
         {
-            let connected = dial_back::request(&self.discv5, &helper, us);
-            self.requests.spawn(async { (helper, Outcome::DialBack(connected.await)) });
+            let connected = dial_back::request(&self.discv5, &witness, us);
+            self.requests.spawn(async { (witness, Outcome::DialBack(connected.await)) });
         }
     }
 

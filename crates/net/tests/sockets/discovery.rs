@@ -138,9 +138,9 @@ async fn a_node_is_asked_in_vain_to_dial_back_an_address_other_than_the_askers()
     let key = stranger.local_enr().public_key().encode_uncompressed();
     let (victim, addr) = trap([127, 0, 0, 1]);
     let url = format!("enode://{}@{addr}", alloy_primitives::hex::encode(key));
-    let helper =
+    let witness =
         NodeContact::try_from_enr(node.network.enr().parse().unwrap(), IpMode::Ip4).unwrap();
-    let response = stranger.talk_req(helper, b"lark-dial-back".into(), url.into()).await;
+    let response = stranger.talk_req(witness, b"lark-dial-back".into(), url.into()).await;
     assert_eq!(response.unwrap(), alloy_rlp::encode(false));
     assert!(victim.accept().is_err());
 }

@@ -3,11 +3,12 @@
 mod follower;
 mod pivot;
 mod readiness;
+mod resume;
 mod submissions;
 mod syncer;
 
 pub use self::readiness::Ready;
+pub use self::resume::Resume;
 pub(crate) use self::submissions::Submissions;
 pub use self::submissions::{Rejection, Submission};
-pub use self::syncer::Resume;
 pub(crate) use self::syncer::{Surroundings, Syncer};

@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Debt, Gaps, Store};
 use larkspur_trie::Proven;
 use larkspur_wire::PeerId;
 
 use super::follower::Follower;
 use super::pivot::{PivotSelector, Situation};
 use super::readiness::{Readiness, Ready};
+use super::resume::Resume;
 use super::submissions::{Rejection, Submissions};
 use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::Config;
@@ -27,37 +27,6 @@ use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 
 /// Healing, and fetching the blocks after the pivot, start this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
-
-/// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
-#[derive(Debug)]
-pub struct Resume {
-    root: B256,
-    head: Option<TrustedHeader>,
-    base: Option<TrustedHeader>,
-    held: Held,
-    gaps: Gaps,
-    debts: Vec<(B256, Debt)>,
-    stored_bytes: u64,
-}
-
-impl Resume {
-    /// Where `store` stands.
-    pub fn of(store: &Store) -> Self {
-        Self {
-            root: store.root(),
-            head: store.head(),
-            base: store.base(),
-            held: Held::of(store),
-            gaps: store.gaps().clone(),
-            debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
-            stored_bytes: store.stored_bytes(),
-        }
-    }
-
-    pub(crate) fn base(&self) -> Option<TrustedHeader> {
-        self.base.clone()
-    }
-}
 
 /// What the store is, given the writes that have been handed out.
 ///

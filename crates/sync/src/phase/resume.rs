@@ -1,0 +1,38 @@
+//! What the engine is told of a store that has just been opened.
+
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
+use larkspur_store::{Debt, Gaps, Store};
+
+use crate::jobs::Held;
+
+/// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
+#[derive(Debug)]
+pub struct Resume {
+    pub(super) root: B256,
+    pub(super) head: Option<TrustedHeader>,
+    pub(super) base: Option<TrustedHeader>,
+    pub(super) held: Held,
+    pub(super) gaps: Gaps,
+    pub(super) debts: Vec<(B256, Debt)>,
+    pub(super) stored_bytes: u64,
+}
+
+impl Resume {
+    /// Where `store` stands.
+    pub fn of(store: &Store) -> Self {
+        Self {
+            root: store.root(),
+            head: store.head(),
+            base: store.base(),
+            held: Held::of(store),
+            gaps: store.gaps().clone(),
+            debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
+            stored_bytes: store.stored_bytes(),
+        }
+    }
+
+    pub(crate) fn base(&self) -> Option<TrustedHeader> {
+        self.base.clone()
+    }
+}
