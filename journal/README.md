@@ -44,6 +44,9 @@ Figures are of the code as it was then.
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md)
+- [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md)
+- [Memory and processor time are charged to addresses](budgets-by-address.md)
+- [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md)
 - [A node follows one report of its address, and asks to be dialled back](own-address.md)
 - [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
