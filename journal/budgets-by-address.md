@@ -45,13 +45,14 @@ An overdrawn address waits, and is not refused. Refused, a flooder is back withi
 comes, so an honest node on the same address would never get in.
 
 Two guesses were wrong here, and both showed in the count of the flooders' finished handshakes in `siege.toml`.
+The last row is of a run at 0.4 of its size.
 
 | a handshake costs | floods begun | length of the run |
 |---|--:|--:|
 | 1 ms, and 500 ms for a lie | 11,163 | 205 s |
 | the same, with a deposit of 9 ms that only a slot gives back | 2,147 | 130 s |
 | 100 ms for a lie, and the address is refused after its handshake for 30 s or more | 23,430 | 166 s |
-| the same, but it is left waiting before its handshake | FLOODS | FLOODS_S s |
+| the same, but it is left waiting before its handshake | 881 | 82 s |
 
 A flooder that is *refused* has told no lie, and has sent a window of junk by then. That is what the deposit is for.
 The fine for a lie came down because a join with six liars on everyone's address took 1.37 times a plain copy; with

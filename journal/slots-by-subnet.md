@@ -29,7 +29,11 @@ each new one was given work. Sybils also displaced honest servers that were brie
 than three bad servers for each good one, it gets a swap every 5 s, and only within itself. A record can name any address, so only
 the address of a connection counts for that. The scheduler was rewritten at the same time, so the gain is not this rule's alone.
 
+**More subnets than slots.** With 48 subnets the rules above held. With one for each of the 300 identities no subnet is crowded, and a
+joiner that dialled every few seconds had to win a rotated slot against 160 dials a second. The slowest of five had 8% of a 200 MB
+state after 270 s. Now a subnet that has not had a slot lately takes that of a peer that asks for nothing, and idle peers are rotated out
+first. The slowest joiner then took 76 s, which is 2.8 times a plain copy: the time goes into trying 300 servers to find twelve. Sybils
+that keep asking for something would defeat this rule.
+
 **Measured** on a shared 32-core Xeon, under other load. The five joiners were downloading at the first look, after 10 s, and the
 eclipsed joiner had synced within 40 s.
-
-SIEGE_TABLE

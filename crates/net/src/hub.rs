@@ -145,6 +145,11 @@ impl Hub {
         }
     }
 
+    /// Notes that `peer` is using its slot.
+    pub(crate) fn on_request(&self, peer: PeerId) {
+        self.manager.lock().on_request(self.started.elapsed(), peer);
+    }
+
     /// Passes peers' rates on to the peer manager, which looks at them in its own time.
     pub(crate) fn report_rates(&self, rates: impl IntoIterator<Item = (PeerId, u64)>) {
         let mut manager = self.manager.lock();

@@ -125,7 +125,10 @@ async fn read(
         link.account.charge_message(kind, bytes);
         let is_capped = match kind {
             MessageKind::AwaitedReply => false,
-            MessageKind::Request => !hub.inspect(PeerManager::has_synced),
+            MessageKind::Request => {
+                hub.on_request(peer);
+                !hub.inspect(PeerManager::has_synced)
+            }
             MessageKind::Gossip => raw.as_ref().is_none_or(|raw| raw.protocol != Protocol::Eth),
         };
         match raw {

@@ -3,6 +3,7 @@
 //!
 //! - Slots are shared out by subnet and host, but only when they run out (`slots`).
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
+//! - A subnet that has not had an inbound slot lately gets that of an idle peer (`turns`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
 //! - The wait after a lie belongs to the address, not to the key (`liars`).
 //! - However many promising strangers are discovered, every node gets its dial (`dialling`).
@@ -16,6 +17,7 @@ mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::time::Duration;
 
@@ -28,6 +30,7 @@ pub(crate) use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, Room, Slot, Slots};
 use self::table::Table;
+use self::turns::Turns;
 use crate::identity::{Contact, NodeId};
 use crate::rlpx::DisconnectReason;
 
@@ -71,6 +74,7 @@ pub(crate) struct PeerManager {
     has_synced: bool,
     table: Table,
     liars: Liars,
+    turns: Turns,
     scheduler: DialScheduler,
     /// When a peer may next be disconnected only to give another a turn.
     next_rotation: Duration,
@@ -87,6 +91,7 @@ impl PeerManager {
             has_synced: !needs_peers,
             table: Table::default(),
             liars: Liars::default(),
+            turns: Turns::default(),
             scheduler: DialScheduler::new(local),
             next_rotation: Duration::ZERO,
             next_review: Duration::ZERO,
@@ -157,6 +162,9 @@ impl PeerManager {
             }
             None => self.make_room(now, newcomer, inbound)?,
         }
+        if inbound {
+            self.turns.on_admitted(now, host.subnet());
+        }
         self.table.connect(id, Connection::new(peer, host, inbound, now));
         Ok(())
     }
@@ -174,6 +182,13 @@ impl PeerManager {
     pub(crate) fn report_rate(&mut self, peer: PeerId, rate: u64) {
         if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
             connection.rate = Some(rate);
+        }
+    }
+
+    pub(crate) fn on_request(&mut self, now: Duration, peer: PeerId) {
+        if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
+            connection.asked_at = Some(now);
+            self.turns.on_request(connection.host.subnet());
         }
     }
 
@@ -263,6 +278,9 @@ impl PeerManager {
         } else {
             slots.for_dialled(newcomer, |_| true)
         };
+        if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
+            room = slots.for_first_turn(newcomer);
+        }
         if inbound && room.is_none() && now >= self.next_rotation {
             room = slots.for_rotation(newcomer);
             if room.is_some() {

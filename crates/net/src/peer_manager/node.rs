@@ -76,12 +76,14 @@ pub(super) struct Connection {
     pub(super) rate: Option<u64>,
     /// Whether the last review of rates found it slow enough to be swapped.
     pub(super) is_slow: bool,
+    /// When it last sent us a request.
+    pub(super) asked_at: Option<Duration>,
 }
 
 impl Connection {
     pub(super) fn new(peer: PeerId, host: Host, inbound: bool, since: Duration) -> Self {
         let reputation = Reputation::Unknown;
-        Self { peer, host, inbound, since, reputation, rate: None, is_slow: false }
+        Self { peer, host, inbound, since, reputation, rate: None, is_slow: false, asked_at: None }
     }
 }
 

@@ -9,7 +9,8 @@
 //!   with enough subnets could displace honest servers that happen to share one.
 //! - It is useless or slow, or the newcomer is more promising than it was when it came. A
 //!   subnet whose servers have nearly all been bad gains no slots from less crowded ones this way.
-//! - It dialled us, and has had its turn.
+//! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
+//!   connected longest stay, since they were there before any attack.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -33,6 +34,13 @@ const PROBATION: Duration = Duration::from_secs(20);
 
 /// An inbound peer has had a fair turn after this, when others wait for its slot.
 const INBOUND_TURN: Duration = Duration::from_secs(10);
+
+/// A peer that has sent no request for this long is idle. A follower asks each of its peers for a block
+/// only now and then.
+const IDLE_TIME: Duration = Duration::from_secs(30);
+
+/// One in this many of the inbound slots stays with the peers that have been connected longest.
+const SENIOR_SHARE: usize = 4;
 
 /// The slowest peers that together deliver less than one part in this many are swapped. That is the
 /// most that swapping them can cost, and with 50 equal peers it is hardly ever anyone.
@@ -200,21 +208,17 @@ impl Slots {
         self.most_crowded(newcomer, |slot| slot.connection.inbound || !has_all_inbound)
     }
 
-    /// The room that a node which dialled us may have when slots are next rotated. It never comes
-    /// from a subnet that has no more slots than the newcomer's own.
+    /// The room that a synced node has for the first peer of a subnet that has not had a turn lately.
+    pub(super) fn for_first_turn(&self, newcomer: Newcomer) -> Option<Room> {
+        let is_first = !self.demand.needs_peers && self.census.share(newcomer.host).subnet == 0;
+        let slot = self.next_to_rotate(newcomer).filter(|_| is_first)?;
+        (slot.rank < Rank::Useful && self.is_idle(&slot) && self.has_had_turn(&slot))
+            .then_some(Room::Displace(slot))
+    }
+
+    /// The room that a node which dialled us may have when slots are next rotated.
     pub(super) fn for_rotation(&self, newcomer: Newcomer) -> Option<Room> {
-        let has_all_inbound = self.inbound() >= self.demand.max_inbound();
-        let share = self.census.share(newcomer.host);
-        // A synced node needs none of its inbound peers, and in time all have been useful to it.
-        let kept = if self.demand.needs_peers { Rank::Useful } else { Rank::Static };
-        self.first(|slot| {
-            let Connection { inbound, since, .. } = slot.connection;
-            let had_its_turn = inbound && self.now >= since + INBOUND_TURN;
-            slot.rank < kept
-                && (inbound || !has_all_inbound)
-                && slot.is_as_crowded_as(newcomer.host, share)
-                && (had_its_turn || slot.is_outranked_by(newcomer))
-        })
+        self.next_to_rotate(newcomer).map(Room::Displace)
     }
 
     /// Counts `room` as taken by a dial to `host`.
@@ -264,6 +268,42 @@ impl Slots {
         slow
     }
 
+    /// The peer whose turn is over. It is never of a subnet with no more slots than the newcomer's.
+    fn next_to_rotate(&self, newcomer: Newcomer) -> Option<Slot> {
+        let has_all_inbound = self.inbound() >= self.demand.max_inbound();
+        let share = self.census.share(newcomer.host);
+        // A synced node needs none of its inbound peers, and in time all have been useful to it.
+        let kept = if self.demand.needs_peers { Rank::Useful } else { Rank::Static };
+        let seniors = self.seniors();
+        let may_go = |slot: &&Slot| {
+            slot.rank < kept
+                && (slot.connection.inbound || !has_all_inbound)
+                && slot.is_as_crowded_as(newcomer.host, share)
+                && (self.has_had_turn(slot) || slot.is_outranked_by(newcomer))
+                && !seniors.contains(&slot.connection.peer)
+        };
+        let order = |slot: &&Slot| {
+            (slot.rank >= Rank::Useful, !self.is_idle(slot), !self.has_had_turn(slot))
+        };
+        self.occupied.iter().filter(may_go).min_by_key(order).copied()
+    }
+
+    fn has_had_turn(&self, slot: &Slot) -> bool {
+        slot.connection.inbound && self.now >= slot.connection.since + INBOUND_TURN
+    }
+
+    fn is_idle(&self, slot: &Slot) -> bool {
+        slot.connection.asked_at.is_none_or(|at| self.now >= at + IDLE_TIME)
+    }
+
+    /// The inbound peers that a synced node has had longest.
+    fn seniors(&self) -> Vec<PeerId> {
+        let inbound = self.occupied.iter().map(|slot| slot.connection).filter(|it| it.inbound);
+        let mut inbound: Vec<_> = inbound.filter(|_| !self.demand.needs_peers).collect();
+        inbound.sort_by_key(|connection| (connection.since, connection.peer));
+        inbound.iter().take(self.demand.max_inbound() / SENIOR_SHARE).map(|it| it.peer).collect()
+    }
+
     fn inbound(&self) -> usize {
         self.occupied.iter().filter(|slot| slot.connection.inbound).count()
     }
@@ -292,15 +332,18 @@ impl Slots {
         Some(Room::Displace(*slot))
     }
 
-    /// Protects half as many useful peers as we dial.
+    /// Protects half as many useful peers as we dial. Of peers that only trickle it protects few, but
+    /// some, in case it is our own link that is slow.
     fn protect_the_fastest(&mut self) {
         let mut dialled: Vec<_> = (self.occupied.iter_mut())
             .filter(|slot| !slot.connection.inbound)
             .filter(|slot| slot.connection.reputation == Reputation::Useful)
             .collect();
         dialled.sort_by_key(|slot| (Reverse(slot.connection.rate), slot.connection.since));
-        for slot in dialled.into_iter().take(self.demand.dials() / 2) {
-            slot.is_protected = true;
+        let most = self.demand.dials() / 2;
+        for (nth, slot) in dialled.into_iter().take(most).enumerate() {
+            let trickles = slot.connection.rate.is_some_and(|rate| rate < MIN_RATE);
+            slot.is_protected |= !(trickles && self.demand.needs_peers) || nth < most / 4;
         }
     }
 

@@ -49,6 +49,25 @@ fn joiners_get_into_a_server_that_sybils_have_filled_and_are_not_rotated_out_by_
 }
 
 #[test]
+fn joiners_get_in_and_stay_although_idle_sybils_have_more_subnets_than_there_are_slots() {
+    let mut world = world(150, false, sybils_in::<400>);
+    let knock = |world: &mut World| {
+        let connected = world.connected();
+        SYBILS.filter(|n| !connected.contains(n)).for_each(|n| _ = world.inbound(n));
+        for (peer, _) in world.peers.iter().filter(|(_, n)| (10..20).contains(*n)) {
+            world.manager.on_request(world.now, *peer);
+        }
+        world.run(1, |_| Some(Unknown));
+    };
+    // These were here first, and ask for nothing.
+    assert!((0..10).all(|n| world.inbound(n).is_ok()));
+    (0..40).for_each(|_| knock(&mut world));
+    assert!((10..20).all(|n| world.inbound(n).is_ok()));
+    (0..60).for_each(|_| knock(&mut world));
+    assert_eq!(honest_peers(&world), 20);
+}
+
+#[test]
 fn a_joiner_that_useful_sybils_have_filled_takes_on_every_honest_server_that_it_learns_of() {
     for address in [sybils_in::<1>, sybils_in::<24>] {
         let mut world = world(50, true, address);
