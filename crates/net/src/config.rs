@@ -37,9 +37,12 @@ pub struct Config {
     /// [`Permit`](crate::Permit), and those that wait to be sent. Beyond it, connections of the
     /// subnet that holds the most are closed. It must exceed all the replies that are awaited at once.
     pub memory_bytes: usize,
-    /// The largest message that a peer may send while it owes us no reply. A larger one is a breach
-    /// of the protocol, and is refused before it is read or decompressed.
+    /// The largest message that a peer may send, unless one of our requests
+    /// [allows](larkspur_wire::Request::max_reply_bytes) a larger reply. Anything larger is a breach of
+    /// the protocol, and is refused before it is read or decompressed.
     pub max_unrequested_bytes: usize,
+    /// A lower limit of the same kind, which holds until we have synced.
+    pub max_gossip_bytes: usize,
     /// A cap on the bytes a second that one peer may send us unasked, apart from eth's messages.
     /// Requests count too until we have synced, since till then we have nothing to serve. A peer that
     /// sends more is read more slowly, so that it cannot fill our downlink.
@@ -70,6 +73,7 @@ impl Config {
             upload_rate: None,
             memory_bytes: 256 << 20,
             max_unrequested_bytes: MAX_MESSAGE_BYTES,
+            max_gossip_bytes: MAX_MESSAGE_BYTES,
             gossip_rate: None,
             needs_peers: true,
             lark: true,

@@ -145,6 +145,14 @@ impl Hub {
         }
     }
 
+    /// The largest message that we take unasked. Until we have synced, nobody has much to ask of us.
+    pub(crate) fn max_unrequested_bytes(&self) -> usize {
+        let Config { max_unrequested_bytes, max_gossip_bytes, .. } = self.config;
+        let most =
+            if self.inspect(PeerManager::has_synced) { usize::MAX } else { max_gossip_bytes };
+        max_unrequested_bytes.min(most)
+    }
+
     /// Notes that `peer` is using its slot.
     pub(crate) fn on_request(&self, peer: PeerId) {
         self.manager.lock().on_request(self.started.elapsed(), peer);

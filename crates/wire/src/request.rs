@@ -7,7 +7,7 @@ use larkspur_trie::{Path, Span, Tree};
 
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, Malformed, Raw};
+use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Raw};
 
 /// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
 /// nodes, diffs or blocks in a reply. This many trees of one slot fill a reply of the usual size.
@@ -18,6 +18,12 @@ pub const MAX_ITEMS: usize = 16_384;
 /// A code or block larger than this is sent only to a request whose soft limit is at least its size.
 /// This is the most that go-ethereum asks for at once, and twenty times the EVM's largest code.
 pub const LARGE_ITEM_BYTES: usize = 512 << 10;
+
+/// More than the deepest proof, and than one account with its storage, or one handover.
+const OVERSHOOT_BYTES: usize = 128 << 10;
+
+/// A diff with as many entries as one may have, each of them a leaf.
+const MAX_DIFF_BYTES: usize = 1 << 20;
 
 /// A question. In each, `bytes` is a soft limit on the answer, which ends soon after passing it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -110,6 +116,18 @@ impl Request {
         | Self::GetBlocks { bytes, .. }
         | Self::GetHandovers { bytes, .. }) = self;
         *bytes
+    }
+
+    /// The size beyond which an answer cannot be honest: twice the soft limit, which leaves room for
+    /// the encoding, and the proof or the one item that may pass the limit.
+    pub fn max_reply_bytes(&self) -> usize {
+        let last_item = match self {
+            Self::GetByteCodes { .. } | Self::GetBlocks { .. } => LARGE_ITEM_BYTES,
+            Self::GetTrieDiffs { .. } => MAX_DIFF_BYTES,
+            _ => 0,
+        };
+        let twice = usize::try_from(self.bytes()).unwrap_or(usize::MAX).saturating_mul(2);
+        twice.saturating_add(OVERSHOOT_BYTES + last_item).min(MAX_MESSAGE_BYTES)
     }
 
     /// Lowers the soft limit on the reply to `most`, if it is higher. A request for one code

@@ -119,7 +119,7 @@ async fn read(
         let raw = link.layout.raw(frame)?;
         let kind = classify(raw.as_ref(), link);
         // It was let in because a reply is awaited, but it is something else.
-        if kind != MessageKind::AwaitedReply && payload_bytes > hub.config.max_unrequested_bytes {
+        if kind != MessageKind::AwaitedReply && payload_bytes > hub.max_unrequested_bytes() {
             return Err(Breach::Oversized.into());
         }
         link.account.charge_message(kind, bytes);

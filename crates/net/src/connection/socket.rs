@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use larkspur_wire::{Host, MAX_MESSAGE_BYTES};
+use larkspur_wire::Host;
 use secp256k1::PublicKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -86,8 +86,7 @@ impl Reader {
         let (account, traffic) = (&self.account, self.traffic());
         traffic.pause_for(account.pace()).await;
         let head = self.source.read(self.opener.wants()).await?;
-        let max_unrequested = self.source.hub.config.max_unrequested_bytes;
-        self.opener.limit(if account.awaits_reply() { MAX_MESSAGE_BYTES } else { max_unrequested });
+        self.opener.limit(account.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()));
         self.opener.feed(head)?;
 
         let mut memory = account.charge_memory(self.opener.wants());

@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use larkspur_wire::Host;
@@ -73,7 +72,7 @@ impl Budgets {
             host,
             memory: self.memory.open(host),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
-            awaited_replies: AtomicUsize::new(0),
+            awaited: Mutex::default(),
             recent_cost: Mutex::default(),
         })
     }
@@ -89,13 +88,20 @@ pub(crate) enum MessageKind {
     Gossip,
 }
 
+/// The replies that a peer owes us. A frame's head does not say which one it carries.
+#[derive(Default)]
+struct Awaited {
+    count: usize,
+    /// The most that any request has allowed since `count` was last zero.
+    max_bytes: usize,
+}
+
 pub(crate) struct Account {
     budgets: Arc<Budgets>,
     host: Host,
     memory: Arc<MemoryAccount>,
     window: Arc<Semaphore>,
-    /// How many requests we have sent on this connection, less the replies that have come.
-    awaited_replies: AtomicUsize,
+    awaited: Mutex<Awaited>,
     /// The processor time that this connection has cost since it was last [paced](Self::pace).
     recent_cost: Mutex<Duration>,
 }
@@ -120,17 +126,27 @@ impl Account {
         self.memory.evicted().await;
     }
 
-    pub(crate) fn expect_reply(&self) {
-        self.awaited_replies.fetch_add(1, Relaxed);
+    /// Notes a request whose reply may have up to `max_bytes`.
+    pub(crate) fn expect_reply(&self, max_bytes: usize) {
+        let mut awaited = self.awaited.lock();
+        *awaited =
+            Awaited { count: awaited.count + 1, max_bytes: awaited.max_bytes.max(max_bytes) };
     }
 
-    pub(crate) fn awaits_reply(&self) -> bool {
-        self.awaited_replies.load(Relaxed) > 0
+    /// How large the next reply may be. It is zero if none is awaited.
+    pub(crate) fn max_reply_bytes(&self) -> usize {
+        self.awaited.lock().max_bytes
     }
 
     /// Counts a reply that has come, and says whether it was awaited.
     pub(crate) fn take_reply(&self) -> bool {
-        self.awaited_replies.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+        let mut awaited = self.awaited.lock();
+        match awaited.count {
+            0 => return false,
+            1 => *awaited = Awaited::default(),
+            _ => awaited.count -= 1,
+        }
+        true
     }
 
     /// Waits until the address can afford a handshake, and charges it. Waiting rather than refusing

@@ -6,7 +6,7 @@ mod traffic;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use larkspur_wire::{Class, Raw};
+use larkspur_wire::{Class, Raw, Request};
 
 use self::outbox::Priority;
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
@@ -39,10 +39,11 @@ impl Link {
     /// Queues `raw`, unless the peer does not speak its protocol.
     pub(crate) fn send(&self, raw: Raw) {
         let class = raw.class();
-        let Some(frame) = self.frame(raw) else { return };
-        if class == Ok(Class::Request) {
-            self.account.expect_reply();
+        if class == Ok(Class::Request) && self.layout.id(&raw).is_some() {
+            let allowed = Request::decode(&raw).map(|(.., request)| request.max_reply_bytes());
+            self.account.expect_reply(allowed.unwrap_or(0));
         }
+        let Some(frame) = self.frame(raw) else { return };
         let is_reply = matches!(class, Ok(Class::Response { .. }));
         self.outbox.push(if is_reply { Priority::Bulk } else { Priority::Urgent }, frame);
     }

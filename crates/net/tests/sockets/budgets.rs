@@ -18,9 +18,10 @@ const MIB: usize = 1 << 20;
 /// An id of the base protocol that means nothing.
 const UNUSED_ID: u8 = 5;
 
-/// A request of 33 bytes for each of its `hashes`.
+/// A request of 33 bytes for each of its `hashes`, which allows a reply of a little over 2 MiB.
 fn request(hashes: usize) -> Raw {
-    Request::GetByteCodes { hashes: vec![B256::ZERO; hashes], bytes: 1 }.encode(1, Encoding::Snap)
+    Request::GetByteCodes { hashes: vec![B256::ZERO; hashes], bytes: MIB as u64 }
+        .encode(1, Encoding::Snap)
 }
 
 /// A reply of about `bytes` that compresses to a twentieth.
@@ -84,6 +85,18 @@ fn a_large_message_is_let_in_only_while_a_reply_is_awaited() {
         client.send(client.layout.id(&large).unwrap(), &large.payload).ok();
         assert_eq!(node.disconnected(), peer);
     }
+}
+
+#[test]
+fn a_reply_far_larger_than_was_asked_for_is_refused_by_its_head() {
+    let node = Node::start(Config { max_gossip_bytes: MIB / 4, ..config() });
+    let (mut client, mut frame) = (Client::snap(&node), Vec::new());
+    let request = Request::GetTrieNodes { root: B256::ZERO, paths: Vec::new(), bytes: 16_000 };
+    node.network.send(node.connected().0, request.encode(1, Encoding::Snap));
+    client.raw();
+    client.sealer.seal_frame(&vec![0; MIB / 2], &mut frame);
+    client.stream.write_all(&frame[..32]).unwrap();
+    assert_eq!(client.disconnect_reason(), DisconnectReason::PROTOCOL_BREACH);
 }
 
 #[test]

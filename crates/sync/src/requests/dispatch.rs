@@ -217,7 +217,10 @@ impl Dispatch<'_> {
             now + late_after(peer.pace_mut().on_request(assignment.expected_bytes, now) - now);
         self.attempts.on_asked(attempt, to);
         let message = assignment.request(encoding);
-        let id = self.table.insert(Request { peer: to, attempt, assignment, sent: now, late_at });
+        let max_reply_bytes = message.max_reply_bytes();
+        let request =
+            Request { peer: to, attempt, assignment, max_reply_bytes, sent: now, late_at };
+        let id = self.table.insert(request);
         self.result.requests.push((to, message.encode(id, encoding)));
     }
 

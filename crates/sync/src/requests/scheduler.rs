@@ -34,10 +34,6 @@ const HOPELESS_FAILURES: usize = 1 + 2 + 4;
 /// this much, beside which its proof is small.
 const FAIR_PART_BYTES: usize = 64 << 10;
 
-/// What a reply may have beyond twice its budget: proofs, and one large item. One block may
-/// fill a message by itself.
-const OVERSHOOT_BYTES: usize = 1 << 20;
-
 /// A diff's keys share leading bytes, and are larger unpacked by about one part in this many. Other
 /// replies state their unpacked size.
 const UNPACKING_GROWTH: usize = 16;
@@ -147,11 +143,11 @@ impl Scheduler {
             let excused = peer.conduct_mut().excuse_reply();
             return if excused { Ok(()) } else { Err("a reply that was not asked for") };
         };
-        let Assignment { task, expected_bytes, budget_bytes, .. } = &*request.assignment;
+        let Assignment { task, expected_bytes, .. } = &*request.assignment;
         peer.pace_mut().on_request_ended(*expected_bytes, now);
         let timing = peer.pace_mut().on_reply(request.sent, now);
         let mut bytes = raw.unpacked_bytes();
-        if bytes > budget_bytes * 2 + OVERSHOOT_BYTES && !matches!(task, Task::Blocks(_)) {
+        if bytes > request.max_reply_bytes {
             self.attempts.on_ended(request.attempt, from, Ending::Failed);
             return Err("a reply far larger than was asked for");
         }

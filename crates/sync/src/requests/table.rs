@@ -20,6 +20,8 @@ pub(super) struct Request {
     pub peer: PeerId,
     pub attempt: AttemptId,
     pub assignment: Arc<Assignment>,
+    /// A larger reply is a lie.
+    pub max_reply_bytes: usize,
     pub sent: Duration,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
