@@ -38,9 +38,8 @@ pub(super) fn run(shared: &Shared, folder: &Folder, mut opened: Result<Store>) {
         // Reads that were under way keep the files locked for a moment.
         if failure != Error::Locked {
             if last_failure.replace(failure.clone()).as_ref() != Some(&failure) {
-                warn!(
-                    "{failure}; nothing that was checkpointed is lost, and the store will be reopened"
-                );
+                let remedy = if damaged { "repaired" } else { "reopened at its last checkpoint" };
+                warn!("{failure}; the store will be {remedy}");
             }
             shared.disk.write().failure = Some(failure);
         }

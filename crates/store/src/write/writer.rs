@@ -222,7 +222,7 @@ impl Writer {
     pub(crate) fn start_file(&mut self) -> Result<()> {
         self.shared.log.start_file()?;
         self.space.grow_to(self.shared.log.end());
-        self.shared.log.sync()
+        Ok(())
     }
 
     /// Removes a file that has no live records, and that neither replay nor a reader needs.

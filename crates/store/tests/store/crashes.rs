@@ -13,7 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::script::{CLONE, Script, Step};
+use crate::script::{Script, Step};
 use crate::world::{self, Summary, in_case, open_checked, options, sweep_seeds};
 
 /// The ways to crash: a kill, and power cuts. Random ones are tried three times.
@@ -112,12 +112,14 @@ fn assert_recovers(disk: &SimFs, allowed: &Allowed) {
     }
 }
 
+fn is_log(path: &Path) -> bool {
+    path.starts_with(SimFs::STORE) && path.extension() == Some("log".as_ref())
+}
+
 /// After a power cut, the loss of the log's last synced byte is damage and not a torn write.
 fn assert_end_is_guarded(disk: &SimFs) {
     let disk = without_unsynced(disk);
-    let is_log =
-        |path: &PathBuf| path.starts_with(SimFs::STORE) && path.extension() == Some("log".as_ref());
-    let last = disk.files().into_iter().rfind(is_log).unwrap();
+    let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
     if let [rest @ .., _] = &disk.read(&last)[..]
         && rest.len() >= 48
     {
@@ -129,25 +131,24 @@ fn assert_end_is_guarded(disk: &SimFs) {
 
 fn assert_finishes(script: &Script, disk: &SimFs, allowed: &Allowed) {
     let disk = disk.copy();
-    let cloned = disk.files().into_iter().filter(|path| path.starts_with(CLONE));
+    let cloned = disk.files().into_iter().filter(|path| !path.starts_with(SimFs::STORE));
     cloned.for_each(|path| disk.replace(&path, None));
     Run::default().go(script, &disk, allowed, usize::MAX).unwrap();
     let store = open_checked(&without_unsynced(&disk)).unwrap();
     script.end.assert_read_by(&store.reader().latest().unwrap().1);
 }
 
-/// The state that the script clones, and the disk's count of changes once the clone was made.
-fn cloned<'a>(script: &Script, run: &'a Run) -> Option<(u64, &'a Summary)> {
-    let step = script.steps.iter().position(|step| matches!(step, Step::Clone)).unwrap();
-    run.answers.get(step + 1).map(|(changes, _, summary, _)| (*changes, summary))
-}
-
-/// A clone is its source's state. One that was cut short may also be empty, or say it is damaged.
-fn assert_clone(disk: &SimFs, state: &Summary, is_finished: bool) {
-    let clone = Store::open_on(Arc::new(disk.copy()), CLONE, options());
-    match clone.and_then(|clone| clone.reader().scrub(|| true).map(|_| Summary::of(&clone))) {
-        Ok(found) => assert!(found == *state || (!is_finished && found == empty()[0].1)),
-        Err(error) => assert!(!is_finished && matches!(error, Error::Damaged(_)), "{error}"),
+/// Checks the clones on a disk that crashed after so many `changes` of `run`. A clone is its
+/// source's state. One that was cut short may also be empty, or say that it is damaged.
+fn assert_clones(script: &Script, run: &Run, changes: u64, disk: &SimFs) {
+    for (step, (made_at, _, state, _)) in script.steps.iter().zip(run.answers.iter().skip(1)) {
+        let Step::Clone(dir) = step else { continue };
+        let is_cut_short = changes < *made_at;
+        let clone = Store::open_on(Arc::new(disk.copy()), dir, options());
+        match clone.and_then(|clone| clone.reader().scrub(|| true).map(|_| Summary::of(&clone))) {
+            Ok(found) => assert!(found == *state || (is_cut_short && found == empty()[0].1)),
+            Err(error) => assert!(is_cut_short && matches!(error, Error::Damaged(_)), "{error}"),
+        }
     }
 }
 
@@ -164,10 +165,28 @@ fn the_script_cleans_files_writes_snapshots_and_collects_code() {
     let (script, disk) = (Script::new(0), SimFs::default());
     let (_, moments) = record(&script, &disk, &empty(), usize::MAX);
     let ever_had = |name| moments.iter().any(|disk| disk.files().contains(&Path::new(name).into()));
-    assert!(["/state/index", "/state/reserve", "/clone/index"].into_iter().all(ever_had));
+    assert!(["/state/index", "/state/reserve", "/following/index"].into_iter().all(ever_had));
     assert!(!disk.files().contains(&"/state/00000001.log".into()));
     assert_eq!(open_checked(&disk).unwrap().reader().code(&script.collected), Ok(None));
     println!("{} steps, {} changes, {} calls", script.steps.len(), moments.len(), disk.calls());
+}
+
+#[test]
+fn the_reserve_is_durable_at_once_and_so_is_the_log_of_a_store_that_is_new_or_holds_a_root() {
+    let (script, disk) = (Script::new(0), SimFs::default());
+    let mut store = disk.open_store(options()).ok();
+    let is_durable = |path: &PathBuf| {
+        let after = without_unsynced(&disk);
+        after.files().contains(path) && after.read(path) == disk.read(path)
+    };
+    assert!(disk.files().iter().all(is_durable));
+    for step in &script.steps {
+        step.take(&disk, &mut store).unwrap();
+        let is_holding = store.as_ref().unwrap().reader().latest().is_some();
+        let mut files = disk.files();
+        files.retain(|path| path.ends_with("reserve") || (is_holding && is_log(path)));
+        assert!(files.iter().all(is_durable));
+    }
 }
 
 #[test]
@@ -175,7 +194,6 @@ fn a_crash_at_any_call_loses_nothing_that_was_durable_and_the_work_can_be_finish
     for seed in sweep_seeds() {
         let (script, empty) = (Script::new(seed), empty());
         let (run, moments) = record(&script, &SimFs::default(), &empty, usize::MAX);
-        let (cloned_at, clone) = cloned(&script, &run).unwrap();
         let confirmed = run.answers.iter().filter(|(.., is_durable)| *is_durable);
         confirmed.for_each(|(at, ..)| assert_end_is_guarded(&moments[*at as usize]));
         moments.par_iter().enumerate().for_each(|(at, moment)| {
@@ -184,7 +202,7 @@ fn a_crash_at_any_call_loses_nothing_that_was_durable_and_the_work_can_be_finish
                 in_case(format_args!("seed {seed}, change {at}, crash {way}: {crash:?}"), || {
                     let disk = crashed(moment, way, at);
                     assert_recovers(&disk, &allowed);
-                    assert_clone(&disk, clone, at as u64 >= cloned_at);
+                    assert_clones(&script, &run, at as u64, &disk);
                     assert_finishes(&script, &disk, &allowed);
                 });
             }
@@ -234,9 +252,7 @@ fn the_failure_of_any_call_loses_nothing_that_was_durable_and_the_work_can_be_fi
 
                 assert_recovers(&disk, &allowed);
                 assert_recovers(&without_unsynced(&disk), &allowed);
-                if let Some((_, clone)) = cloned(&script, &run) {
-                    assert_clone(&without_unsynced(&disk), clone, true);
-                }
+                assert_clones(&script, &run, u64::MAX, &without_unsynced(&disk));
                 assert_finishes(&script, &disk, &allowed);
             });
         });

@@ -10,19 +10,17 @@ use larkspur_trie::{Proven, Span, Tree};
 
 use crate::world::{State, World, options};
 
-/// The folder of the clone that a script makes.
-pub(crate) const CLONE: &str = "/clone";
-
 pub(crate) enum Step {
     Write(Proven),
     RollForward(Block),
-    Replay(Block, TrustedHeader),
+    Replay(Vec<Block>, TrustedHeader),
     Checkpoint,
     Declare(TrustedHeader),
     Commit(Block, TrustedHeader),
     Maintain,
     Reclaim,
-    Clone,
+    /// Makes a clone in this folder.
+    Clone(&'static str),
     /// A clean stop and a new opening.
     Restart,
 }
@@ -34,11 +32,9 @@ impl Step {
         match self {
             Self::Write(proven) => Ok(store.write(proven)?.durable),
             Self::RollForward(block) => {
-                Ok(store.roll_forward(std::slice::from_ref(block))?.durable)
+                store.roll_forward(std::slice::from_ref(block)).map(|_| true)
             }
-            Self::Replay(block, header) => {
-                store.replay(std::slice::from_ref(block), header.clone()).map(|_| true)
-            }
+            Self::Replay(blocks, header) => store.replay(blocks, header.clone()).map(|_| true),
             Self::Checkpoint => store.reader().checkpoint().map(|()| true),
             Self::Declare(header) => store.declare(header.clone()).map(|()| true),
             Self::Commit(block, header) => {
@@ -50,7 +46,7 @@ impl Step {
                 Ok(false)
             }
             Self::Reclaim => store.reclaim().map(|()| false),
-            Self::Clone => store.reader().clone_to(Path::new(CLONE)).map(|()| false),
+            Self::Clone(dir) => store.reader().clone_to(Path::new(dir)).map(|()| false),
             Self::Restart => {
                 open.take().expect("it is open").close()?;
                 *open = Some(disk.open_store(options())?);
@@ -61,7 +57,7 @@ impl Step {
 }
 
 /// A join under a moving chain, a heal, following, a second heal while roots are held, the
-/// collection of code, cleaning, snapshots and a clone.
+/// collection of code, cleaning, snapshots, two clones, and a heal that blocks finish.
 pub(crate) struct Script {
     pub steps: Vec<Step>,
     /// The state after the last step.
@@ -82,8 +78,7 @@ impl Script {
         let collected = author.follow();
         (0..2).for_each(|_| drop(author.next_block()));
         author.heal();
-        let (block, header) = author.next_block();
-        author.add([Step::Replay(block, header.clone()), Step::Declare(header), Step::Reclaim]);
+        author.replay();
         Self { steps: author.steps, end: author.world.state, collected }
     }
 }
@@ -140,6 +135,7 @@ impl Author {
                     let (block, _) = self.next_block();
                     self.add([Step::RollForward(block)]);
                 }
+                8 => self.add([Step::Clone("/joining")]),
                 12 => self.add([Step::Restart]),
                 _ if round % 7 == 3 => self.add([Step::Checkpoint]),
                 _ => {}
@@ -151,6 +147,22 @@ impl Author {
         let codes = Step::Write(Proven::from_codes(self.world.codes.clone()));
         let healed = Step::Write(self.world.heal(&self.source, self.store()));
         self.add([healed, codes, Step::Declare(self.world.header())]);
+    }
+
+    /// Begins a heal that overwrites most of the store while no root is held, and ends it by blocks.
+    fn replay(&mut self) {
+        let owners = self.world.state.accounts.iter().filter(|(_, (_, slots))| !slots.is_empty());
+        let deleted = Vec::from_iter(owners.map(|(key, _)| (*key, None)));
+        let (first, _) = self.next_block();
+        let accounts =
+            |it: &Self| it.world.range(&it.source, Tree::Accounts, Span::ALL, usize::MAX);
+        self.add([Step::Write(accounts(self)), Step::Restart, Step::Reclaim]);
+        assert!(self.store().head().is_none());
+
+        let second = self.world.set(&deleted, &[]);
+        let (second, header) = self.publish(second);
+        self.add([Step::Write(accounts(self)), Step::Maintain]);
+        self.add([Step::Replay(vec![first, second], header.clone()), Step::Declare(header)]);
     }
 
     /// Follows for longer than roots are held. Returns a code that comes and goes meanwhile.
@@ -166,7 +178,7 @@ impl Author {
             };
             let (block, header) = self.publish(block);
             self.add([Step::Commit(block, header), Step::Maintain]);
-            self.add((round == 7).then_some(Step::Clone));
+            self.add((round == 7).then_some(Step::Clone("/following")));
         }
         self.add([Step::Restart]);
         contract.code_hash
