@@ -14,6 +14,10 @@ impl Reserve {
         Ok(Self { bytes: folder.open(Name::Reserve)?.map_or(Ok(0), |file| file.size())? })
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Holds about `wanted` bytes, if the disk has them. It is not made again for a small change.
     pub(super) fn keep(&mut self, folder: &Folder, wanted: u64) -> Result<()> {
         if (wanted..=wanted + wanted / 2).contains(&self.bytes) {

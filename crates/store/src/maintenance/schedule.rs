@@ -43,7 +43,10 @@ const RELEASED_CODE_SHARE: u64 = 64;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Urge {
     Routine,
-    DiskFull,
+    /// The files of the log can grow to this size in all.
+    DiskFull {
+        limit_bytes: u64,
+    },
 }
 
 /// The maintenance of one store.
@@ -93,16 +96,21 @@ impl Maintenance {
 
     /// Frees all the room that it can, starting with none but the reserve.
     pub(crate) fn reclaim(&mut self, writer: &mut Writer) -> Result<()> {
-        self.release_reserve(writer)?;
         writer.look_for_clones()?;
+        // Without a reserve nothing is known of the room, and anything is worth a try.
+        let room = Some(self.reserve.bytes()).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX);
+        let limit_bytes = room.saturating_add(own_bytes(writer));
+        self.release_reserve(writer)?;
         let bytes = writer.options().file_bytes;
-        while self.clean(writer, bytes, Urge::DiskFull)? {}
+        while self.clean(writer, bytes, Urge::DiskFull { limit_bytes })? {}
         if self.tail(writer).map(|file| file.garbage_bytes()).sum::<u64>()
             > self.snapshot.bytes + bytes
         {
             writer.start_file()?;
             self.finish_snapshot(writer)?;
-            while self.clean(writer, bytes, Urge::DiskFull)? {}
+            // The room of the snapshot before does not come back if a clone shares it.
+            let limit_bytes = limit_bytes.saturating_sub(self.snapshot.bytes);
+            while self.clean(writer, bytes, Urge::DiskFull { limit_bytes })? {}
         }
         self.keep_reserve(writer)
     }
@@ -238,7 +246,7 @@ impl Maintenance {
         let (space, options) = (writer.space(), writer.options());
         let own = space.files().filter(|(_, file)| !file.is_shared && file.needed_before <= oldest);
         let garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
-        let is_pressed = urge == Urge::DiskFull
+        let is_pressed = urge != Urge::Routine
             || garbage > space.live_bytes() / GARBAGE_SHARE + options.file_bytes;
         let is_worth_it = |file: &FileUse| {
             file.live_bytes <= file.bytes / NEARLY_EMPTY_SHARE
@@ -246,8 +254,13 @@ impl Maintenance {
         };
         let mut files = Vec::from_iter(self.removable(writer, oldest));
         files.retain(|(_, file)| file.live_bytes > 0 && !file.is_shared && is_worth_it(file));
+        if let Urge::DiskFull { limit_bytes } = urge {
+            // A file that cannot be moved whole would use up the room and free none.
+            let free = limit_bytes.saturating_sub(own_bytes(writer));
+            files.retain(|(_, file)| file.live_bytes + file.live_bytes / WORTHWHILE_SHARE <= free);
+        }
         files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
-        let mut room = if urge == Urge::DiskFull { 0 } else { space.file_bytes(options) };
+        let mut room = if urge != Urge::Routine { 0 } else { space.file_bytes(options) };
         let fits = |(index, (_, file)): &(usize, (u32, &FileUse))| {
             room = room.saturating_sub(file.live_bytes);
             room > 0 || *index == 0
@@ -255,16 +268,20 @@ impl Maintenance {
         files.into_iter().enumerate().take_while(fits).map(|(_, (number, _))| number).collect()
     }
 
-    /// Keeps room for the live records of any one file, or for a snapshot, but little in a store that
-    /// has little of its own to clean.
+    /// Keeps room for a snapshot and for the live records of any one file, though for less of those
+    /// in a store that has little of its own to clean.
     fn keep_reserve(&mut self, writer: &Writer) -> Result<()> {
         let own = writer.space().files().map(|(_, file)| file).filter(|file| !file.is_shared);
-        let sizes = own.map(|file| file.bytes);
-        let needed = sizes.clone().max().unwrap_or(0).max(next_snapshot_bytes(writer));
-        let wanted = needed.min(sizes.sum::<u64>() / 2);
+        let largest = own.map(|file| file.bytes).max().unwrap_or(0);
+        let wanted = largest.min(own_bytes(writer) / 2) + next_snapshot_bytes(writer);
         if wanted < writer.options().file_bytes / 2 {
             return Ok(());
         }
         self.reserve.keep(writer.shared().log.folder(), wanted)
     }
+}
+
+/// The size of the files of the log that no clone shares.
+fn own_bytes(writer: &Writer) -> u64 {
+    writer.space().files().filter(|(_, file)| !file.is_shared).map(|(_, file)| file.bytes).sum()
 }

@@ -281,3 +281,33 @@ fn the_failure_of_any_call_of_the_opening_after_a_kill_loses_nothing_that_was_du
         });
     }
 }
+
+#[test]
+fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_cleaned_if_it_has_a_reserve() {
+    for seed in sweep_seeds() {
+        let (script, empty) = (Script::new(seed), empty());
+        let (whole, _) = record(&script, &SimFs::default(), &empty, usize::MAX);
+        let steps =
+            Vec::from_iter(whole.answers.into_iter().map(|(_, done, state, _)| (done, state)));
+        (0..script.steps.len()).into_par_iter().for_each(|full_from| {
+            in_case(format_args!("seed {seed}, step {full_from}"), || {
+                let disk = SimFs::default();
+                let mut store = disk.open_store(options()).ok();
+                let (before, after) = script.steps.split_at(full_from);
+                assert!(before.iter().all(|step| step.take(&disk, &mut store).is_ok()));
+                disk.set_capacity(Some(disk.used_bytes()));
+                let failure = after.iter().find_map(|step| step.take(&disk, &mut store).err());
+                assert!(matches!(failure, None | Some(Error::Full)), "{failure:?}");
+                drop(store);
+
+                let has_reserve = disk.files().contains(&"/state/reserve".into());
+                let reclaimed = disk.open_store(options()).unwrap().reclaim();
+                assert!(
+                    reclaimed.is_ok() || (!has_reserve && reclaimed == Err(Error::Full)),
+                    "{reclaimed:?}"
+                );
+                assert_recovers(&disk, &steps[full_from..].to_vec());
+            });
+        });
+    }
+}
