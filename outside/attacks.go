@@ -183,15 +183,16 @@ func (a *attacker) extremeMessages() {
 			0x01: encode(uint(4)), ping: encode(), larkStatus: encode(uint(networkID)), headers: encode(a.chain.sign(head.header)),
 			getBlocks + 1:   encode(most, [][]any{{a.chain.sign(head.header), head.body}}),
 			getAccounts:     encode(most, head.Root, key, lastKey, uint(999)),
-			getAccounts + 1: encode(most, uint(200), []uint{0, 1}, noise(99), noise(9), [][]byte{noise(40)}),
+			getAccounts + 1: encode(most, uint(200), []uint{0, 1}, noise(99), noise(9), noise(9), [][]byte{noise(40)}),
 			getStorage:      encode(most, head.Root, []hash{key, key}, key, lastKey, uint(999)),
 			getHandovers:    encode(most, pick(edges...), most),
+			getPackedCode:   encode(most, []hash{key, {}}, most),
 			getAccountRange: encode(most, head.Root, key, lastKey, uint(999)),
 			getSlots:        encode(most, head.Root, []hash{key, key}, key, lastKey, uint(999)),
 			getCode:         encode(most, []hash{key, {}}, most),
 			getNodes:        encode(most, head.Root, [][][]byte{{{0}}, {key[:], {0x11}, noise(33)}, {noise(32)}}, most),
 		}
-		id := pick[byte](0x01, ping, byte(0x10+rand.N(22)), byte(getAccounts+2*rand.N(8)))
+		id := pick[byte](0x01, ping, byte(0x10+rand.N(24)), byte(getAccounts+2*rand.N(9)))
 		if samples[id] == nil {
 			samples[id] = encode(most, []any{}, []any{})
 		}

@@ -18,22 +18,22 @@ type leaf struct {
 }
 
 type unpacker struct {
-	bytes, bits []byte
-	bitsRead    int
-	leaves      []leaf
-	runStart    int // where in leaves the run that is being read starts
-	width       int // of the low part of its gaps
+	bytes, bits, values []byte
+	bitsRead            int
+	leaves              []leaf
+	runStart            int // where in leaves the run that is being read starts
+	width               int // of the low part of its gaps
 }
 
 // unpack returns the leaves of an Accounts or a Storage message.
 func unpack(message []byte, ofAccounts bool) []leaf {
 	answer := decode[struct {
-		ID, Size    uint64
-		Counts      []uint32
-		Bytes, Bits []byte
-		Proof       [][]byte
+		ID, Size            uint64
+		Counts              []uint32
+		Bytes, Bits, Values []byte
+		Proof               [][]byte
 	}](message)
-	u, size := unpacker{bytes: answer.Bytes, bits: answer.Bits}, 0
+	u, size := unpacker{bytes: answer.Bytes, bits: answer.Bits, values: answer.Values}, 0
 	u.accounts(u.number())
 	for i, count := range answer.Counts {
 		if ofAccounts && i%2 == 0 {
@@ -45,7 +45,7 @@ func unpack(message []byte, ofAccounts bool) []leaf {
 	for _, leaf := range u.leaves {
 		size += len(leaf.key) + len(leaf.value)
 	}
-	if len(u.bytes) > 0 || (u.bitsRead+7)/8 != len(u.bits) || uint64(size) != answer.Size {
+	if len(u.bytes)+len(u.values) > 0 || (u.bitsRead+7)/8 != len(u.bits) || uint64(size) != answer.Size {
 		panic("the packed leaves do not add up")
 	}
 	return u.leaves
@@ -74,7 +74,8 @@ func (u *unpacker) accounts(count int) {
 func (u *unpacker) slots(count int) {
 	u.beginRun(count)
 	add := func(key hash) {
-		u.leaves = append(u.leaves, leaf{key, u.take(u.field(5) + 1)})
+		length := u.field(5) + 1
+		u.leaves, u.values = append(u.leaves, leaf{key, u.values[:length]}), u.values[length:]
 		count--
 	}
 	for count > 0 {

@@ -25,7 +25,7 @@ pub struct Config {
     pub block_cache_bytes: usize,
     /// A cap on the size of requests, below what peers' rates call for.
     pub max_request_bytes: usize,
-    /// Whether peers that speak lark/1 are asked for its packed ranges rather than snap/1's.
+    /// Whether peers that speak lark/1 are asked for its ranges and code rather than snap/1's.
     pub packed: bool,
     /// Whether blocks are applied to a download that is not complete yet.
     pub roll_forward: RollForward,

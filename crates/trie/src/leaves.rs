@@ -77,6 +77,14 @@ impl Leaves {
         }
     }
 
+    /// The list with these keys, whose values lie one after another in `values` and end at `ends`.
+    /// `None` if those do not add up.
+    pub fn from_parts(keys: Vec<B256>, ends: Vec<u32>, values: Vec<u8>) -> Option<Self> {
+        let last_end = ends.last().map_or(0, |end| *end as usize);
+        let adds_up = keys.len() == ends.len() && ends.is_sorted() && last_end == values.len();
+        adds_up.then_some(Self { keys, ends, values })
+    }
+
     /// Adds a leaf at the end.
     #[inline]
     pub fn push(&mut self, key: B256, value: &[u8]) {

@@ -4,6 +4,7 @@
 //! matched to its request before any work is spent on it. Decoding never panics, and takes memory
 //! in proportion to [`Raw::unpacked_bytes`]. It checks form only: what a reply says is still a claim.
 
+mod codes;
 pub mod eth;
 mod gossip;
 mod leaves;

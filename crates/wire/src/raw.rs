@@ -24,15 +24,16 @@ impl Protocol {
     /// How many message codes snap/1 has.
     pub const SNAP_MESSAGES: u8 = 8;
     /// How many message codes lark/1 has.
-    pub const LARK_MESSAGES: u8 = 13;
+    pub const LARK_MESSAGES: u8 = 15;
 }
 
-/// How ranges travel. Code and nodes always go by snap/1, and diffs and blocks by lark/1.
+/// How ranges and code travel. Nodes always go by snap/1, and diffs and blocks by lark/1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Encoding {
     /// snap/1.
     Snap,
-    /// lark/1: leaves without what the receiver can derive, and small storage trees with their accounts.
+    /// lark/1: leaves without what the receiver can derive, small storage trees with their accounts,
+    /// and code compressed.
     Packed,
 }
 
@@ -68,7 +69,7 @@ pub enum Class {
 pub(crate) enum Subject {
     Accounts(Encoding),
     Storage(Encoding),
-    Codes,
+    Codes(Encoding),
     Nodes,
     Diffs,
     Blocks,
@@ -76,9 +77,14 @@ pub(crate) enum Subject {
 }
 
 impl Subject {
-    /// Whether its answer has its unpacked size after its id.
-    fn states_size(self) -> bool {
-        matches!(self, Self::Accounts(Encoding::Packed) | Self::Storage(Encoding::Packed))
+    /// The encoding, if it is one of those that have two.
+    fn encoding(self) -> Option<Encoding> {
+        match self {
+            Self::Accounts(encoding) | Self::Storage(encoding) | Self::Codes(encoding) => {
+                Some(encoding)
+            }
+            Self::Nodes | Self::Diffs | Self::Blocks | Self::Handovers => None,
+        }
     }
 }
 
@@ -98,8 +104,8 @@ const SNAP: [Code; Protocol::SNAP_MESSAGES as usize] = [
     Code::Response(Subject::Accounts(Encoding::Snap)),
     Code::Request(Subject::Storage(Encoding::Snap)),
     Code::Response(Subject::Storage(Encoding::Snap)),
-    Code::Request(Subject::Codes),
-    Code::Response(Subject::Codes),
+    Code::Request(Subject::Codes(Encoding::Snap)),
+    Code::Response(Subject::Codes(Encoding::Snap)),
     Code::Request(Subject::Nodes),
     Code::Response(Subject::Nodes),
 ];
@@ -119,6 +125,8 @@ const LARK: [Code; Protocol::LARK_MESSAGES as usize] = [
     Code::Response(Subject::Diffs),
     Code::Request(Subject::Handovers),
     Code::Response(Subject::Handovers),
+    Code::Request(Subject::Codes(Encoding::Packed)),
+    Code::Response(Subject::Codes(Encoding::Packed)),
 ];
 
 impl Raw {
@@ -138,7 +146,9 @@ impl Raw {
     /// is more. Such an answer decodes only if the size is true.
     pub fn unpacked_bytes(&self) -> usize {
         let stated = || match self.open()? {
-            (Code::Response(subject), mut fields) if subject.states_size() => {
+            (Code::Response(subject), mut fields)
+                if subject.encoding() == Some(Encoding::Packed) =>
+            {
                 fields.item::<u64>()?;
                 fields.size()
             }

@@ -7,7 +7,7 @@ use larkspur_trie::{Path, Span, Tree};
 
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Raw};
+use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw};
 
 /// The most accounts, hashes or paths that are read from a request, and so the most trees, codes,
 /// nodes, diffs or blocks in a reply. This many trees of one slot fill a reply of the usual size.
@@ -118,8 +118,8 @@ impl Request {
         *bytes
     }
 
-    /// The size beyond which an answer cannot be honest: twice the soft limit, which leaves room for
-    /// the encoding, and the proof or the one item that may pass the limit.
+    /// The size, sent or unpacked, beyond which an answer cannot be honest: twice the soft limit, which
+    /// leaves room for the encoding, and the proof or the one item that may pass the limit.
     pub fn max_reply_bytes(&self) -> usize {
         let last_item = match self {
             Self::GetByteCodes { .. } | Self::GetBlocks { .. } => LARGE_ITEM_BYTES,
@@ -153,7 +153,7 @@ impl Request {
         let subject = match self {
             Self::GetAccountRange { .. } => Subject::Accounts(encoding),
             Self::GetStorageRanges { .. } => Subject::Storage(encoding),
-            Self::GetByteCodes { .. } => Subject::Codes,
+            Self::GetByteCodes { .. } => Subject::Codes(encoding),
             Self::GetTrieNodes { .. } => Subject::Nodes,
             Self::GetTrieDiffs { .. } => Subject::Diffs,
             Self::GetBlocks { .. } => Subject::Blocks,
@@ -208,7 +208,7 @@ impl Request {
                 },
                 bytes: fields.item()?,
             },
-            Subject::Codes => Self::GetByteCodes {
+            Subject::Codes(_) => Self::GetByteCodes {
                 hashes: fields.list()?.take(MAX_ITEMS, Reader::item)?,
                 bytes: fields.item()?,
             },
@@ -232,11 +232,8 @@ impl Request {
                 bytes: fields.item()?,
             },
         };
-        let encoding = match subject {
-            Subject::Accounts(encoding) | Subject::Storage(encoding) => encoding,
-            Subject::Codes | Subject::Nodes => Encoding::Snap,
-            Subject::Diffs | Subject::Blocks | Subject::Handovers => Encoding::Packed,
-        };
+        let encoding =
+            if raw.protocol == Protocol::Snap { Encoding::Snap } else { Encoding::Packed };
         fields.finish((id, encoding, request))
     }
 }

@@ -12,7 +12,7 @@ use larkspur_trie::{Kind, Leaves};
 use crate::leaves::{put_pairs, read_pairs, runs};
 use crate::raw::{Code, Subject};
 use crate::reader::Reader;
-use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, packed};
+use crate::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Malformed, Raw, Request, codes, packed};
 
 /// The most nodes in a proof: the root, and one for each nibble of the two keys at its edges.
 const MAX_PROOF_NODES: usize = 1 + 2 * 64;
@@ -169,7 +169,7 @@ impl Response {
             Self::StorageRanges { slots, counts, proof } => {
                 (Subject::Storage(encoding), slots.len() + counts.len(), proof.len())
             }
-            Self::ByteCodes(codes) => (Subject::Codes, 0, codes.len()),
+            Self::ByteCodes(codes) => (Subject::Codes(encoding), 0, codes.len()),
             Self::TrieNodes(nodes) => (Subject::Nodes, 0, nodes.len()),
             Self::TrieDiffs(diffs) => (Subject::Diffs, 0, diffs.len()),
             Self::Blocks(blocks) => (Subject::Blocks, 0, blocks.len()),
@@ -187,6 +187,7 @@ impl Response {
                     put_storage(encoding, slots, counts, out);
                     proof.encode(out);
                 }
+                Self::ByteCodes(all) if encoding == Encoding::Packed => codes::put(all, out),
                 Self::ByteCodes(blobs) | Self::TrieNodes(blobs) | Self::TrieDiffs(blobs) => {
                     blobs.encode(out)
                 }
@@ -196,8 +197,8 @@ impl Response {
         })
     }
 
-    /// Decodes a message of [`Class::Response`](crate::Class::Response). Nodes, code and blocks
-    /// share the message's memory.
+    /// Decodes a message of [`Class::Response`](crate::Class::Response). Nodes, blocks and
+    /// uncompressed code share the message's memory.
     pub fn decode(raw: &Raw) -> Result<Self, Malformed> {
         let (Code::Response(subject), mut fields) = raw.open()? else { return Err(Malformed) };
         let blob = |list: &mut Reader| Ok(raw.payload.slice_ref(list.string()?));
@@ -216,7 +217,8 @@ impl Response {
                     proof: fields.list()?.all(MAX_PROOF_NODES, blob)?,
                 }
             }
-            Subject::Codes => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
+            Subject::Codes(Encoding::Packed) => Self::ByteCodes(codes::read(&mut fields)?),
+            Subject::Codes(Encoding::Snap) => Self::ByteCodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Nodes => Self::TrieNodes(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Diffs => Self::TrieDiffs(fields.list()?.all(MAX_ITEMS, blob)?),
             Subject::Handovers => Self::Handovers(fields.list()?.all(MAX_HANDOVERS, Reader::item)?),

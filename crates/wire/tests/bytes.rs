@@ -60,7 +60,7 @@ fn the_example_in_the_specification_is_what_is_sent() {
         slots: Leaves::from_iter([(keccak256(B256::ZERO), [0x12, 0x34])]),
         proof: vec![],
     };
-    let expected = "f852 07 818d c20101 b841 aa01000000Z 0180 Z 0180 1234 87 86800000001c00 c0";
+    let expected = "f853 07 818d c20101 b83f aa01000000Z 0180 Z 0180 87 86800000001c00 821234 c0";
     let expected = expected.replace('Z', &"00".repeat(27)).replace(' ', "");
     assert_eq!(hex::encode(response.encode(7, Encoding::Packed).payload), expected);
 }

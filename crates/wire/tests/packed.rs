@@ -1,7 +1,8 @@
-//! Packed ranges: what they leave out, and that a short message cannot cost more than it says.
+//! Packed ranges and code: what they leave out, and that a short message cannot cost more than it says.
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use alloy_rlp::{Encodable, Header, PayloadView};
+use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_trie::{Account, Leaves};
 use larkspur_wire::{Encoding, Inline, MAX_MESSAGE_BYTES, Malformed, Raw, Response};
 use proptest::prelude::*;
@@ -11,6 +12,10 @@ const SIZE: usize = 1;
 const COUNTS: usize = 2;
 const BYTES: usize = 3;
 const BITS: usize = 4;
+const VALUES: usize = 5;
+
+/// The place of the frame in a Codes message, whose size is where the others' is.
+const FRAME: usize = 2;
 
 fn slot_key(number: u64) -> B256 {
     keccak256(B256::from(U256::from(number)))
@@ -101,7 +106,8 @@ fn the_unpacked_size_is_known_before_decoding_and_covers_the_storage_roots() {
 #[test]
 fn a_reply_that_misstates_its_size_is_refused() {
     let range = contracts(&[slot_key(0); 9], &[Inline { account: 1, slots: 9 }]);
-    for response in [storage(&sorted_keys(0..3), 9), contracts(&[slot_key(0); 9], &[]), range] {
+    let (trees, accounts) = (storage(&sorted_keys(0..3), 9), contracts(&[slot_key(0); 9], &[]));
+    for response in [trees, accounts, range, Response::ByteCodes(vec![vec![1; 999].into()])] {
         let raw = packed(&response);
         let size = raw.unpacked_bytes();
         assert!(Response::decode(&with_field(&raw, SIZE, size)).is_ok());
@@ -113,10 +119,37 @@ fn a_reply_that_misstates_its_size_is_refused() {
 
 #[test]
 fn no_reply_unpacks_to_more_than_the_largest_message() {
-    let response = storage(&sorted_keys(0..32), MAX_MESSAGE_BYTES / (32 * 32));
-    let raw = response.encode(1, Encoding::Packed);
-    assert!(raw.payload.len() < MAX_MESSAGE_BYTES / 10 && response.bytes() > MAX_MESSAGE_BYTES);
-    assert!(Response::decode(&raw) == Err(Malformed));
+    let slots = storage(&sorted_keys(0..32), MAX_MESSAGE_BYTES / (32 * 32));
+    for response in [slots, Response::ByteCodes(vec![vec![0; MAX_MESSAGE_BYTES + 1].into()])] {
+        let raw = response.encode(1, Encoding::Packed);
+        assert!(raw.payload.len() < MAX_MESSAGE_BYTES / 10 && response.bytes() > MAX_MESSAGE_BYTES);
+        assert!(Response::decode(&raw) == Err(Malformed));
+    }
+}
+
+#[test]
+fn what_the_codes_of_a_reply_have_in_common_is_sent_once() {
+    let shared = sorted_keys(0..100).concat();
+    let codes = (0..20).map(|own| [&slot_key(own)[..], &shared].concat().into()).collect();
+    assert!(packed(&Response::ByteCodes(codes)).payload.len() < 2 * shared.len());
+}
+
+#[test]
+fn the_largest_code_fits_a_message_although_it_does_not_compress() {
+    let random = (0..MAX_BLOCK_BYTES as u64 / 32).flat_map(slot_key).collect();
+    packed(&Response::ByteCodes(vec![random]));
+}
+
+#[test]
+fn compressed_code_cannot_be_padded() {
+    let raw = packed(&Response::ByteCodes(vec![Bytes::from([1])]));
+    let with_skipped = |count: u8| {
+        let skippable_frame =
+            [&[0x50, 0x2a, 0x4d, 0x18, count, 0, 0, 0][..], &vec![0; count.into()]];
+        let frames = [skippable_frame.concat(), zstd::bulk::compress(&[1], 1).unwrap()];
+        Response::decode(&with_field(&raw, FRAME, &frames.concat()[..]))
+    };
+    assert!(with_skipped(1).is_ok() && with_skipped(100).is_err());
 }
 
 #[test]
@@ -155,8 +188,10 @@ fn a_reply_cannot_be_padded() {
     };
     assert_eq!(with_gap(0, ""), raw);
     assert!(Response::decode(&with_gap(4, "")).is_ok());
-    let spare_byte = with_field(&raw, BYTES, Bytes::from(vec![1; 32 + 27 + 3]));
-    for padded in [with_gap(5, ""), with_gap(0, "1"), with_gap(0, "00000000"), spare_byte] {
+    let spare_byte = with_field(&raw, BYTES, Bytes::from(vec![1; 32 + 27 + 1]));
+    let spare_value = with_field(&with_field(&raw, VALUES, [1u8; 3]), SIZE, 2 * 32 + 3usize);
+    let spare_bits = [with_gap(5, ""), with_gap(0, "1"), with_gap(0, "00000000")];
+    for padded in spare_bits.into_iter().chain([spare_byte, spare_value]) {
         assert_eq!(Response::decode(&padded), Err(Malformed));
     }
 }

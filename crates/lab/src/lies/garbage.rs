@@ -105,13 +105,18 @@ fn mangle(sound: &Bytes, id: u64, bulk_bytes: usize, dice: &mut Dice) -> (Deed, 
     }
 }
 
-/// A reply that unpacks to some twenty times its length, because all its slots are number 0. It may
-/// fit the limits on an unpacked reply, or not.
+/// A reply that unpacks to many times its length: a code of zeros, or slots that are all number 0.
+/// It may fit the limits on an unpacked reply, or not.
 fn packed_bomb(id: u64, bulk_bytes: usize, dice: &mut Dice) -> Raw {
-    let count = dice.random_range(0..=bulk_bytes / 16);
-    let slots = std::iter::repeat_n((keccak256(B256::ZERO), [1]), count).collect();
-    Response::StorageRanges { slots, counts: vec![count as u32], proof: Vec::new() }
-        .encode(id, Encoding::Packed)
+    let size = dice.random_range(0..=2 * bulk_bytes);
+    let response = if dice.random() {
+        Response::ByteCodes(vec![vec![0; size].into()])
+    } else {
+        let count = size / 33;
+        let slots = std::iter::repeat_n((keccak256(B256::ZERO), [1]), count).collect();
+        Response::StorageRanges { slots, counts: vec![count as u32], proof: Vec::new() }
+    };
+    response.encode(id, Encoding::Packed)
 }
 
 /// An empty list inside `depth` others.

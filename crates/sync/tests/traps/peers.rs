@@ -173,6 +173,24 @@ fn fast_peers_and_a_stalled_disk_grow_no_queue_and_make_no_peer_look_slow() {
 }
 
 #[test]
+fn a_short_reply_counts_for_all_that_it_would_unpack_to() {
+    // The first must wait for room, like any reply. The second is more than may be sent at all.
+    for (unpacked_bytes, is_dropped_unread) in [(120_000, false), (2_000_000, true)] {
+        let chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, 2, |config| config.checkpoint_bytes = 100_000);
+        joiner.disk_stalled = true;
+        joiner.run_for(&chain, Duration::from_secs(1), |exchange| exchange.peer == 1);
+        let response = Response::ByteCodes(vec![vec![0; unpacked_bytes].into()]);
+        joiner.deliver(Exchange { response, ..joiner.withheld[0].clone() });
+        joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+        assert_eq!(joiner.has_judged(Reputation::Liar), is_dropped_unread);
+        joiner.disk_stalled = false;
+        joiner.finish(&chain);
+        assert!(joiner.has_judged(Reputation::Liar));
+    }
+}
+
+#[test]
 fn our_own_pause_is_held_against_no_peer() {
     let chain = Chain::new();
     let mut joiner = Joiner::new(&chain, Encoding::Packed);

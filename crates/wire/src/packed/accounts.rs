@@ -28,7 +28,7 @@ struct Fields<'a> {
 pub(super) fn put(accounts: &Leaves, out: &mut Output) {
     out.bits.put_number(accounts.len() as u32);
     let mut coder = KeyCoder::begin_writing(accounts.keys(), out);
-    let mut code_indexes = B256Map::<u64>::default();
+    let mut code_indexes = B256Map::with_capacity_and_hasher(accounts.len() / 4, <_>::default());
     for (key, slim) in accounts.iter() {
         coder.put(key, out);
         let fields = Fields::of(slim).unwrap_or(Fields::UNREADABLE);

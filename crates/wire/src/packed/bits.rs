@@ -111,7 +111,7 @@ impl<'a> BitReader<'a> {
     }
 
     /// Reads what [`BitWriter::put_number`] wrote, and refuses more than `most`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn number(&mut self, most: u32) -> Result<u32, Malformed> {
         let width = self.unary(u32::BITS.into())? as u32;
         let number = (1 << width | self.take(width)) - 1;

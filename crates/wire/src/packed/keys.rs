@@ -7,7 +7,6 @@
 
 use alloy_primitives::B256;
 
-use super::slot_numbers::first_word;
 use super::streams::{Input, Output};
 use crate::Malformed;
 
@@ -51,7 +50,7 @@ impl KeyCoder {
         Ok(Self::new(HEAD_BITS - 1 - input.bits.number(HEAD_BITS - 1)?, count as usize))
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn put(&mut self, key: &B256, out: &mut Output) {
         let Some(previous) = self.previous.replace(head(key)) else {
             return out.bytes.extend_from_slice(key.as_slice());
@@ -62,7 +61,7 @@ impl KeyCoder {
         out.bytes.extend_from_slice(&key[HEAD_BYTES..]);
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn read(&mut self, input: &mut Input) -> Result<B256, Malformed> {
         let mut key = B256::ZERO;
         let Some(previous) = self.previous else {
@@ -88,7 +87,7 @@ impl KeyCoder {
 
 #[inline]
 fn head(key: &B256) -> u64 {
-    first_word(key) >> (64 - HEAD_BITS)
+    u64::from_be_bytes(key.as_chunks::<8>().0[0]) >> (64 - HEAD_BITS)
 }
 
 /// It wraps around, so that any order of keys can be written.

@@ -21,7 +21,7 @@ use crate::Malformed;
 use crate::leaves::runs;
 use crate::reader::Reader;
 
-/// Appends the two strings that hold `accounts`, and `slots` in runs of these sizes.
+/// Appends the three strings that hold `accounts`, and `slots` in runs of these sizes.
 pub(crate) fn put(
     accounts: &Leaves,
     slots: &Leaves,
@@ -32,25 +32,22 @@ pub(crate) fn put(
     put_string(out, |bytes| {
         let mut out = Output { bytes, bits: BitWriter::default() };
         accounts::put(accounts, &mut out);
-        runs(counts, slots.len()).for_each(|tree| slots::put(slots, tree, &mut out));
+        runs(counts, slots.len()).for_each(|tree| slots::put_run(slots, tree, &mut out));
         bits = out.bits.finish();
     });
     bits.as_slice().encode(out);
+    slots.values(0..slots.len()).encode(out);
 }
 
 /// Reads what [`put`] wrote: accounts and slots, which must come to exactly `size` bytes.
 pub(crate) fn read(
     size: usize,
-    counts: impl Iterator<Item = u32>,
+    counts: impl Iterator<Item = u32> + Clone,
     fields: &mut Reader,
 ) -> Result<(Leaves, Leaves), Malformed> {
     let mut input = Input { bytes: fields.string()?, bits: BitReader::new(fields.string()?) };
     let accounts = accounts::read(size, &mut input)?;
-    let slot_bytes = size - accounts.bytes();
-    let mut slots = Leaves::with_capacity(slot_bytes);
-    for count in counts {
-        slots::read(count, slot_bytes, &mut input, &mut slots)?;
-    }
+    let slots = slots::read(counts, fields.string()?, size - accounts.bytes(), &mut input)?;
     input.finish()?;
-    if slots.bytes() == slot_bytes { Ok((accounts, slots)) } else { Err(Malformed) }
+    Ok((accounts, slots))
 }

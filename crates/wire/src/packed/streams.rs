@@ -1,5 +1,5 @@
-//! The two strings that hold a reply's leaves: one of whole bytes for all that is random, and one of
-//! bits for the lengths, flags and gaps that say what those bytes are.
+//! The two strings that a reply's leaves are read from by turns: one of whole bytes for what is
+//! random, and one of bits for the lengths, flags and gaps that say what those bytes are.
 
 use super::bits::{BitReader, BitWriter};
 use crate::Malformed;
