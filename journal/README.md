@@ -41,6 +41,7 @@ Figures are of the code as it was then.
 ## The network
 
 - [Ranges travel packed, with small storage trees inside them](packed-ranges.md)
+- [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md)

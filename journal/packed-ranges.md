@@ -20,9 +20,6 @@ debt, is never asked for, and cannot have changed since its account was proven, 
 limit. Against that, a larger tree is read up to the limit in vain, and one account can overshoot a
 small reply by that much. 256 slots are about 12 KB.
 
-Packing uses the same tag byte as the store's pages, so there is one codec. A shared prefix saves one or
-two key bytes, which about pays for the tag: hashed keys leave no more to take.
-
-**Not built.** A table of repeated code hashes. They are 32 bytes a contract, 2% of this state, and a
-reply holds a few hundred contracts out of 10,000 codes or more, so few repeat within one. A chain whose
-contracts are mostly clones would gain up to its share of that.
+This packing used the same tag byte as the store's pages. A shared prefix saved one or two key bytes, which
+about paid for the tag, and we wrote that hashed keys leave no more to take. That was wrong by 9%:
+[sending-less.md](sending-less.md) has the encoding that replaced it.

@@ -185,7 +185,7 @@ fn a_short_reply_counts_for_all_that_it_would_unpack_to() {
         joiner.run_for(&chain, Duration::from_secs(1), |_| true);
         assert_eq!(joiner.has_judged(Reputation::Liar), is_dropped_unread);
         joiner.disk_stalled = false;
-        joiner.finish(&chain);
+        joiner.finish_with(&chain, |_| true);
         assert!(joiner.has_judged(Reputation::Liar));
     }
 }
