@@ -8,6 +8,7 @@ Figures are of the code as it was then.
 - [Scheduling: cut by density, pace by rate, and free rather than cancel](scheduling.md)
 - [The engine was taken apart before its rules were changed](engine-owners.md)
 - [Scheduling by lot, so that no gang can hold a task](bounded-harm.md)
+- [The worst gang is searched for, not scripted](searching-for-gangs.md)
 - [A slow link is left to a few peers](slow-links.md)
 - [Healing fetches single nodes, not small ranges](healing-by-nodes.md)
 - [Healing is the method, and blocks help only when it is outrun](healing-against-blocks.md)

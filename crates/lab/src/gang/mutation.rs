@@ -249,7 +249,7 @@ fn answer(old: Answer, dice: &mut Dice) -> Answer {
     let percent = if let Answer::Percent(percent) = old { Some(percent) } else { None };
     match dice.random_range(0..10) {
         0 | 1 => Answer::Whole,
-        2..6 => Answer::Percent(number(percent, 1..1_000, dice)),
+        2..6 => Answer::Percent(number(percent, 1..4_000, dice)),
         6 | 7 => Answer::Refuse,
         8 => Answer::Ignore,
         _ => Answer::Leave,

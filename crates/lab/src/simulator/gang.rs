@@ -20,6 +20,10 @@ const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
 /// A connection takes this many round trips to set up: TCP, RLPx and the hellos.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
+/// A joiner's network layer reads any message of this size. It cuts off unread, as a lie, a larger one
+/// that is too large for its request.
+const ALWAYS_READ_BYTES: usize = 256 << 10;
+
 /// The gang's dealings with every joiner.
 pub(super) struct Gangs {
     /// Each member's index among the peers.
@@ -137,9 +141,14 @@ impl World {
         let stored = self.joiners[joiner].store().map_or(0, |store| store.stored_bytes());
         victim.gang.on_progress(stored as f64 / self.chain.first_bytes.max(1) as f64);
         self.update_claims(joiner);
-        for (member, _, act) in self.gangs.victims[joiner].gang.due(self.now) {
-            if let Some(link) = self.gangs.victims[joiner].links.get(&member) {
-                self.perform(*link, vec![act]);
+        for (member, request, act) in self.gangs.victims[joiner].gang.due(self.now) {
+            let Some(&link) = self.gangs.victims[joiner].links.get(&member) else { continue };
+            let readable = request.max_reply_bytes().max(ALWAYS_READ_BYTES);
+            if matches!(&act, Act::Send(raw) if raw.payload.len() > readable) {
+                self.gang_caught(joiner, End::Peer(self.gangs.peers[member]));
+                self.perform(link, vec![Act::HangUp]);
+            } else {
+                self.perform(link, vec![act]);
             }
         }
         let due = self.gangs.victims[joiner].gang.next_due().unwrap_or(Duration::MAX);

@@ -94,6 +94,9 @@ pub(super) struct Network {
     /// Multiplies the state, and the rate of the links that limit its download.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=100))]
     pub(super) scale: u32,
+    /// The most leaves that a block changes. The mean is half of this.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(..=10_000))]
+    pub(super) changes: u32,
     /// The virtual time after which a join counts as stalled.
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     pub(super) limit: Duration,
@@ -266,7 +269,7 @@ impl Course {
             giant_slots: accounts,
             contracts: 0.3,
             clustered: 0.0,
-            changes: 30,
+            changes: self.network.changes,
             upheavals: 0.0,
         }
     }
