@@ -84,8 +84,7 @@ impl Backend for Node {
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
         let header = self.shared.chain.validators().verify(header, Now::unix_ms());
         let header = header.map_err(|untrusted| untrusted.to_string())?;
-        let is_handover = header.is_handover();
-        if is_handover && self.network.trust_period.is_none() {
+        if header.is_handover() && self.network.trust_period.is_none() {
             return Err("it is a handover, and no node follows one without a trust_period".into());
         }
         let (submission, answer) = Submission::new(header, block).map_err(|why| why.to_string())?;
@@ -94,12 +93,10 @@ impl Backend for Node {
             Ok(outcome) => outcome.map_err(|why| why.to_string())?,
             Err(_) => return Err("this node's disk has not taken it yet; submit it again".into()),
         }
-        // This node may have no peer to get the handover from after a crash.
-        if is_handover {
-            let saved = self.validators.save(&self.shared.chain, Duration::MAX);
-            saved.map_err(|error| format!("its validators cannot be saved: {error}"))?;
-        }
-        Ok(())
+        // After a crash this node may have no peer to get a handover from, whether that is this
+        // header or one before it that a peer has just sent.
+        let saved = self.validators.save(&self.shared.chain, Duration::MAX);
+        saved.map_err(|error| format!("its validators cannot be saved: {error}"))
     }
 
     fn network_file(&self) -> Option<Network> {

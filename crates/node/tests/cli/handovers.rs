@@ -86,6 +86,20 @@ fn a_damaged_record_of_handovers_is_fetched_again_and_a_file_without_a_period_fo
 }
 
 #[test]
+fn a_lone_node_that_crashed_before_it_recorded_a_handover_takes_the_next_block() {
+    let (place, node) = network();
+    extend(&place, "data", "ab", Some("c"));
+    drop(node);
+    // The block becomes durable before the record does.
+    fs::remove_file(place.path("data/validators.rlp")).unwrap();
+
+    let node = place.start(RUN);
+    node.wait_until("its root", |status| status["number"] == 1);
+    extend(&place, "data", "c", None);
+    node.wait_for_block(2);
+}
+
+#[test]
 fn two_histories_leave_a_node_syncing_over_a_restart_until_it_is_given_a_newer_network_file() {
     let (place, first) = network();
     place.output("backup --datadir data --to other");

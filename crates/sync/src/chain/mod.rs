@@ -133,8 +133,18 @@ impl Chain {
         self.resumed = None;
         if let Some(base) = base.filter(TrustedHeader::is_signed) {
             self.check_for_rival(&base);
+            self.recover_handover(&base);
             self.reader.publish(self.known.clone());
             self.resumed = Some(base);
+        }
+    }
+
+    /// A crash can come after a handover's block is durable and before the history of validators is.
+    /// The signatures are checked again, because the network file may have changed since.
+    fn recover_handover(&mut self, base: &TrustedHeader) {
+        let Snapshot { validators, unix_ms, .. } = &self.known;
+        if base.is_handover() && validators.verify(base.signed().clone(), *unix_ms).is_ok() {
+            self.admit(base);
         }
     }
 
