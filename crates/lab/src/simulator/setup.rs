@@ -112,7 +112,7 @@ pub(crate) struct Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// It stops between two writes. A kill is no different: the store keeps its batches in memory.
+    /// It stops between two writes, and the disk keeps some of what was not synced.
     PowerLoss,
     /// It stops in the middle of a write or a sync, after this many more, and then the disk keeps this much.
     CrashInWrite(u64, Survives),

@@ -36,6 +36,9 @@ const CALM_ROOTS: usize = 4;
 const NEAR_ROOTS: u64 = 3;
 const STEADY_ROOTS: u32 = 3;
 
+/// The engine says when it is synced, so its word is checked against the documented limit.
+const FRESH_ROOTS: u32 = 8;
+
 /// Something that will happen.
 #[derive(Debug)]
 pub(super) enum Happening {
@@ -305,8 +308,12 @@ impl World {
     fn think(&mut self, joiner: usize) -> Verdict {
         let Some(process) = &mut self.joiners[joiner].process else { return Ok(()) };
         let (jobs, actions) = process.think(self.now);
-        let abandoned = || process.synced(self.now).filter(|it| self.chain.is_abandoned(it));
-        let abandoned = self.setup.reorganises.then(abandoned).flatten();
+        let synced = process.synced(self.now);
+        let age_ms =
+            synced.as_ref().map(|it| it.timestamp_ms.abs_diff(self.now.as_millis() as u64));
+        let fresh_ms = (self.setup.root_interval * FRESH_ROOTS).as_millis() as u64;
+        promise(4, age_ms <= Some(fresh_ms), || format!("it is synced at the stale {synced:?}"))?;
+        let abandoned = synced.filter(|it| self.setup.reorganises && self.chain.is_abandoned(it));
         promise(1, abandoned.is_none(), || format!("it is synced at the abandoned {abandoned:?}"))?;
         for job in jobs {
             let delay = self.job_time();

@@ -1,9 +1,10 @@
 //! The store against a plain model of the state, under random ranges, heals, blocks and restarts.
 
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::Options;
 use larkspur_trie::{Span, Tree};
-use rand::Rng;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use crate::world::{self, World, options};
 
@@ -21,6 +22,7 @@ fn every_held_root_reads_as_the_model_does_while_files_are_cleaned_and_the_store
             states.push(world.state.clone());
             if world.rng.random_ratio(1, 8) {
                 drop(store);
+                disk.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
                 store = disk.open_store(options()).unwrap();
             }
             let held = store.reader().held();
@@ -89,6 +91,7 @@ fn the_blocks_since_its_base_make_a_half_healed_store_whole_across_restarts() {
         }
         for (blocks, header) in missed {
             drop(store);
+            disks[1].cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
             store = disks[1].open_store(options.clone()).unwrap();
             assert_eq!(store.base(), Some(base));
             store.replay(&blocks, header.clone()).unwrap();

@@ -65,6 +65,7 @@ fn a_restart_loses_at_most_one_checkpoint_of_a_download_that_was_nearly_done() {
             (CHECKPOINT_BYTES, Duration::from_secs(3600));
     });
     let whole = Joiner::synced(&chain, Encoding::Packed).store().stored_bytes();
+    joiner.run(&chain, |_| true, |joiner| joiner.store().stored_bytes() > whole * 80 / 100);
     // Several answers in one turn could carry it from under 97% to the end.
     joiner.answers_per_turn = 1;
     joiner.run(&chain, |_| true, |joiner| joiner.store().stored_bytes() > whole * 97 / 100);
