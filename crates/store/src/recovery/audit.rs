@@ -38,10 +38,10 @@ pub(crate) fn audit(
     let mut audit = Audit { header, accounts: 0, slots: 0 };
     while !walk.is_done() {
         let check = |page: &IndexedPage, raw: Result<RawPage>| Ok((*page, check_page(page, raw?)?));
-        for (page, (leaves, inline)) in shared.map_pages(&mut walk, check)? {
+        for (page, Contents { leaves, inline_slots, .. }) in shared.map_pages(&mut walk, check)? {
             *if page.tree == Tree::Accounts { &mut audit.accounts } else { &mut audit.slots } +=
                 leaves;
-            audit.slots += inline;
+            audit.slots += inline_slots;
             done_bytes += page.stored.bytes();
         }
         progress(PAGES_SHARE * done_bytes as f64 / writer.space().live_bytes().max(1) as f64);
@@ -66,17 +66,27 @@ pub(crate) fn audit(
     Ok(audit)
 }
 
+/// How much a page has in it.
+pub(super) struct Contents {
+    leaves: u64,
+    inline_slots: u64,
+    /// The size of the keys and values of both.
+    pub bytes: u64,
+}
+
 /// Checks that a page is well formed, and that its leaves have every hash that is kept of them.
-/// Returns how many leaves it has, and how many inline slots.
-pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<(u64, u64)> {
+pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents> {
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
     let mut is_sound = (page.kind(), page.path()) == (tree.kind(), path) && page.is_well_formed();
-    let mut inline_slots = 0;
+    let bytes_of =
+        |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
+    let (mut inline_slots, mut bytes) = (0, bytes_of(&page));
     for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
         let slots = Page::of_inline(page.inline(entry))?;
         is_sound &= slots.is_well_formed();
         inline_slots += slots.entries().len() as u64;
+        bytes += bytes_of(&slots);
     }
     if is_sound && !page.entries().is_empty() {
         let kept = page.forget_hashes();
@@ -97,7 +107,7 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<(u64, u6
             && page_hashes(&[Piece::whole(&page)])[0].node == node
             && kept[0] == (Subtree { path, node })
         {
-            return Ok((page.entries().len() as u64, inline_slots));
+            return Ok(Contents { leaves: page.entries().len() as u64, inline_slots, bytes });
         }
     }
     Err(Error::Damaged(match tree {

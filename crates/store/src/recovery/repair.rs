@@ -68,12 +68,15 @@ pub(crate) fn repair(
     options: Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<Repair> {
-    let Replayed { shared, meta, debts, snapshot, damage, .. } =
+    let Replayed { shared, mut meta, debts, snapshot, damage, .. } =
         replay(folder, &options, OnDamage::GoOn)?;
     let mut repair = Repair { log_damage: damage, ..Repair::default() };
-    drop_bad_pages(&shared, go_on, &mut repair)?;
+    meta.stored_bytes = drop_bad_pages(&shared, go_on, &mut repair)?;
     for hash in shared.code_hashes() {
-        if unless_damaged(shared.code(&hash))?.flatten().is_none_or(|it| keccak256(it) != hash) {
+        let code = unless_damaged(shared.code(&hash))?.flatten();
+        if let Some(code) = code.filter(|code| keccak256(code) == hash) {
+            meta.stored_bytes += code.len() as u64;
+        } else {
             repair.lost_bytes +=
                 shared.index.write().set_code(hash, None).map_or(0, |at| at.bytes());
             repair.lost_codes.push(hash);
@@ -113,34 +116,38 @@ pub(crate) fn repair(
 
 /// Reads and rehashes every page. One whose delta is bad goes back to its base, and one whose base
 /// is bad is dropped. Checksums are not enough, as a page may have been wrong when it was written.
-fn drop_bad_pages(shared: &Shared, go_on: &dyn Fn() -> bool, repair: &mut Repair) -> Result<()> {
+/// Returns the size of the leaves that are left.
+fn drop_bad_pages(shared: &Shared, go_on: &dyn Fn() -> bool, repair: &mut Repair) -> Result<u64> {
     let base_alone = |page: &IndexedPage| {
         let stored = Stored::new(page.stored.base(), None);
         let raw = RawPage::read(&shared.log, &stored)?;
         let page = IndexedPage { node: Heading::take(&mut raw.base())?.node, stored, ..*page };
-        check_page(&page, raw).map(|_| page)
+        check_page(&page, raw).map(|contents| (page, contents.bytes))
     };
     let salvage = |page: &IndexedPage, raw: Result<RawPage>| {
-        if unless_damaged(raw.and_then(|raw| check_page(page, raw)))?.is_some() {
-            return Ok(None);
+        if let Some(contents) = unless_damaged(raw.and_then(|raw| check_page(page, raw)))? {
+            return Ok((contents.bytes, None));
         }
         let left =
             if page.stored.delta().is_some() { unless_damaged(base_alone(page))? } else { None };
-        Ok(Some((*page, left)))
+        let (left, bytes) = left.unzip();
+        Ok((bytes.unwrap_or(0), Some((*page, left))))
     };
-    let mut walk = Walk::all();
+    let (mut walk, mut sound_bytes) = (Walk::all(), 0);
     while !walk.is_done() {
         if !go_on() {
             return Err(interrupted());
         }
-        for (bad, left) in shared.map_pages(&mut walk, salvage)?.into_iter().flatten() {
+        for (bytes, damage) in shared.map_pages(&mut walk, salvage)? {
+            sound_bytes += bytes;
+            let Some((bad, left)) = damage else { continue };
             let slot = left.map_or(Slot::Empty, |page| page.slot());
             shared.index.write().set(bad.tree, &bad.path, slot, Undo::Replace);
             repair.lost_bytes += bad.stored.bytes() - left.map_or(0, |page| page.stored.bytes());
             repair.lost_pages.push((bad.tree, bad.path));
         }
     }
-    Ok(())
+    Ok(sound_bytes)
 }
 
 /// The changes that put in the place of each of these branches the one page that is left under it.

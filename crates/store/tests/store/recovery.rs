@@ -109,6 +109,24 @@ fn a_lost_page_of_accounts_does_not_cost_the_large_storage_of_its_accounts() {
 }
 
 #[test]
+fn what_a_repair_dropped_is_not_counted_twice_once_it_is_fetched_again() {
+    for loses_snapshot in [false, true] {
+        let (world, disk) = (World::new(1), SimFs::default());
+        let source = world.import(&SimFs::default(), options());
+        world.import(&disk, options()).close().unwrap();
+        let logs = disk.files().into_iter().filter(|it| it.extension() == Some("log".as_ref()));
+        logs.step_by(2).for_each(|log| disk.replace(&log, None));
+        if loses_snapshot {
+            disk.replace(Path::new("/state/index"), None);
+        }
+        let mut store = open_sound(&disk);
+        world.finish(&source, &mut store);
+        let (counted, whole) = (store.stored_bytes(), source.stored_bytes());
+        assert!(counted.abs_diff(whole) < whole / 20, "{counted} of {whole}");
+    }
+}
+
+#[test]
 fn the_loss_of_code_that_every_account_names_does_not_make_a_debt_of_each() {
     let codes = [1, 2].map(|byte| Bytes::from(vec![byte; 99]));
     let (disk, options) = (SimFs::default(), Options::default());
