@@ -22,7 +22,7 @@ use crate::Dice;
 use crate::lies::{Act, Asked, Replica};
 pub use strategy::Strategy;
 use strategy::{Answer, Between, Cue, Kind, Mark, Rule, When};
-pub(crate) use work::{budget, first_item};
+pub(crate) use work::first_item;
 use work::{padded, resized, same_work, start};
 
 /// How many requests are remembered, to notice work that is asked for again. It is a few for each

@@ -59,7 +59,7 @@ fn share_a_first<T: PartialEq>(a: &[T], b: &[T]) -> bool {
 /// A request whose honest answer has about `percent` of the `whole_bytes` that `request`'s has.
 pub(super) fn resized(request: &Request, whole_bytes: usize, percent: u32) -> Request {
     let mut resized = request.clone();
-    *budget(&mut resized) = whole_bytes as u64 * u64::from(percent) / 100;
+    resized.set_bytes(whole_bytes as u64 * u64::from(percent) / 100);
     if let Request::GetAccountRange { span, .. } | Request::GetStorageRanges { span, .. } =
         &mut resized
         && percent > 100
@@ -78,16 +78,4 @@ pub(super) fn padded(mut response: Response, copies: u32) -> Response {
         proof.extend(std::iter::repeat_n(largest, copies as usize));
     }
     response
-}
-
-/// The soft limit on the answer to `request`.
-pub(crate) fn budget(request: &mut Request) -> &mut u64 {
-    let (Request::GetAccountRange { bytes, .. }
-    | Request::GetStorageRanges { bytes, .. }
-    | Request::GetByteCodes { bytes, .. }
-    | Request::GetTrieNodes { bytes, .. }
-    | Request::GetTrieDiffs { bytes, .. }
-    | Request::GetBlocks { bytes, .. }
-    | Request::GetHandovers { bytes, .. }) = request;
-    bytes
 }

@@ -12,7 +12,7 @@ use larkspur_net::{Contact, Network, NodeId, PeerId};
 use larkspur_wire::{Gossip, Raw, Request};
 
 use super::records::Records;
-use crate::gang::{Asking, Gang, Member, Strategy, budget, first_item};
+use crate::gang::{Asking, Gang, Member, Strategy, first_item};
 use crate::lies::{Act, Asked, Replica};
 
 /// The most members that are all connected to each other. A larger group is split into cells.
@@ -103,7 +103,7 @@ impl GangMember {
         if let Some((node, gang)) = self.victims.get_mut(&peer) {
             let mut relayed = first_item(&request);
             let rule = gang.ask(self.own, &Asked { id, encoding, request }, replica, now);
-            *budget(&mut relayed) = rule.map_or(u64::MAX, |index| index as u64);
+            relayed.set_bytes(rule.map_or(u64::MAX, |index| index as u64));
             let relayed = relayed.encode(short_id(node), encoding);
             self.partners.keys().for_each(|partner| network.send(*partner, relayed.clone()));
         } else if self.partners.contains_key(&peer) {
