@@ -17,6 +17,7 @@ They use libFuzzer on stable Rust with overflow checks and no sanitizer, since a
 | `chain` | one encoding; no edit makes another header trusted | 14,696,845 | 3,035 |
 | `ranges` | an honest reply is accepted, and what is accepted is exactly the true range | 580,580 | 3,105 |
 | `ranges` again, on that corpus, after the hasher had changed | the same | 475,980 | 3,236 |
+| `diffs`, added later and run for 400 s | an honest diff is never a lie; what is accepted is true; a false one is refuted | 380,516 | 2,735 |
 
 **The checks can fail.** Bugs planted in the verifier and hasher one at a time, against the 49 tests of
 `crates/trie/tests/verifier` and against `ranges` from an empty corpus:

@@ -29,3 +29,5 @@ with no new message.
 17 levels deep, a pivot lasted 15 round trips, and there were no blocks to help. So once a heal has lost three
 pivots *and* all that it can ask for is one short request, subtrees of up to 32 leaves are fetched as ranges. A first
 rule, "at most 64 nodes pending", also fired when the link was the limit, and made seed 94 diverge.
+
+**Later still.** That shortcut is gone, and the request that was not built is: see [healing by diffs](healing-by-diffs.md).
