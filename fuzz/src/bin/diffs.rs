@@ -1,6 +1,6 @@
-//! Healing by diffs. It builds two trees with `alloy-trie`, and tampers with the bytes of a sketch of
-//! one and of the other's answer. An honest diff must never be called a lie, whatever is accepted
-//! must be true, and the server must answer any sketch that decodes with a diff that decodes.
+//! Healing by diffs. It builds two trees with `alloy-trie`, and tampers with the bytes of a sketch
+//! of one and of the other's answer. An honest diff must never be called a lie, whatever is
+//! accepted must be true, and any sketch that decodes must get a diff that decodes.
 
 #![no_main]
 

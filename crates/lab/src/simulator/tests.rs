@@ -200,8 +200,9 @@ fn a_resumed_join_does_not_wait_for_code_that_every_peer_has_forgotten() {
     });
 }
 
-/// Half of its keys share long prefixes, and a root lasts about fifteen round trips. It is run as it
-/// is drawn, and as it was found: with larger requests, a larger checkpoint limit, and no code lost.
+/// Half of its keys share long prefixes, and a root lasts about fifteen round trips. It is run as
+/// it is drawn; as it was found, with larger requests and checkpoints and no code lost; and over
+/// snap/1 alone.
 #[test]
 fn a_heal_of_deep_trees_converges_in_a_window_of_two_seconds() {
     let drawn = Setup::draw(128_407);

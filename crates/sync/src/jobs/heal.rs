@@ -1,7 +1,9 @@
 //! Verifying the replies of a heal: lark/1's diffs, and snap/1's trie nodes.
 
+use std::sync::Arc;
+
 use alloy_primitives::Bytes;
-use larkspur_trie::{DiffVerifier, Forgery, NodeSet, ProvenDiff};
+use larkspur_trie::{DiffVerifier, Forgery, NodeSet, ProvenDiff, Target};
 
 use crate::task::{HealNode, Place};
 
@@ -15,8 +17,8 @@ pub(crate) struct HealReply {
     pub proven: Vec<(Place, ProvenDiff)>,
     /// The size of the part of the reply that proved those.
     pub bytes: usize,
-    /// The nodes whose diffs failed in a way that may be chance, each with its diff if that is short.
-    pub disputed: Vec<(Place, Option<Bytes>)>,
+    /// The nodes whose diffs failed in a way that may be chance, each with its diff if it is short.
+    pub disputed: Vec<(Arc<Target>, Option<Bytes>)>,
 }
 
 impl HealReply {
@@ -44,7 +46,7 @@ impl HealReply {
                 // A copy, so that keeping one diff does not keep the whole reply.
                 None => {
                     let claim = (encoded.len() <= MAX_CLAIM_BYTES).then(|| encoded.to_vec().into());
-                    reply.disputed.push((node.place(), claim));
+                    reply.disputed.push((node.target.clone(), claim));
                 }
             }
         }

@@ -2,9 +2,9 @@
 //!
 //! A debt is only asked for at a pivot at which its account is *confirmed*: known to have the same
 //! storage root and code as in the store. So a storage reply that does not match is always a lie,
-//! and a peer that holds the pivot has the code. An account is confirmed when it is written from that
-//! pivot, or when a heal pass has been past its key and found nothing to change. That is also how a
-//! debt that the chain has made void goes away: the pass rewrites or deletes the account.
+//! and a peer that holds the pivot has the code. An account is confirmed when it is written from
+//! that pivot, or when a heal pass has been past its key and found nothing to change. That is also
+//! how a debt that the chain has made void goes away: the pass rewrites or deletes the account.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -306,5 +306,61 @@ impl DebtQueue {
         for account in healing.map(|(account, _)| *account).collect::<Vec<_>>() {
             self.edit(account, |entry| entry.healing = false);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_store::{Debt, Gaps};
+    use larkspur_trie::EMPTY_ROOT;
+
+    use super::*;
+
+    const ACCOUNT: B256 = B256::repeat_byte(7);
+    const OLD: Pivot = Pivot { number: 1, root: B256::repeat_byte(1) };
+    const NEW: Pivot = Pivot { number: 2, root: B256::repeat_byte(2) };
+
+    /// Reports that the account was written from `pivot`, with a storage root of this byte.
+    fn write(debts: &mut DebtQueue, root: u8, pivot: Pivot) {
+        let storage_root = B256::repeat_byte(root);
+        let debt = Debt { storage_root, local_root: EMPTY_ROOT, gaps: Gaps::all(), code: None };
+        let change = DebtChange { account: ACCOUNT, debt: Some(debt), proven: true };
+        debts.update(change, Some(pivot), 0);
+    }
+
+    /// The pivot at which a peer that holds only `held` would be asked for the storage.
+    fn asked_at(debts: &mut DebtQueue, held: Pivot) -> Option<Pivot> {
+        let roots = Some(held.number..=held.number);
+        let assignment = debts.take(&Capacity {
+            roots,
+            blocks: None,
+            handovers_from: None,
+            bytes: 1,
+            urgent_bytes: 1,
+        })?;
+        debts.release_storage(ACCOUNT, Span::ALL);
+        Some(assignment.pivot)
+    }
+
+    #[test]
+    fn storage_is_asked_for_at_the_old_pivot_until_a_pass_has_been_past_its_account() {
+        let mut debts = DebtQueue::default();
+        write(&mut debts, 0xa, OLD);
+        assert!(debts.begin_confirming(NEW, false));
+        debts.confirm(Span::ALL.before(&ACCOUNT).unwrap(), NEW);
+        assert_eq!([OLD, NEW].map(|held| asked_at(&mut debts, held)), [Some(OLD), None]);
+        debts.confirm(Span::ALL, NEW);
+        assert_eq!([OLD, NEW].map(|held| asked_at(&mut debts, held)), [None, Some(NEW)]);
+    }
+
+    #[test]
+    fn a_pass_does_not_confirm_an_account_that_a_late_range_has_changed_meanwhile() {
+        let mut debts = DebtQueue::default();
+        write(&mut debts, 0xa, OLD);
+        debts.begin_confirming(NEW, false);
+        write(&mut debts, 0xb, OLD);
+        debts.confirm(Span::ALL, NEW);
+        assert_eq!(asked_at(&mut debts, NEW), None);
+        assert!(debts.is_unconfirmed(&ACCOUNT, Some(NEW)));
     }
 }

@@ -120,9 +120,12 @@ impl Frontier {
     }
 
     /// Has a node asked for again as plain trie nodes, because a diff of it did not verify.
-    pub(super) fn dispute(&mut self, place: Place, dispute: Dispute) {
+    /// A diff can only be judged by the sketch that it answered, so that must still be the node's.
+    pub(super) fn dispute(&mut self, target: &Arc<Target>, dispute: Dispute) {
+        let place = (target.tree, target.path);
         if let Some(Open::Sketched(node @ HealNode { dispute: None, .. })) =
             self.open.get_mut(&place)
+            && Arc::ptr_eq(&node.target, target)
         {
             node.dispute = Some(dispute);
             self.free.remove(&place);

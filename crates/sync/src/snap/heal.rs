@@ -1,14 +1,15 @@
 //! Heal passes: making the local trie equal a pivot's, from the top down.
 //!
 //! A peer says how each open node differs from ours. Leaves that differ are written, and inner
-//! nodes that differ are opened in turn. Nodes themselves are never stored, so a pass can be dropped
-//! at any moment: the next one finds equal hashes wherever this one finished, and in `known.rs` the
-//! nodes that it had fetched and not finished.
+//! nodes that differ are opened in turn. Nodes themselves are never stored, so a pass can be
+//! dropped at any moment: the next one finds equal hashes wherever this one finished, and in
+//! `known.rs` the nodes that it had fetched and not finished.
 //!
 //! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). For most of
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use larkspur_store::Gaps;
 use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
@@ -192,7 +193,7 @@ impl Heal {
         (!nodes.is_empty()).then(|| ReadSketches::new(self.last_id, nodes))
     }
 
-    /// Makes sketched nodes ready to be asked for, and returns the answers for those that are known.
+    /// Makes sketched nodes ready to be asked for, and answers those that are known.
     pub(super) fn on_sketched(
         &mut self,
         pass: u64,
@@ -203,8 +204,8 @@ impl Heal {
         };
         let mut answers = Vec::new();
         for target in targets {
-            answers
-                .extend(self.known.recall(&target).map(|diff| ((target.tree, target.path), diff)));
+            let place = (target.tree, target.path);
+            answers.extend(self.known.recall(&target).map(|diff| (place, diff)));
             pass.frontier.on_sketched(target);
         }
         answers
@@ -270,9 +271,9 @@ impl Heal {
     }
 
     /// Has a node of pass `pass` fetched again, because a diff of it did not verify.
-    pub(super) fn dispute(&mut self, pass: u64, place: Place, dispute: Dispute) {
+    pub(super) fn dispute(&mut self, pass: u64, target: &Arc<Target>, dispute: Dispute) {
         if let Some(pass) = self.current(pass) {
-            pass.frontier.dispute(place, dispute);
+            pass.frontier.dispute(target, dispute);
         }
     }
 
@@ -281,7 +282,7 @@ impl Heal {
     }
 }
 
-/// What accepted nodes mean for others than the heal.
+/// What accepted nodes call for outside the heal pass.
 #[derive(Debug, Default)]
 pub(super) struct Findings {
     /// Subtrees of which we have nothing, and which are to be downloaded as ranges.

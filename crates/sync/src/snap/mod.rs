@@ -194,8 +194,8 @@ impl SnapSync {
         from: PeerId,
     ) -> BTreeSet<PeerId> {
         self.heal.measure(reply.proven.len(), reply.bytes);
-        for (place, claim) in reply.disputed {
-            self.heal.dispute(pass, place, Dispute { peer: from, claim });
+        for (target, claim) in reply.disputed {
+            self.heal.dispute(pass, &target, Dispute { peer: from, claim });
         }
         self.accept_diffs(pass, reply.proven)
     }

@@ -10,7 +10,7 @@ const FEW_CHANGED_LEAVES: usize = 2;
 /// An asker whose sketch is empty needs every leaf, and up to this many are sent at once.
 const FEW_NEW_LEAVES: usize = 64;
 
-/// A diff with this many entries opens no more nodes. With the hashes that the open nodes then still
+/// A diff with this many entries opens no more nodes. With the hashes that the open nodes then
 /// add, the largest diff has about 100 KB, which is within what a reply may pass its limit by.
 const ENOUGH_ENTRIES: usize = 256;
 

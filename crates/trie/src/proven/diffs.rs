@@ -92,8 +92,8 @@ impl Target {
 
     /// The leaves and subtrees that a diff says the node is made of.
     ///
-    /// A diff may not spell out what the sketch covers. A true one that did would cost us bytes, and
-    /// send healing down subtrees that are right already.
+    /// A diff may not spell out what the sketch covers. A true one that did would cost us bytes,
+    /// and send healing down subtrees that are right already.
     fn parts(&self, diff: &Diff) -> Result<(Leaves, Vec<Subtree>), Forgery> {
         let (mut leaves, mut subtrees) = (Leaves::default(), Vec::with_capacity(diff.0.len()));
         let mut previous: Option<Path> = None;
@@ -148,7 +148,7 @@ impl Target {
         paths
     }
 
-    /// Whether `claim`, for which [`Self::verify_diff`] gave `None`, is shown by `truth` to be a lie.
+    /// Whether `truth` shows that `claim`, for which [`Self::verify_diff`] gave `None`, is a lie.
     /// It is, unless a fingerprint under `salt` has matched by chance where it says "same".
     pub fn refutes(&self, claim: &Diff, salt: u8, truth: &ProvenDiff) -> bool {
         let (kind, opened) = (self.tree.kind(), self.paths_to_judge(claim));
