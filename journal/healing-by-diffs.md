@@ -40,7 +40,8 @@ So diffs take 24%, 27% and 35% of the bytes, for the same processor time. On a f
 real heal of 1% took 6.6 s both before and after, on the loaded machine. Plain `snap/1` costs the joiner 1.4 to 1.6 times what it did, because the store is now read for every node before it is
 asked for, leaves included. Deriving a child's sketch from its parent's was tried, and gained nothing that could be measured.
 
-`larkspur-lab run scenarios/returning.toml` gave @RET@
+`larkspur-lab run scenarios/returning.toml` gave 11.0, 11.5, 11.7 and 12.9 s in four runs at a load of 110 to 180, for 48 to 49 MB
+in both directions together. The aims are 12 s and 55 MB.
 
 The thresholds, on that scenario at full size, by `ideal_join`:
 
@@ -106,4 +107,8 @@ The trace then showed what depth had hidden: on a thin link all open nodes are i
 every tree, lost its pivot before any leaf, and fetched the same nodes again. A node with a given hash is the same under every root, so the last
 8 MB of them are now kept, late replies included.
 
-The simulator used to give its largest states larger requests and a larger checkpoint limit. That is undone. @LARGE@
+The simulator used to give its largest states larger requests and a larger checkpoint limit. That is undone. Of the 2,170 or so
+largest states among the seeds from 100,000 to 170,000, one then failed, and **still does**: 144391. It does not stall. Its requests are capped
+at 492 bytes, each reply has 2 KB of proof, and 5 MB of state at 32 KB/s then take longer than the ten minutes allowed. Letting a reply run over by the size of
+a proof, so that it leaves no crumb, gained 5%, which is not enough, and was not kept. What would mend it is to leave out the upper nodes of a proof that the asker
+has already, which would also help real thin links, or to fetch such trees by diffs, which need no proof. Neither is built.
