@@ -74,3 +74,17 @@ own 12% and a 16 KB proof, which on a slow link is the whole attack. So each kin
 It was first taken among the peers that offered the data. But a gang hears of a block first, so at the moment of asking it alone offers it, and
 set its own deadline. Seed 1002827 showed that: a follower stayed four roots behind for good. Now every peer counts. That seed's gang was also
 a majority, so the reference is capped by the fastest peer's time, with a floor so that a fast gang cannot shorten it.
+
+## What the long search found
+
+Its first quarter of an hour, 106,000 strategies on 32 cores, broke the allowance in two ways.
+
+- **A retry was cut to the size of whoever was drawn.** Drawn for a very fast member it was 820 KB, and its copies then went to honest peers
+  that needed 33 s for it: 16.1 s where 11.5 are allowed. We had thought that cutting again was enough. Pieces are now at most the median
+  request's size, and the same gang costs 4.8 s.
+- **Rolling forward waited for blocks that only the gang still offered**, until its holder was late by its own guessed speed, which was 34 s:
+  39.1 s where 32.2 are allowed. Rule 3 had a hole wherever no other peer could take a task over. Now nothing waits for such a task, and a late
+  request for blocks is taken back within a quarter of the window even while every peer is busy. That gang costs 23.3 s.
+
+A simulator seed (1005821) showed a third. Three quick refusals made an ordinary code pass for one of 8 MiB, and the room kept for that one request
+stopped all others. No room is kept for it now, and it takes as many refusals as there are peers, up to 24.

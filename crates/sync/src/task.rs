@@ -109,6 +109,15 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
+    /// The same, for replies of no more than `bytes`.
+    pub(crate) fn at_most(&self, bytes: usize) -> Self {
+        Self {
+            bytes: self.bytes.min(bytes),
+            urgent_bytes: self.urgent_bytes.min(bytes),
+            ..self.clone()
+        }
+    }
+
     pub(crate) fn holds(&self, pivot: Pivot) -> bool {
         self.roots.as_ref().is_some_and(|roots| roots.contains(&pivot.number))
     }

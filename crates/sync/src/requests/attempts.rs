@@ -11,6 +11,10 @@ use larkspur_wire::PeerId;
 
 use crate::task::Assignment;
 
+/// Nobody waits for a task that has failed three rounds. With a third of the peers bad, that
+/// happens once in 700 times; otherwise nobody has what it asks for.
+const HOPELESS_FAILURES: usize = 1 + 2 + 4;
+
 pub(super) type AttemptId = u64;
 
 /// What earlier attempts at the same work have shown.
@@ -43,6 +47,8 @@ pub(super) struct Attempt {
     /// When it is late. No holder can put this off.
     deadline: Duration,
     holders: BTreeMap<PeerId, Holder>,
+    /// Whether it has been late while peers were idle, none of which could take it over.
+    is_stranded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +78,11 @@ impl Attempt {
 
     pub(super) fn earlier_failures(&self) -> usize {
         self.earlier.failures
+    }
+
+    /// Whether other work should still wait for it.
+    pub(super) fn is_promising(&self) -> bool {
+        !self.is_stranded && self.earlier.failures < HOPELESS_FAILURES
     }
 
     pub(super) fn started(&self) -> Duration {
@@ -134,8 +145,10 @@ impl Attempts {
     ) -> AttemptId {
         let (assignment, holders) = (Arc::new(assignment), BTreeMap::new());
         self.last_id += 1;
-        self.by_id
-            .insert(self.last_id, Attempt { assignment, earlier, started: now, deadline, holders });
+        self.by_id.insert(
+            self.last_id,
+            Attempt { assignment, earlier, started: now, deadline, holders, is_stranded: false },
+        );
         self.last_id
     }
 
@@ -158,6 +171,14 @@ impl Attempts {
     /// The attempts whose status `which` picks.
     pub(super) fn ids(&self, now: Duration, which: impl Fn(Status) -> bool) -> Vec<AttemptId> {
         self.by_id.iter().filter(|(_, it)| which(it.status(now))).map(|(id, _)| *id).collect()
+    }
+
+    pub(super) fn is_late(&self, id: AttemptId, now: Duration) -> bool {
+        self.by_id.get(&id).is_some_and(|attempt| attempt.status(now) == Status::Late)
+    }
+
+    pub(super) fn on_stranded(&mut self, id: AttemptId) {
+        self.by_id.entry(id).and_modify(|attempt| attempt.is_stranded = true);
     }
 
     pub(super) fn on_asked(&mut self, id: AttemptId, peer: PeerId) {

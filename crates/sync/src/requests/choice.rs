@@ -55,6 +55,13 @@ pub(super) fn ticket(peer: &Peer, seed: u64) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, peer.connection().subnet))
 }
 
+/// The median size of an urgent request, among the peers that have been measured.
+pub(super) fn usual_request_bytes(peers: &Peers) -> usize {
+    let measured = peers.all().filter(|peer| peer.pace().measured_rate().is_some());
+    let sizes = measured.map(|peer| (peer.pace().urgent_bytes(), peers.weight(peer)));
+    quantile(sizes.collect(), 0.5).unwrap_or(usize::MAX)
+}
+
 /// How long a good peer would take to send `bytes`: the fastest, once the fastest third is left out.
 /// A gang of a third can move this only within the range of the honest peers' own times, whether it
 /// is fast or slow.

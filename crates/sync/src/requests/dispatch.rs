@@ -5,7 +5,7 @@
 //! 1. **New work goes by rank**, to the peer that would deliver it first, until every peer is busy.
 //!    While there is enough for all, a peer that sits on a task delays nobody else.
 //! 2. **A task that is late or has failed goes by lot** to idle peers that have not had it, twice
-//!    as many each time, and is cut again to their size.
+//!    as many each time, and is cut again to the usual size.
 //! 3. **No holder can lengthen a deadline.** It follows from the time that the holder or the
 //!    reference peer would need, whichever is less.
 //! 4. **A small task goes to three peers from the start** if peers are idle, because then all else
@@ -22,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::attempts::{AttemptId, Attempts, History, Status};
 use super::budget::Budget;
-use super::choice::{draw, rank, reference_time, ticket};
+use super::choice::{draw, rank, reference_time, ticket, usual_request_bytes};
 use super::table::{Request, Table};
 use super::width::Width;
 use crate::jobs::Usage;
@@ -141,15 +141,20 @@ impl Dispatch<'_> {
         let (assignment, history) = (attempt.assignment().clone(), attempt.history());
         let is_able = |peer: &Capacity| peer.can_serve(&assignment.task, pivot);
         if attempt.status(self.now) == Status::Late && !idle.values().any(is_able) {
+            if !idle.is_empty() {
+                self.attempts.on_stranded(id);
+            }
             return;
         }
         let attempt = self.attempts.end(id);
         self.tasks.release(&assignment.task);
+        // A piece that was cut for a very fast peer would be too large for those that get its copies.
+        let usual_bytes = usual_request_bytes(self.peers);
         let mut pieces = Vec::new();
         while let Some(peer) =
             draw(able(idle, is_able), &history.tried, pieces.is_empty(), self.peers, self.rng)
             && self.has_room_for(idle[&peer].bytes)
-            && let Some(piece) = self.take(&idle[&peer])
+            && let Some(piece) = self.take(&idle[&peer].at_most(usual_bytes))
         {
             pieces.push((piece, peer));
             idle.remove(&peer);

@@ -26,9 +26,9 @@ const LATE_RELEASE: Duration = Duration::from_secs(3);
 /// How long after it became late a reply is still taken.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Nobody waits for a task that has failed three rounds. With a third of the peers bad, that
-/// happens once in 2,000 times; otherwise nobody has what it asks for.
-const HOPELESS_FAILURES: usize = 1 + 2 + 4;
+/// So does a request for blocks that is late after one part in this many of the window. Its peer may
+/// be as slow as it likes, but other peers keep those blocks only for the window.
+const BLOCK_WAIT_PARTS: u32 = 4;
 
 /// A reply that leaves its task unfinished has failed, unless it has half of what was expected or
 /// this much, beside which its proof is small.
@@ -43,6 +43,7 @@ const UNPACKING_GROWTH: usize = 16;
 pub(crate) struct Scheduler {
     chain: ChainReader,
     lark_encoding: Encoding,
+    block_wait: Duration,
     attempts: Attempts,
     table: Table,
     link: Link,
@@ -57,6 +58,8 @@ impl Scheduler {
         Self {
             chain,
             lark_encoding: if config.packed { Encoding::Packed } else { Encoding::Snap },
+            block_wait: config.network.root_interval * config.network.retained_roots
+                / BLOCK_WAIT_PARTS,
             attempts: Attempts::default(),
             table: Table::default(),
             link: Link::default(),
@@ -79,9 +82,7 @@ impl Scheduler {
 
     /// Whether a reply to any task that is `wanted` is worth waiting for.
     pub(crate) fn expects(&self, wanted: &dyn Fn(&Assignment) -> bool) -> bool {
-        self.attempts
-            .iter()
-            .any(|it| it.earlier_failures() < HOPELESS_FAILURES && wanted(it.assignment()))
+        self.attempts.iter().any(|it| it.is_promising() && wanted(it.assignment()))
             || self.table.replies().any(|reply| wanted(reply.assignment()))
     }
 
@@ -97,7 +98,12 @@ impl Scheduler {
         let mut late_since = BTreeMap::new();
         for request in self.table.unanswered().filter(|request| now > request.late_at) {
             late_since.entry(request.peer).or_insert(request.late_at);
-            if now > request.late_at + LATE_RELEASE {
+        }
+        for request in self.table.unanswered() {
+            let may_expire = matches!(request.assignment.task, Task::Blocks(_))
+                && now > request.sent + self.block_wait
+                && self.attempts.is_late(request.attempt, now);
+            if may_expire || now > request.late_at + LATE_RELEASE {
                 self.attempts.on_ended(request.attempt, request.peer, Ending::Failed);
             }
         }
