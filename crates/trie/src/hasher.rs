@@ -154,7 +154,10 @@ pub struct Hasher {
 impl Hasher {
     /// A hasher with room for trees of about this many leaves.
     pub fn with_capacity(leaves: usize) -> Self {
-        Self { arena: Vec::with_capacity(leaves * LEAF_BYTES), ..Self::default() }
+        Self {
+            arena: Vec::with_capacity((leaves * LEAF_BYTES).next_power_of_two()),
+            ..Self::default()
+        }
     }
 
     /// A hasher that also remembers every node, for [`Hashed::nodes`].

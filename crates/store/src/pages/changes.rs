@@ -75,7 +75,7 @@ pub(super) fn apply_changes(
     mut range: Range<usize>,
     applies: &mut dyn FnMut(&B256, Range<usize>) -> bool,
 ) -> Result<Vec<Entry>, Malformed> {
-    let mut merged = Vec::with_capacity(entries.len() + range.len() / 32);
+    let mut merged = Vec::with_capacity((entries.len() + range.len() / 32).next_power_of_two());
     while !range.is_empty() {
         let start = range.start;
         let Entry { key, value, slots: nested } = take_change(kind, buffer, &mut range)?;

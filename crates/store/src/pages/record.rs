@@ -154,7 +154,8 @@ impl Base {
 impl RawPage {
     pub(crate) fn read(log: &Log, stored: &Stored) -> Result<Self> {
         let (len, split) = (stored.bytes() as usize, stored.base().bytes() as usize);
-        let mut buffer = Vec::with_capacity(len + SPARE_BYTES);
+        // Each size of block that a thread uses can cost it half a megabyte, so few sizes are used.
+        let mut buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
         buffer.resize(len, 0);
         let base = log.read(stored.base(), RecordKind::Page, &mut buffer[..split])?;
         let delta = stored.delta().map(|at| log.read(at, RecordKind::Delta, &mut buffer[split..]));
@@ -202,7 +203,7 @@ impl RawPage {
         let mut entries = Vec::with_capacity(if keeps_base {
             SMALL_SUBTREE / 2
         } else {
-            body.len() / TYPICAL_LEAF_BYTES
+            (body.len() / TYPICAL_LEAF_BYTES).next_power_of_two()
         });
         while !rest.is_empty() {
             let subtree = take_subtree(&mut rest, &heading)?;
