@@ -16,7 +16,12 @@ for each file cleaned. In return rot in garbage is harmless, and there is no sec
 
 | garbage allowed, of what is live | written a root, from root 1,000 on | disk over the state, from then on |
 |---|--:|--:|
-@ROWS@
+| a sixth | 5.0 to 5.7 MB | 1.46 to 1.51 |
+| a seventh, with smaller steps and earlier snapshots: **chosen** | 4.5 to 6.6 MB | 1.42 to 1.48 |
+
+On the way there, near root 600, the disk reaches 1.56: garbage is spread so thinly that no file is worth cleaning yet.
+
+The state of 0.9 MB above now takes 4.6 to 7.4 MB from 500 blocks after the destruction on, 2.8 MB of it the reserve.
 
 We first ran it on hard links to the base, and saw the disk grow to 2.5 times the state. That was the rule for clones at work:
 a shared file is not cleaned, since its room would not come back.
@@ -27,5 +32,5 @@ at how much may be garbage. While it marks, every write marks the code of the ac
 code from the part not yet seen to the part already passed. A test makes that move at each step of a collection.
 
 **A full disk** is cleaned in the room of a reserve file. Refusing writes some way short of full would need none, but does not
-help when another program fills the disk. The reserve is as large as the store's largest own file or its snapshot, about 2% of
+help when another program fills the disk. The reserve is as large as the store's largest own file or its snapshot, 2 to 3% of
 it. Our first reserve was a file's *intended* size, and the test failed on a file that one large write had made 40 times that.

@@ -22,7 +22,7 @@ load of 60 to 300, by `scripts/follow-cost`:
 |---|--:|--:|
 | the first 300 roots | 222 to 244 ms | 62 ms |
 | to 600 | 249 to 280 ms | 71 ms |
-| with the page cache dropped five times a second | 546 to 703 ms | see [the costs](../docs/cost.md) |
+| with the page cache dropped five times a second | 546 to 703 ms | 101 to 108 ms, under a load of 27 to 46 |
 
 No embedded database is left. Debts and gaps ride in the commit record, and code is one more kind of record, so a second
 engine would have added a second commit to keep in step and nothing else.
