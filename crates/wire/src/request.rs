@@ -133,16 +133,16 @@ impl Request {
     /// Lowers the soft limit on the reply to `most`, if it is higher. A request for one code
     /// or one block keeps its limit, which says how large that may be.
     pub fn limit(&mut self, most: u64) {
-        self.set_bytes(most.min(self.bytes()));
-    }
-
-    /// Replaces the soft limit on the reply.
-    pub fn set_bytes(&mut self, limit: u64) {
         if matches!(self, Self::GetByteCodes { hashes, .. } if hashes.len() == 1)
             || matches!(self, Self::GetBlocks { count: 1, .. })
         {
             return;
         }
+        self.set_bytes(most.min(self.bytes()));
+    }
+
+    /// Replaces the soft limit on the reply.
+    pub fn set_bytes(&mut self, limit: u64) {
         let (Self::GetAccountRange { bytes, .. }
         | Self::GetStorageRanges { bytes, .. }
         | Self::GetByteCodes { bytes, .. }
