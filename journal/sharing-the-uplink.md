@@ -28,6 +28,9 @@ shared 32-core Xeon under other load.
 | also that bytes were sent two seconds running | 18.8 s | not done in 82 s |
 | the rate is taken only from two steady seconds, and the cap starts at an equal share | | 48.7 s |
 
+With the leeches on three addresses, an equal share allows 1.67 times a plain copy, and a join of 24 s took 2.1 times (two runs,
+at load averages over 200). The joiner had its share after about 15 s; the loss is in getting there.
+
 **Three wrong guesses.**
 
 - A starved joiner is not busy. It sizes its requests to the rate that it gets, and its socket swallows those whole.

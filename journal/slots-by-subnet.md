@@ -37,3 +37,16 @@ that keep asking for something would defeat this rule.
 
 **Measured** on a shared 32-core Xeon, under other load. The five joiners were downloading at the first look, after 10 s, and the
 eclipsed joiner had synced within 40 s.
+
+`larkspur-lab run scenarios/siege.toml`, three runs in a row at a load average of 20 to 43. The ratio can be under 1 because
+packed ranges are smaller than the flat state.
+
+| | run 1 | run 2 | run 3 |
+|---|--:|--:|--:|
+| the slowest joiner, over a plain copy | 0.98 | 0.97 | 0.96 |
+| the most memory of any honest node, MiB | 109 | 102 | 103 |
+| the greatest lag of a server, in roots | 1 | 1 | 1 |
+
+Earlier versions gave 1.09 to 1.81 at load averages of 65 to 230. In one of those runs a joiner that had synced had no whole root when it was
+stopped. Its log was not kept. The likely cause is a stall of followers that was found and mended separately: a peer that announced each
+block first, and then sent it slowly, could make a node heal.
