@@ -108,7 +108,7 @@ every tree, lost its pivot before any leaf, and fetched the same nodes again. A 
 8 MB of them are now kept, late replies included.
 
 The simulator used to give its largest states larger requests and a larger checkpoint limit. That is undone. Of the 2,170 or so
-largest states among the seeds from 100,000 to 170,000, one then failed, and **still does**: 144391. It does not stall. Its requests are capped
+largest states among the seeds from 100,000 to 170,000, one then failed: 144391. It did not stall. Its requests are capped
 at 492 bytes, each reply has 2 KB of proof, and 5 MB of state at 32 KB/s then take longer than the ten minutes allowed. Letting a reply run over by the size of
-a proof, so that it leaves no crumb, gained 5%, which is not enough, and was not kept. What would mend it is to leave out the upper nodes of a proof that the asker
-has already, which would also help real thin links, or to fetch such trees by diffs, which need no proof. Neither is built.
+a proof, so that it leaves no crumb, gained 5%, which is not enough, and was not kept. It was mended by [leaving out the upper nodes of a proof](slow-links.md#proofs-without-the-nodes-that-the-asker-has)
+that the asker has already.

@@ -31,3 +31,27 @@ Three small things showed in the same traces:
 - First requests of 64 KB to fifty peers took that link 13 s. All were called late, and asked again. They are 24 KB now.
 - Such a first reply set its peer's round trip to 16 s, and the peer was then sent half a minute of work at once.
 - A peer that sends one leaf at a time leaves crumbs of work, and completing a crumb cleared its failures. A good reply now only halves them.
+
+## Proofs without the nodes that the asker has
+
+**The problem.** Simulator seed 144391 was still downloading after its ten minutes. Its one peer sends 32 KB/s, its requests are capped at 492 bytes,
+and each reply carried the same three full branches as the one before. No check had shown it, because the simulator used to give its largest states larger requests.
+
+**The change.** The engine keeps the nodes of recent proofs by hash, in 1 MiB. For a packed request it walks them from the trusted root towards the span's
+first key, and sends one number: how many it found. The server drops that many from the front of the proof. The nodes stay with the request, so that a
+reply verifies whatever the cache has forgotten since, and copies of a task that go to `snap/1` peers are as they were.
+
+| | before | after |
+|---|--:|--:|
+| seed 144391: time to settle once its faults are lifted | over 600 s | 319 s |
+| its replies' mean size | 2,048 B | 968 B |
+| `home.toml`, received over the state's size: mean of seeds 22 to 25 | 0.970 (0.964 to 0.978) | 0.950 (0.943 to 0.954) |
+| the same at 2 Mbit/s, as above: mean of seeds 22 to 33 | 1.119 (1.028 to 1.223) | 1.079 (1.039 to 1.132) |
+
+The last two rows are from `examples/ideal_join`. At 2 Mbit/s one run says little: 10 of the 12 seeds gained, and the scenario's own, 22, went from 1.083 to 1.098.
+
+**What it does not save.** Only nodes on the path to the first key are named, and only those that had arrived when the request was made. With many requests
+in flight those are the top few, and a new pivot changes them. A cache for each connection on the server would know more, but the server would then hold state
+for every peer, and a reply would depend on those before it. That was not built.
+
+**One trap.** A range with no proof is a refusal or a whole tree, so the server always sends one node, even if the asker has them all.

@@ -62,10 +62,10 @@ fn costliest(root: B256) -> [(&'static str, Request); 4] {
     let paths = hashes.iter().map(|key| Some((Tree::Accounts, Path::new(key, 20)))).collect();
     let (span, bytes) = (Span::ALL, u64::MAX);
     [
-        ("the largest range", Request::GetAccountRange { root, span, bytes }),
+        ("the largest range", Request::GetAccountRange { root, span, bytes, known: 0 }),
         (
             "scattered trees",
-            Request::GetStorageRanges { root, accounts: hashes.clone(), span, bytes },
+            Request::GetStorageRanges { root, accounts: hashes.clone(), span, bytes, known: 0 },
         ),
         ("scattered nodes", Request::GetTrieNodes { root, paths, bytes }),
         ("unknown code", Request::GetByteCodes { hashes, bytes }),
@@ -88,8 +88,12 @@ impl Meter {
     fn download(&mut self) -> Result<()> {
         let mut rest = Some(Span::ALL);
         while let Some(span) = rest {
-            let response =
-                self.ask(&Request::GetAccountRange { root: self.root, span, bytes: BYTES })?;
+            let response = self.ask(&Request::GetAccountRange {
+                root: self.root,
+                span,
+                bytes: BYTES,
+                known: 0,
+            })?;
             let Response::AccountRange { accounts, slots, .. } = response else { unreachable!() };
             self.leaves += accounts.len() + slots.len();
             let owed = accounts.iter().filter(|(_, slim)| Account::links(slim).0 != EMPTY_ROOT);
@@ -107,6 +111,7 @@ impl Meter {
                 accounts: owed.to_vec(),
                 span,
                 bytes: BYTES,
+                known: 0,
             };
             let Response::StorageRanges { slots, counts, proof } = self.ask(&request)? else {
                 unreachable!()

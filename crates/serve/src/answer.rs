@@ -38,11 +38,11 @@ fn answer_on(
     encoding: Encoding,
 ) -> Result<Response, Error> {
     match (request, request.root().and_then(|root| reader.at(&root))) {
-        (Request::GetAccountRange { span, .. }, Some(view)) => {
-            ranges::accounts(&view, *span, encoding, budget)
+        (Request::GetAccountRange { span, known, .. }, Some(view)) => {
+            ranges::accounts(&view, *span, *known, encoding, budget)
         }
-        (Request::GetStorageRanges { accounts, span, .. }, Some(view)) => {
-            ranges::storage(&view, accounts, *span, budget)
+        (Request::GetStorageRanges { accounts, span, known, .. }, Some(view)) => {
+            ranges::storage(&view, accounts, *span, *known, budget)
         }
         (Request::GetTrieNodes { paths, .. }, Some(view)) => nodes(&view, paths, budget),
         (Request::GetTrieDiffs { salt, sketches, .. }, Some(view)) => {

@@ -18,6 +18,7 @@ const MAX_INLINE_SLOTS: usize = 256;
 pub(crate) fn accounts(
     view: &View,
     span: Span,
+    known: u8,
     encoding: Encoding,
     mut budget: Budget,
 ) -> Result<Response, Error> {
@@ -47,7 +48,7 @@ pub(crate) fn accounts(
         return Err(error);
     }
     // A whole tree would need no proof, but go-ethereum takes no accounts without one.
-    let proof = prove(&mut cursor, Tree::Accounts, span.first, accounts.keys())?;
+    let proof = prove(&mut cursor, Tree::Accounts, span.first, accounts.keys(), known)?;
     Ok(Response::AccountRange { accounts, inline, slots: small.slots, proof })
 }
 
@@ -88,12 +89,13 @@ fn without_storage_root(slim: &[u8]) -> Vec<u8> {
     Account { storage_root: EMPTY_ROOT, ..account }.slim()
 }
 
-/// The storage of the first of `accounts`. `span` bounds the first tree, and only the last has a
-/// proof.
+/// The storage of the first of `accounts`. `span` and `known` are of the first tree, and only the
+/// last has a proof.
 pub(crate) fn storage(
     view: &View,
     accounts: &[B256],
     mut span: Span,
+    mut known: u8,
     mut budget: Budget,
 ) -> Result<Response, Error> {
     let mut cursor = view.cursor();
@@ -115,17 +117,27 @@ pub(crate) fn storage(
         budget.looked_up();
         counts.push((slots.len() - start) as u32);
         if cut || span.first != B256::ZERO {
-            proof = prove(&mut cursor, tree, span.first, &slots.keys()[start..])?;
+            proof = prove(&mut cursor, tree, span.first, &slots.keys()[start..], known)?;
             break;
         }
         if budget.is_spent() {
             break;
         }
-        span = Span::ALL;
+        (span, known) = (Span::ALL, 0);
     }
     Ok(Response::StorageRanges { slots, counts, proof })
 }
 
-fn prove(cursor: &mut Cursor, tree: Tree, first: B256, sent: &[B256]) -> Result<Vec<Bytes>, Error> {
-    cursor.prove(tree, &[first, *sent.last().unwrap_or(&first)])
+/// The proof of a range, less the first `known` nodes on the path to `first`. One node always stays,
+/// because an answer without any is a refusal or a whole tree.
+fn prove(
+    cursor: &mut Cursor,
+    tree: Tree,
+    first: B256,
+    sent: &[B256],
+    known: u8,
+) -> Result<Vec<Bytes>, Error> {
+    let mut proof = cursor.prove(tree, &[first, *sent.last().unwrap_or(&first)])?;
+    proof.drain(..proof.len().saturating_sub(1).min(known.into()));
+    Ok(proof)
 }

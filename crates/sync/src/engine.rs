@@ -242,7 +242,8 @@ impl Engine {
         self.syncer.iter_mut().for_each(Syncer::reconsider_pivot);
     }
 
-    fn on_verified(&mut self, Verified { id, verdict }: Verified) {
+    fn on_verified(&mut self, Verified { id, verdict, proof }: Verified) {
+        self.requests.remember_proof(proof);
         let now = self.clock.now();
         let Some(reply) = self.requests.on_verified(id, &verdict, &mut self.peers, now) else {
             return;

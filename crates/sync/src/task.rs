@@ -182,14 +182,23 @@ impl Assignment {
         if is_uncut { 0 } else { self.expected_bytes }
     }
 
-    /// The request for a peer that is spoken to in `encoding`.
-    pub(crate) fn request(&self, encoding: Encoding) -> Request {
+    /// The request for a peer that is spoken to in `encoding`. If it is for a range, we have the
+    /// first `known` nodes of its proof.
+    pub(crate) fn request(&self, encoding: Encoding, known: u8) -> Request {
         let (root, bytes) = (self.pivot.root, self.budget_bytes as u64);
         match &self.task {
-            Task::AccountRange(span) => Request::GetAccountRange { root, span: *span, bytes },
+            Task::AccountRange(span) => {
+                Request::GetAccountRange { root, span: *span, bytes, known }
+            }
             Task::StorageRanges { trees, span } => {
                 let accounts = trees.iter().map(|(account, _)| *account).collect();
-                Request::GetStorageRanges { root, accounts, span: storage_span(*span), bytes }
+                Request::GetStorageRanges {
+                    root,
+                    accounts,
+                    span: storage_span(*span),
+                    bytes,
+                    known,
+                }
             }
             Task::ByteCodes(hashes) => Request::GetByteCodes { hashes: hashes.clone(), bytes },
             Task::Heal { salt, nodes, .. }

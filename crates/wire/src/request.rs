@@ -36,6 +36,9 @@ pub enum Request {
         span: Span,
         /// The soft limit.
         bytes: u64,
+        /// How many nodes on the path to the span's first key, counted from the root, the asker has
+        /// already. The proof may leave them out. Only [`Encoding::Packed`] carries this.
+        known: u8,
     },
     /// A range of one storage tree, or many whole ones.
     GetStorageRanges {
@@ -47,6 +50,8 @@ pub enum Request {
         span: Span,
         /// The soft limit.
         bytes: u64,
+        /// As for accounts, of the first tree.
+        known: u8,
     },
     /// Code.
     GetByteCodes {
@@ -190,6 +195,12 @@ impl Request {
                 }
             }
             self.bytes().encode(out);
+            if let Self::GetAccountRange { known, .. } | Self::GetStorageRanges { known, .. } = self
+                && encoding == Encoding::Packed
+                && *known > 0
+            {
+                known.encode(out);
+            }
         })
     }
 
@@ -199,12 +210,13 @@ impl Request {
         let (Code::Request(subject), mut fields) = raw.open()? else { return Err(Malformed) };
         let id = fields.item()?;
         let request = match subject {
-            Subject::Accounts(_) => Self::GetAccountRange {
+            Subject::Accounts(encoding) => Self::GetAccountRange {
                 root: fields.item()?,
                 span: Span { first: fields.item()?, last: fields.item()? },
                 bytes: fields.item()?,
+                known: known(&mut fields, encoding)?,
             },
-            Subject::Storage(_) => Self::GetStorageRanges {
+            Subject::Storage(encoding) => Self::GetStorageRanges {
                 root: fields.item()?,
                 accounts: fields.list()?.take(MAX_ITEMS, Reader::item)?,
                 span: Span {
@@ -212,6 +224,7 @@ impl Request {
                     last: bound(fields.string()?, Span::ALL.last)?,
                 },
                 bytes: fields.item()?,
+                known: known(&mut fields, encoding)?,
             },
             Subject::Codes(_) => Self::GetByteCodes {
                 hashes: fields.list()?.take(MAX_ITEMS, Reader::item)?,
@@ -241,6 +254,11 @@ impl Request {
             if raw.protocol == Protocol::Snap { Encoding::Snap } else { Encoding::Packed };
         fields.finish((id, encoding, request))
     }
+}
+
+/// The last field of a packed request for a range, which is left out if it is zero.
+fn known(fields: &mut Reader, encoding: Encoding) -> Result<u8, Malformed> {
+    if encoding == Encoding::Snap || fields.is_empty() { Ok(0) } else { fields.item() }
 }
 
 /// An end of a storage span is left empty when it is the tree's own.

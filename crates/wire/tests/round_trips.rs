@@ -56,8 +56,14 @@ fn requests() -> impl Strategy<Value = Request> {
     let paths = vec(option::of((prop_oneof![Just(Tree::Accounts), storage], path)), 0..9);
     (keys(), spans(), vec(keys(), 0..4), paths, any::<u64>(), 0..7).prop_map(
         |(root, span, hashes, paths, bytes, kind)| match kind {
-            0 => Request::GetAccountRange { root, span, bytes },
-            1 => Request::GetStorageRanges { root, accounts: hashes, span, bytes },
+            0 => Request::GetAccountRange { root, span, bytes, known: bytes as u8 % 4 },
+            1 => Request::GetStorageRanges {
+                root,
+                accounts: hashes,
+                span,
+                bytes,
+                known: bytes as u8 % 4,
+            },
             2 => Request::GetByteCodes { hashes, bytes },
             3 => Request::GetTrieNodes { root, paths, bytes },
             4 => {
@@ -124,6 +130,13 @@ proptest! {
             let raw = request.encode(id, encoding);
             prop_assert_eq!(raw.class(), Ok(Class::Request));
             let (decoded_id, reply_encoding, decoded) = Request::decode(&raw).unwrap();
+            let mut request = request.clone();
+            if let Request::GetAccountRange { known, .. } | Request::GetStorageRanges { known, .. } =
+                &mut request
+                && encoding == Encoding::Snap
+            {
+                *known = 0;
+            }
             prop_assert_eq!((decoded_id, &decoded), (id, &request));
 
             let refusal = Response::refusal(&request);

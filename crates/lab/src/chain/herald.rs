@@ -236,8 +236,13 @@ mod tests {
         );
         assert!(ask(Request::GetBlocks { first: 2, count: 9, bytes: 999 }).is_refusal());
         assert!(
-            ask(Request::GetAccountRange { root: head.root, span: Span::ALL, bytes: 999 })
-                .is_refusal()
+            ask(Request::GetAccountRange {
+                root: head.root,
+                span: Span::ALL,
+                bytes: 999,
+                known: 0
+            })
+            .is_refusal()
         );
         network.stop();
     }

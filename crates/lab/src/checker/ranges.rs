@@ -22,12 +22,13 @@ pub(super) fn requests(model: &Model, leaf: Leaf, root: B256, number: u64) -> Ve
     let from = |first| Span { first, ..Span::ALL };
     let paths = [Tree::Accounts, Tree::Storage(key)].map(|tree| Some((tree, Path::ROOT)));
     vec![
-        Request::GetAccountRange { root, span: from(key), bytes: BYTES },
+        Request::GetAccountRange { root, span: from(key), bytes: BYTES, known: 0 },
         Request::GetStorageRanges {
             root,
             accounts: vec![key],
             span: from(first_slot),
             bytes: BYTES,
+            known: 0,
         },
         Request::GetTrieNodes { root, paths: paths.into(), bytes: BYTES },
         Request::GetByteCodes {

@@ -153,8 +153,8 @@ fn any_request(dice: &mut Dice) -> Request {
     let span = Span { first: Span::ALL.last, last: Span::ALL.first };
     let bytes = pick(&[0, u64::MAX], dice);
     match dice.random_range(0..6) {
-        0 => Request::GetAccountRange { root, span, bytes },
-        1 => Request::GetStorageRanges { root, accounts: Vec::new(), span, bytes },
+        0 => Request::GetAccountRange { root, span, bytes, known: 0 },
+        1 => Request::GetStorageRanges { root, accounts: Vec::new(), span, bytes, known: 0 },
         2 => Request::GetByteCodes { hashes: vec![root; 3], bytes },
         3 => Request::GetTrieNodes { root, paths: vec![None; 3], bytes },
         4 => {

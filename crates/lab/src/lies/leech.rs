@@ -35,8 +35,12 @@ impl Arsenal {
         let dice = &mut Dice::seed_from_u64(seed);
         let root = replica.roots().pop().unwrap_or_default();
         let sample = |_| {
-            let request =
-                Request::GetAccountRange { root, span: from_anywhere(dice), bytes: SAMPLE_BYTES };
+            let request = Request::GetAccountRange {
+                root,
+                span: from_anywhere(dice),
+                bytes: SAMPLE_BYTES,
+                known: 0,
+            };
             let Response::AccountRange { accounts, .. } = replica.answer(&request, Encoding::Snap)
             else {
                 return None;
@@ -60,11 +64,16 @@ impl Arsenal {
         let (deed, request) = match dice.random_range(0..7) {
             0 => (
                 "floods of accounts",
-                Request::GetAccountRange { root, span: from_anywhere(dice), bytes },
+                Request::GetAccountRange { root, span: from_anywhere(dice), bytes, known: 0 },
             ),
             1 => {
-                let request =
-                    Request::GetStorageRanges { root, accounts: contracts, span: Span::ALL, bytes };
+                let request = Request::GetStorageRanges {
+                    root,
+                    accounts: contracts,
+                    span: Span::ALL,
+                    bytes,
+                    known: 0,
+                };
                 ("floods of scattered trees", request)
             }
             2 => {

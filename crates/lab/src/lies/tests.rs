@@ -37,12 +37,13 @@ pub(crate) fn questions(chain: &Chain) -> Vec<Asked> {
     let sketches = paths.clone().flatten().map(sketch).collect();
     let span = Span { first: B256::repeat_byte(0x20), ..Span::ALL };
     let requests = [
-        Request::GetAccountRange { root, span, bytes },
+        Request::GetAccountRange { root, span, bytes, known: 0 },
         Request::GetStorageRanges {
             root,
             accounts: contracts.map(|it| *it.0).collect(),
             span: Span::ALL,
             bytes,
+            known: 0,
         },
         Request::GetByteCodes {
             hashes: codes.map(|holder| keccak256(&holder.code)).collect(),
@@ -174,7 +175,7 @@ fn a_forged_chain_is_sound_in_all_but_its_signatures() {
         assert!(chain.headers.iter().all(|real| real.root != root));
         assert!(chain.network.trust(signed).is_err());
         let Response::AccountRange { accounts, proof, .. } =
-            ask(Request::GetAccountRange { root, span: Span::ALL, bytes: 1000 })
+            ask(Request::GetAccountRange { root, span: Span::ALL, bytes: 1000, known: 0 })
         else {
             panic!("not accounts")
         };

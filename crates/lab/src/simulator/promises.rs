@@ -155,8 +155,14 @@ pub(super) fn serves_truly(reader: &Reader, chain: &Chain, dice: &mut Dice) -> V
     let sketches = vec![(tree, sketch.fingerprints(Path::ROOT, 0).encode().into())];
     let requests = [
         Request::GetTrieDiffs { root, salt: 0, sketches, bytes },
-        Request::GetAccountRange { root, span: from(account), bytes },
-        Request::GetStorageRanges { root, accounts: vec![*account], span: from(slot), bytes },
+        Request::GetAccountRange { root, span: from(account), bytes, known: 0 },
+        Request::GetStorageRanges {
+            root,
+            accounts: vec![*account],
+            span: from(slot),
+            bytes,
+            known: 0,
+        },
         Request::GetTrieNodes { root, paths: paths.collect(), bytes },
     ];
     let Some(request) = requests.choose(dice) else { return Ok(()) };

@@ -226,3 +226,12 @@ fn bad_peers_cannot_hold_a_heal_up_until_its_root_is_gone() {
         run_seed(seed).unwrap();
     }
 }
+
+/// Its one peer sends 32 KB a second, in ranges of 500 bytes. With 2 KB of proof for each, the
+/// download does not end in time.
+#[test]
+fn a_large_state_arrives_in_tiny_ranges_over_a_thin_link() {
+    let setup = Setup::draw(144_391);
+    assert_eq!((setup.max_request_bytes, setup.peers[0].bytes_per_second), (492, 32_584));
+    run_seed(144_391).unwrap();
+}

@@ -14,13 +14,18 @@ use crate::world::{CODES, ROOMY, World, all_leaves};
 fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
     let world = World::new(&[0; MAX_ITEMS]);
     let (root, span) = (world.root(), Span::ALL);
-    let empty =
-        Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes: ROOMY };
+    let empty = Request::GetStorageRanges {
+        root,
+        accounts: world.keys.clone(),
+        span,
+        bytes: ROOMY,
+        known: 0,
+    };
     let response = world.ask(&empty, Encoding::Snap);
     let Response::StorageRanges { counts, .. } = &response else { panic!() };
     assert_eq!((counts.len(), response.bytes()), (4096, 0));
 
-    let full = Request::GetAccountRange { root, span, bytes: ROOMY };
+    let full = Request::GetAccountRange { root, span, bytes: ROOMY, known: 0 };
     assert!(cost(&empty, &response) > cost(&full, &world.ask(&full, Encoding::Snap)));
 }
 
@@ -69,8 +74,9 @@ fn one_diff_stops_reading_when_time_is_up_and_sends_hashes() {
 fn no_answer_is_much_over_two_mebibytes_whatever_is_asked() {
     let world = World::new(&[&[70_000], &[250; 300][..]].concat());
     let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
-    let storage = Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes };
-    for request in [storage, Request::GetAccountRange { root, span, bytes }] {
+    let storage =
+        Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes, known: 0 };
+    for request in [storage, Request::GetAccountRange { root, span, bytes, known: 0 }] {
         let size = world.ask(&request, Encoding::Packed).bytes();
         assert!((2 << 20..(2 << 20) * 12 / 10).contains(&size), "{size}");
     }
@@ -81,8 +87,8 @@ fn when_time_is_up_the_answer_is_short_but_never_a_refusal() {
     let world = World::new(&[5; 10]);
     let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
     for request in [
-        Request::GetAccountRange { root, span, bytes },
-        Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes },
+        Request::GetAccountRange { root, span, bytes, known: 0 },
+        Request::GetStorageRanges { root, accounts: world.keys.clone(), span, bytes, known: 0 },
         Request::GetByteCodes { hashes: CODES.map(keccak256).to_vec(), bytes },
         Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT)); 2], bytes },
         all_leaves(root, 2, bytes),

@@ -26,12 +26,13 @@ fn a_range_is_logged_as_far_as_it_was_served() {
     let entries = logged(
         &world,
         &[
-            Request::GetAccountRange { root, span, bytes: ROOMY },
+            Request::GetAccountRange { root, span, bytes: ROOMY, known: 0 },
             Request::GetStorageRanges {
                 root,
                 accounts: keys.clone(),
                 span: all,
                 bytes: 100 * SLOT_BYTES,
+                known: 0,
             },
         ],
     );
@@ -54,7 +55,7 @@ fn what_was_not_served_is_not_logged_as_served() {
         &world,
         &[
             Request::GetBlocks { first: 0, count: 1, bytes },
-            Request::GetAccountRange { root: hash, span: Span::ALL, bytes },
+            Request::GetAccountRange { root: hash, span: Span::ALL, bytes, known: 0 },
             Request::GetByteCodes { hashes: vec![root, hash], bytes },
             Request::GetTrieNodes {
                 root,

@@ -11,8 +11,8 @@ fn next(key: B256) -> B256 {
 }
 
 fn account_keys(world: &World, span: Span, bytes: u64, encoding: Encoding) -> Vec<B256> {
-    let response =
-        world.ask(&Request::GetAccountRange { root: world.root(), span, bytes }, encoding);
+    let response = world
+        .ask(&Request::GetAccountRange { root: world.root(), span, bytes, known: 0 }, encoding);
     let Response::AccountRange { accounts, .. } = &response else { panic!("{response:?}") };
     verified(world.root(), Span { last: span.last.max(span.first), ..span }, response.clone());
     accounts.keys().to_vec()
@@ -26,7 +26,7 @@ fn a_whole_state_arrives_exactly_in_answers_of_any_size() {
     for (encoding, bytes) in ENCODINGS.into_iter().flat_map(|e| [0, 3000, ROOMY].map(|b| (e, b))) {
         let (mut rest, mut keys, mut inlined) = (Some(Span::ALL), Vec::new(), 0);
         while let Some(span) = rest {
-            let request = Request::GetAccountRange { root: world.root(), span, bytes };
+            let request = Request::GetAccountRange { root: world.root(), span, bytes, known: 0 };
             let proven = verified(world.root(), span, world.ask(&request, encoding));
             for range in proven.ranges() {
                 let leaves = proven.leaves(range.tree).slice(range.at.clone());
@@ -71,7 +71,7 @@ fn accounts_end_with_the_first_at_or_past_the_end_of_the_span() {
 fn the_account_past_the_span_does_not_bring_its_storage() {
     let world = World::new(&[2; 5]);
     let span = Span { last: next(world.keys[1]), ..Span::ALL };
-    let request = Request::GetAccountRange { root: world.root(), span, bytes: ROOMY };
+    let request = Request::GetAccountRange { root: world.root(), span, bytes: ROOMY, known: 0 };
     let Response::AccountRange { accounts, inline, .. } = world.ask(&request, Encoding::Packed)
     else {
         panic!()
@@ -117,4 +117,19 @@ fn an_account_that_is_missing_or_has_no_slots_keeps_its_place_in_the_answer() {
     let asked = [world.keys[0], next(world.keys[0]), world.keys[1], world.keys[2]];
     assert_eq!(world.storage(&asked, Span::ALL, ROOMY), (vec![3, 0, 0, 4], false));
     assert_eq!(world.storage(&asked[1..], Span::only(asked[0]), ROOMY), (vec![0], false));
+}
+
+#[test]
+fn a_packed_proof_leaves_out_the_known_nodes_but_never_all() {
+    let world = World::new(&[0; 100]);
+    let proof = |known, encoding| {
+        let span = Span::only(world.keys[50]);
+        let request = Request::GetAccountRange { root: world.root(), span, bytes: ROOMY, known };
+        let Response::AccountRange { proof, .. } = world.ask(&request, encoding) else { panic!() };
+        proof
+    };
+    let whole = proof(0, Encoding::Packed);
+    assert_eq!(proof(1, Encoding::Packed), whole[1..]);
+    assert_eq!(proof(u8::MAX, Encoding::Packed), whole[whole.len() - 1..]);
+    assert_eq!(proof(1, Encoding::Snap), whole);
 }

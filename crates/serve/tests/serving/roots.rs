@@ -9,7 +9,7 @@ use larkspur_wire::{Encoding, Request, Response};
 use crate::world::{ENCODINGS, RETAINED_ROOTS, ROOMY, World, all_leaves, ask, verified};
 
 fn all_accounts(root: B256) -> Request {
-    Request::GetAccountRange { root, span: Span::ALL, bytes: ROOMY }
+    Request::GetAccountRange { root, span: Span::ALL, bytes: ROOMY, known: 0 }
 }
 
 #[test]
@@ -25,7 +25,7 @@ fn a_root_that_has_expired_or_never_was_is_refused_and_every_held_one_is_served(
             Request::GetTrieNodes { root, paths: vec![Some((Tree::Accounts, Path::ROOT))], bytes };
         for request in [
             all_accounts(root),
-            Request::GetStorageRanges { root, accounts, span, bytes },
+            Request::GetStorageRanges { root, accounts, span, bytes, known: 0 },
             nodes,
             all_leaves(root, 1, bytes),
         ] {

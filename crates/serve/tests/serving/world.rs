@@ -98,6 +98,7 @@ impl World {
             accounts: accounts.to_vec(),
             span,
             bytes,
+            known: 0,
         };
         let [snap, packed] = ENCODINGS.map(|encoding| self.ask(&request, encoding));
         assert_eq!(snap, packed);

@@ -9,7 +9,7 @@ use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Encodable;
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::{Forgery, Proven, verify_accounts, verify_storage};
+use larkspur_trie::{Forgery, Proven, keccak_all, verify_accounts, verify_storage};
 use larkspur_wire::{Inline, Raw, Response};
 
 use super::headers::{verify_blocks, verify_handovers};
@@ -23,6 +23,8 @@ use crate::task::{Assignment, Task, storage_span};
 pub struct Verify {
     id: u64,
     assignment: Arc<Assignment>,
+    /// The nodes that the request said we have, and that the reply's proof may therefore lack.
+    known: Vec<Bytes>,
     reply: Raw,
     chain: ChainReader,
 }
@@ -32,6 +34,8 @@ pub struct Verify {
 pub struct Verified {
     pub(crate) id: u64,
     pub(crate) verdict: Verdict,
+    /// The nodes that proved a range, each with its hash.
+    pub(crate) proof: Vec<(B256, Bytes)>,
 }
 
 /// What a reply turned out to be.
@@ -52,19 +56,43 @@ impl Verify {
     pub(crate) fn new(
         id: u64,
         assignment: Arc<Assignment>,
+        known: Vec<Bytes>,
         reply: Raw,
         chain: ChainReader,
     ) -> Self {
-        Self { id, assignment, reply, chain }
+        Self { id, assignment, known, reply, chain }
     }
 
     /// Verifies the reply.
     pub fn run(self) -> Verified {
-        Verified { id: self.id, verdict: self.verify().unwrap_or_else(Verdict::Lie) }
+        let verified = || {
+            let mut reply = Response::decode(&self.reply)?;
+            let proof = self.complete_proof(&mut reply);
+            Ok((self.verify(reply)?, proof))
+        };
+        let (verdict, proof) = verified().unwrap_or_else(|lie| (Verdict::Lie(lie), Vec::new()));
+        Verified { id: self.id, verdict, proof }
     }
 
-    fn verify(&self) -> Result<Verdict, Forgery> {
-        match (&self.assignment.task, Response::decode(&self.reply)?) {
+    /// Puts back the nodes that a range's proof has left out, and returns all of its nodes with their
+    /// hashes. No proof at all means a refusal or a whole tree, and stays so.
+    fn complete_proof(&self, reply: &mut Response) -> Vec<(B256, Bytes)> {
+        let (Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. }) = reply
+        else {
+            return Vec::new();
+        };
+        for node in &self.known {
+            if !proof.is_empty() && !proof.contains(node) {
+                proof.push(node.clone());
+            }
+        }
+        let nodes: Vec<_> = proof.iter().map(|node| &node[..]).collect();
+        // They are copied, because a slice of the reply would keep all of it in memory.
+        keccak_all(&nodes).into_iter().zip(nodes.into_iter().map(Bytes::copy_from_slice)).collect()
+    }
+
+    fn verify(&self, reply: Response) -> Result<Verdict, Forgery> {
+        match (&self.assignment.task, reply) {
             (_, reply) if reply.is_refusal() => Ok(Verdict::Refusal),
             (
                 Task::AccountRange(span),

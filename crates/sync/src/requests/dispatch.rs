@@ -23,6 +23,7 @@ use rand_chacha::ChaCha8Rng;
 use super::attempts::{AttemptId, Attempts, History, Status};
 use super::budget::Budget;
 use super::choice::{draw, rank, reference_time, ticket, usual_request_bytes};
+use super::proof_cache::ProofCache;
 use super::table::{Request, Table};
 use super::width::Width;
 use crate::jobs::Usage;
@@ -55,6 +56,7 @@ pub(super) struct Dispatch<'a> {
     pub table: &'a mut Table,
     pub budget: &'a mut Budget,
     pub width: &'a mut Width,
+    pub proof_cache: &'a ProofCache,
     pub seed: u64,
     pub rng: &'a mut ChaCha8Rng,
     pub peers: &'a mut Peers,
@@ -221,10 +223,14 @@ impl Dispatch<'_> {
         let late_at =
             now + late_after(peer.pace_mut().on_request(assignment.expected_bytes, now) - now);
         self.attempts.on_asked(attempt, to);
-        let message = assignment.request(encoding);
+        let known = match encoding {
+            Encoding::Packed => self.proof_cache.known(&assignment),
+            Encoding::Snap => Vec::new(),
+        };
+        let message = assignment.request(encoding, known.len() as u8);
         let max_reply_bytes = message.max_reply_bytes();
         let request =
-            Request { peer: to, attempt, assignment, max_reply_bytes, sent: now, late_at };
+            Request { peer: to, attempt, assignment, known, max_reply_bytes, sent: now, late_at };
         let id = self.table.insert(request);
         self.result.requests.push((to, message.encode(id, encoding)));
     }

@@ -7,6 +7,7 @@ mod budget;
 mod choice;
 mod dispatch;
 mod link;
+mod proof_cache;
 mod scheduler;
 mod table;
 #[cfg(test)]

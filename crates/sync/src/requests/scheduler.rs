@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use alloy_primitives::{B256, Bytes};
 use larkspur_wire::{Encoding, PeerId, Raw};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -11,6 +12,7 @@ use super::attempts::{Attempts, Ending};
 use super::budget::Budget;
 use super::dispatch::{Dispatch, Dispatched};
 use super::link::Link;
+use super::proof_cache::ProofCache;
 use super::table::{Reply, Request, RequestId, Table};
 use super::width::Width;
 use crate::chain::{ChainReader, Handovers};
@@ -49,6 +51,7 @@ pub(crate) struct Scheduler {
     link: Link,
     budget: Budget,
     width: Width,
+    proof_cache: ProofCache,
     seed: u64,
     rng: ChaCha8Rng,
 }
@@ -65,6 +68,7 @@ impl Scheduler {
             link: Link::default(),
             budget: Budget::new(),
             width: Width::default(),
+            proof_cache: ProofCache::default(),
             seed: config.seed,
             rng: ChaCha8Rng::seed_from_u64(config.seed),
         }
@@ -171,7 +175,13 @@ impl Scheduler {
     pub(crate) fn next_to_verify(&mut self, backlog: Usage) -> Option<Verify> {
         let backlog = backlog.plus(self.verifying_bytes());
         let (reply, raw) = self.table.begin_verifying(|bytes| backlog.may_verify(bytes))?;
-        Some(Verify::new(reply.id, reply.request.assignment.clone(), raw, self.chain.clone()))
+        let Request { assignment, known, .. } = &reply.request;
+        Some(Verify::new(reply.id, assignment.clone(), known.clone(), raw, self.chain.clone()))
+    }
+
+    /// Keeps the nodes of a verified proof, each with its hash, so that later replies need not have them.
+    pub(crate) fn remember_proof(&mut self, proof: Vec<(B256, Bytes)>) {
+        proof.into_iter().for_each(|(hash, node)| self.proof_cache.insert(hash, node));
     }
 
     /// Takes out the reply that has been verified, and credits or blames its peer. The caller must
@@ -210,6 +220,7 @@ impl Scheduler {
             table: &mut self.table,
             budget: &mut self.budget,
             width: &mut self.width,
+            proof_cache: &self.proof_cache,
             seed: self.seed,
             rng: &mut self.rng,
             peers,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::Bytes;
 use larkspur_wire::{PeerId, Raw};
 
 use super::attempts::AttemptId;
@@ -20,6 +21,8 @@ pub(super) struct Request {
     pub peer: PeerId,
     pub attempt: AttemptId,
     pub assignment: Arc<Assignment>,
+    /// The nodes that the peer may leave out of its proof.
+    pub known: Vec<Bytes>,
     /// A larger reply is a lie.
     pub max_reply_bytes: usize,
     pub sent: Duration,

@@ -31,8 +31,8 @@ fn check(disk: &SimFs, chain: &Chain) -> Result<Store> {
     let store = disk.open_store(options())?;
     let scrubbed = store.reader().scrub(|| true);
     let (root, span, bytes) = (chain.head().root, Span::ALL, u64::MAX);
-    let giant = Request::GetStorageRanges { root, accounts: vec![GIANT], span, bytes };
-    for request in [Request::GetAccountRange { root, span, bytes }, giant] {
+    let giant = Request::GetStorageRanges { root, accounts: vec![GIANT], span, bytes, known: 0 };
+    for request in [Request::GetAccountRange { root, span, bytes, known: 0 }, giant] {
         match larkspur_serve::answer(&store.reader(), &request, Encoding::Packed) {
             Ok(response) => assert_eq!(response, chain.answer(&request, Encoding::Packed)),
             Err(error) => {

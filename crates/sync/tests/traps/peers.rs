@@ -222,7 +222,8 @@ fn a_true_range_that_runs_on_past_its_span_is_refused() {
     assert_survives(|exchange| {
         let Request::GetAccountRange { root, span, .. } = exchange.request else { return false };
         let span = Span { first: span.first, ..Span::ALL };
-        let longer = Request::GetAccountRange { root, span, bytes: REQUEST_BYTES as u64 * 4 };
+        let longer =
+            Request::GetAccountRange { root, span, bytes: REQUEST_BYTES as u64 * 4, known: 0 };
         exchange.response = chain.answer(&longer, exchange.encoding);
         true
     });
@@ -244,4 +245,33 @@ fn a_proof_that_is_padded_with_true_nodes_is_refused() {
             }
         });
     }
+}
+
+/// The size of the proofs in a join by lark/1, whose peers may take no notice of what we have.
+fn proof_bytes_of_a_join(peers_send_whole_proofs: bool) -> usize {
+    let chain = Chain::new();
+    let (mut joiner, mut bytes) = (Joiner::with(&chain, 2, |_| {}), 0);
+    joiner.finish_with(&chain, |exchange| {
+        if let Request::GetAccountRange { known, .. } | Request::GetStorageRanges { known, .. } =
+            &mut exchange.request
+            && peers_send_whole_proofs
+        {
+            *known = 0;
+            exchange.response = chain.answer(&exchange.request, exchange.encoding);
+        }
+        if let Response::AccountRange { proof, .. } | Response::StorageRanges { proof, .. } =
+            &exchange.response
+        {
+            bytes += proof.iter().map(|node| node.len()).sum::<usize>();
+        }
+        true
+    });
+    assert!(!joiner.has_judged(Reputation::Liar));
+    bytes
+}
+
+#[test]
+fn a_proof_may_leave_out_the_nodes_that_we_have_and_need_not() {
+    let [short, whole] = [false, true].map(proof_bytes_of_a_join);
+    assert!(short * 10 < whole * 9, "{short} and {whole}");
 }
