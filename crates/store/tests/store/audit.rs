@@ -2,11 +2,11 @@
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::{Header, TrustedHeader};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{Record, SimFs, StoreFile};
 use larkspur_store::Error;
 use larkspur_trie::EMPTY_CODE;
-use twox_hash::XxHash3_64;
 
+use crate::crashes::is_log;
 use crate::world::options;
 
 /// Values that each occur once in the store's files.
@@ -35,30 +35,18 @@ fn sound_store() -> SimFs {
 }
 
 /// Alters the last byte of `value` in the log, and gives its record the checksum that then fits.
-/// `files/header.rs` and `files/record.rs` describe the layout.
 fn forge(disk: &SimFs, value: &[u8]) {
-    let logs = disk.files().into_iter().filter(|path| path.extension() == Some("log".as_ref()));
-    let mut found = logs.filter_map(|path| {
-        let bytes = disk.read(&path);
-        Some((bytes.windows(value.len()).position(|window| window == value)?, path, bytes))
+    let found = disk.files().into_iter().filter(|path| is_log(path)).find_map(|path| {
+        let mut file = StoreFile::read(disk, &path);
+        file.records.iter_mut().find_map(|Record { payload, .. }| {
+            let at = payload.windows(value.len()).position(|window| window == value)?;
+            payload[at + value.len() - 1] ^= 1;
+            Some(())
+        })?;
+        Some((file, path))
     });
-    let (at, path, mut bytes) = found.next().expect("the value is in the log");
-    let word = |bytes: &[u8], at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().unwrap());
-    let file: u64 = path.file_stem().unwrap().to_str().unwrap().parse().unwrap();
-    let salt = word(&bytes, 16);
-    // The checksum of the record that starts at `start`, if one does.
-    let checksum = |bytes: &[u8], start: usize| {
-        let payload = bytes.get(start + 16..start + word(bytes, start) as u32 as usize)?;
-        Some(XxHash3_64::oneshot_with_seed(salt ^ (file << 32 | start as u64), payload))
-    };
-    let start =
-        (0..at - 16).rfind(|&start| checksum(&bytes, start) == Some(word(&bytes, start + 8)));
-    let start = start.expect("the value is in a record");
-
-    bytes[at + value.len() - 1] ^= 1;
-    let fitting = checksum(&bytes, start).unwrap();
-    bytes[start + 8..start + 16].copy_from_slice(&fitting.to_le_bytes());
-    disk.replace(&path, Some(bytes));
+    let (file, path) = found.expect("the value is in the log");
+    file.write(disk, &path);
 }
 
 #[test]

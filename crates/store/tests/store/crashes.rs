@@ -112,7 +112,7 @@ fn assert_recovers(disk: &SimFs, allowed: &Allowed) {
     }
 }
 
-fn is_log(path: &Path) -> bool {
+pub(crate) fn is_log(path: &Path) -> bool {
     path.starts_with(SimFs::STORE) && path.extension() == Some("log".as_ref())
 }
 
@@ -221,10 +221,13 @@ fn a_second_crash_during_the_recovery_or_the_next_step_does_no_more_harm() {
             for first in [0, CRASHES.len() - 1] {
                 let (run, moments) = record(&script, &crashed(moment, first, at), &allowed, 1);
                 for (then, moment) in moments.iter().enumerate() {
-                    let second = 1 + (at + then) % 4;
-                    let case = format!("seed {seed}, crash {first} at {at}, {second} at {then}");
                     let allowed = run.allows(then as u64, &allowed);
-                    in_case(case, || assert_recovers(&crashed(moment, second, then), &allowed));
+                    // The worst order always, and each of the other power cuts in turn.
+                    for second in [3, [1, 2, 4][(at + then) % 3]] {
+                        let case =
+                            format!("seed {seed}, crash {first} at {at}, {second} at {then}");
+                        in_case(case, || assert_recovers(&crashed(moment, second, then), &allowed));
+                    }
                 }
             }
         });
@@ -284,7 +287,8 @@ fn the_failure_of_any_call_of_the_opening_after_a_kill_loses_nothing_that_was_du
 
 #[test]
 fn a_disk_that_is_full_from_any_step_on_still_opens_and_is_cleaned_if_it_has_a_reserve() {
-    for seed in sweep_seeds() {
+    // With seed 29 there is a file to clean whose live records do not fit in the reserve.
+    for seed in sweep_seeds().chain([29]) {
         let (script, empty) = (Script::new(seed), empty());
         let (whole, _) = record(&script, &SimFs::default(), &empty, usize::MAX);
         let steps =

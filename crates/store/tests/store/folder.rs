@@ -92,3 +92,20 @@ fn a_store_of_a_later_format_is_refused_and_not_taken_for_damaged() {
     assert_eq!(Store::repair(dir.path(), options(), || true).unwrap_err(), refusal);
     assert_eq!(files(dir.path()), before);
 }
+
+/// The simulated file system stands in for these three calls everywhere else. The kernel refuses
+/// each of them on a pipe, which shows that they are made and that their errors are passed on.
+#[test]
+#[cfg(target_os = "linux")]
+fn syncing_and_dropping_the_cache_reach_the_kernel() {
+    use std::os::fd::AsRawFd;
+
+    use larkspur_store::{FileSystem, OsFileSystem};
+
+    let (pipe, _writer) = std::io::pipe().unwrap();
+    let path = PathBuf::from(format!("/proc/self/fd/{}", pipe.as_raw_fd()));
+    let file = OsFileSystem.open(&path).unwrap();
+    assert!(file.sync().is_err());
+    assert!(file.drop_cache().is_err());
+    assert!(OsFileSystem.sync_dir(&path).is_err());
+}

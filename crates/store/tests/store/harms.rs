@@ -343,30 +343,34 @@ fn restart(disk: &SimFs) -> (Summary, bool) {
     (Summary::of(&store), is_damaged)
 }
 
-#[test]
-fn a_repair_that_crashes_or_fails_at_any_call_ends_as_one_that_does_not() {
-    sweep_seeds().flat_map(damaged_stores).par_bridge().for_each(|(case, damaged)| {
-        let disk = damaged.copy();
-        let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
-        let calls = disk.calls();
-        let (repaired, is_damaged) = restart(&without_unsynced(&disk));
-        assert!(!is_damaged, "{case}: the repair was not durable");
-        for (at, moment) in moments.iter().enumerate() {
-            for way in 0..CRASHES.len() {
-                in_case(format_args!("{case}, change {at}, crash {way}"), || {
-                    assert!(restart(&crashed(moment, way, at)).0 == repaired);
-                });
-            }
-        }
-        for call in 0..calls {
-            in_case(format_args!("{case}, call {call}"), || {
-                let disk = damaged.copy();
-                // `EIO` would say that more is damaged.
-                disk.fail_after(call, [Errno::NOSPC, Errno::NOMEM][call as usize % 2]);
-                disk.repair_store(options()).ok();
-                assert!(restart(&disk).0 == repaired);
-                assert!(restart(&without_unsynced(&disk)) == (repaired.clone(), false));
+/// A repair of `damaged` that crashes or fails at any call, and is begun again, ends as any other.
+pub(crate) fn assert_repair_can_be_interrupted(case: &str, damaged: &SimFs) {
+    let disk = damaged.copy();
+    let (_, moments) = disk.record(|| disk.repair_store(options()).unwrap());
+    let calls = disk.calls();
+    let (repaired, is_damaged) = restart(&without_unsynced(&disk));
+    assert!(!is_damaged, "{case}: the repair was not durable");
+    for (at, moment) in moments.iter().enumerate() {
+        for way in 0..CRASHES.len() {
+            in_case(format_args!("{case}, change {at}, crash {way}"), || {
+                assert!(restart(&crashed(moment, way, at)).0 == repaired);
             });
         }
-    });
+    }
+    for call in 0..calls {
+        in_case(format_args!("{case}, call {call}"), || {
+            let disk = damaged.copy();
+            // `EIO` would say that more is damaged.
+            disk.fail_after(call, [Errno::NOSPC, Errno::NOMEM][call as usize % 2]);
+            disk.repair_store(options()).ok();
+            assert!(restart(&disk).0 == repaired);
+            assert!(restart(&without_unsynced(&disk)) == (repaired.clone(), false));
+        });
+    }
+}
+
+#[test]
+fn a_repair_that_crashes_or_fails_at_any_call_ends_as_one_that_does_not() {
+    let stores = sweep_seeds().flat_map(damaged_stores).par_bridge();
+    stores.for_each(|(case, damaged)| assert_repair_can_be_interrupted(&case, &damaged));
 }

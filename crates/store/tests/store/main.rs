@@ -10,4 +10,5 @@ mod model;
 mod recovery;
 mod script;
 mod space;
+mod syncs;
 mod world;

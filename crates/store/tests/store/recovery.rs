@@ -79,7 +79,7 @@ fn whichever_file_is_harmed_the_store_is_sound_or_is_repaired_and_can_be_healed(
 }
 
 /// Flips a bit in the first copy of `needle` in the log.
-fn flip_in(disk: &SimFs, needle: &[u8]) {
+pub(crate) fn flip_in(disk: &SimFs, needle: &[u8]) {
     let find = |path: &Path| disk.read(path).windows(needle.len()).position(|it| it == needle);
     let (at, path) = disk.files().into_iter().find_map(|it| Some((find(&it)?, it))).unwrap();
     let mut bytes = disk.read(&path);

@@ -1,0 +1,90 @@
+//! The syncs and checks that matter only in states which the script of `crashes.rs` does not reach.
+
+use std::path::Path;
+
+use alloy_primitives::{B256, U256};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{EMPTY_CODE, Proven, Span, Tree};
+
+use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
+use crate::harms::assert_repair_can_be_interrupted;
+use crate::recovery::flip_in;
+use crate::world::{self, Summary, World, open_checked, options};
+
+#[test]
+fn closing_makes_even_a_small_write_durable() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    assert!(!store.write(&Proven::from_codes(vec![[1].into()])).unwrap().durable);
+    let written = Summary::of(&store);
+    store.close().unwrap();
+    assert_eq!(Summary::of(&open_checked(&without_unsynced(&disk)).unwrap()), written);
+}
+
+#[test]
+fn no_file_is_removed_before_the_write_that_emptied_it_is_durable() {
+    let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
+    let giant = world.large_block(1_500, 0, 0).accounts[0].key;
+    let source = world.import(&SimFs::default(), options());
+    let mut store = disk.open_store(options()).unwrap();
+    store.write(&world.range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    let next_gap =
+        |store: &Store| store.debts().find_map(|(_, it)| it.gaps.spans().first().copied());
+    while let Some(gap) = next_gap(&store) {
+        store.write(&world.range(&source, Tree::Storage(giant), gap, 250)).unwrap();
+    }
+    store.close().unwrap();
+
+    world.set(&[(giant, None)], &[]);
+    let source = world.import(&SimFs::default(), options());
+    let (mut store, files) = (disk.open_store(options()).unwrap(), disk.files().len());
+    let deletion = world.range(&source, Tree::Accounts, Span::ALL, usize::MAX);
+    let (_, moments) = disk.record(|| store.write(&deletion).unwrap());
+    assert!(disk.files().len() < files, "no file was removed");
+    for (at, moment) in moments.iter().chain([&disk]).enumerate() {
+        for way in 0..CRASHES.len() {
+            world::assert_consistent(&open_checked(&crashed(moment, way, at)).unwrap());
+        }
+    }
+}
+
+#[test]
+fn no_step_of_a_long_cleaning_leaves_anything_unsynced() {
+    let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
+    world.large_block(8_000, 0, 0);
+    let mut store = world.import(&disk, Options { retained_roots: 1, ..options() });
+    let block = world.large_block(0, 0, 0xa0);
+    world.commit(&mut store, block).unwrap();
+    while store.maintain().unwrap() {
+        assert!(disk.files().iter().all(|path| !is_log(path) || disk.is_synced(path)));
+    }
+    assert!(!disk.files().contains(&"/state/00000001.log".into()), "nothing was cleaned");
+}
+
+/// The repair moves the page that is left up to the root of its tree. From then on the index names
+/// no bad record, and yet the account has no debt until the repair has ended.
+#[test]
+fn a_repair_that_has_dropped_one_of_the_two_pages_of_a_tree_can_be_interrupted() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options { file_bytes: 100, ..options() }).unwrap();
+    let mut import = store.import();
+    for first_byte in (0x10..0x17).chain(0x20..0x27) {
+        import.slot(B256::ZERO, B256::repeat_byte(first_byte), &[!first_byte; 32]).unwrap();
+    }
+    import.account(B256::ZERO, 0, U256::ZERO, EMPTY_CODE).unwrap();
+    import.finish().unwrap();
+    drop(store);
+    flip_in(&disk, &[!0x10; 32]);
+    assert_repair_can_be_interrupted("one of two pages", &disk);
+}
+
+#[test]
+fn a_bad_header_in_the_part_of_the_log_that_is_replayed_is_reported() {
+    let (disk, path) = (SimFs::default(), Path::new("/state/00000001.log"));
+    drop(disk.open_store(options()).unwrap());
+    let mut bytes = disk.read(path);
+    bytes[33] ^= 1;
+    disk.replace(path, Some(bytes));
+    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+}
