@@ -79,6 +79,7 @@ Figures are of the code as it was then.
 - [The promises, checked from outside](outside-check.md)
 - [A review of the store, the engine and the driver](review-of-the-core.md)
 - [The tests of the promises were made to fail](planted-bugs.md)
+- [The store, crashed at every call and harmed in every record](crashing-the-store.md)
 
 ## The lab
 
