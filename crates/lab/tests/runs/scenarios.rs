@@ -63,6 +63,11 @@ fn joiners_and_peers_come_through_every_fault() {
 }
 
 #[test]
+fn a_joiner_downloads_nothing_while_its_disk_refuses_writes() {
+    pass("full-disk");
+}
+
+#[test]
 fn without_a_fresh_root_a_joiner_stays_syncing_and_says_why() {
     let joiner = &pass("no-fresh-root")["joiners"][0];
     assert_eq!(joiner["synced"], false);

@@ -4,12 +4,16 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use larkspur_store::{Error, Options, Result, Store};
+use rustix::fs::{FallocateFlags, fallocate};
 use tracing::{info, warn};
 
 use crate::DataDir;
 
 /// In the store's folder from before its first write until it has been closed cleanly.
 const RUNNING: &str = "RUNNING";
+
+/// In the store's folder for a moment, while a full disk is tested for room.
+const PROBE: &str = "PROBE";
 
 /// Room for a whole checkpoint. With less, the same data would be downloaded and lost over and
 /// over.
@@ -45,9 +49,18 @@ impl Folder {
         Ok(store)
     }
 
-    /// Whether there is room for a checkpoint.
+    /// Whether there is room for a checkpoint. The room is taken to find out, since under a quota a
+    /// disk reports free space and still refuses writes.
     pub(super) fn has_room(&self) -> bool {
-        self.parent.free_bytes().is_none_or(|free| free >= ROOM_BYTES)
+        if self.parent.free_bytes().is_some_and(|free| free < ROOM_BYTES) {
+            return false;
+        }
+        let probe = self.state.join(PROBE);
+        let taken = File::create(&probe)
+            .and_then(|file| Ok(fallocate(file, FallocateFlags::empty(), 0, ROOM_BYTES)?));
+        let _ = fs::remove_file(probe);
+        // Any other failure is for the store to meet and to report.
+        !taken.is_err_and(|error| Error::from(error) == Error::Full)
     }
 
     /// Cleans the store, which must be closed, as far as it can be.
