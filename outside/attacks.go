@@ -144,17 +144,18 @@ func (a *attacker) discovery() {
 // forgedHeaders offers headers that must not be trusted, by gossip and by RPC. One that is would
 // show in the record as a head that the chain never made.
 func (a *attacker) forgedHeaders() {
-	v, head := a.chain.validators, a.chain.head()
+	head := a.chain.head()
+	v := a.chain.validators(head.Epoch)
 	for _, number := range []uint64{head.Number + 1000, math.MaxInt64, math.MaxUint64} {
 		h := head.header
-		h.Number, h.TimeMs = number, pick(h.TimeMs, math.MaxUint64)
+		h.Number, h.TimeMs, h.Next = number, pick(h.TimeMs, math.MaxUint64), hash{}
 		foreign, beforeReset := h, h
 		foreign.Network++
 		beforeReset.Genesis[0]++
 		for _, forged := range [][]any{
 			h.signedBy(), h.signedBy(v[0], v[1]), h.signedBy(v[0], v[1], v[1]), h.signedBy(v[0], v[1], newKey()),
 			h.signedBy(v[0], v[1], v[2], newKey()), a.chain.sign(foreign), a.chain.sign(beforeReset),
-			{h, a.chain.sign(head.header)[1], []any{}},
+			{h, a.chain.sign(head.header)[1], []any{}}, h.signedBy(a.chain.validators(h.Epoch + 1)...),
 			{h, slices.Repeat([][]byte{make([]byte, 65)}, 256), []any{}},
 		} {
 			a.once(headers, encode(forged))

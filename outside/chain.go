@@ -30,6 +30,7 @@ const (
 	intervalMs = 1000
 	freshMs    = 8 * intervalMs
 	retained   = 12 // a join lasts several windows
+	epochSize  = 10 // blocks, so that every long outage spans a handover
 	accounts   = 30_000
 	contracts  = 3_000  // the first accounts; their storage shrinks from a giant to a dozen slots
 	giant      = 50_000 // more than one checkpoint of the strictest joiner
@@ -42,7 +43,7 @@ type header struct {
 	Root, Block     hash
 	Size            uint64
 	Genesis         hash
-	Epoch           uint64 // this and the rest stay zero: the validators never hand over
+	Epoch           uint64
 	Handover, Next  hash
 }
 
@@ -52,10 +53,10 @@ type block struct {
 }
 
 type chain struct {
-	validators []*ecdsa.PrivateKey
-	blobs      sync.Map // trie nodes and code, by hash
-	mu         sync.Mutex
-	blocks     []block
+	sets   sync.Map // the validators' keys, by epoch
+	blobs  sync.Map // trie nodes and code, by hash
+	mu     sync.Mutex
+	blocks []block
 }
 
 func address(i int) common.Address { return common.BigToAddress(big.NewInt(int64(i) + 1)) }
@@ -86,8 +87,30 @@ func (h header) signedBy(keys ...*ecdsa.PrivateKey) []any {
 	return []any{h, signatures, []common.Address{}}
 }
 
+// validators are four for each epoch, and no two epochs share one.
+func (c *chain) validators(epoch uint64) []*ecdsa.PrivateKey {
+	keys, ok := c.sets.Load(epoch)
+	if !ok {
+		keys, _ = c.sets.LoadOrStore(epoch, []*ecdsa.PrivateKey{newKey(), newKey(), newKey(), newKey()})
+	}
+	return keys.([]*ecdsa.PrivateKey)
+}
+
+func (c *chain) addresses(epoch uint64) (found []common.Address) {
+	for _, key := range c.validators(epoch) {
+		found = append(found, crypto.PubkeyToAddress(key.PublicKey))
+	}
+	return found
+}
+
 // sign uses three validators of four: the fewest that are enough.
-func (c *chain) sign(h header) []any { return h.signedBy(c.validators[:3]...) }
+func (c *chain) sign(h header) []any {
+	signed := h.signedBy(c.validators(h.Epoch)[:3]...)
+	if h.Next != (hash{}) {
+		signed[2] = c.addresses(h.Epoch + 1)
+	}
+	return signed
+}
 
 func (c *chain) NodeReader(hash) (database.NodeReader, error)  { return c, nil }
 func (c *chain) Node(_ hash, _ []byte, h hash) ([]byte, error) { return c.blob(h), nil }
@@ -106,6 +129,14 @@ func (c *chain) all() []block {
 }
 
 func (c *chain) head() block { return c.all()[len(c.all())-1] }
+
+// await returns a block, as soon as it has been made.
+func (c *chain) await(number uint64) block {
+	for c.head().Number < number {
+		sleep(5)
+	}
+	return c.all()[number]
+}
 
 func (c *chain) commit(t *trie.Trie) hash {
 	root, set := t.Commit(false)
@@ -157,7 +188,7 @@ func (c *chain) write(state *trie.Trie, key hash, wipe bool, code []byte, slots 
 
 // newChain makes block 0, and the genesis file from which `larkspur init` must get the same.
 func newChain() (*chain, []byte) {
-	c := &chain{validators: []*ecdsa.PrivateKey{newKey(), newKey(), newKey(), newKey()}}
+	c := &chain{}
 	state, alloc := c.open(types.EmptyRootHash), types.GenesisAlloc{}
 	for i := range accounts {
 		entry, slots := types.Account{Nonce: 1, Storage: map[hash]hash{}}, map[hash][]byte{}
@@ -174,10 +205,27 @@ func newChain() (*chain, []byte) {
 		entry.Balance = accountIn(state, key).Balance.ToBig()
 		alloc[address(i)] = entry
 	}
-	first := header{Network: networkID, Root: c.commit(state), Block: keccak(encode([]any{}, []any{})), Size: 3}
-	first.Genesis = keccak(binary.BigEndian.AppendUint64(nil, networkID), make([]byte, 8), first.Root[:])
+	first := header{Network: networkID, TimeMs: uint64(now()), Root: c.commit(state), Block: keccak(encode([]any{}, []any{})), Size: 3}
+	first.Genesis = keccak(binary.BigEndian.AppendUint64(nil, networkID), binary.BigEndian.AppendUint64(nil, first.TimeMs), first.Root[:])
 	c.blocks = []block{{header: first}}
 	return c, must(json.Marshal(map[string]any{"alloc": alloc}))
+}
+
+// child starts the header after parent. The last header of an epoch hands over to the next set.
+func (c *chain) child(parent header) header {
+	h := parent
+	h.Number, h.Parent, h.TimeMs, h.Next = parent.Number+1, parent.hash(), uint64(now()), hash{}
+	if parent.Next != (hash{}) {
+		h.Epoch, h.Handover = parent.Epoch+1, parent.hash()
+	}
+	if h.Number%epochSize == 0 {
+		var joined []byte
+		for _, address := range c.addresses(h.Epoch + 1) {
+			joined = append(joined, address[:]...)
+		}
+		h.Next = keccak(joined)
+	}
+	return h
 }
 
 // grow adds a block that makes, changes, wipes and deletes accounts, slots and code.
@@ -215,8 +263,7 @@ func (c *chain) grow() {
 		sorted = append(sorted, changes[key])
 	}
 	body := encode(sorted, codes)
-	next := parent.header
-	next.Number, next.Parent, next.TimeMs = parent.Number+1, parent.hash(), uint64(now())
+	next := c.child(parent.header)
 	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()

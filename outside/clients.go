@@ -78,7 +78,7 @@ func (n *node) readOnce(c *chain) {
 
 func (n *node) askOnce(c *chain, p *peer) bool {
 	blocks := c.all()
-	s := served{Request: pick[byte](getAccountRange, getSlots, getNodes, getAccounts), First: hash(noise(32)),
+	s := served{Request: pick[byte](getAccountRange, getSlots, getNodes, getAccounts, getDiffs), First: hash(noise(32)),
 		Account: keccak(address(skewed(contracts)).Bytes()), Block: max(invented, len(blocks)-1-rand.N(2*retained))}
 	root := hash(noise(32))
 	if rand.N(10) == 0 {
@@ -91,6 +91,8 @@ func (n *node) askOnce(c *chain, p *peer) bool {
 	switch s.Request {
 	case getSlots:
 		message = encode(id, root, []hash{s.Account}, s.First, lastKey, size)
+	case getDiffs:
+		message = encode(id, root, uint(0), [][][]byte{{{}, {0}}}, size) // the top node, of which we have nothing
 	case getNodes:
 		message = encode(id, root, [][][]byte{{s.path()}}, size)
 	}

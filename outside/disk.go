@@ -54,8 +54,10 @@ func (d *disk) control(request uint, argument int) error {
 func (d *disk) stall() { check(d.control(freeze, 0)) }
 func (d *disk) thaw()  { d.control(thaw, 0) }
 
-func (d *disk) losePower() {
+// losePower drops all that is not synced, and brings the disk back when its user has ended.
+func (d *disk) losePower(ended <-chan struct{}) {
 	check(d.control(shutDown, withoutFlushing))
+	<-ended
 	// A child between fork and exec may hold one of our descriptors for a moment.
 	for unix.Unmount(d.path, 0) == unix.EBUSY {
 	}
@@ -77,4 +79,12 @@ func (d *disk) makeRoom() {
 	folder := must(os.Open(d.path))
 	defer folder.Close()
 	check(folder.Sync())
+}
+
+// sync makes what we did to the files last. It is for a node that has just lost power, as it would
+// also save what a node had failed to sync.
+func (d *disk) sync() {
+	if d.own {
+		check(run("sync", "--file-system", d.path))
+	}
 }

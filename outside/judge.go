@@ -17,6 +17,11 @@ var claims = map[string]string{
 	"read":      "1, 2: a read gives exactly the network's value, or an error",
 	"stored":    "1, 2: all of a claimed root is on the disk, also after a power cut",
 	"recovers":  "2, 3: it gets to the head despite liars, and after every fault",
+	"confirmed": "1: a block that submitBlock confirmed is still there after any crash",
+	"kept":      "1: no restart takes it back behind a root that it had claimed",
+	"repair":    "damage to the disk costs only what was damaged",
+	"heals":     "3: it heals by diffs and rolls forward through crashes, and can do without blocks",
+	"trust":     "4: it follows handovers, trusts a set for one period, and stops at two histories",
 	"refetch":   "3: an outage costs at most one checkpoint interval of bytes",
 	"durable":   "3: verified data waits at most 2 s to be durable",
 	"resumes":   "3: it downloads again within 3 s of a restart",
@@ -36,14 +41,22 @@ type verdict struct {
 	chain   *chain
 	events  []event          // in the order of their ends
 	started map[string]int64 // when each node last started, as far as the record has been read
+	marks   map[string]*marks
 	tested  map[string]int
 	broken  map[string][]string
 }
 
+// marks are the highest blocks that a node has confirmed and claimed since its disk was last harmed.
+type marks struct {
+	since           int64
+	latest, atStart struct{ confirmed, claimed uint64 }
+}
+
 func judge(c *chain, events []event) *verdict {
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Got, b.Got) })
-	v := &verdict{c, events, map[string]int64{}, map[string]int{}, map[string][]string{}}
+	v := &verdict{c, events, map[string]int64{}, map[string]*marks{}, map[string]int{}, map[string][]string{}}
 	for i, e := range events {
+		v.remember(e)
 		switch e.Kind {
 		case "start":
 			v.started[e.Node] = e.Got
@@ -59,6 +72,8 @@ func judge(c *chain, events []event) *verdict {
 			v.served(i, e)
 		case "refetched":
 			v.hold("refetch", e, e.Value <= e.Limit)
+		case "repaired":
+			v.hold("repair", e, e.Value <= e.Limit)
 		case "span":
 			v.hold(e.Claim, e, e.Value <= e.Limit+v.hiccups(event{Sent: e.Sent, Got: e.Sent + e.Value}))
 		}
@@ -70,6 +85,29 @@ func (v *verdict) hold(claim string, e event, met bool) {
 	v.tested[claim]++
 	if !met {
 		v.broken[claim] = append(v.broken[claim], fmt.Sprintf("at %d s: %.600s", (e.Got-began)/1000, must(json.Marshal(e))))
+	}
+}
+
+// remember holds each status against what the node had said before it last started.
+func (v *verdict) remember(e event) {
+	if v.marks[e.Node] == nil || e.Kind == "harm" {
+		v.marks[e.Node] = &marks{since: e.Sent}
+	}
+	switch m := v.marks[e.Node]; {
+	case e.Sent < m.since:
+	case e.Kind == "start":
+		m.atStart = m.latest
+	case e.Kind == "confirmed":
+		m.latest.confirmed = max(m.latest.confirmed, uint64(e.Value))
+	case e.Kind == "status" && e.Status.Number != nil && e.Sent > v.started[e.Node]:
+		held := *e.Status.Number
+		m.latest.claimed = max(m.latest.claimed, held)
+		if m.atStart.confirmed > 0 {
+			v.hold("confirmed", e, held >= m.atStart.confirmed)
+		}
+		if m.atStart.claimed > 0 {
+			v.hold("kept", e, held >= m.atStart.claimed)
+		}
 	}
 }
 
@@ -102,6 +140,7 @@ func (v *verdict) status(e event) {
 		v.hold("root", e, made(s.Number) && s.Root != nil && blocks[*s.Number].Root == *s.Root)
 	}
 	if s.State == "synced" {
+		v.hold("trust", e, made(s.Number) && s.Epoch >= blocks[*s.Number].Epoch)
 		v.hold("fresh", e, made(s.Number) && e.Sent-int64(blocks[*s.Number].TimeMs) <= freshMs)
 	} else {
 		v.hold("says why", e, s.State == "syncing" && s.Reason != "")
@@ -160,7 +199,7 @@ var forgeries = map[string]func(e event) (event, bool){
 		return changed(e, e.Kind == "status" && e.Status.Root != nil, func(e *event) { e.Status.Root[0]++ })
 	},
 	"fresh": func(e event) (event, bool) {
-		return changed(e, e.Kind == "status" && e.Status.Code == "no_fresh_root", func(e *event) { e.Status.State = "synced" })
+		return changed(e, e.Kind == "status" && e.Status.State == "synced", func(e *event) { e.Sent += freshMs + intervalMs })
 	},
 	"read": func(e event) (event, bool) {
 		applies := e.Kind == "read" && e.Read.Method == "eth_getProof" && e.Read.Error == nil && e.Read.Block > 1
@@ -202,6 +241,8 @@ func (v *verdict) report() (failed int) {
 			faults[e.What]++
 		case "figure", "span":
 			figures[e.What] = append(figures[e.What], e.Value)
+		case "repaired":
+			figures["fetched after "+e.What+", KiB"] = append(figures["fetched after "+e.What+", KiB"], e.Value>>10)
 		case "refetched":
 			figures["refetched after an outage, KiB"] = append(figures["refetched after an outage, KiB"], e.Value>>10)
 		}

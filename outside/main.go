@@ -2,7 +2,8 @@
 // processes through their public interfaces, and shares no code with them or with the lab.
 //
 // It signs its own chain (chain.go), keeps clients busy on every node (clients.go), does harm
-// (stories.go, attacks.go), writes all of it down (record.go), and then judges the record (judge.go).
+// (stories.go, power.go, repairs.go, handovers.go, attacks.go), writes all of it down (record.go),
+// and then judges the record (judge.go).
 package main
 
 import (
@@ -18,9 +19,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/crypto"
 )
 
 var (
@@ -58,7 +59,7 @@ func main() {
 }
 
 func play(c *chain, genesis []byte) {
-	writeNetwork(c)
+	writeNetwork(c, "network.toml", time.Hour)
 	found := func(name string, peers ...*node) *node {
 		n := founder(c, genesis, name, peers)
 		n.load(c)
@@ -84,7 +85,15 @@ func play(c *chain, genesis []byte) {
 	packed := newJoiner(c, "packed", "--download-rate", "300KB", "--checkpoint-bytes", "1MiB")
 	plain := newJoiner(c, "plain", "--download-rate", "300KB", "--plain-snap")
 	misled := newJoiner(c, "misled")
+	rolling := newJoiner(c, "rolling", "--download-rate", "400KB")
+	healing := newJoiner(c, "healing", "--download-rate", "400KB", "--roll-forward", "never")
+	mended, heir := newJoiner(c, "mended"), newJoiner(c, "heir")
 	together(
+		func() { joinThroughPowerCuts(rolling, anchor, true) },
+		func() { joinThroughPowerCuts(healing, anchor, false) },
+		func() { repairInPlace(mended, anchor); confirmWhileHealing(mended) },
+		func() { followHandovers(heir, anchor) },
+		func() { confirmThroughPowerCuts(c, found("confirming")) },
 		func() { joinThroughFaults(packed, 1<<20, anchor, crashed) },
 		func() { joinThroughFaults(plain, 128<<20, anchor, rotted) },
 		func() { joinAmongLiars(misled, anchor) },
@@ -93,7 +102,8 @@ func play(c *chain, genesis []byte) {
 		func() { attack(c, attacked) },
 		func() { signNonsense(c, founder(c, genesis, "lone", nil)) },
 	)
-	nodes := []*node{anchor, crashed, rotted, attacked, packed.joiner, plain.joiner, misled.joiner}
+	nodes := []*node{anchor, crashed, rotted, attacked, packed.joiner, plain.joiner, misled.joiner,
+		rolling.joiner, healing.joiner, mended.joiner, heir.joiner}
 	each := func(story func(*node)) {
 		var stories []func()
 		for _, n := range nodes {
@@ -104,6 +114,12 @@ func play(c *chain, genesis []byte) {
 	anchor.until("stored", "having had every block, it holds the whole window", func(s status) bool {
 		return s.Unbroken != nil && number(s)-*s.Unbroken == retained-1
 	})
+	// The whole network loses power, just as a handover and then as the block after one is spreading.
+	for after := range uint64(2) {
+		c.await((c.head().Number/epochSize+1)*epochSize + after)
+		each(func(n *node) { sleep(rand.N(100)); n.losePower() })
+		each(func(n *node) { n.start(); n.recovers(c, "a power cut of the whole network") })
+	}
 	halted.Store(true)
 	each(func(n *node) { goStale(c, n) })
 	halted.Store(false)
@@ -111,15 +127,14 @@ func play(c *chain, genesis []byte) {
 	each(stop)
 }
 
-func writeNetwork(c *chain) {
-	var validators []string
-	for _, key := range c.validators {
-		validators = append(validators, crypto.PubkeyToAddress(key.PublicKey).Hex())
-	}
+// writeNetwork writes a network file with the first validators.
+func writeNetwork(c *chain, name string, trustPeriod time.Duration) {
+	first := c.all()[0]
 	text := fmt.Appendf(nil, "id = %d\nroot_interval = \"%dms\"\nretained_roots = %d\nvalidators = %s\n",
-		networkID, intervalMs, retained, must(json.Marshal(validators)))
-	text = fmt.Appendf(text, "[genesis]\nhash = %q\ntimestamp_ms = 0\n", c.head().Genesis.Hex())
-	check(os.WriteFile(filepath.Join(work, "network.toml"), text, 0o644))
+		networkID, intervalMs, retained, must(json.Marshal(c.addresses(0))))
+	text = fmt.Appendf(text, "trust_period = \"%dms\"\n[genesis]\nhash = %q\ntimestamp_ms = %d\n",
+		trustPeriod.Milliseconds(), first.Genesis.Hex(), first.TimeMs)
+	check(os.WriteFile(filepath.Join(work, name), text, 0o644))
 }
 
 // founder starts a node on the first state.
@@ -139,11 +154,21 @@ func (n *node) submit(signed []any, body []byte) reply {
 	return n.call("larkspur_submitBlock", hexutil.Bytes(encode(signed...)), hexutil.Bytes(body))
 }
 
+// offer hands a node one of the chain's blocks, and records it if the node confirms.
+func (n *node) offer(c *chain, b block) bool {
+	sent := now()
+	confirmed := string(n.submit(c.sign(b.header), b.body).Result) == fmt.Sprintf("%q", b.hash())
+	if confirmed {
+		record(event{Node: n.name, Kind: "confirmed", Sent: sent, Value: int64(b.Number)})
+	}
+	return confirmed
+}
+
 // feed hands each block to one node. All others must get it from there.
 func feed(c *chain, n *node) {
 	next := 1
 	repeat(10, func() {
-		if blocks := c.all(); next < len(blocks) && n.submit(c.sign(blocks[next].header), blocks[next].body).Result != nil {
+		if blocks := c.all(); next < len(blocks) && n.offer(c, blocks[next]) {
 			next++
 		}
 	})

@@ -23,6 +23,7 @@ import (
 
 type node struct {
 	name, ip string
+	network  string // the name of its network file
 	disk     *disk
 	flags    []string
 	id       []byte
@@ -39,6 +40,7 @@ type status struct {
 	Progress             float64
 	Stored               int64 `json:"stored_bytes"`
 	Lies                 int
+	Epoch                uint64
 	Enode, Enr           string `json:",omitempty"`
 }
 
@@ -66,7 +68,7 @@ func newIP() string {
 }
 
 func newNode(name string, flags ...string) *node {
-	n := &node{name: name, ip: newIP(), disk: newDisk(name), flags: flags}
+	n := &node{name: name, ip: newIP(), network: "network.toml", disk: newDisk(name), flags: flags}
 	atExit(func() { n.disk.thaw(); n.end(syscall.SIGKILL) })
 	return n
 }
@@ -79,13 +81,14 @@ func (n *node) enode() string  { return fmt.Sprintf("enode://%x@%s", n.id, n.add
 func (n *node) command(args ...string) *exec.Cmd {
 	cmd := exec.Command(*program, append(args, "--datadir", n.folder())...)
 	cmd.Dir = work
-	cmd.Env = append(os.Environ(), "LARKSPUR_NETWORK=network.toml", "LARKSPUR_LISTEN="+n.addr(),
+	cmd.Env = append(os.Environ(), "LARKSPUR_NETWORK="+n.network, "LARKSPUR_LISTEN="+n.addr(),
 		"LARKSPUR_HTTP="+n.ip+":8511", "LARKSPUR_MEMORY=256MiB", "RAYON_NUM_THREADS=2", "TOKIO_WORKER_THREADS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd
 }
 
-func (n *node) start() {
+// launch starts the process, and does not wait for it.
+func (n *node) launch() {
 	log := must(os.OpenFile(filepath.Join(work, n.name+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
 	defer log.Close()
 	cmd := n.command(append([]string{"run"}, append(n.flags, strings.Fields(*plant)...)...)...)
@@ -101,6 +104,10 @@ func (n *node) start() {
 		close(ended)
 		n.expect("alive", !untold, "it ends only when told to: %v", cmd.ProcessState)
 	}()
+}
+
+func (n *node) start() {
+	n.launch()
 	n.until("alive", "it answers /status", func(s status) bool {
 		if n.id == nil {
 			n.id = common.FromHex(s.Enode[len("enode://"):][:128])
@@ -134,12 +141,17 @@ func (n *node) kill() {
 	n.end(syscall.SIGKILL)
 }
 
+// losePower does not wait for the process to end before the disk goes, so a sync may be cut short.
 func (n *node) losePower() {
-	n.kill()
-	if n.disk.own {
-		n.fault("power-loss")
-		n.disk.losePower()
+	if !n.disk.own {
+		n.kill()
+		return
 	}
+	if process := n.process.Swap(nil); process != nil {
+		process.Signal(syscall.SIGKILL)
+	}
+	n.disk.losePower(n.ended)
+	n.fault("power-loss")
 }
 
 func (n *node) pause(length time.Duration) {
@@ -166,10 +178,16 @@ func (n *node) files(patterns ...string) (found []string) {
 // rot overwrites a few bytes of each file in place, also under a running node.
 func (n *node) rot(patterns ...string) {
 	for _, path := range n.files(patterns...) {
-		if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-			file.WriteAt(noise(4), rand.N(must(file.Stat()).Size()))
-			file.Close()
+		if info, err := os.Stat(path); err == nil {
+			rotAt(path, rand.N(info.Size()))
 		}
+	}
+}
+
+func rotAt(path string, offset int64) {
+	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
+		file.WriteAt(noise(4), offset)
+		file.Close()
 	}
 }
 

@@ -61,6 +61,12 @@ func (n *node) fault(what string) {
 	record(event{Node: n.name, Kind: "fault", What: what})
 }
 
+// harm is a fault that destroys what was on the disk, so that the node may hold less than it said.
+func (n *node) harm(what string) {
+	n.fault(what)
+	record(event{Node: n.name, Kind: "harm"})
+}
+
 func (n *node) measure(what string, value int64) {
 	record(event{Node: n.name, Kind: "figure", What: what, Value: value})
 }

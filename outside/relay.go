@@ -20,8 +20,10 @@ import (
 type link struct {
 	joiner        *node
 	chain         *chain
-	cut, withheld atomic.Bool  // nothing passes; no request for state or blocks passes
-	delivered     atomic.Int64 // when an honest relay last passed leaves on
+	cut, withheld atomic.Bool       // nothing passes; no request for state or blocks passes
+	delivered     atomic.Int64      // when an honest relay last passed leaves on
+	barred        [256]atomic.Bool  // by their id, the requests that do not pass
+	answers       [256]atomic.Int64 // by their request's id, the bytes of the answers that honest relays passed on
 
 	mu      sync.Mutex
 	outages int
@@ -65,7 +67,7 @@ func (l *link) pass(from, to *peer, lieEvery int) {
 			sleep(10)
 		}
 		switch lies := lieEvery > 0 && rand.N(lieEvery) == 0; {
-		case asks && l.withheld.Load():
+		case asks && id != getHandovers && l.withheld.Load(), l.barred[id].Load():
 			continue
 		case asks && lies:
 			message = l.atAnotherRoot(message)
@@ -151,6 +153,9 @@ func leaves(id byte, message []byte) (names []string) {
 func (l *link) count(id byte, message []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if id > getBlocks && id%2 == 0 {
+		l.answers[id-1].Add(int64(len(message)))
+	}
 	for _, name := range leaves(id, message) {
 		if before, ok := l.seen[name]; ok && before < l.outages {
 			l.again += int64(len(name) + 7)
@@ -158,6 +163,14 @@ func (l *link) count(id byte, message []byte) {
 		l.seen[name] = l.outages
 		l.delivered.Store(now())
 	}
+}
+
+// stateBytes adds up the ranges, code, nodes and diffs that honest relays have passed on.
+func (l *link) stateBytes() (sum int64) {
+	for _, id := range []byte{getAccounts, getStorage, getDiffs, getPackedCode, getAccountRange, getSlots, getCode, getNodes} {
+		sum += l.answers[id].Load()
+	}
+	return sum
 }
 
 // outage records what was fetched again since the last one, and starts the count anew.

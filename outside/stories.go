@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -81,10 +82,12 @@ func (l *link) crash(end func()) {
 	kept := n.until("durable", "it has kept something", func(s status) bool { return s.Stored > 0 || now() > started+5000 }).Stored
 	l.cut.Store(false)
 	opened, lost := now(), ended
-	for _, e := range past {
-		if e.Value > kept {
-			lost = min(lost, e.Got)
+	// Healing can also shrink the store, so a larger figure was lost only if none since was as small.
+	for _, e := range slices.Backward(past) {
+		if e.Value <= kept {
+			break
 		}
+		lost = e.Got
 	}
 	record(event{Node: n.name, Kind: "span", Claim: "durable", What: "age of the oldest data lost in a crash, ms",
 		Sent: lost, Value: ended - lost, Limit: 2000})
@@ -128,8 +131,7 @@ func joinAmongLiars(l *link, server *node) {
 
 func serveThroughCrashes(c *chain, n *node) {
 	n.losePowerWhenSynced(c, "its start")
-	copied := filepath.Join(n.disk.path, "backup")
-	n.expect("folder", n.command("backup", "--to", copied).Run() == nil, "a running node is backed up")
+	copied := n.backUp("backup")
 	if n.disk.own {
 		n.stallDisk(c)
 		n.losePowerWhenSynced(c, "a stalled disk")
@@ -138,7 +140,7 @@ func serveThroughCrashes(c *chain, n *node) {
 	n.losePowerWhenSynced(c, "a long pause")
 
 	n.kill()
-	n.fault("rollback")
+	n.harm("rollback")
 	check(os.RemoveAll(filepath.Join(n.folder(), "state")))
 	err := os.Rename(filepath.Join(copied, "state"), filepath.Join(n.folder(), "state"))
 	n.expect("folder", err == nil, "its backup has outlasted the power cuts: %v", err)
@@ -146,7 +148,7 @@ func serveThroughCrashes(c *chain, n *node) {
 	n.losePowerWhenSynced(c, "a rollback")
 
 	n.kill()
-	n.fault("wipe")
+	n.harm("wipe")
 	check(os.RemoveAll(filepath.Join(n.folder(), "state")))
 	n.start()
 	n.losePowerWhenSynced(c, "a wipe")
@@ -205,8 +207,8 @@ func serveThroughDamage(c *chain, n *node) {
 	second.Wait()
 	n.expect("folder", second.ProcessState.ExitCode() == 1, "a second node on its folder is refused")
 	// No check of the files follows these two: the clients' reads are what meets the damage.
-	n.fault("rot with no unclean stop")
 	n.end(syscall.SIGTERM)
+	n.harm("rot with no unclean stop")
 	n.rot("*.log")
 	n.start()
 	n.recovers(c, "rot while it was stopped")
@@ -230,7 +232,7 @@ func serveThroughDamage(c *chain, n *node) {
 		{"noise in the small files", each(scribble, "mark", "index", "reserve", "../peers.txt", "../pace.json")},
 	} {
 		n.kill()
-		n.fault(harm.what)
+		n.harm(harm.what)
 		harm.do()
 		n.start()
 		n.audit(c, number(n.recovers(c, harm.what)))

@@ -76,6 +76,13 @@ func (s *served) checkAt(c *chain, root hash) {
 	nodes := decode[[][]byte](fields[len(fields)-1])
 	var keys, values [][]byte
 	switch s.Request {
+	case getDiffs:
+		// A full branch, and under each nibble a hash.
+		want := slices.Concat([]byte{0xff, 0xff, 0xaa, 0xaa, 0xaa, 0xaa}, slices.Concat(decode[[][]byte](c.blob(root))...))
+		if len(nodes) != 1 || !bytes.Equal(nodes[0], want) {
+			panic("another diff")
+		}
+		return
 	case getNodes:
 		want, _, _ := c.open(root).GetNode(s.path())
 		if len(nodes) != 1 || !bytes.Equal(nodes[0], want) {

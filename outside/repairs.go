@@ -1,0 +1,99 @@
+package main
+
+// What damage to the store costs, in bytes that a relay sees fetched again.
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+const (
+	// The largest page of docs/store.md. The state is some seventy times that.
+	pageBytes = 128 << 10
+	// What healing may fetch for each block that was made meanwhile: 50 changes, at 300 bytes each.
+	bytesPerBlock = 15_000
+)
+
+func size(path string) int64 { return must(os.Stat(path)).Size() }
+
+func (n *node) lose(path string) { check(os.Remove(path)) }
+
+func (n *node) largestLog() string {
+	return slices.MaxFunc(n.files("*.log"), func(a, b string) int { return cmp.Compare(size(a), size(b)) })
+}
+
+// repairInPlace harms a follower's store, crashes it during the repair, and counts what it then fetches.
+func repairInPlace(l *link, server *node) {
+	n, c := l.joiner, l.chain
+	l.relay(server, 0) // the only one, so that no late request is copied to another
+	n.start()
+	n.load(c)
+	n.losePowerWhenSynced(c, "its start")
+	stored := n.recovers(c, "its start").Stored
+
+	// Each harm returns the most that it may have destroyed. Four bytes can lie in two records.
+	rotPage := func() int64 { rotAt(n.largestLog(), rand.N(size(n.largestLog())-4)); return 2 * pageBytes }
+	lose := func(name string) func() int64 {
+		return func() int64 { os.Remove(filepath.Join(n.folder(), "state", name)); return 0 }
+	}
+	rotEnd := func() int64 {
+		last := slices.Max(n.files("*.log"))
+		rotAt(last, size(last)-4)
+		return pageBytes
+	}
+	rotHeading := func() int64 { rotAt(n.largestLog(), rand.N[int64](44)); return pageBytes }
+	loseFile := func(choose func([]string) string) func() int64 {
+		return func() int64 {
+			path := choose(n.files("*.log"))
+			defer n.lose(path)
+			return size(path) + pageBytes
+		}
+	}
+	for _, harm := range []struct {
+		what string
+		do   func() int64
+	}{
+		{"a rotten page", rotPage},
+		{"a rotten last commit", rotEnd},
+		{"a lost index", lose("index")},
+		{"a lost mark", lose("mark")},
+		{"a rotten page and no index", func() int64 { return rotPage() + lose("index")() }},
+		{"a rotten file heading", rotHeading},
+		{"the loss of the newest file", loseFile(slices.Max)},
+		{"the loss of the oldest file", loseFile(slices.Min)},
+		{"a rotten page", rotPage},
+	} {
+		n.losePower()
+		n.harm(harm.what)
+		from, before, destroyed := c.head().Number, l.stateBytes(), harm.do()
+		n.disk.sync()
+		n.stumble()
+		n.start()
+		synced := n.recovers(c, harm.what)
+		claimed := number(synced)
+		n.expect("repair", max(synced.Stored-stored, stored-synced.Stored) < stored/10, "it says that it stores %d bytes, and said %d before", synced.Stored, stored)
+		record(event{Node: n.name, Kind: "repaired", What: harm.what, Value: l.stateBytes() - before,
+			Limit: destroyed + int64(claimed-from+1)*bytesPerBlock})
+		n.audit(c, claimed)
+	}
+	if n.disk.own {
+		followOnFullDisk(c, n)
+	}
+}
+
+// followOnFullDisk fills a follower's disk, and then restarts it there with a damaged store.
+func followOnFullDisk(c *chain, n *node) {
+	n.fillDisk()
+	n.losePowerWhenSynced(c, "a full disk")
+
+	n.kill()
+	n.harm("rot on a full disk")
+	n.rot("*.log")
+	n.disk.fill()
+	n.start()
+	n.fillDisk()
+	n.losePowerWhenSynced(c, "rot on a full disk")
+}
