@@ -254,7 +254,9 @@ impl Heal {
         if !diff.missing.is_empty() {
             self.known.insert(diff.known);
         }
-        if node.target.local.is_empty() && diff.missing.len() >= RANGE_CHILDREN {
+        // A storage range from key zero is asked for without its end, and would bring slots that we have.
+        let overshoots = tree != Tree::Accounts && path != Path::ROOT && path.first_key().is_zero();
+        if node.target.local.is_empty() && diff.missing.len() >= RANGE_CHILDREN && !overshoots {
             return findings.ranges.push((tree, path.span()));
         }
         let scope = pass.scope;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use alloy_primitives::B256;
 use larkspur_sync::Phase;
-use larkspur_trie::{Path, Tree};
-use larkspur_wire::Encoding;
+use larkspur_trie::{Path, Span, Tree};
+use larkspur_wire::{Encoding, Request};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, State, hashed, leaves};
 use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
@@ -211,5 +211,21 @@ fn a_held_root_reads_the_same_all_through_a_heal_or_is_no_longer_held() {
         assert_eq!(reader.at(&old).is_some(), stays_held);
         chain.assert_is(0, &kept);
         joiner.finish(&chain);
+    }
+}
+
+#[test]
+fn the_missing_first_part_of_a_storage_tree_is_not_fetched_with_all_the_rest() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::with(|state| {
+            state.get_mut(&GIANT).unwrap().slots.retain(|key, _| key[0] >= 0x10)
+        });
+        let mut joiner = Joiner::synced(&chain, encoding);
+        chain.change(|state| state.get_mut(&GIANT).unwrap().slots = Contents::contract(2000).slots);
+        joiner.finish(&chain);
+        let has_no_end = |exchange: &Exchange| {
+            matches!(exchange.request, Request::GetStorageRanges { span: Span::ALL, .. })
+        };
+        assert!(!joiner.answered.iter().any(has_no_end));
     }
 }
