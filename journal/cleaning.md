@@ -32,5 +32,5 @@ at how much may be garbage. While it marks, every write marks the code of the ac
 code from the part not yet seen to the part already passed. A test makes that move at each step of a collection.
 
 **A full disk** is cleaned in the room of a reserve file. Refusing writes some way short of full would need none, but does not
-help when another program fills the disk. The reserve is as large as the store's largest own file or its snapshot, 2 to 3% of
+help when another program fills the disk. The reserve is as large as the store's largest own file or its snapshot, 2 to 4% of
 it. Our first reserve was a file's *intended* size, and the test failed on a file that one large write had made 40 times that.
