@@ -28,3 +28,15 @@ without checking its tables first might save such a store. It has not been tried
 
 At the same commit the simulator passed seeds 0 to 99,999 (508 s on 12 cores), and `make test` passed ten times out
 of ten, each run confined to two cores of its own, side by side, in under six minutes.
+
+## After the store and the scheduler were replaced
+
+**Four of the five runs of `gauntlet.toml` at 4 MiB failed**, with up to 26 MB fetched again after a full disk. The node waited
+for free space as the file system reports it, and the lab's disk, like one under a quota, reports free space and refuses writes.
+RocksDB had hidden this: it writes when it opens, so it stayed closed. The new store opens without a write, so every 1.3 s the
+node opened it, downloaded until the first write failed, and lost that. The short gauntlet's outage of 3 s had too few rounds to
+pass the limit.
+
+The node now finds out whether there is room by taking it. Making the store write at every opening would have done too, but a
+full store must open in order to be cleaned. `short/full-disk.toml` holds the disk full for 15 s: 35.3 MB were fetched again before,
+and 1.3 MB after.

@@ -8,7 +8,7 @@ use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Submission};
 
-use super::{Node, why};
+use super::{Node, readiness};
 use crate::{Backend, Equivocation, Peer, Reason, Status, VERSION};
 
 /// How long a validator's call waits for its block to be applied.
@@ -78,7 +78,7 @@ impl Backend for Node {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        self.shared.synced().ok_or_else(|| why::not_synced(&self.shared, &self.net))
+        self.shared.synced().ok_or_else(|| readiness::not_synced(&self.shared, &self.net))
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {

@@ -1,29 +1,29 @@
 //! The thin shell around the engine: the threads that run its actions, and the way between them.
 //!
 //! ```text
-//!   net ──replies, gossip──▶ pump (the engine) ──checks──▶ rayon ──▶ pump
-//!    │                          └──writes, checkpoints──▶ keeper (the store) ──▶ pump
+//!   net ──replies, gossip──▶ sync loop (the engine) ──checks──▶ rayon ──▶ sync loop
+//!    │                          └──writes, checkpoints──▶ store writer ──▶ sync loop
 //!    └───requests──▶ server (fair queues, and readers of the store) ──▶ net
 //! ```
 //!
-//! Only the keeper ever writes to the store, so a stalled disk holds up neither peers nor
+//! Only the store writer ever writes to the store, so a stalled disk holds up neither peers nor
 //! `/status`.
 
+mod abort_on_panic;
 mod calls;
 mod clock;
 mod config;
 mod folder;
 mod inbox;
-mod keeper;
 mod known_peers;
 mod offenders;
-mod pump;
+mod readiness;
 mod root_source;
 mod server;
 mod shared;
+mod store_writer;
+mod sync_loop;
 mod validators;
-mod vital;
-mod why;
 
 use std::io;
 use std::sync::Arc;
@@ -35,11 +35,11 @@ use larkspur_sync::{Engine, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
+use self::abort_on_panic::AbortOnPanic;
 use self::folder::Folder;
 use self::server::Server;
 use self::shared::Shared;
 use self::validators::ValidatorsFile;
-use self::vital::Vital;
 use crate::{DataDir, DataDirError, Settings};
 
 /// Why a node did not start. Nothing on disk has been harmed.
@@ -126,8 +126,8 @@ impl Node {
             validators: Arc::new(validators),
             threads: Mutex::default(),
         };
-        node.spawn("keeper", move |shared, _| keeper::run(&shared, &folder, opened))?;
-        node.spawn("pump", move |shared, net| pump::run(&shared, &net, engine))?;
+        node.spawn("store-writer", move |shared, _| store_writer::run(&shared, &folder, opened))?;
+        node.spawn("sync-loop", move |shared, net| sync_loop::run(&shared, &net, engine))?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| known_peers::keep(&peers, &shared, &net))?;
         let validators = node.validators.clone();
@@ -149,7 +149,7 @@ impl Node {
     ) -> io::Result<()> {
         let (shared, net) = (self.shared.clone(), self.net.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            let _vital = Vital;
+            let _abort = AbortOnPanic;
             run(shared, net);
         })?;
         self.threads.lock().push(thread);

@@ -113,7 +113,7 @@ impl Shared {
         self.freshness.admits(header, Now::unix_ms())
     }
 
-    /// Takes the store away from everyone at once. The keeper then closes and reopens it.
+    /// Takes the store away from everyone at once. The store writer then closes and reopens it.
     pub(super) fn fail(&self, error: Error) {
         let mut disk = self.disk.write();
         if let Some(reader) = disk.reader.take() {

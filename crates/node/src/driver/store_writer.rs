@@ -14,10 +14,10 @@ use larkspur_store::{Error, Reader, Result, Store};
 use larkspur_sync::{Event, Resume, TICK};
 use tracing::{info, warn};
 
+use super::abort_on_panic::AbortOnPanic;
 use super::folder::Folder;
 use super::inbox::{Input, Lines};
 use super::shared::{DiskState, Job, Shared};
-use super::vital::Vital;
 
 /// How often a disk that has failed is tried again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -90,7 +90,7 @@ fn keep(shared: &Shared, folder: &Folder, mut store: Store) -> Result<()> {
             shared.tell(Event::FilesChecked);
         }
         scope.spawn(|| {
-            let _vital = Vital;
+            let _abort = AbortOnPanic;
             check_files(shared, &reader, checked).unwrap_or_else(|error| shared.fail(error));
         });
         scope.spawn(|| {
@@ -130,7 +130,7 @@ fn work_off<T>(
     queue: Receiver<T>,
     mut run: impl FnMut(Option<T>) -> Result<bool>,
 ) {
-    let (_vital, mut wait) = (Vital, TICK * 2);
+    let (_abort, mut wait) = (AbortOnPanic, TICK * 2);
     while goes_on(shared) {
         let job = match queue.recv_timeout(wait) {
             Ok(job) => Some(job),

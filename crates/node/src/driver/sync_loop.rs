@@ -12,19 +12,20 @@ use super::shared::Shared;
 
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine) {
-    let mut pump = Pump { shared, net, engine, lines: None, reported: Instant::now() };
+    let mut sync_loop = SyncLoop { shared, net, engine, lines: None, reported: Instant::now() };
     while !shared.is_stopping() {
-        let events = shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut pump.lines));
-        for action in pump.engine.step(shared.now(), events) {
-            pump.act(action);
+        let events =
+            shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut sync_loop.lines));
+        for action in sync_loop.engine.step(shared.now(), events) {
+            sync_loop.act(action);
         }
-        if pump.reported.elapsed() >= TICK {
-            pump.report();
+        if sync_loop.reported.elapsed() >= TICK {
+            sync_loop.report();
         }
     }
 }
 
-struct Pump<'a> {
+struct SyncLoop<'a> {
     shared: &'a Arc<Shared>,
     net: &'a Network,
     engine: Engine,
@@ -48,7 +49,7 @@ fn to_event(input: Input, lines: &mut Option<Lines>) -> Event {
     }
 }
 
-impl Pump<'_> {
+impl SyncLoop<'_> {
     fn report(&mut self) {
         self.reported = Instant::now();
         let report = self.engine.report();

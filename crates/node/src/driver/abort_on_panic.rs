@@ -4,9 +4,9 @@
 //! recovers from, as soon as whatever runs it starts it again.
 
 /// Ends the process if the thread that holds it panics.
-pub(super) struct Vital;
+pub(super) struct AbortOnPanic;
 
-impl Drop for Vital {
+impl Drop for AbortOnPanic {
     fn drop(&mut self) {
         if std::thread::panicking() {
             std::process::abort();
@@ -25,18 +25,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_panic_in_a_vital_thread_ends_the_process() {
-        const IS_CHILD: &str = "VITAL_TEST_CHILD";
+    fn a_panic_in_a_guarded_thread_ends_the_process() {
+        const IS_CHILD: &str = "ABORT_TEST_CHILD";
         if env::var_os(IS_CHILD).is_some() {
             setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
             let fail = || {
-                let _vital = Vital;
+                let _abort = AbortOnPanic;
                 panic!("a bug");
             };
             return drop(thread::spawn(fail).join());
         }
         let mut child = Command::new(env::current_exe().unwrap());
-        let output = child.arg("in_a_vital_thread").env(IS_CHILD, "").output();
+        let output = child.arg("in_a_guarded_thread").env(IS_CHILD, "").output();
         assert_eq!(output.unwrap().status.signal(), Some(Signal::ABORT.as_raw()));
     }
 }
