@@ -41,6 +41,7 @@ It did tear, drop and reorder writes, and forget names one by one; `simfs/src/te
 | A store that shares its snapshot with a clone could use up its reserve on a full disk and free nothing. | The one test of a full disk had no clone. | The reserve has room for a snapshot *and* a file, and cleaning takes only files that fit. |
 | One unreadable sector cost records in the sectors beside it too. | No read had ever failed. | The scan's reads are aligned to sectors. |
 | A page or code that was wrong under a valid checksum failed `larkspur verify`, and no repair removed it. | A repair compared checksums alone. | A repair rehashes everything. It now takes the processor time of an audit. |
+| An audit passed a store in which an account without storage still had pages of slots, which reads returned. | It looked for pages only where an account named some. Seed 6 of the longer sweep forged the record that wiped a tree. | Every tree must have an owner. |
 | When the end of the last write was lost, a repair dropped the storage that the start of that write had added. | It took a matching root for a whole store. | It also asks that no debt is open. |
 | A header that named the last file number overflowed it. | Found by the fuzzer in seconds. | An error. |
 

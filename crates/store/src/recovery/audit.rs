@@ -55,9 +55,17 @@ pub(crate) fn audit(
             return Err(Error::Damaged(format!("the code with the hash {hash} has another hash")));
         }
     }
-    if let Some((account, _)) =
-        list_debts(shared, B256::ZERO, &Debts::default(), &|| true)?.debts.first()
-    {
+    let listing = list_debts(shared, B256::ZERO, &Debts::default(), &|| true)?;
+    let is_known = |account: &B256| {
+        [&listing.owners, &writer.meta().orphans]
+            .iter()
+            .any(|all| all.binary_search(account).is_ok())
+    };
+    let mut paged = index.trees(Tree::Accounts).filter_map(|(tree, _)| tree.account());
+    if let Some(account) = paged.find(|account| !is_known(account)) {
+        return Err(Error::Damaged(format!("account {account} has slots that it does not name")));
+    }
+    if let Some((account, _)) = listing.debts.first() {
         return Err(Error::Damaged(format!(
             "the storage or code of account {account} is not there"
         )));

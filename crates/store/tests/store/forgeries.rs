@@ -25,7 +25,8 @@ fn forged(sound: &SimFs, path: &Path, forge: impl FnOnce(&mut StoreFile)) -> Sim
 
 #[test]
 fn an_audit_passes_no_forged_page_or_code_and_a_repair_mends_what_it_finds() {
-    for seed in sweep_seeds() {
+    // With seed 6 one forgery leaves the pages of a tree that was wiped.
+    for seed in sweep_seeds().chain([6]) {
         // Pages this large have several small subtrees, deltas, and slots beside their accounts.
         let large = larkspur_store::Options { page_bytes: 6_000, file_bytes: 1 << 20, ..options() };
         let (mut world, sound) = (World::sized(seed, 120, 100), SimFs::default());
