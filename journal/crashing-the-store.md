@@ -4,7 +4,7 @@
 passed with the first store's syncs removed.
 
 **Method.** All of this is in `crates/store/tests/store/`, on the simulated file system of `crates/lab/simfs`, and runs in
-`make test`. `LARKSPUR_SWEEP=N` runs N seeds and not one.
+`make test`. `LARKSPUR_SWEEP=N` runs N seeds and not one. Eight is the most that all of it has been run with.
 
 - `script.rs` is a short life of a store: a join under a moving chain, two heals, following, a replay, cleaning, the
   collection of code, snapshots, restarts and two clones. It has 84 steps, and makes 1,608 calls, 416 of them changes.
