@@ -174,7 +174,14 @@ func confirmWhileHealing(l *link) {
 	for _, b := range c.all()[whole+1:] {
 		n.losePower()
 		n.start()
-		n.until("confirmed", "it takes the block after the last that it confirmed", func(status) bool { return n.offer(c, b) })
+		taken := false
+		n.until("confirmed", "it takes the block after the last that it confirmed", func(status) bool {
+			taken = n.offer(c, b)
+			return taken
+		})
+		if !taken {
+			break
+		}
 		if s, ok := n.status(); ok && s.Number == nil {
 			halfHealed++
 		}
