@@ -135,3 +135,75 @@ The run of 100,000 seeds was before the rule came back and before the last fixes
 log showed that the file system had never been released. That happens, as was then shown by hand, when any process
 on the machine makes a mount namespace while the disk is mounted. `make outside` now has a mount namespace of its
 own. Nothing that it does to the nodes or demands of them has changed.
+
+## After the store, the scheduler, the heal and header trust were replaced
+
+Someone who wrote none of those listed the promises again, from the README, promises.md, store.md, rpc.md,
+operating.md and lark-1.md. The 17 claims above still apply. These had no check from outside, and now do:
+
+| claim | made in | how it is pressed |
+|---|---|---|
+| A block that `larkspur_submitBlock` confirmed survives any crash | rpc.md | A node without peers, two racing callers, and 30 crashes: half at the moment of a confirmation, half within 20 ms of the call. A stalled and a full disk. A half-healed node that loses power after every block |
+| No restart takes a node back behind a root that it has named | *stored* | Every status of every node, unless its disk was harmed on purpose. Twice the whole network loses power, at a handover |
+| Damage costs only what was damaged | promises.md, store.md | Nine harms, each with a crash during the repair. A relay counts the bytes fetched. Then a full disk, and rot on a full disk |
+| A join ends with `--roll-forward always`, and with `never` and no blocks at all | README | 16 crashes in the download, with rot and a lost file; then crashes just after diffs arrive, also after a long absence. One peer in three lies |
+| Trust is renewed, kept in backups, and ends | promises.md | All four validators change every ten blocks, so **every** older story now crosses handovers. With a period of 45 s: crashes, a recent and an old backup, an empty disk, `network current`, and a header by long-retired keys |
+| Two histories stop a node, also after a power cut | promises.md | A header by the last set, after its handover |
+| A diff is of the root that was named, or refused | promise 5, lark-1.md | The clients ask every node for the diff of the top node |
+
+A power cut no longer waits for the process to end before the disk goes, so it can fall inside a sync.
+
+### What it found
+
+No wrong answer, and no confirmed block lost. Three defects, each now with a test that fails without its fix:
+
+1. **A crash could leave a node unable to take any block.** A handover's block became durable a moment before
+   `validators.rlp` did. After a crash in between, the node was at that block, and refused the next as by unknown
+   validators until a peer sent the handover or it was submitted again. The engine now takes the handover from
+   the store's header when it opens, and every confirmation waits for the record. The simulator missed it because its
+   joiners always have a peer with the handovers, and the other tests crashed only after a confirmation.
+2. **Healing the first part of a large storage tree fetched up to 2 MiB of the rest.** A storage range from key zero
+   is asked for without its end, for go-ethereum's sake. In a download the surplus is wanted anyway. After the loss of a
+   file of 5.1 MB the node fetched 6.5 MB. The heal now goes down that edge by diffs, and eight such repairs fetched 0.78 to
+   0.94 of the file. The store's tests count the leaves that are lost, and not the bytes that the engine asks for.
+   The first guess, that hedged requests had doubled the bytes, was wrong.
+3. **A repair never lowered `stored_bytes`**, so a node said that it had 19 MB of a state of 9.6 MB. It now counts what is left.
+
+Seen, and left: a node without peers that restarts on a fresh root says `no_fresh_root` until it is given the next header.
+
+### The new checks can fail
+
+Each of these was planted by a script in the program's place, given with `-larkspur`:
+
+| planted | broken |
+|---|---|
+| `fsync` does nothing, on two nodes | confirmed blocks (91 of 4,818), roots kept (89), stored (13 of 113) |
+| a node that has lost its mark starts afresh | the cost of damage: 9.1 MB where 30 KB are allowed |
+| `validators.rlp` is removed at each start | it takes no more blocks; it does not say `two_histories` |
+| the short trust period is an hour | long-retired keys stop the whole network with `two_histories`; no `trust_expired` |
+
+No plant was aimed at the check of diffs, and the claim about healing failed only in the wake of these.
+
+### Fault tests that were changed
+
+Reviewed against `4db00000` by someone who wrote neither version.
+
+| test | as strict? |
+|---|---|
+| The store's model, on the simulated file system | **Looser, restored.** Reopening RocksDB lost what was not synced, and reopening the new store lost nothing. The power is now cut first, in the test of replay too. |
+| `whichever_file_is_harmed…` | **Looser, restored:** 5 places in a file where there were 12; now 13. Otherwise stricter: it also heals, and damage may not pass for a torn write. |
+| `a_restart_loses_at_most_one_checkpoint…` | **Looser, restored.** One answer a turn kept the backlog from filling. It now runs at full speed to 80%, and fails if the limit is lifted. |
+| The simulator takes readiness from the engine | Stricter for convergence, but nothing then held the engine's word against the 8 intervals. **That check is added.** |
+| The simulator's convergence rule and patience | Unchanged: 600 s, 4 calm roots, within 3 of the head 3 times in a row. |
+| Its new random streams; gangs from seed 1,000,000 | Yes. Old seeds keep their networks and faults. The largest states are no longer eased. A third of the runs still heal without blocks. |
+| Its simulated file system | Stricter: torn writes, lost names, cut and missing files. A crash "at any write" is now at any call that changes the disk. |
+| The tests of salvage, and of a store that is set aside | Gone with what they tested. `harms.rs` demands more: only the harmed records' leaves are lost, with no spare room, whichever call fails. Its allowance for a write whose commit is lost is right, since writes are atomic. |
+| `traps/damage.rs`, `traps/healing.rs` | Stricter: a cheap repair is a tenth of the state, not half. The heals run in both encodings, and snap/1's has the old sizes. |
+| The verifier's tests of healed nodes and of storage | Yes. The same five cases are in `diffs.rs`, and a mismatch is now an error. |
+| `stalled_and_idle_connections…` counts the closed | Yes; the first version was wrong. In both, only the idle case needs eviction, as stalled connections also time out. |
+| Oversized requests, at 17 MiB | Yes. The limit itself was raised, and the test is now one byte over it. |
+| The short scenarios; `machines.rs` | Stricter: a checkpoint limit of 1 MiB that can bite, more kills, and a kill with 3 MB to lose. The short siege no longer demands that a sybil was asked for data; its timeout fell from 3 minutes to 1. |
+| The garbage liar's ninth move; the fuzzer's bound on a message | Yes. The bound follows the new packing, whose stated size has its own limit. |
+| The forecast's tests | Not fault tests. Their figures follow the model. |
+| `make outside`: its mount namespace, the new files to harm, the new unpacker | Yes. Nine harms for eight, and the unpacker also checks that sizes add up. |
+| `make outside`: the oldest data lost in a crash | **Replaced,** as it was wrong: healing can shrink `stored_bytes`, and it took that for a loss of 2,998 ms. It now looks back only as far as the last figure that the disk kept. While the figure rises, the two agree. |
