@@ -191,6 +191,12 @@ impl History {
         children
     }
 
+    /// The slots that were replaced outright, each with the version that replaced it.
+    pub(super) fn replaced(&self) -> impl Iterator<Item = (Version, Slot)> {
+        let layers = self.layers.iter().rev().zip((0..=self.version).rev());
+        layers.flat_map(|(layer, version)| layer.slots.iter().map(move |slot| (version, *slot)))
+    }
+
     /// Takes the oldest layer, and its version, unless a reader at `oldest` needs it.
     pub(super) fn pop_unneeded(&mut self, oldest: Version) -> Option<(Version, Layer)> {
         let version = self.version + 1 - self.layers.len() as Version;

@@ -10,6 +10,7 @@ use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
 use super::history::{Children, History, Link, Version};
 use super::slot::{BranchId, Slot};
 use crate::files::Location;
+use crate::pages::Stored;
 
 /// How the versions before a change see the slot that it sets.
 #[derive(Clone, Copy, Debug)]
@@ -213,6 +214,21 @@ impl Index {
         let Branch { slots, .. } = mem::take(&mut self.branches[id.0 as usize]);
         self.free.push(id);
         slots.into_iter().for_each(|slot| self.free_under(slot));
+    }
+
+    /// The pages that only earlier versions read, each with the first version that does not.
+    pub(crate) fn replaced_pages(&self) -> Vec<(Version, Stored)> {
+        let (mut pages, mut slots) = (Vec::new(), Vec::from_iter(self.history.replaced()));
+        while let Some((version, slot)) = slots.pop() {
+            match slot {
+                Slot::Empty => {}
+                Slot::Page { stored, .. } => pages.push((version, stored)),
+                Slot::Branch { id, .. } => {
+                    slots.extend(self.slots(id).iter().map(|slot| (version, *slot)));
+                }
+            }
+        }
+        pages
     }
 
     /// Drops the history that no reader of `oldest` or a later version needs.

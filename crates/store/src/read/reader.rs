@@ -13,6 +13,7 @@ use super::view::View;
 use crate::Result;
 use crate::files::Name;
 use crate::index::Walk;
+use crate::pages::RawPage;
 use crate::shared::Shared;
 
 /// Records that a scrub reads at once, which is about a megabyte.
@@ -128,7 +129,7 @@ impl Reader {
         self.shared.log.sync()
     }
 
-    /// Reads every page and code, so that damage is found now rather than when they are needed.
+    /// Reads every page and code of every root, so that damage is found before they are needed.
     /// `go_on` is asked before each megabyte or so, and may wait. If it returns false, so does this.
     pub fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
         let (index, mut walk) = (&self.shared.index, Walk::all());
@@ -140,6 +141,20 @@ impl Reader {
             for (page, raw) in pages.iter().zip(self.shared.read_pages(&pages)) {
                 // A page that has been written again meanwhile may have lost its file.
                 if raw.is_err() && index.read().slot(page.tree, &page.path) == page.slot() {
+                    raw?;
+                }
+            }
+        }
+        let replaced = index.read().replaced_pages();
+        for pages in replaced.chunks(SCRUBBED_TOGETHER) {
+            if !go_on() {
+                return Ok(false);
+            }
+            for (version, page) in pages {
+                // Its file may go once no root from before that version is held.
+                let raw = RawPage::read(&self.shared.log, page);
+                let held = &self.published.read().held;
+                if held.front().is_some_and(|(_, oldest)| oldest.version() < *version) {
                     raw?;
                 }
             }
