@@ -227,6 +227,28 @@ fn bad_peers_cannot_hold_a_heal_up_until_its_root_is_gone() {
     }
 }
 
+/// A peer sends more leaves in one reply than the whole checkpoint limit.
+#[test]
+fn a_reply_that_is_larger_than_a_crash_may_cost_is_not_written() {
+    for seed in [1_006_469, 1_042_723] {
+        run_seed(seed).unwrap();
+    }
+}
+
+/// The honest peers have no blocks, and a gang hands out each one nine roots late.
+#[test]
+fn a_follower_that_blocks_keep_far_behind_heals_instead() {
+    run_seed(1_031_076).unwrap();
+}
+
+/// A block replaces a rotten page before the scrub gets to it, and the root before is still held.
+#[test]
+fn the_scrub_finds_rot_that_only_an_earlier_root_would_read() {
+    for seed in [1_041_660, 1_093_464] {
+        run_seed(seed).unwrap();
+    }
+}
+
 /// Its one peer sends 32 KB a second, in ranges of 500 bytes. With 2 KB of proof for each, the
 /// download does not end in time.
 #[test]

@@ -63,6 +63,10 @@ impl Backlog {
         }
     }
 
+    pub(crate) fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
     /// What the writes and checkpoints use of the limit. Callers add what they hold themselves.
     pub(crate) fn usage(&self) -> Usage {
         let writing: usize = self.writes.iter().map(|write| write.bytes).sum();

@@ -29,6 +29,8 @@ pub(super) struct Follower {
     healed_to: Option<u64>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
+    /// The least lag since the store fell more than `PATIENCE_ROOTS` behind, and when it got to that.
+    least_lag: Option<(u64, Duration)>,
     /// The number of the root whose next block did not give its header's root.
     bad_block_after: Option<u64>,
     /// Whether the newest root has been reached since the last heal. From then on each block is
@@ -43,6 +45,7 @@ impl Follower {
             base,
             healed_to: None,
             behind_since: None,
+            least_lag: None,
             bad_block_after: None,
             caught_up: false,
         }
@@ -58,6 +61,8 @@ impl Follower {
     pub(super) fn review_base(&mut self, head: Option<&TrustedHeader>, chain: &Chain) {
         if head.is_some() {
             (self.base, self.healed_to) = (head.cloned(), Some(0));
+        } else {
+            self.least_lag = None;
         }
         self.base.take_if(|base| chain.is_abandoned(base));
     }
@@ -104,10 +109,15 @@ impl Follower {
             return true;
         };
         let Some(newest) = headers.newest().filter(|newest| newest.number > head.number) else {
-            (self.behind_since, self.caught_up) = (None, true);
+            (self.behind_since, self.least_lag, self.caught_up) = (None, None, true);
             return false;
         };
         let waited = now - *self.behind_since.get_or_insert(now);
+        // Blocks that trickle in at the chain's own pace would keep it far behind for ever.
+        let lag = newest.number - head.number;
+        let least = self.least_lag.filter(|(least, _)| *least <= lag).unwrap_or((lag, now));
+        self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some(least);
+        let not_gaining_for = self.least_lag.map_or(Duration::ZERO, |(_, since)| now - since);
         let next = head.number.saturating_add(1);
         let offered = peers.all().any(|peer| peer.holdings().has_block(next));
         let passed = peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
@@ -115,7 +125,7 @@ impl Follower {
             || self.bad_block_after == Some(head.number)
             || next < headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)
-            || waited > SHORT_PATIENCE + self.root_interval * PATIENCE_ROOTS
+            || waited.max(not_gaining_for) > SHORT_PATIENCE + self.root_interval * PATIENCE_ROOTS
     }
 
     /// Notes that the store has become complete at a newer root.

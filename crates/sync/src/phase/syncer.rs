@@ -177,7 +177,9 @@ impl Syncer {
         // Leaves from before the base would undo blocks that are never replayed again.
         let is_before_base =
             self.follower.base().is_some_and(|base| assignment.pivot.number < base.number);
-        if is_before_base && !matches!(assignment.task, Task::ByteCodes(_)) {
+        // Only a peer that ignores the request's size sends more leaves than a crash may cost.
+        let is_too_large = proven.bytes() > self.backlog.limit_bytes();
+        if (is_before_base || is_too_large) && !matches!(assignment.task, Task::ByteCodes(_)) {
             return false;
         }
         let write = self.snap.accept(assignment, proven, &self.backlog);
