@@ -88,3 +88,29 @@ Its first quarter of an hour, 106,000 strategies on 32 cores, broke the allowanc
 
 A simulator seed (1005821) showed a third. Three quick refusals made an ordinary code pass for one of 8 MiB, and the room kept for that one request
 stopped all others. No room is kept for it now, and it takes as many refusals as there are peers, up to 24.
+
+The second quarter found nothing new. The third broke the allowance on the thinnest link alone: 103 s in the mean, where 100 are allowed.
+Every member answered with six times what was asked. We took that for a surplus that went unnoticed, made leaves beyond twice the
+request's size a lie, and measured no change at all: such replies were lies already. The harm was in *reading* them. Any message of up to
+256 KiB was read before it was judged, which is a second of that link for each member, and again after each ban.
+
+| read before it is judged | allowed past twice the request | worst strategy, mean of 8 seeds (75.0 s without a gang) |
+|--:|--:|--:|
+| 256 KiB | 128 KiB | 98.8 s |
+| 64 KiB | 128 KiB | 92.0 s |
+| **96 KiB** | **96 KiB** | **88.5 s** |
+| 64 KiB | 32 KiB | 84.0 s |
+
+The last row would cut off honest peers: four large handovers, or the deepest possible proof. On a chain shared with go-ethereum the first
+limit has to stay at 256 KiB, for its announcements of transactions. The find is kept as `late-burst.toml`.
+
+## What a hundred thousand seeds found
+
+Five of the seeds from 1,000,000 to 1,100,000 failed, for three reasons. Each is a test now.
+
+- **Blocks at the chain's own pace kept a follower nine roots behind for ever.** The honest peers had no blocks, and each that the gang
+  handed out renewed the follower's patience. Now a follower that is more than four roots behind must gain, or it heals.
+- **One reply had more leaves than the whole checkpoint limit**, and was written by the rule that is meant for a large code. It takes a limit
+  far below the least that a node accepts. Such leaves are now dropped.
+- **The scrub missed a rotten page** that a block had replaced and an earlier root still read. The read failed by its checksum, so nothing
+  wrong was passed on, but the files had been called sound. The scrub now reads those pages too.

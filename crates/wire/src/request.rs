@@ -19,8 +19,8 @@ pub const MAX_ITEMS: usize = 16_384;
 /// This is the most that go-ethereum asks for at once, and twenty times the EVM's largest code.
 pub const LARGE_ITEM_BYTES: usize = 512 << 10;
 
-/// More than the deepest proof, and than one account with its storage, or one handover.
-const OVERSHOOT_BYTES: usize = 128 << 10;
+/// More than the deepest proof (68 kB) and one account with its storage (17 kB), or one handover.
+const OVERSHOOT_BYTES: usize = 96 << 10;
 
 /// A diff with as many entries as one may have, each of them a leaf.
 const MAX_DIFF_BYTES: usize = 1 << 20;

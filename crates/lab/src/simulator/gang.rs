@@ -22,7 +22,7 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 /// A joiner's network layer reads any message of this size. It cuts off unread, as a lie, a larger one
 /// that is too large for its request.
-const ALWAYS_READ_BYTES: usize = 256 << 10;
+const ALWAYS_READ_BYTES: usize = 96 << 10;
 
 /// The gang's dealings with every joiner.
 pub(super) struct Gangs {

@@ -26,8 +26,12 @@ const GOSSIP_BYTES_A_ROOT: f64 = 18_000.0;
 /// A new peer sends four headers at once, and without room to spare its replies stay behind them.
 const GOSSIP_BYTES_A_VALIDATOR: f64 = 3.0 * (67.0 + 21.0);
 
-/// Four of the largest handovers are 90 kB, and go-ethereum announces transactions in up to 230 kB.
-const MAX_GOSSIP_BYTES: usize = 256 << 10;
+/// Four of the largest handovers are 90 kB. Every bad peer can waste this much of a joiner's link
+/// before it is caught, so it is no more than that needs.
+const MAX_GOSSIP_BYTES: usize = 96 << 10;
+
+/// go-ethereum announces transactions in up to 230 kB.
+const MAX_ETH_GOSSIP_BYTES: usize = 256 << 10;
 
 /// However seldom roots come, a peer may send this many bytes a second unasked.
 const MIN_GOSSIP_RATE: f64 = 4_000.0;
@@ -65,7 +69,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         upload_rate: settings.serving_rate,
         memory_bytes: (settings.memory_bytes / MESSAGES_SHARE) as usize,
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
-        max_gossip_bytes: MAX_GOSSIP_BYTES,
+        max_gossip_bytes: network.eth.map_or(MAX_GOSSIP_BYTES, |_| MAX_ETH_GOSSIP_BYTES),
         gossip_rate: Some(gossip_rate(network)),
         eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
