@@ -207,3 +207,14 @@ Reviewed against `4db00000` by someone who wrote neither version.
 | The forecast's tests | Not fault tests. Their figures follow the model. |
 | `make outside`: its mount namespace, the new files to harm, the new unpacker | Yes. Nine harms for eight, and the unpacker also checks that sizes add up. |
 | `make outside`: the oldest data lost in a crash | **Replaced,** as it was wrong: healing can shrink `stored_bytes`, and it took that for a loss of 2,998 ms. It now looks back only as far as the last figure that the disk kept. While the figure rises, the two agree. |
+
+### Repeated after the last fixes
+
+`make outside` at `7dbfe3a`, on a shared 32-core Xeon: **all 22 claims held**, in 144 s. Its 13 nodes had 215 power cuts and
+76 kills, besides the other faults, and 211 messages were altered. None was wrong of 59,488 reads, 35,314 roots in `/status`,
+14,930 answers to peers and 113 audits. The oldest data lost in a crash was 649 ms old, an outage cost at most 271 KiB, and a
+rotten page at most 13 KiB. That run showed that the last power cuts hid the nodes' peak memory, so it is now also read before
+them. With that line added, all 22 held again, in 160 s. Two earlier runs passed on a busy machine, one at a load of over 200.
+
+**Still not checked from outside,** besides the lists above: WebSocket subscriptions, `larkspur pin`, blocks near 8 MiB, two
+headers for one number, a network file without a trust period, and cleaning a store that has followed for hours.

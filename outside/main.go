@@ -114,6 +114,7 @@ func play(c *chain, genesis []byte) {
 	anchor.until("stored", "having had every block, it holds the whole window", func(s status) bool {
 		return s.Unbroken != nil && number(s)-*s.Unbroken == retained-1
 	})
+	each(func(n *node) { n.weigh("its stories") })
 	// The whole network loses power, just as a handover and then as the block after one is spreading.
 	for after := range uint64(2) {
 		c.await((c.head().Number/epochSize+1)*epochSize + after)
