@@ -214,7 +214,8 @@ Reviewed against `4db00000` by someone who wrote neither version.
 76 kills, besides the other faults, and 211 messages were altered. None was wrong of 59,488 reads, 35,314 roots in `/status`,
 14,930 answers to peers and 113 audits. The oldest data lost in a crash was 649 ms old, an outage cost at most 271 KiB, and a
 rotten page at most 13 KiB. That run showed that the last power cuts hid the nodes' peak memory, so it is now also read before
-them. With that line added, all 22 held again, in 160 s. Two earlier runs passed on a busy machine, one at a load of over 200.
+them. With that line added, all 22 held again, in 160 s. Two earlier runs passed on a busy machine, one begun at a load of over 200.
+After the last change to the node, `8cde01a`, all 22 held once more, in 127 s.
 
 **Still not checked from outside,** besides the lists above: WebSocket subscriptions, `larkspur pin`, blocks near 8 MiB, two
 headers for one number, a network file without a trust period, and cleaning a store that has followed for hours.
