@@ -77,7 +77,7 @@ a majority, so the reference is capped by the fastest peer's time, with a floor 
 
 ## What the long search found
 
-Its first quarter of an hour, 106,000 strategies on 32 cores, broke the allowance in two ways.
+Its first quarter of an hour, 105,000 strategies on 32 cores, broke the allowance in two ways.
 
 - **A retry was cut to the size of whoever was drawn.** Drawn for a very fast member it was 820 KB, and its copies then went to honest peers
   that needed 33 s for it: 16.1 s where 11.5 are allowed. We had thought that cutting again was enough. Pieces are now at most the median
@@ -104,6 +104,10 @@ request's size a lie, and measured no change at all: such replies were lies alre
 The last row would cut off honest peers: four large handovers, or the deepest possible proof. On a chain shared with go-ethereum the first
 limit has to stay at 256 KiB, for its announcements of transactions. The find is kept as `late-burst.toml`.
 
+The fourth quarter ran before that change, and found the same attack and no other. With the change, its finds on that link take 86.5 s at
+worst, where 96.7 are allowed. In all the search tried 375,000 strategies, on four machines of eight cores. It has not been run at length
+against the new limits.
+
 ## What a hundred thousand seeds found
 
 Five of the seeds from 1,000,000 to 1,100,000 failed, for three reasons. Each is a test now.
@@ -114,3 +118,5 @@ Five of the seeds from 1,000,000 to 1,100,000 failed, for three reasons. Each is
   far below the least that a node accepts. Such leaves are now dropped.
 - **The scrub missed a rotten page** that a block had replaced and an earlier root still read. The read failed by its checksum, so nothing
   wrong was passed on, but the files had been called sound. The scrub now reads those pages too.
+
+With these fixes, the seeds from 1,100,000 to 1,200,000 all passed at their first run, and at commit `8cde01a` so did the first hundred thousand.

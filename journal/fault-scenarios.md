@@ -40,3 +40,6 @@ pass the limit.
 The node now finds out whether there is room by taking it. Making the store write at every opening would have done too, but a
 full store must open in order to be cleaned. `short/full-disk.toml` holds the disk full for 15 s: 35.3 MB were fetched again before,
 and 1.3 MB after.
+
+With that and [the last fixes to the engine](bounded-harm.md), at commit `8cde01a`, all 40 runs passed with no violation, while the
+tests ran on the same machine. At 4 MiB the most fetched again after one fault was 2.8 MB.
