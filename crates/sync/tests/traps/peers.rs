@@ -176,7 +176,7 @@ fn fast_peers_and_a_stalled_disk_grow_no_queue_and_make_no_peer_look_slow() {
 fn a_short_reply_counts_for_all_that_it_would_unpack_to() {
     // The first must wait for room, like any reply. The others are more than may be sent at all.
     for (unpacked_bytes, is_dropped_unread) in
-        [(105_000, false), (120_000, true), (2_000_000, true)]
+        [(102_000, false), (120_000, true), (2_000_000, true)]
     {
         let chain = Chain::new();
         let mut joiner = Joiner::with(&chain, 2, |config| config.checkpoint_bytes = 100_000);
