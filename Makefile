@@ -13,7 +13,7 @@ build: setup
 
 ## demo: a join on a small live network
 demo: build
-	target/release/larkspur-lab run scenarios/demo.toml
+	target/release/larkspur-lab run testing/scenarios/demo.toml
 
 ## test: every test; the one that builds a network in namespaces needs root, and otherwise says so
 test: build
@@ -46,9 +46,9 @@ test-package: package
 ## interop: tests against go-ethereum, Foundry, Hardhat, viem, ethers and EthereumJS
 interop: build setup-go
 	@command -v npm >/dev/null || scripts/need nodejs npm
-	cd interop/clients && npm ci --no-audit --no-fund --ignore-scripts
-	cd interop && ! gofmt -l . | grep . && go vet ./... && go tool devp2p --version
-	cd interop && go test -count=1 -v .
+	cd testing/interop/clients && npm ci --no-audit --no-fund --ignore-scripts
+	cd testing/interop && ! gofmt -l . | grep . && go vet ./... && go tool devp2p --version
+	cd testing/interop && go test -count=1 -v .
 
 # A container that starts meanwhile would copy the check's mounts and keep them alive, and a disk
 # that had lost power would then come back dead.
@@ -57,7 +57,7 @@ OWN_MOUNTS = $(shell unshare --mount true 2>/dev/null && echo unshare --mount)
 ## outside: every promise, checked from outside under faults and attacks; flags go in OUTSIDE
 outside: build setup-go
 	@scripts/need e2fsprogs mount
-	cd outside && ! gofmt -l . | grep . && go vet . && $(OWN_MOUNTS) go run . $(OUTSIDE)
+	cd testing/outside && ! gofmt -l . | grep . && go vet . && $(OWN_MOUNTS) go run . $(OUTSIDE)
 
 ## bench: the joins of docs/speed.md, three times each; cases and flags go in BENCH
 bench: build
@@ -66,7 +66,7 @@ bench: build
 
 ## bench-geth: joins and heals by go-ethereum and by Larkspur, side by side; flags go in BENCH
 bench-geth: build setup-go
-	cd interop && go run ./bench $(BENCH)
+	cd testing/interop && go run ./bench $(BENCH)
 
 ## reference: docs/commands.md, after a change to the command line
 reference: build
@@ -80,7 +80,7 @@ fuzz: setup
 lint: setup doc
 	cargo fmt --all --check
 	cargo clippy $(ALL) --all-targets -- -D warnings
-	cp Cargo.lock fuzz/ && cd fuzz && cargo fmt --check && cargo clippy --release -- -D warnings
+	cp Cargo.lock testing/fuzz/ && cd testing/fuzz && cargo fmt --check && cargo clippy --release -- -D warnings
 
 ## doc: the API documents, in target/doc
 doc: setup

@@ -12,7 +12,7 @@ for a block just as it begins to apply it, so at each hop the block waited for t
 where a leech could take the uplink. Making the one thread nicer would have delayed them more. So
 blocks have a second fair queue, with one thread at normal priority, and state is served at 10, from 5.
 
-**Measured** on the same 44 machines (`scenarios/fleet/rolling.toml`), over the first 120 roots: the
+**Measured** on the same 44 machines (`testing/scenarios/fleet/rolling.toml`), over the first 120 roots: the
 time from a root's signing until the slowest honest node of a machine had applied it.
 
 | | median | 99th percentile | within 2 s | a joiner's bytes after 240 s, median |

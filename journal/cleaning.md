@@ -12,7 +12,7 @@ for each file cleaned. In return rot in garbage is harmless, and there is no sec
 
 **How much garbage.** 20 million leaves (1.02 GB) under uniform changes, on a shared 32-core Xeon under other load:
 
-    cargo run --release --example following -- scenarios/steady.toml BASE --roots 2000 --unshared
+    cargo run --release --example following -- testing/scenarios/steady.toml BASE --roots 2000 --unshared
 
 | garbage allowed, of what is live | written a root, from root 1,000 on | disk over the state, from then on |
 |---|--:|--:|

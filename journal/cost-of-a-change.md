@@ -3,7 +3,7 @@
 **The problem.** The first version of [the new store](pages-in-a-log.md) took 76 ms for a root of 2,000 changes at 200 million
 leaves. The aim for a whole node is 50.
 
-    cargo run --release --example following -- scenarios/standard.toml BASE --roots 128
+    cargo run --release --example following -- testing/scenarios/standard.toml BASE --roots 128
 
 All runs were on a shared 32-core Xeon, a virtual machine under a load of 50 to 200. The same binary gave 47 to 65 ms within
 minutes, so only the last two rows were compared side by side; the others rest on their share of a profile.

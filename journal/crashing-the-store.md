@@ -3,7 +3,7 @@
 **Problem.** We replaced RocksDB by a storage engine of our own, which nobody had tried to break. All of `cargo test` had
 passed with the first store's syncs removed.
 
-**Method.** All of this is in `crates/store/tests/store/`, on the simulated file system of `crates/lab/simfs`, and runs in
+**Method.** All of this is in `crates/store/tests/store/`, on the simulated file system of `testing/lab/simfs`, and runs in
 `make test`. `LARKSPUR_SWEEP=N` runs N seeds and not one. Eight is the most that all of it has been run with.
 
 - `script.rs` is a short life of a store: a join under a moving chain, two heals, following, a replay, cleaning, the
@@ -116,7 +116,7 @@ fails without the other five, and each of them repeats a check that is made anyw
 
 ## Fuzzing
 
-`fuzz/src/bin/store.rs` edits, resizes and repeats the records of every file, changes headers and removes files, and then
+`testing/fuzz/src/bin/store.rs` edits, resizes and repeats the records of every file, changes headers and removes files, and then
 makes every checksum valid. The store is opened, read, audited, repaired if need be, written to, cleaned and opened again.
 Six processes ran for 15 minutes at the lowest priority on a shared 32-core machine under heavy load: 474,315 inputs and
 8,406 edges, with no failure after the one above. That is few inputs, and coverage was still rising slowly.

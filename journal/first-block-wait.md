@@ -1,6 +1,6 @@
 # A block does not wait long for a peer that has never answered
 
-**Problem.** `scenarios/short/needle.toml` never started, in all of seven runs: its only honest peer
+**Problem.** `testing/scenarios/short/needle.toml` never started, in all of seven runs: its only honest peer
 stayed at block 0 with the chain connected, began to heal after 5 s, and never recovered, since nobody
 else could serve it well.
 

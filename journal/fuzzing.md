@@ -1,7 +1,7 @@
 # Fuzzers that get past the first check
 
 **Problem.** Random bytes fail a length, a MAC or a hash, and never reach the code behind it. A peer can
-pass all three. So the fuzzers in `fuzz/` build RLP whose lengths add up, send their data in authentic
+pass all three. So the fuzzers in `testing/fuzz/` build RLP whose lengths add up, send their data in authentic
 packets and frames, and tamper with real proofs of trees that `alloy-trie` built.
 
 They use libFuzzer on stable Rust with overflow checks and no sanitizer, since all that parses is safe Rust.

@@ -39,5 +39,5 @@ file, and that join took 15 s. Every peer still sends every header, so such a se
 could check them only backward, by hash.
 
 **Checks.** The simulator's validators hand over in a quarter of its seeds, and retired sets sign second histories. With
-the end of their period ignored, 13 of the first 400 seeds fail. `scenarios/handover.toml` passes: on a shared 32-core Xeon
+the end of their period ignored, 13 of the first 400 seeds fail. `testing/scenarios/handover.toml` passes: on a shared 32-core Xeon
 under other load, the join took 58.3 s, of which 15 were its outage, against 40.7 s for a plain copy.

@@ -18,7 +18,7 @@ A subtree of up to 16 leaves is sketched leaf by leaf, so it takes one round tri
 
 ## Measured
 
-    cargo run --release --example ideal_join -- scenarios/returning.toml --scale 0.25 --changed 0.01
+    cargo run --release --example ideal_join -- testing/scenarios/returning.toml --scale 0.25 --changed 0.01
 
 Five million leaves and eight peers. Seconds are those of the links alone, and include half a second of connecting on the slow one.
 Processor time is real, on a shared 32-core Xeon under heavy other load, in single runs that differ by a tenth. "Before" is commit
@@ -40,7 +40,7 @@ So diffs take 24%, 27% and 35% of the bytes, for the same processor time. On a f
 real heal of 1% took 6.6 s both before and after, on the loaded machine. Plain `snap/1` costs the joiner 1.4 to 1.6 times what it did, because the store is now read for every node before it is
 asked for, leaves included. Deriving a child's sketch from its parent's was tried, and gained nothing that could be measured.
 
-`larkspur-lab run scenarios/returning.toml` gave 11.0, 11.5, 11.7 and 12.9 s in four runs at a load of 110 to 180, for 48 to 49 MB
+`larkspur-lab run testing/scenarios/returning.toml` gave 11.0, 11.5, 11.7 and 12.9 s in four runs at a load of 110 to 180, for 48 to 49 MB
 in both directions together. The aims are 12 s and 55 MB.
 
 The thresholds, on that scenario at full size, by `ideal_join`:

@@ -220,4 +220,4 @@ After the last change to the node, `8cde01a`, all 22 held once more, in 127 s.
 **Still not checked from outside,** besides the lists above: WebSocket subscriptions, `larkspur pin`, blocks near 8 MiB, two
 headers for one number, a network file without a trust period, and cleaning a store that has followed for hours.
 
-The changes to `outside/` that are listed here were in turn read by someone who had not written them, and found as strict.
+The changes to `testing/outside/` that are listed here were in turn read by someone who had not written them, and found as strict.

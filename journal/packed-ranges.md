@@ -4,7 +4,7 @@
 snap/1 spends up to five bytes of RLP on a leaf, and a second request on each contract's storage.
 
 **Measured** with `cargo run --release --example serving_cost -- STORE` on the state of
-`scenarios/unlimited.toml`: 20 million leaves, replies of 512 KiB, proofs included, frames and code not.
+`testing/scenarios/unlimited.toml`: 20 million leaves, replies of 512 KiB, proofs included, frames and code not.
 The leaves alone are about 48.4 bytes each (`flat_bytes` less 50 MB of code).
 
 | encoding | bytes a leaf | against the leaves alone |

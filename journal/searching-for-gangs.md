@@ -70,7 +70,7 @@ but would not reach other machines.
 Attacks do not add up. A gang that also sat on a joiner's blocks, or whose every member held a last range, was late when the heal
 began and had lost its rank. So in `lab.toml` blocks are withheld only from synced nodes, and three members hold the last ranges.
 
-These are single runs of `scenarios/gang.toml --scale 0.2` against the node of `4db00000`, where a plain copy takes 16.4 s. The lab
+These are single runs of `testing/scenarios/gang.toml --scale 0.2` against the node of `4db00000`, where a plain copy takes 16.4 s. The lab
 was built from about `f7515cd`, with the number of lark/1 messages set back to that node's nine:
 
 | strategy | changes a root | join |

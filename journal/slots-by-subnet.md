@@ -38,7 +38,7 @@ that keep asking for something would defeat this rule.
 **Measured** on a shared 32-core Xeon, under other load. The five joiners were downloading at the first look, after 10 s, and the
 eclipsed joiner had synced within 40 s.
 
-`larkspur-lab run scenarios/siege.toml`, three runs in a row at a load average of 20 to 43. The ratio can be under 1 because
+`larkspur-lab run testing/scenarios/siege.toml`, three runs in a row at a load average of 20 to 43. The ratio can be under 1 because
 packed ranges are smaller than the flat state.
 
 | | run 1 | run 2 | run 3 |

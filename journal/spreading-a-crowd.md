@@ -7,7 +7,7 @@ dialled in the order in which it had heard. A useful peer is never given up, so 
 goes first. Ids are even, so the load is too, as far as there is a choice when a slot is free. The first
 try only backdated new nodes, and a test showed that a stream of them then kept a misjudged node out.
 
-**Measured** with `scenarios/fleet/spread.toml`, 60 joiners on 400 honest peers, one run each. The second
+**Measured** with `testing/scenarios/fleet/spread.toml`, 60 joiners on 400 honest peers, one run each. The second
 had the backdating.
 
 | | peers that sent under 1 MB | the median peer sent | the busiest tenth's share | median join |

@@ -1,0 +1,182 @@
+package larkspur
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/ethereum/go-ethereum/rpc"
+)
+
+// Binary is the `larkspur` under test. The default suits commands run from testing/interop/.
+var Binary = cmp.Or(os.Getenv("LARKSPUR"), "../../target/release/larkspur")
+
+// pollInterval is small beside the shortest time that the benchmark measures.
+const pollInterval = 10 * time.Millisecond
+
+// Command runs `larkspur` to its end and returns what it printed, or its complaint as the error.
+func Command(args ...string) ([]byte, error) {
+	var complaint bytes.Buffer
+	command := exec.Command(Binary, args...)
+	command.Stderr = &complaint
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("larkspur %s: %w: %s", args[0], err, complaint.Bytes())
+	}
+	return output, nil
+}
+
+// Init loads a genesis file or state dump into datadir, and returns the network's first header.
+func Init(network, datadir, state string, flags ...string) (Header, error) {
+	output, err := Command(append([]string{"init", "--network", network, "--datadir", datadir, state}, flags...)...)
+	if err != nil {
+		return Header{}, err
+	}
+	var printed struct{ Header hexutil.Bytes }
+	if err := json.Unmarshal(output, &printed); err != nil {
+		return Header{}, err
+	}
+	var first SignedHeader
+	err = rlp.DecodeBytes(printed.Header, &first)
+	return first.Header, err
+}
+
+// Config says how to run a node.
+type Config struct {
+	Network string   // the network file
+	DataDir string   // its log goes beside this, with ".log" added
+	Peers   []string // enodes
+	Flags   []string
+	Prefix  []string // a command to run it under, such as taskset or env
+}
+
+// Node is a running `larkspur` on loopback.
+type Node struct {
+	URL     string
+	DataDir string
+	RPC     *rpc.Client
+	Process *os.Process
+
+	exited chan struct{}
+}
+
+// Status is the part of /status that is used here.
+type Status struct {
+	State, Reason, Enode, ENR string
+
+	Number    *uint64
+	Root      *common.Hash
+	HealBytes uint64 `json:"heal_bytes"`
+	Peers     []struct{ Lies uint64 }
+}
+
+// Start runs a node. It dies with this process at the latest.
+func Start(config Config) (*Node, error) {
+	addresses, err := FreeAddresses(2)
+	if err != nil {
+		return nil, err
+	}
+	args := slices.Concat(config.Prefix, []string{Binary, "run", "--network", config.Network,
+		"--datadir", config.DataDir, "--listen", addresses[0], "--http", addresses[1]}, config.Flags)
+	if len(config.Peers) > 0 {
+		args = append(args, "--peer", strings.Join(config.Peers, ","))
+	}
+	log, err := os.OpenFile(config.DataDir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	node := &Node{URL: "http://" + addresses[1], DataDir: config.DataDir, exited: make(chan struct{})}
+	if node.RPC, err = rpc.Dial(node.URL); err != nil {
+		return nil, err
+	}
+	command := exec.Command(args[0], args[1:]...)
+	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	node.Process = command.Process
+	go func() {
+		command.Wait()
+		close(node.exited)
+	}()
+	return node, nil
+}
+
+// FreeAddresses are loopback addresses that nothing listens on just now.
+func FreeAddresses(count int) (addresses []string, err error) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}
+
+// Stop asks the node to end, and waits until it has.
+func (n *Node) Stop() {
+	n.Process.Signal(syscall.SIGTERM)
+	<-n.exited
+}
+
+// Status asks the node for /status.
+func (n *Node) Status() (status Status, err error) {
+	response, err := http.Get(n.URL + "/status")
+	if err != nil {
+		return status, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&status)
+	return status, err
+}
+
+// Await polls /status until it is as wanted. It fails if the node exits or ctx ends first.
+func (n *Node) Await(ctx context.Context, wanted func(Status) bool) (Status, error) {
+	for {
+		status, err := n.Status()
+		if err == nil && wanted(status) {
+			return status, nil
+		}
+		select {
+		case <-n.exited:
+			return status, fmt.Errorf("the node at %s exited", n.URL)
+		case <-ctx.Done():
+			return status, fmt.Errorf("the node is still %s at %v: %s (%v)", status.State, status.Root, status.Reason, err)
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// SyncedAt is the status of a node that answers reads at root.
+func SyncedAt(root common.Hash) func(Status) bool {
+	return func(status Status) bool { return status.State == "synced" && *status.Root == root }
+}
+
+// Open is the status of a node that has opened its store and holds a root, fresh or not.
+func Open(status Status) bool { return status.Number != nil }
+
+// Submit hands the node a signed block, and waits until it has applied it.
+func (n *Node) Submit(ctx context.Context, block Proposal) error {
+	if err := n.RPC.CallContext(ctx, nil, "larkspur_submitBlock", block.Signed, block.Body); err != nil {
+		return fmt.Errorf("submitting block %d: %w", block.Header.Number, err)
+	}
+	_, err := n.Await(ctx, func(status Status) bool { return Open(status) && *status.Number >= block.Header.Number })
+	return err
+}

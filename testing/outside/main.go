@@ -1,0 +1,243 @@
+// Outside checks what the README and docs/ promise, from outside: it drives real `larkspur`
+// processes through their public interfaces, and shares no code with them or with the lab.
+//
+// It signs its own chain (chain.go), keeps clients busy on every node (clients.go), does harm
+// (stories.go, power.go, repairs.go, handovers.go, attacks.go), writes all of it down (record.go),
+// and then judges the record (judge.go).
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+var (
+	program = flag.String("larkspur", "../../target/release/larkspur", "the program to check")
+	plant   = flag.String("plant", "", "more flags for every node, to break a promise on purpose")
+	keep    = flag.Bool("keep", false, "keep the record and the logs even if all is well")
+
+	work     string // the folder of this run
+	began    = now()
+	over     atomic.Bool
+	cleaning sync.Mutex
+	cleanups []func()
+)
+
+func main() {
+	flag.Parse()
+	*program = must(filepath.Abs(*program))
+	work = must(os.MkdirTemp("", "larkspur-outside-"))
+	recorder = json.NewEncoder(must(os.Create(recordPath())))
+	interrupted := make(chan os.Signal, 1)
+	signal.Notify(interrupted, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // a closed output must not leave a disk frozen
+	go func() { abandon(<-interrupted) }()
+	go watchMachine()
+
+	c, genesis := newChain()
+	together(func() { play(c, genesis) })
+	cleanUp()
+	failed := judge(c, readRecord()).report()
+	if failed > 0 || *keep {
+		fmt.Println("The record and the logs are in", work)
+		os.Exit(min(failed, 1))
+	}
+	os.RemoveAll(work)
+}
+
+func play(c *chain, genesis []byte) {
+	writeNetwork(c, "network.toml", time.Hour)
+	found := func(name string, peers ...*node) *node {
+		n := founder(c, genesis, name, peers)
+		n.load(c)
+		return n
+	}
+	anchor := found("anchor") // the one server to which nothing is done
+	var halted atomic.Bool
+	go repeat(intervalMs, func() {
+		if !halted.Load() {
+			c.grow()
+		}
+	})
+	go feed(c, anchor)
+	if !anchor.disk.own {
+		fmt.Println("SKIPPED, as mounting a file system needs root: power loss, a stalled disk and a full disk.")
+	}
+	var crashed, rotted, attacked *node
+	together(
+		func() { crashed = found("crashed", anchor) },
+		func() { rotted = found("rotted", anchor) },
+		func() { attacked = found("attacked", anchor) },
+	)
+	packed := newJoiner(c, "packed", "--download-rate", "300KB", "--checkpoint-bytes", "1MiB")
+	plain := newJoiner(c, "plain", "--download-rate", "300KB", "--plain-snap")
+	misled := newJoiner(c, "misled")
+	rolling := newJoiner(c, "rolling", "--download-rate", "400KB")
+	healing := newJoiner(c, "healing", "--download-rate", "400KB", "--roll-forward", "never")
+	mended, heir := newJoiner(c, "mended"), newJoiner(c, "heir")
+	together(
+		func() { joinThroughPowerCuts(rolling, anchor, true) },
+		func() { joinThroughPowerCuts(healing, anchor, false) },
+		func() { repairInPlace(mended, anchor); confirmWhileHealing(mended) },
+		func() { followHandovers(heir, anchor) },
+		func() { confirmThroughPowerCuts(c, found("confirming")) },
+		func() { joinThroughFaults(packed, 1<<20, anchor, crashed) },
+		func() { joinThroughFaults(plain, 128<<20, anchor, rotted) },
+		func() { joinAmongLiars(misled, anchor) },
+		func() { serveThroughCrashes(c, crashed) },
+		func() { serveThroughDamage(c, rotted) },
+		func() { attack(c, attacked) },
+		func() { signNonsense(c, founder(c, genesis, "lone", nil)) },
+	)
+	nodes := []*node{anchor, crashed, rotted, attacked, packed.joiner, plain.joiner, misled.joiner,
+		rolling.joiner, healing.joiner, mended.joiner, heir.joiner}
+	each := func(story func(*node)) {
+		var stories []func()
+		for _, n := range nodes {
+			stories = append(stories, func() { story(n) })
+		}
+		together(stories...)
+	}
+	anchor.until("stored", "having had every block, it holds the whole window", func(s status) bool {
+		return s.Unbroken != nil && number(s)-*s.Unbroken == retained-1
+	})
+	each(func(n *node) { n.weigh("its stories") })
+	// The whole network loses power, just as a handover and then as the block after one is spreading.
+	for after := range uint64(2) {
+		c.await((c.head().Number/epochSize+1)*epochSize + after)
+		each(func(n *node) { sleep(rand.N(100)); n.losePower() })
+		each(func(n *node) { n.start(); n.recovers(c, "a power cut of the whole network") })
+	}
+	halted.Store(true)
+	each(func(n *node) { goStale(c, n) })
+	halted.Store(false)
+	each(func(n *node) { n.audit(c, number(n.recovers(c, "the chain stood still"))) })
+	each(stop)
+}
+
+// writeNetwork writes a network file with the first validators.
+func writeNetwork(c *chain, name string, trustPeriod time.Duration) {
+	first := c.all()[0]
+	text := fmt.Appendf(nil, "id = %d\nroot_interval = \"%dms\"\nretained_roots = %d\nvalidators = %s\n",
+		networkID, intervalMs, retained, must(json.Marshal(c.addresses(0))))
+	text = fmt.Appendf(text, "trust_period = \"%dms\"\n[genesis]\nhash = %q\ntimestamp_ms = %d\n",
+		trustPeriod.Milliseconds(), first.Genesis.Hex(), first.TimeMs)
+	check(os.WriteFile(filepath.Join(work, name), text, 0o644))
+}
+
+// founder starts a node on the first state.
+func founder(c *chain, genesis []byte, name string, peers []*node) *node {
+	n := newNode(name)
+	for _, peer := range peers {
+		n.flags = append(n.flags, "--peer", peer.enode())
+	}
+	load := n.command("init", "-")
+	load.Stdin = bytes.NewReader(genesis)
+	n.expect("root", bytes.Contains(must(load.Output()), []byte(c.all()[0].hash().Hex())), "init makes our header 0")
+	n.start()
+	return n
+}
+
+func (n *node) submit(signed []any, body []byte) reply {
+	return n.call("larkspur_submitBlock", hexutil.Bytes(encode(signed...)), hexutil.Bytes(body))
+}
+
+// offer hands a node one of the chain's blocks, and records it if the node confirms.
+func (n *node) offer(c *chain, b block) bool {
+	sent := now()
+	confirmed := string(n.submit(c.sign(b.header), b.body).Result) == fmt.Sprintf("%q", b.hash())
+	if confirmed {
+		record(event{Node: n.name, Kind: "confirmed", Sent: sent, Value: int64(b.Number)})
+	}
+	return confirmed
+}
+
+// feed hands each block to one node. All others must get it from there.
+func feed(c *chain, n *node) {
+	next := 1
+	repeat(10, func() {
+		if blocks := c.all(); next < len(blocks) && n.offer(c, blocks[next]) {
+			next++
+		}
+	})
+}
+
+func repeat(pauseMs int, step func()) {
+	for ; !over.Load(); sleep(pauseMs) {
+		step()
+	}
+}
+
+// together runs the steps side by side. If one panics, the check itself has failed.
+func together(steps ...func()) {
+	var group sync.WaitGroup
+	for _, step := range steps {
+		group.Go(func() {
+			if err := attempt(step); err != nil {
+				abandon(err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func atExit(step func()) {
+	cleaning.Lock()
+	defer cleaning.Unlock()
+	cleanups = append(cleanups, step)
+}
+
+func cleanUp() {
+	over.Store(true)
+	cleaning.Lock()
+	defer cleaning.Unlock()
+	for _, step := range slices.Backward(cleanups) {
+		step()
+	}
+	cleanups = nil
+}
+
+func abandon(why any) {
+	cleanUp()
+	fmt.Fprintf(os.Stderr, "The check could not go on: %v\nThe record and the logs are in %s\n", why, work)
+	os.Exit(2)
+}
+
+func pick[T any](from ...T) T { return from[rand.N(len(from))] }
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+// caught, when deferred, turns a panic into an error.
+func caught(err *error) {
+	if why := recover(); why != nil {
+		*err = fmt.Errorf("%v", why)
+	}
+}
+
+func attempt(step func()) (err error) {
+	defer caught(&err)
+	step()
+	return nil
+}
