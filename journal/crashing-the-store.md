@@ -3,7 +3,7 @@
 **Problem.** We replaced RocksDB by a storage engine of our own, which nobody had tried to break. All of `cargo test` had
 passed with the first store's syncs removed.
 
-**Method.** All of this is in `crates/store/tests/store/`, on the simulated file system of `testing/lab/simfs`, and runs in
+**Method.** All of this is in `crates/store/tests/store/`, on the simulated file system of `testing/simulator/simfs`, and runs in
 `make test`. `LARKSPUR_SWEEP=N` runs N seeds and not one. Eight is the most that all of it has been run with.
 
 - `script.rs` is a short life of a store: a join under a moving chain, two heals, following, a replay, cleaning, the

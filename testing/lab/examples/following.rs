@@ -17,7 +17,7 @@ use clap::Parser;
 use larkspur_chain::Block;
 use larkspur_lab::chain::Validators;
 use larkspur_lab::scenario::Scenario;
-use larkspur_lab::state::{Model, clone_store, generate};
+use larkspur_state::clone_store;
 use larkspur_store::{Options, Store};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -53,7 +53,7 @@ fn main() -> Result<()> {
         return draw(&scenario, args.roots);
     }
     if !args.base.exists() {
-        generate(&scenario, &args.base, &drop)?;
+        scenario.generate(&args.base, &drop)?;
         println!("made {}; run this again to measure", args.base.display());
         return Ok(());
     }
@@ -79,7 +79,7 @@ fn unshare(dir: &Path) -> Result<()> {
 }
 
 fn draw(scenario: &Scenario, roots: u32) -> Result<()> {
-    let (mut model, mut out) = (Model::of(scenario), stdout().lock());
+    let (mut model, mut out) = (scenario.model(), stdout().lock());
     for _ in 0..roots {
         let block = model.advance().encode();
         out.write_all(&[&block.len().to_le_bytes()[..], &block].concat())?;

@@ -15,11 +15,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use larkspur::Settings;
+use larkspur_adversary::lies::{Act, Asked, Liar, Replica, Victim};
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_lab::chain::Validators;
-use larkspur_lab::lies::{Act, Asked, Liar, Replica, Victim};
 use larkspur_lab::scenario::{Behaviour, Chain, Rate, Scenario};
-use larkspur_lab::state::{self, Base, Model};
+use larkspur_state::{Base, clone_store};
 use larkspur_store::{Options, Store};
 use larkspur_sync::{
     Action, Config, Connection, Engine, Event, Now, PeerId, REPLY_TIMEOUT, Reputation, Resume,
@@ -106,15 +106,15 @@ fn main() -> Result<()> {
     let served = scratch.path().join("served");
     let base: Base = match &args.base {
         Some(cached) => {
-            state::clone_store(&cached.join("state"), &served)?;
+            clone_store(&cached.join("state"), &served)?;
             serde_json::from_slice(&std::fs::read(cached.join("base.json"))?)?
         }
-        None => state::generate(&scenario, &served, &|_| {})?,
+        None => scenario.generate(&served, &|_| {})?,
     };
     let joiner = scenario.joiners.first().context("there is no joiner")?;
     let joined = scratch.path().join("joined");
     if joiner.from_backup || args.changed.is_some() {
-        state::clone_store(&served, &joined)?;
+        clone_store(&served, &joined)?;
     }
     let validators = Validators::new(scenario.seed, &scenario.chain);
     let options = Options { retained_roots: scenario.chain.retained_roots, ..Options::default() };
@@ -136,7 +136,7 @@ fn main() -> Result<()> {
     world.uplink = rate(joiner.uplink);
     let honest = world.peers.iter().filter(|peer| peer.liar.behaviour() == Behaviour::Honest);
     let wire = base.flat_bytes as f64 / downlink.min(honest.map(|peer| peer.uplink).sum());
-    let (mut model, mut head) = (Model::of(&scenario), validators.first(base.root));
+    let (mut model, mut head) = (scenario.model(), validators.first(base.root));
     let Chain { root_interval, retained_roots, changes_per_root, .. } = scenario.chain;
     let changing =
         args.changed.map(|share| (share * base.leaves as f64 / changes_per_root as f64) as u64);

@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::{chain, link, peer, projection, rig, scenario, simulator, state};
+use larkspur_lab::{chain, dump, link, peer, projection, runner, scenario};
+use larkspur_simulator as simulator;
 
 /// The node's own, since the chain and the bad peers are nodes too.
 #[global_allocator]
@@ -17,13 +18,13 @@ const BAD_INPUT: u8 = 2;
 #[command(version)]
 enum Command {
     /// Run a scenario; exit 0 if it went as expected and no promise was broken
-    Run(rig::Run),
+    Run(runner::Run),
     /// Start only a scenario's chain and peers, to be joined by hand
-    Up(rig::Setting),
+    Up(runner::Setting),
     /// Generate a scenario's first state ahead of its runs
-    Prepare(rig::Prepare),
+    Prepare(runner::Prepare),
     /// Make one report of the parts that the machines of a run wrote
-    Merge(rig::Merge),
+    Merge(runner::Merge),
     /// Run the sync engine against random states, peers and faults, in virtual time
     Simulate(simulator::Args),
     /// Search for the gang of peers that holds a node up for longest, in virtual time
@@ -33,7 +34,7 @@ enum Command {
     /// Work out, by a model, the joins of a network that is too large to run
     Project(projection::Args),
     /// Write a scenario's state and blocks as a stream, for other clients to load
-    Dump(state::dump::Args),
+    Dump(dump::Args),
     /// Measure how exact and how costly the lab's links are on this machine
     Links,
     /// The process that signs a run's roots
@@ -50,7 +51,7 @@ fn main() -> ExitCode {
         Ok(false) => ExitCode::FAILURE,
         Err(error) => {
             eprintln!("error: {error}");
-            let bad_input = error.downcast_ref().is_some_and(rig::Error::is_bad_input)
+            let bad_input = error.downcast_ref().is_some_and(runner::Error::is_bad_input)
                 || error.is::<scenario::Error>();
             if bad_input { BAD_INPUT.into() } else { ExitCode::FAILURE }
         }
@@ -60,15 +61,15 @@ fn main() -> ExitCode {
 /// Returns the command's verdict.
 fn execute(command: Command) -> anyhow::Result<bool> {
     match command {
-        Command::Run(options) => return Ok(rig::run(&options)?),
-        Command::Merge(options) => return Ok(rig::merge(&options)?),
+        Command::Run(options) => return Ok(runner::run(&options)?),
+        Command::Merge(options) => return Ok(runner::merge(&options)?),
         Command::Simulate(args) => return Ok(simulator::main(&args)),
         Command::Search(args) => return Ok(simulator::search::search(&args)?),
         Command::Replay(args) => return Ok(simulator::search::replay(&args)?),
-        Command::Up(setting) => rig::up(&setting)?,
-        Command::Prepare(options) => rig::prepare(&options)?,
+        Command::Up(setting) => runner::up(&setting)?,
+        Command::Prepare(options) => runner::prepare(&options)?,
         Command::Project(args) => projection::main(&args)?,
-        Command::Dump(args) => state::dump::main(args)?,
+        Command::Dump(args) => dump::main(args)?,
         Command::Links => link::gauge()?,
         Command::Chain(args) => chain::main(args)?,
         Command::Peer(args) => peer::main(&args)?,

@@ -1,20 +1,19 @@
 //! The lab's chain: it makes a block each root interval, signs its root, and serves no state.
 //!
-//! `producer` makes the blocks and writes the [`Log`]; `herald` announces them over lark/1, to the
+//! `producer` makes the blocks and writes the [`Log`]; `announcer` announces them over lark/1, to the
 //! few nodes that `audience` picks.
 
+mod announcer;
 mod audience;
-mod herald;
 mod log;
 mod process;
 mod producer;
-mod validators;
 
 use larkspur_chain::Network;
 
+pub use larkspur_state::{NETWORK_ID, Validators};
 pub use log::{Entry, Log};
 pub use process::{Args, main};
-pub use validators::{NETWORK_ID, Validators};
 
 use crate::scenario::Scenario;
 

@@ -9,12 +9,11 @@ use std::{fs, io, thread};
 
 use larkspur_net::Network;
 
+use super::announcer::{Announcer, News};
 use super::audience::Role;
-use super::herald::{Herald, News};
 use super::producer::Producer;
 use crate::actor::{Actor, Error, contact, lines};
 use crate::scenario::Scenario;
-use crate::state;
 
 /// Makes, signs and announces a scenario's blocks.
 #[derive(Debug, clap::Args)]
@@ -59,8 +58,8 @@ pub fn main(args: Args) -> Result<(), Error> {
     let network = Network::start(config, move |event| {
         events.send(News::Net(event)).ok();
     })?;
-    let herald = Herald::new(network, guests, &scenario.chain);
-    thread::spawn(move || herald.run(&heard));
+    let announcer = Announcer::new(network, guests, &scenario.chain);
+    thread::spawn(move || announcer.run(&heard));
 
     loop {
         let Err(error) = produce(&scenario, &datadir.state(), &args.log, &news);
@@ -82,7 +81,7 @@ pub fn main(args: Args) -> Result<(), Error> {
 /// Replaces the store in `dir` by a new clone of `base`.
 fn renew(dir: &Path, base: &Path) -> io::Result<()> {
     fs::remove_dir_all(dir)?;
-    state::clone_store(base, dir)
+    larkspur_state::clone_store(base, dir)
 }
 
 /// Makes blocks until the store fails.

@@ -7,12 +7,12 @@ use std::path::Path;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Header, TrustedHeader};
+use larkspur_state::Model;
 use larkspur_store::{Options, Store};
 
 use super::{Log, NETWORK_ID, Validators};
 use crate::actor::Error;
 use crate::scenario::Scenario;
-use crate::state::Model;
 
 /// A header and its encoded block.
 pub(super) type Made = (TrustedHeader, Bytes);
@@ -39,7 +39,7 @@ impl Producer {
             return Err(Error::OtherChain);
         }
         let validators = Validators::new(scenario.seed, &scenario.chain);
-        let mut producer = Self { validators, model: Model::of(scenario), store, log, head };
+        let mut producer = Self { validators, model: scenario.model(), store, log, head };
 
         let last = producer.log.entries().len() as u64 - 1;
         producer.model.reach(last);
@@ -104,7 +104,6 @@ impl Producer {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::generate;
 
     const SCENARIO: &str = "
         state = { accounts = 300, contracts = 40, slots = 3_000, giants = [1_500], clustered = 0.2 }
@@ -115,7 +114,7 @@ mod tests {
         let (scenario, dir) =
             (Scenario::parse(SCENARIO, 1.0).unwrap(), tempfile::tempdir().unwrap());
         let open = |name| {
-            generate(&scenario, &dir.path().join(name), &|_| {}).unwrap();
+            scenario.generate(&dir.path().join(name), &|_| {}).unwrap();
             Producer::open(&scenario, &dir.path().join(name), &dir.path().join("log")).unwrap()
         };
         let (mut made, mut first) = (Vec::new(), open("first"));

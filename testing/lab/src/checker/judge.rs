@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use alloy_primitives::B256;
+use larkspur_state::Model;
 use serde_json::Value;
 
 use super::claims::{Claims, Statement};
@@ -14,7 +15,6 @@ use super::reads::{At, Read};
 use super::visit::{Answer, Probe, State, Visit};
 use super::{Findings, Note, Violation};
 use crate::scenario::{Action, Expect, Scenario};
-use crate::state::Model;
 
 /// How many root intervals a root is fresh, unless the scenario says otherwise.
 const FRESH_INTERVALS: u32 = 8;
@@ -79,7 +79,7 @@ impl Judge {
         let fresh = interval * scenario.node.fresh_intervals.unwrap_or(FRESH_INTERVALS);
         let case = |(name, joiner)| Case { name, joiner, ..Case::default() };
         Self {
-            model: Model::of(scenario),
+            model: scenario.model(),
             roots: BTreeMap::new(),
             expect: scenario.expect,
             interval_ms: interval.as_millis() as u64,

@@ -1,11 +1,11 @@
 //! What a probe asks as a peer, and whether the answers belong to the root that it named.
 
 use alloy_primitives::{B256, keccak256};
+use larkspur_state::{Leaf, Model};
 use larkspur_trie::{Account, EMPTY_ROOT, Path, Span, Tree, verify_accounts, verify_storage};
 use larkspur_wire::{Request, Response};
 
 use super::visit::Probe;
-use crate::state::{Leaf, Model};
 
 /// A few dozen leaves: enough to cross from one page to the next, and no load on the node.
 const BYTES: u64 = 2_048;

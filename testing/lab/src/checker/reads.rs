@@ -5,10 +5,9 @@
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use alloy_trie::proof::verify_proof;
 use alloy_trie::{EMPTY_ROOT_HASH, Nibbles, TrieAccount};
+use larkspur_state::{Genesis, Model};
 use serde::Deserialize;
 use serde_json::{Value, json};
-
-use crate::state::{Genesis, Model};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Method {

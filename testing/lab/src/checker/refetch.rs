@@ -14,12 +14,12 @@ use std::path::Path;
 
 use alloy_primitives::B256;
 use larkspur_serve::{Entry, Piece};
+use larkspur_state::Model;
 use larkspur_trie::Span;
 use serde::{Deserialize, Serialize};
 
 use super::Violation;
 use crate::scenario::{Action, Scenario};
-use crate::state::Model;
 
 /// The checkpoint interval that the promise names, unless the scenario sets another.
 const CHECKPOINT_BYTES: u64 = 128 << 20;
@@ -90,7 +90,7 @@ pub fn refetched(
         }
     }
     let idle = served.values().all(Vec::is_empty);
-    let changed = if idle { Changed::default() } else { Changed::up_to(Model::of(scenario), head) };
+    let changed = if idle { Changed::default() } else { Changed::up_to(scenario.model(), head) };
     let count = |joiner: &Joiner| {
         joiner.count(served.remove(&hex(&joiner.id)).unwrap_or_default(), &changed)
     };

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use larkspur_net::Contact;
+use larkspur_state::{Genesis, SplitMix, Topic};
 use larkspur_wire::Encoding;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -21,7 +22,6 @@ use super::visit::{Answer, Probe, State, Status, Visit};
 use super::{Findings, Note, Target, ranges};
 use crate::now_ms;
 use crate::scenario::Scenario;
-use crate::state::{Dice, Genesis, Topic};
 
 /// The time from one visit to the next, over all joiners and over all servers.
 const JOINER_PACE: Duration = Duration::from_millis(50);
@@ -115,8 +115,8 @@ impl Checker {
     /// Visits a node now. If it answers a read rightly, returns that read in words.
     pub fn first_read(&self, name: &str) -> Option<String> {
         let node = self.find(name)?;
-        let mut dice = Dice::new(self.shared.seed, Topic::Visit, node as u32, 1);
-        let visit = self.shared.visit(node, false, &mut dice);
+        let mut rng = SplitMix::new(self.shared.seed, Topic::Visit, node as u32, 1);
+        let visit = self.shared.visit(node, false, &mut rng);
         let number = self.shared.judge.lock().hear(node, &visit)?;
         let (read, Answer::Result(balance)) = visit.reads.first()? else { return None };
         let (address, balance) =
@@ -144,12 +144,12 @@ impl Checker {
 
 impl Shared {
     fn watch(&self, node: usize, period: Duration, restarts: &Receiver<()>) {
-        let mut dice = Dice::new(self.seed, Topic::Visit, node as u32, 0);
+        let mut rng = SplitMix::new(self.seed, Topic::Visit, node as u32, 0);
         let mut eager_visits = 0;
         loop {
             // Uneven waits keep the visits out of step with the roots, and with each other.
             let wait = if eager_visits > 0 { EAGER_PERIOD } else { period };
-            match restarts.recv_timeout(wait.mul_f64(0.5 + dice.unit())) {
+            match restarts.recv_timeout(wait.mul_f64(0.5 + rng.unit())) {
                 Ok(()) => eager_visits = EAGER_VISITS,
                 Err(RecvTimeoutError::Timeout) => eager_visits = eager_visits.saturating_sub(1),
                 Err(RecvTimeoutError::Disconnected) => return,
@@ -157,8 +157,8 @@ impl Shared {
             if self.judge.lock().started_ms(node).is_none() {
                 continue;
             }
-            let as_peer = eager_visits > 0 || dice.below(PROBE_EVERY) == 0;
-            let visit = self.visit(node, as_peer, &mut dice);
+            let as_peer = eager_visits > 0 || rng.below(PROBE_EVERY) == 0;
+            let visit = self.visit(node, as_peer, &mut rng);
             self.judge.lock().hear(node, &visit);
             if visit.synced_at().next().is_some() {
                 eager_visits = 0;
@@ -166,7 +166,7 @@ impl Shared {
         }
     }
 
-    fn visit(&self, node: usize, as_peer: bool, dice: &mut Dice) -> Visit {
+    fn visit(&self, node: usize, as_peer: bool, rng: &mut SplitMix) -> Visit {
         let Node { client, contact, .. } = &self.nodes[node];
         let mut visit = Visit { sent_ms: now_ms(), ..Visit::default() };
         visit.before = client.status();
@@ -177,13 +177,13 @@ impl Shared {
         visit.first = client.number();
         visit.ready = client.ready();
         if status.state == State::Synced {
-            let number = window.any(dice);
+            let number = window.any(rng);
             visit.named = client.hash(number).map(|hash| (number, hash));
         }
         let mut reads = {
             let mut judge = self.judge.lock();
             judge.reach(window.newest, visit.sent_ms);
-            plan::reads(&judge.model, window, visit.named, dice)
+            plan::reads(&judge.model, window, visit.named, rng)
         };
         if visit.synced_at().next().is_none() {
             // Refusals are all alike, and a joiner's time is being measured.
@@ -201,7 +201,7 @@ impl Shared {
         // A node that holds no root yet has nothing to mix up, and needs every slot for its
         // sources.
         if as_peer && status.root.is_some() {
-            visit.probes = self.probe(contact, &status, window, dice);
+            visit.probes = self.probe(contact, &status, window, rng);
         }
         visit.after = client.status();
         visit
@@ -213,27 +213,27 @@ impl Shared {
         contact: &Contact,
         status: &Status,
         window: Window,
-        dice: &mut Dice,
+        rng: &mut SplitMix,
     ) -> Vec<Probe> {
         let mut plans = Vec::new();
         {
             let judge = self.judge.lock();
             let newest_before =
                 |end| judge.roots.range(..end).next_back().map(|(n, root)| (Some(*n), *root));
-            let held = newest_before(window.any(dice).saturating_add(1))
+            let held = newest_before(window.any(rng).saturating_add(1))
                 .filter(|(n, _)| *n >= status.oldest);
             let held = held.or(status.root.map(|root| (status.number, root)));
-            let invented = (None, dice.bytes().into());
+            let invented = (None, rng.bytes().into());
             for (number, root) in
                 held.into_iter().chain(newest_before(window.oldest)).chain([invented])
             {
-                let leaf = plan::leaf(&judge.model, window, dice);
+                let leaf = plan::leaf(&judge.model, window, rng);
                 let requests = ranges::requests(&judge.model, leaf, root, number.unwrap_or(0));
                 plans.push((number, root, requests));
             }
         }
         let Some(mut call) = self.prober.call(contact) else { return Vec::new() };
-        let encoding = if dice.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
+        let encoding = if rng.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
         let probe = |(number, root, requests)| Probe {
             number,
             root,

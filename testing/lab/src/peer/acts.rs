@@ -1,9 +1,8 @@
 //! Doing a liar's acts to a real connection.
 
+use larkspur_adversary::lies::{Act, BadFrame};
 use larkspur_net::rlpx::{Layout, Sealer};
 use larkspur_net::{Network, PeerId};
-
-use crate::lies::{Act, BadFrame};
 
 /// The id of the first message after the base protocol's, which every connection knows.
 const FIRST_ID: u8 = 0x10;

@@ -12,6 +12,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
+use larkspur_adversary::lies::{Liar, Misbehaviour};
 use larkspur_chain::SignedHeader;
 use larkspur_net::{Contact, random_key};
 use larkspur_wire::{Gossip, MAX_MESSAGE_BYTES, Protocol, Raw};
@@ -20,7 +21,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connection::{Connection, Introduction};
-use crate::lies::{Deed, Liar};
 
 /// Every node has one connection of each kind, which stays until it is dropped. Spread evenly, the
 /// uplink would harm none of them much, so one node at a time is the *focus*, and gets these too. A
@@ -54,7 +54,7 @@ const KINDS: [Kind; 2] = [Kind::ForgedHeaders, Kind::LargestMessages];
 /// A flood, which begins with the first call of [`Self::sustain`] and ends when this is dropped.
 pub(super) struct Flood {
     newest: watch::Sender<Option<SignedHeader>>,
-    deeds: Receiver<Deed>,
+    misbehaviours: Receiver<Misbehaviour>,
     _runtime: Runtime,
 }
 
@@ -65,7 +65,7 @@ struct Attacker {
     /// The newest real header, of which the forgeries are made.
     newest: watch::Receiver<Option<SignedHeader>>,
     largest: Bytes,
-    deeds: Sender<Deed>,
+    misbehaviours: Sender<Misbehaviour>,
 }
 
 impl Flood {
@@ -76,17 +76,17 @@ impl Flood {
         victims: Vec<Contact>,
     ) -> io::Result<Self> {
         let runtime = super::runtime()?;
-        let ((newest, heard), (did, deeds)) = (watch::channel(None), channel());
+        let ((newest, heard), (did, misbehaviours)) = (watch::channel(None), channel());
         let largest = vec![0; MAX_MESSAGE_BYTES].into();
-        let attacker = Attacker { source, chain, newest: heard, largest, deeds: did };
+        let attacker = Attacker { source, chain, newest: heard, largest, misbehaviours: did };
         runtime.spawn(Arc::new(attacker).run(victims));
-        Ok(Self { newest, deeds, _runtime: runtime })
+        Ok(Self { newest, misbehaviours, _runtime: runtime })
     }
 
     /// Gives it the newest real header, and counts what it has done since the last call.
     pub(super) fn sustain(&self, newest: &SignedHeader, liar: &mut Liar) {
         self.newest.send_replace(Some(newest.clone()));
-        self.deeds.try_iter().for_each(|deed| liar.count(deed));
+        self.misbehaviours.try_iter().for_each(|misbehaviour| liar.count(misbehaviour));
     }
 }
 
@@ -119,14 +119,14 @@ impl Attacker {
 
     /// Floods one connection, under a new identity, until it is dropped or has sent `bytes`.
     async fn flood(&self, victim: Contact, kind: Kind, bytes: usize) -> io::Result<()> {
-        let (lark, deed) = match kind {
+        let (lark, misbehaviour) = match kind {
             Kind::ForgedHeaders => (Some(self.chain.id), "floods of forged headers"),
             Kind::LargestMessages => (None, "floods of the largest messages"),
         };
-        self.deeds.send("dials").ok();
+        self.misbehaviours.send("dials").ok();
         let us = Introduction { key: random_key(), lark };
         let connection = Connection::dial(us, self.source, victim).await?;
-        self.deeds.send(deed).ok();
+        self.misbehaviours.send(misbehaviour).ok();
         let send = async {
             let mut sent = 0;
             while sent < bytes {

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
+use larkspur_adversary::lies::{Liar, Misbehaviour, Replica};
 use larkspur_chain::{Network, SignedHeader};
+use larkspur_state::Model;
 
 use super::records::Records;
 use crate::actor::Error;
-use crate::lies::{Deed, Liar, Replica};
 use crate::scenario::Behaviour;
-use crate::state::Model;
 
 /// Counted once, when it stops being honest.
-const TURNED: Deed = "turned bad";
+const TURNED: Misbehaviour = "turned bad";
 
 /// A replica that applies the scenario's blocks as it hears of their headers.
 pub(super) struct Follower {

@@ -8,12 +8,12 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
+use larkspur_adversary::gang::{Asking, Gang, Member, Strategy, first_item};
+use larkspur_adversary::lies::{Act, Asked, Replica};
 use larkspur_net::{Contact, Network, NodeId, PeerId};
 use larkspur_wire::{Gossip, Raw, Request};
 
 use super::records::Records;
-use crate::gang::{Asking, Gang, Member, Strategy, first_item};
-use crate::lies::{Act, Asked, Replica};
 
 /// The most members that are all connected to each other. A larger group is split into cells.
 const CELL_MEMBERS: usize = 64;

@@ -1,7 +1,7 @@
 //! `larkspur-lab peer`: a bad peer, as a process of its own.
 //!
 //! It has a real store, follows the real chain and speaks the real protocols, so nothing but its
-//! conduct gives it away. What it says is decided in [`lies`](crate::lies); this module carries it
+//! conduct gives it away. What it says is decided in [`lies`](larkspur_adversary::lies); this module carries it
 //! out. Bad peers recommend only each other, and tell each other the true headers.
 //!
 //! It works each block out from the scenario rather than fetch it. So it keeps up however the
@@ -21,19 +21,19 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use larkspur_adversary::SeededRng;
+use larkspur_adversary::lies::Replica;
 use larkspur_net::{Enr, Network, NodeId, node_id};
 use larkspur_serve::RequestLog;
+use larkspur_state::clone_store;
 use larkspur_store::{Options, Store};
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::runtime::{self, Runtime};
 
-use crate::Dice;
 use crate::actor::{Actor, Error, contact, lines};
 use crate::chain::Validators;
-use crate::lies::Replica;
 use crate::scenario::Behaviour;
-use crate::state::{Model, clone_store};
 use flood::Flood;
 use follower::Follower;
 use gang::GangMember;
@@ -121,7 +121,7 @@ fn run(args: &Args) -> Result<(), Error> {
     let store = open(&args.actor.datadir().state(), chain.id, args)?;
     let replica =
         Replica::new(store, args.retained_roots, Validators::new(scenario.seed, &scenario.chain));
-    let (model, turns_after) = (Model::of(&scenario), Duration::from_millis(args.turns_after_ms));
+    let (model, turns_after) = (scenario.model(), Duration::from_millis(args.turns_after_ms));
     let follower = Follower::new(chain.clone(), model, replica, args.behaviour, turns_after);
     let log = args.request_log.as_ref().map(RequestLog::open).transpose()?;
     let records = Records::open(args.tally.clone(), args.progress.clone(), log);
@@ -163,8 +163,8 @@ fn run_rogue(
     config.bootnodes.clone_from(&chain.bootnodes);
     config.recommend_only = Some(allies);
     let sources = if args.behaviour == Behaviour::Leech { honest.len() } else { SOURCES };
-    let dice = &mut Dice::seed_from_u64(seed);
-    config.static_peers = honest.choose_multiple(dice, sources).cloned().collect();
+    let rng = &mut SeededRng::seed_from_u64(seed);
+    config.static_peers = honest.choose_multiple(rng, sources).cloned().collect();
     // Only plain snap/1 is compressed, so only there can a message be a compression bomb.
     let plain = args.behaviour == Behaviour::Garbage && args.turns_after_ms == 0;
     config.lark = !(plain && seed.is_multiple_of(3));
@@ -173,7 +173,7 @@ fn run_rogue(
         // All flooders draw the same order, so that they bear down on the same node together.
         let mut victims: Vec<_> =
             read_records(&args.victims)?.iter().filter_map(connection::contact).collect();
-        victims.shuffle(&mut Dice::seed_from_u64(scenario_seed));
+        victims.shuffle(&mut SeededRng::seed_from_u64(scenario_seed));
         Ok::<_, Error>(Flood::new(config.listen.ip(), chain, victims)?)
     });
     let flood = flood.transpose()?;

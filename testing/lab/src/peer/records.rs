@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use larkspur_adversary::lies::{Act, Misbehaviour};
 use larkspur_net::NodeId;
 use larkspur_serve::RequestLog;
 use larkspur_wire::{Request, Response};
 use serde::de::DeserializeOwned;
-
-use crate::lies::{Act, Deed};
 
 pub(super) struct Records {
     tally_file: PathBuf,
@@ -35,8 +34,8 @@ impl Records {
     }
 
     /// Whether it did this before it was last started.
-    pub(super) fn did_before(&self, deed: Deed) -> bool {
-        self.earlier.contains_key(deed)
+    pub(super) fn did_before(&self, misbehaviour: Misbehaviour) -> bool {
+        self.earlier.contains_key(misbehaviour)
     }
 
     /// The share of the state that the joiner `node` has received, if the lab says.
@@ -45,11 +44,11 @@ impl Records {
     }
 
     /// Reads the joiners' progress, and writes the tally of all its runs.
-    pub(super) fn exchange(&mut self, tally: &BTreeMap<Deed, u64>) -> io::Result<()> {
+    pub(super) fn exchange(&mut self, tally: &BTreeMap<Misbehaviour, u64>) -> io::Result<()> {
         self.progress = self.progress_file.as_deref().and_then(read).unwrap_or_default();
         let mut all = self.earlier.clone();
-        for (deed, count) in tally {
-            *all.entry(deed.to_string()).or_default() += count;
+        for (misbehaviour, count) in tally {
+            *all.entry(misbehaviour.to_string()).or_default() += count;
         }
         let draft = self.tally_file.with_extension("draft");
         fs::write(&draft, serde_json::to_vec(&all)?)?;

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
+use larkspur_adversary::lies::{Arsenal, Asked, Liar, Plan, Victim};
 use larkspur_chain::SignedHeader;
 use larkspur_net::{Event, Network, NodeId, PeerId, PeerInfo};
 use larkspur_serve::Queue;
@@ -18,7 +19,6 @@ use super::follower::Follower;
 use super::gang::GangMember;
 use super::records::Records;
 use crate::actor::Error;
-use crate::lies::{Arsenal, Asked, Liar, Plan, Victim};
 use crate::scenario::Behaviour;
 
 /// How long it sleeps while something waits for a time or for a socket to drain.

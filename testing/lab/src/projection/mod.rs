@@ -12,13 +12,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use larkspur::units::{parse_size, size, time};
+use larkspur_state::Genesis;
 use rand::SeedableRng;
 use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;
 
 use crate::report::Spread;
 use crate::scenario::{self, Behaviour, Joiners, Rate, Scenario};
-use crate::state::Genesis;
 use join::{Join, World};
 
 /// What a link with no limit is taken to carry, in bytes a second: 1 Gbit/s.
@@ -89,10 +89,10 @@ impl<'a> Projection<'a> {
         });
         let servers: Vec<_> = servers.collect();
         let peers: usize = scenario.peers.iter().map(|group| group.count as usize).sum();
-        let dice = &mut ChaCha8Rng::seed_from_u64(scenario.seed);
+        let rng = &mut ChaCha8Rng::seed_from_u64(scenario.seed);
         let each = scenario.joiners.iter().flat_map(|it| (0..it.count).map(move |n| (it, n)));
         let joiners = each.map(|(group, n)| {
-            let drawn = sample(dice, peers, peers.min(group.max_peers as usize)).into_iter();
+            let drawn = sample(rng, peers, peers.min(group.max_peers as usize)).into_iter();
             Joiner {
                 group,
                 start: group.start_of(n),

@@ -71,7 +71,7 @@ fn tiles(report: &Report) -> Markup {
 /// What each verdict rests on. None if the run did not put the promise to the test.
 fn evidence(report: &Report) -> [Option<String>; 5] {
     let audited = report.joiners.iter().filter(|joiner| joiner.audited).count();
-    let bad = report.peers.iter().filter(|peer| !peer.deeds.is_empty()).count();
+    let bad = report.peers.iter().filter(|peer| !peer.misbehaviours.is_empty()).count();
     let costs = report.joiners.iter().flat_map(|joiner| &joiner.refetched_by_fault).flatten();
     let calls = |word: &str| {
         let counts = report.checks.iter().filter(|(what, _)| what.contains(word));
@@ -149,7 +149,7 @@ fn joiners(report: &Report) -> Markup {
 }
 
 fn mischief(report: &Report) -> Markup {
-    let deeds = report.deeds();
+    let misbehaviours = report.misbehaviours();
     html! {
         @if !report.faults.is_empty() { h2 { "Faults" } }
         @for fault in &report.faults {
@@ -162,9 +162,9 @@ fn mischief(report: &Report) -> Markup {
                 } } }
             }
         }
-        @if !deeds.is_empty() {
+        @if !misbehaviours.is_empty() {
             h2 { "What the bad peers did" }
-            table { @for (behaviour, deeds) in deeds { tr { td { b { (behaviour) } } td { (deeds) } } } }
+            table { @for (behaviour, misbehaviours) in misbehaviours { tr { td { b { (behaviour) } } td { (misbehaviours) } } } }
         }
     }
 }

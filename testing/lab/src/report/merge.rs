@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use super::{Audit, Blow, CopyFigures, Fault, Joiner, Part, Peer, Record, Report, Spread, Strike};
 use crate::chain::Entry;
 use crate::checker::{self, Findings, Outage, Refetch, Violation};
-use crate::rig::cast::{Member, Role, cast, wire_rate};
+use crate::runner::topology::{Member, Role, topology, wire_rate};
 use crate::scenario::{Action, Expect, Scenario};
 
 /// Why there is no report.
@@ -26,7 +26,7 @@ pub(crate) enum Error {
 struct Run<'a> {
     parts: &'a [Part],
     scenario: &'a Scenario,
-    cast: Vec<Member>,
+    topology: Vec<Member>,
     records: HashMap<&'a str, &'a Record>,
     clock_ms: u64,
     flat_bytes: u64,
@@ -96,7 +96,11 @@ impl<'a> Run<'a> {
         Ok(Self {
             parts,
             scenario: &first.run.scenario,
-            cast: cast(&first.run.scenario, first.run.machines.max(1), first.run.joiner_machines),
+            topology: topology(
+                &first.run.scenario,
+                first.run.machines.max(1),
+                first.run.joiner_machines,
+            ),
             records: records.map(|record| (record.name.as_str(), record)).collect(),
             clock_ms: first.clock_ms,
             flat_bytes: parts
@@ -112,7 +116,7 @@ impl<'a> Run<'a> {
     }
 
     fn joiners(&self) -> impl Iterator<Item = &Member> {
-        self.cast.iter().filter(|member| member.is_joiner())
+        self.topology.iter().filter(|member| member.is_joiner())
     }
 
     fn findings(&self) -> impl Iterator<Item = &'a Findings> {
@@ -288,7 +292,7 @@ impl<'a> Run<'a> {
     /// The most memory that any of some nodes has had, over the whole run.
     fn peak_rss_bytes(&self, among: fn(&Member) -> bool) -> u64 {
         let records =
-            self.cast.iter().filter(|member| among(member)).filter_map(|m| self.record(m));
+            self.topology.iter().filter(|member| among(member)).filter_map(|m| self.record(m));
         records.map(|record| record.figures.peak_rss_bytes).max().unwrap_or(0)
     }
 
@@ -339,7 +343,7 @@ impl<'a> Run<'a> {
     }
 
     fn peers(&self) -> Vec<Peer> {
-        let peers = self.cast.iter().filter(|member| matches!(member.role, Role::Peer(_)));
+        let peers = self.topology.iter().filter(|member| matches!(member.role, Role::Peer(_)));
         let peers = peers.filter_map(|member| {
             let record = self.record(member)?;
             Some(Peer {
@@ -347,7 +351,7 @@ impl<'a> Run<'a> {
                 behaviour: member.behaviour(),
                 cpu_seconds: member.is_honest_peer().then_some(record.figures.cpu_seconds),
                 bytes_out: member.is_honest_peer().then_some(record.figures.bytes_out),
-                deeds: record.deeds.clone(),
+                misbehaviours: record.misbehaviours.clone(),
                 disk: record.disk.clone(),
             })
         });

@@ -135,7 +135,7 @@ struct Peer {
     behaviour: String,
     cpu_seconds: Option<f64>,
     bytes_out: Option<u64>,
-    deeds: BTreeMap<String, u64>,
+    misbehaviours: BTreeMap<String, u64>,
     disk: Option<serde_json::Value>,
 }
 

@@ -5,14 +5,14 @@ use std::path::Path;
 use std::{fmt, fs, io};
 
 use alloy_primitives::B256;
+use larkspur_state::Base;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Entry;
 use crate::checker::Findings;
 use crate::link::PlainCopy;
-use crate::rig::schedule::Schedule;
+use crate::runner::schedule::Schedule;
 use crate::scenario::{Action, Expect, Scenario};
-use crate::state::Base;
 
 /// What the parts of one run have in common, and those of any other do not.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -137,7 +137,7 @@ pub(crate) struct Record {
     /// The course of its join.
     pub(crate) samples: Vec<Sample>,
     /// What a bad peer did, and how often.
-    pub(crate) deeds: BTreeMap<String, u64>,
+    pub(crate) misbehaviours: BTreeMap<String, u64>,
     /// What its disk did, if it had one of the lab's.
     pub(crate) disk: Option<serde_json::Value>,
 }

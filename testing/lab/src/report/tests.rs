@@ -1,8 +1,8 @@
 use alloy_primitives::B256;
+use larkspur_state::Base;
 
 use super::*;
 use crate::chain::Entry;
-use crate::state::Base;
 
 const CLOCK_MS: u64 = 1_000_000;
 const ROOT: B256 = B256::repeat_byte(7);

@@ -91,14 +91,14 @@ impl Report {
     }
 
     /// For each bad behaviour, what its peers did.
-    pub(super) fn deeds(&self) -> Vec<(&str, String)> {
+    pub(super) fn misbehaviours(&self) -> Vec<(&str, String)> {
         let behaviours: BTreeSet<_> =
             self.peers.iter().map(|peer| peer.behaviour.as_str()).collect();
-        let deeds = behaviours.into_iter().filter(|name| *name != "honest").map(|name| {
+        let misbehaviours = behaviours.into_iter().filter(|name| *name != "honest").map(|name| {
             let peers = self.peers.iter().filter(|peer| peer.behaviour == name);
-            (name, list(&sum_counts(peers.map(|peer| &peer.deeds))))
+            (name, list(&sum_counts(peers.map(|peer| &peer.misbehaviours))))
         });
-        deeds.collect()
+        misbehaviours.collect()
     }
 
     /// The joiners, slowest first.
@@ -151,8 +151,8 @@ impl fmt::Display for Report {
         for fault in &self.faults {
             writeln!(f, "Fault {} on {}: {}", fault.action, fault.target, fault.outcome())?;
         }
-        for (behaviour, deeds) in self.deeds() {
-            writeln!(f, "Peers {behaviour}: {deeds}")?;
+        for (behaviour, misbehaviours) in self.misbehaviours() {
+            writeln!(f, "Peers {behaviour}: {misbehaviours}")?;
         }
         let (cpu, lag) = (self.serving_cpu_seconds, self.serving_max_lag_roots);
         let memory = size(self.serving_peak_rss_bytes);

@@ -34,8 +34,8 @@ impl Scenario {
     /// Refuses impossible values.
     pub fn check(&self) -> Result<(), Error> {
         require(!self.timeout.is_zero(), "timeout", "must be longer than zero")?;
-        self.state.check()?;
-        self.chain.check()?;
+        check_state(&self.state)?;
+        check_chain(&self.chain)?;
         not_zero(self.node.fresh_intervals, "node.fresh_intervals")?;
         let mut names = HashSet::from([CHAIN]);
         for (index, group) in self.peers.iter().enumerate() {
@@ -90,76 +90,71 @@ impl Fault {
     }
 }
 
-impl Chain {
-    fn check(&self) -> Result<(), Error> {
-        // Timestamps count milliseconds.
-        let ticks = self.root_interval >= Duration::from_millis(1);
-        require(ticks, "chain.root_interval", "must be at least 1ms")?;
-        not_zero(Some(self.retained_roots), "chain.retained_roots")?;
-        let signers = (1..=MAX_VALIDATORS).contains(&(self.validators as usize));
-        require(signers, "chain.validators", format!("must be from 1 to {MAX_VALIDATORS}"))?;
-        not_zero(self.handover_every, "chain.handover_every")?;
-        not_negative(self.hot_skew, "chain.hot_skew")?;
-        not_negative(self.wipes_per_root, "chain.wipes_per_root")?;
-        share(self.inserts, "chain.inserts")?;
-        share(self.deletes, "chain.deletes")?;
-        let fits = self.inserts + self.deletes <= 1.0 + f64::EPSILON;
-        require(fits, "chain.deletes", "inserts and deletes are more than all the changes")
-    }
+fn check_chain(chain: &Chain) -> Result<(), Error> {
+    // Timestamps count milliseconds.
+    let ticks = chain.root_interval >= Duration::from_millis(1);
+    require(ticks, "chain.root_interval", "must be at least 1ms")?;
+    not_zero(Some(chain.retained_roots), "chain.retained_roots")?;
+    let signers = (1..=MAX_VALIDATORS).contains(&(chain.validators as usize));
+    require(signers, "chain.validators", format!("must be from 1 to {MAX_VALIDATORS}"))?;
+    not_zero(chain.handover_every, "chain.handover_every")?;
+    not_negative(chain.hot_skew, "chain.hot_skew")?;
+    not_negative(chain.wipes_per_root, "chain.wipes_per_root")?;
+    share(chain.inserts, "chain.inserts")?;
+    share(chain.deletes, "chain.deletes")?;
+    let fits = chain.inserts + chain.deletes <= 1.0 + f64::EPSILON;
+    require(fits, "chain.deletes", "inserts and deletes are more than all the changes")
 }
 
-impl State {
-    /// Refuses impossible values.
-    pub fn check(&self) -> Result<(), Error> {
-        let Self { accounts, contracts, slots, min_slots, code_bytes, .. } = *self;
-        require(accounts <= MAX_LEAVES, "state.accounts", format!("{MAX_LEAVES} at most"))?;
-        require(slots <= MAX_LEAVES, "state.slots", format!("{MAX_LEAVES} at most"))?;
-        let why = format!("{contracts} contracts are more than the {accounts} accounts");
-        require(contracts <= accounts, "state.contracts", why)?;
-        let why = format!("{} giants are more than the {contracts} contracts", self.giants.len());
-        require(self.giants.len() <= contracts as usize, "state.giants", why)?;
-        require(!self.giants.contains(&0), "state.giants", "a giant has at least one slot")?;
+fn check_state(state: &State) -> Result<(), Error> {
+    let State { accounts, contracts, slots, min_slots, code_bytes, .. } = *state;
+    require(accounts <= MAX_LEAVES, "state.accounts", format!("{MAX_LEAVES} at most"))?;
+    require(slots <= MAX_LEAVES, "state.slots", format!("{MAX_LEAVES} at most"))?;
+    let why = format!("{contracts} contracts are more than the {accounts} accounts");
+    require(contracts <= accounts, "state.contracts", why)?;
+    let why = format!("{} giants are more than the {contracts} contracts", state.giants.len());
+    require(state.giants.len() <= contracts as usize, "state.giants", why)?;
+    require(!state.giants.contains(&0), "state.giants", "a giant has at least one slot")?;
 
-        let reserved = self.reserved_slots();
-        let why = format!(
-            "{slots} slots are too few: the giants, and min_slots = {min_slots} for the other \
+    let reserved = state.reserved_slots();
+    let why = format!(
+        "{slots} slots are too few: the giants, and min_slots = {min_slots} for the other \
              contracts, need {reserved}"
-        );
-        require(reserved <= slots.into(), "state.slots", why)?;
-        let housed = self.ordinary_contracts() > 0 || reserved == u64::from(slots);
-        let why = "there are more slots than the giants hold, and no other contracts";
-        require(housed, "state.slots", why)?;
+    );
+    require(reserved <= slots.into(), "state.slots", why)?;
+    let housed = state.ordinary_contracts() > 0 || reserved == u64::from(slots);
+    let why = "there are more slots than the giants hold, and no other contracts";
+    require(housed, "state.slots", why)?;
 
-        require(self.codes > 0 || contracts == 0, "state.codes", "contracts need a code")?;
-        let why = format!("{MAX_CODE_BYTES} at most");
-        require(code_bytes <= MAX_CODE_BYTES, "state.code_bytes", why)?;
-        let spellings = if code_bytes == 0 { 0 } else { 256u32.saturating_pow(code_bytes) };
-        let why = "too short for so many distinct codes";
-        require(self.codes.min(contracts) <= spellings, "state.code_bytes", why)?;
+    require(state.codes > 0 || contracts == 0, "state.codes", "contracts need a code")?;
+    let why = format!("{MAX_CODE_BYTES} at most");
+    require(code_bytes <= MAX_CODE_BYTES, "state.code_bytes", why)?;
+    let spellings = if code_bytes == 0 { 0 } else { 256u32.saturating_pow(code_bytes) };
+    let why = "too short for so many distinct codes";
+    require(state.codes.min(contracts) <= spellings, "state.code_bytes", why)?;
 
-        not_negative(self.storage_skew, "state.storage_skew")?;
-        share(self.twins, "state.twins")?;
-        share(self.clustered, "state.clustered")
-    }
+    not_negative(state.storage_skew, "state.storage_skew")?;
+    share(state.twins, "state.twins")?;
+    share(state.clustered, "state.clustered")
+}
 
-    /// This state with `accounts`, `contracts`, `slots`, `giants` and `codes` multiplied by
-    /// `scale`.
-    ///
-    /// Rounding never makes a possible state impossible: what there was some of stays, and the
-    /// totals grow as far as they must to hold their parts.
-    pub fn scaled(&self, scale: f64) -> Result<Self, Error> {
-        require(scale.is_finite() && scale > 0.0, "--scale", "must be a number above zero")?;
-        let times = |count: u32| ((f64::from(count) * scale).round() as u32).max(count.min(1));
-        let mut state = self.clone();
-        state.giants = self.giants.iter().copied().map(times).collect();
-        let fewest = self.giants.len() as u32 + self.ordinary_contracts().min(1);
-        state.contracts = times(self.contracts).max(fewest);
-        state.accounts = times(self.accounts).max(state.contracts);
-        state.codes = times(self.codes);
-        let reserved = u32::try_from(state.reserved_slots()).unwrap_or(u32::MAX);
-        let all_giants = state.ordinary_contracts() == 0;
-        state.slots = if all_giants { reserved } else { times(self.slots).max(reserved) };
-        state.check()?;
-        Ok(state)
-    }
+/// The state `full` with `accounts`, `contracts`, `slots`, `giants` and `codes` multiplied by
+/// `scale`.
+///
+/// Rounding never makes a possible state impossible: what there was some of stays, and the
+/// totals grow as far as they must to hold their parts.
+pub(super) fn scaled(full: &State, scale: f64) -> Result<State, Error> {
+    require(scale.is_finite() && scale > 0.0, "--scale", "must be a number above zero")?;
+    let times = |count: u32| ((f64::from(count) * scale).round() as u32).max(count.min(1));
+    let mut state = full.clone();
+    state.giants = full.giants.iter().copied().map(times).collect();
+    let fewest = full.giants.len() as u32 + full.ordinary_contracts().min(1);
+    state.contracts = times(full.contracts).max(fewest);
+    state.accounts = times(full.accounts).max(state.contracts);
+    state.codes = times(full.codes);
+    let reserved = u32::try_from(state.reserved_slots()).unwrap_or(u32::MAX);
+    let all_giants = state.ordinary_contracts() == 0;
+    state.slots = if all_giants { reserved } else { times(full.slots).max(reserved) };
+    check_state(&state)?;
+    Ok(state)
 }

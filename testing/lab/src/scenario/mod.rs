@@ -4,21 +4,22 @@
 //! Anything else is refused with an error that names the key.
 
 mod limits;
+mod moment;
 mod nodes;
 #[cfg(test)]
 mod tests;
-mod units;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use larkspur_state::{Base, Genesis, Model, units};
 use serde::{Deserialize, Serialize};
 
-pub use nodes::{Action, Behaviour, CHAIN, Fault, Joiners, Node, Peers};
-pub use units::{Moment, Rate};
-
-/// The most bytes that Ethereum allows a contract's code.
-pub const MAX_CODE_BYTES: u32 = 24_576;
+pub use larkspur_adversary::Behaviour;
+pub use larkspur_state::spec::{Chain, MAX_CODE_BYTES, State, Values};
+pub use larkspur_state::units::Rate;
+pub use moment::Moment;
+pub use nodes::{Action, CHAIN, Fault, Joiners, Node, Peers};
 
 /// Why a scenario was refused.
 #[derive(Debug, thiserror::Error)]
@@ -102,13 +103,23 @@ impl Scenario {
             Error::Key { key: error.path().to_string(), why: error.inner().message().into() }
         })?;
         scenario.check()?;
-        scenario.state = scenario.state.scaled(scale)?;
+        scenario.state = limits::scaled(&scenario.state, scale)?;
         Ok(scenario)
     }
 
     /// The text of a file that loads as this scenario, at a scale of one.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a scenario holds nothing that TOML cannot")
+    }
+
+    /// Its state at block zero.
+    pub fn model(&self) -> Model {
+        Model::new(Genesis::new(self.seed, &self.state), &self.chain)
+    }
+
+    /// Makes a store in `dir` that holds its first state. `progress` is told how many leaves are done.
+    pub fn generate(&self, dir: &Path, progress: &dyn Fn(u64)) -> larkspur_store::Result<Base> {
+        larkspur_state::generate(self.seed, &self.state, &self.chain, dir, progress)
     }
 
     /// The `--checkpoint-bytes` of the joiners of `group`, if not the node's default.
@@ -142,122 +153,4 @@ pub enum Addressing {
     OneSubnet,
     /// All nodes have the same address, as on a laptop.
     OneAddress,
-}
-
-/// The first state. Its leaves are its accounts and its slots.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct State {
-    /// How many accounts there are, contracts included.
-    pub accounts: u32,
-    /// How many accounts have storage and code, giants included.
-    pub contracts: u32,
-    /// How many slots there are, the giants' included.
-    pub slots: u32,
-    /// Storage trees of exactly these sizes.
-    pub giants: Vec<u32>,
-    /// Every other contract has at least this many slots.
-    pub min_slots: u32,
-    /// The exponent of the Zipf law by which the slots left over are dealt.
-    pub storage_skew: f64,
-    /// How long slots' values are.
-    pub values: Values,
-    /// How many distinct code blobs the contracts share. More than one each cannot be used.
-    pub codes: u32,
-    /// Their mean size.
-    pub code_bytes: u32,
-    /// The share of the contracts whose storage is identical to another's.
-    pub twins: f64,
-    /// The share of each storage tree's keys that lie in clumps sharing 6 to 60 leading nibbles.
-    pub clustered: f64,
-}
-
-impl Default for State {
-    fn default() -> Self {
-        Self {
-            accounts: 0,
-            contracts: 0,
-            slots: 0,
-            giants: Vec::new(),
-            min_slots: 3,
-            storage_skew: 1.0,
-            values: Values::Mixed,
-            codes: 1_000,
-            code_bytes: 5_000,
-            twins: 0.0,
-            clustered: 0.0,
-        }
-    }
-}
-
-impl State {
-    /// How many leaves it has.
-    pub fn leaves(&self) -> u64 {
-        u64::from(self.accounts) + u64::from(self.slots)
-    }
-
-    /// How many of its contracts are not giants.
-    pub fn ordinary_contracts(&self) -> u32 {
-        self.contracts.saturating_sub(self.giants.len() as u32)
-    }
-
-    /// How many slots the giants and `min_slots` take up.
-    pub fn reserved_slots(&self) -> u64 {
-        let giants: u64 = self.giants.iter().copied().map(u64::from).sum();
-        giants + u64::from(self.ordinary_contracts()) * u64::from(self.min_slots)
-    }
-}
-
-/// How long slots' values are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Values {
-    /// One to four bytes.
-    Small,
-    /// 32 bytes.
-    Full,
-    /// Half have one to eight bytes, a quarter 20, and a quarter 32.
-    Mixed,
-}
-
-/// How the state changes.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct Chain {
-    /// The time from one root to the next.
-    #[serde(with = "units::duration")]
-    pub root_interval: Duration,
-    /// How many roots and blocks can be had.
-    pub retained_roots: u32,
-    /// How many leaves a block changes: a third accounts, two thirds slots.
-    pub changes_per_root: u32,
-    /// The exponent of the Zipf law for which leaves change; zero is uniform.
-    pub hot_skew: f64,
-    /// The share of the changes that add a leaf.
-    pub inserts: f64,
-    /// The share of the changes that remove one.
-    pub deletes: f64,
-    /// How many contracts a block destroys, on average. Half come back later, small.
-    pub wipes_per_root: f64,
-    /// How many validators sign.
-    pub validators: u32,
-    /// After how many roots a third of the validators is replaced, each time.
-    pub handover_every: Option<u32>,
-}
-
-impl Default for Chain {
-    fn default() -> Self {
-        Self {
-            root_interval: Duration::from_secs(2),
-            retained_roots: 128,
-            changes_per_root: 2_000,
-            hot_skew: 1.0,
-            inserts: 0.15,
-            deletes: 0.05,
-            wipes_per_root: 0.1,
-            // The fewest of which one can be absent.
-            validators: 4,
-            handover_every: None,
-        }
-    }
 }

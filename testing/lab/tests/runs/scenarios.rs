@@ -96,15 +96,18 @@ fn a_joiner_that_knows_none_of_the_validators_in_office_follows_their_handovers(
     pass("handover");
 }
 
-/// Passes a scenario in which the attackers did all of `deeds`, and no honest node was harmed.
-fn withstand(name: &str, deeds: &[&str]) -> Value {
+/// Passes a scenario in which the attackers did all of `misbehaviours`, and no honest node was harmed.
+fn withstand(name: &str, misbehaviours: &[&str]) -> Value {
     let report = pass(name);
     assert!(number(&report["honest_peak_rss_bytes"]) <= f64::from(512 << 20));
     // Any further behind, and a server would have stopped being synced.
     assert!(number(&report["serving_max_lag_roots"]) < 8.0);
     let peers = report["peers"].as_array().unwrap();
-    for deed in deeds {
-        assert!(peers.iter().any(|peer| peer["deeds"][deed].is_u64()), "no {deed}");
+    for misbehaviour in misbehaviours {
+        assert!(
+            peers.iter().any(|peer| peer["misbehaviours"][misbehaviour].is_u64()),
+            "no {misbehaviour}"
+        );
     }
     report
 }

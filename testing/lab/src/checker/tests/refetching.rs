@@ -3,7 +3,6 @@ use larkspur_serve::{Entry, Piece, Subject};
 
 use crate::checker::{Joiner, Outage, Refetch, refetched};
 use crate::scenario::{Action, Scenario};
-use crate::state::Model;
 
 const MB: u64 = 1_000_000;
 
@@ -111,7 +110,7 @@ fn each_fault_has_its_own_limit_and_those_that_destroy_data_have_none() {
 
 #[test]
 fn a_small_tree_that_the_chain_has_changed_is_not_refetched_but_code_and_other_trees_are() {
-    let block = Model::of(&scenario()).advance();
+    let block = scenario().model().advance();
     let changed = block.accounts.iter().find(|change| !change.slots.is_empty()).unwrap().key;
     for (piece, expected) in [
         (Piece::Tree { account: changed, bytes: 500 }, 0),

@@ -1,5 +1,6 @@
 use alloy_primitives::{B256, Bytes, U64, U256, keccak256};
 use larkspur_chain::TrustedHeader;
+use larkspur_state::{Leaf, Model, SplitMix, Topic};
 use larkspur_store::{Options, Store};
 use larkspur_trie::{Account, EMPTY_ROOT, Tree};
 use larkspur_wire::{Encoding, Request, Response};
@@ -12,7 +13,6 @@ use crate::checker::reads::{At, Method, Read};
 use crate::checker::visit::{Answer, Probe, State, Status, Visit};
 use crate::checker::{Note, confirm, ranges};
 use crate::scenario::{Action, Expect, Scenario};
-use crate::state::{Dice, Leaf, Model, Topic};
 
 const SCENARIO: &str = "
     state = { accounts = 200, contracts = 30, slots = 2_000, giants = [1_000], clustered = 0.2 }
@@ -36,7 +36,7 @@ impl Node {
         let (scenario, dir) =
             (Scenario::parse(SCENARIO, 1.0).unwrap(), tempfile::tempdir().unwrap());
         let validators = Validators::new(scenario.seed, &scenario.chain);
-        let mut model = Model::of(&scenario);
+        let mut model = scenario.model();
         let mut store = Store::open(dir.path(), Options::default()).unwrap();
         let mut headers =
             vec![validators.first(model.genesis().import(&mut store, &|_| {}).unwrap().root)];
@@ -159,13 +159,13 @@ fn not_held() -> Answer {
 
 #[test]
 fn a_node_that_tells_the_truth_breaks_no_promise() {
-    let (node, mut dice) = (Node::new(), Dice::new(1, Topic::Visit, 0, 0));
+    let (node, mut rng) = (Node::new(), SplitMix::new(1, Topic::Visit, 0, 0));
     let mut judge = node.judge();
     for round in 0..300 {
         let mut visit = node.visit(WINDOW.newest);
-        let number = WINDOW.any(&mut dice);
+        let number = WINDOW.any(&mut rng);
         visit.named = Some((number, node.headers[number as usize].hash()));
-        for read in plan::reads(&node.model, WINDOW, visit.named, &mut dice) {
+        for read in plan::reads(&node.model, WINDOW, visit.named, &mut rng) {
             let answer = match read.at {
                 At::Latest => Answer::Result(node.value(&read, WINDOW.newest)),
                 At::Number(n @ 5..=12) | At::Hash(_, n) => Answer::Result(node.value(&read, n)),
@@ -175,7 +175,7 @@ fn a_node_that_tells_the_truth_breaks_no_promise() {
         }
         let encoding = [Encoding::Snap, Encoding::Packed][round % 2];
         visit.probes.push(node.probe(
-            plan::leaf(&node.model, WINDOW, &mut dice),
+            plan::leaf(&node.model, WINDOW, &mut rng),
             number,
             number,
             encoding,

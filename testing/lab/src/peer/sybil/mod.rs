@@ -27,8 +27,8 @@ use super::follower::Follower;
 use super::records::Records;
 use super::{SOURCES, TICK};
 use crate::actor::Error;
-use crate::lies::{Act, Asked, Deed, Liar, SYBIL_BURST, Victim};
 use crate::scenario::Behaviour;
+use larkspur_adversary::lies::{Act, Asked, Liar, Misbehaviour, SYBIL_BURST, Victim};
 
 /// How often each identity dials each node on which it has no place.
 const DIAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -117,8 +117,8 @@ impl Swarm {
         self.announcement.send_replace(gossip.iter().map(Gossip::encode).collect());
     }
 
-    async fn count(&self, deed: Deed) {
-        self.server.lock().await.liar.count(deed);
+    async fn count(&self, misbehaviour: Misbehaviour) {
+        self.server.lock().await.liar.count(misbehaviour);
     }
 
     /// Follows the chain, if `raw` tells of new headers.
@@ -253,10 +253,14 @@ impl Sybil {
     }
 
     /// Keeps the place that a connection has got, for as long as the node allows.
-    async fn hold(&self, connection: &Connection, deed: Deed) -> io::Result<Infallible> {
+    async fn hold(
+        &self,
+        connection: &Connection,
+        misbehaviour: Misbehaviour,
+    ) -> io::Result<Infallible> {
         // A node sends its Status unless it has refused the connection.
         connection.receive().await?;
-        self.swarm.count(deed).await;
+        self.swarm.count(misbehaviour).await;
         self.places.lock().insert(connection.remote());
         let ended = self.swarm.serve(connection).await;
         self.places.lock().remove(&connection.remote());

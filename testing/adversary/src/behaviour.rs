@@ -1,0 +1,65 @@
+//! The behaviours that a scenario can give a peer.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+/// What a peer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Behaviour {
+    /// The unmodified node.
+    Honest,
+    /// Right answers, each after seconds.
+    Slow,
+    /// Right answers at once, but the fewest leaves or nodes that the protocol allows.
+    Trickle,
+    /// Accepts requests and never answers.
+    Silent,
+    /// Drops the connection at random, also in the middle of a message, and comes back.
+    Flaky,
+    /// Stopped following the chain at the start, and still announces the newest root.
+    Stale,
+    /// Says that it lacks every root.
+    Refuser,
+    /// Alters a value, key, proof node, trie node or code blob.
+    Corrupt,
+    /// Leaves out, adds, repeats or reorders leaves under real proofs, or ends a range early.
+    Gappy,
+    /// Answers from a different real root than the one asked for.
+    WrongRoot,
+    /// Announces headers and blocks that were never signed, and serves a state that fits them.
+    Forger,
+    /// Sends malformed, oversized, nested, highly compressed, duplicate and unsolicited messages.
+    Garbage,
+    /// Fast and honest for nineteen answers in twenty; the twentieth is any of the above.
+    Sly,
+    /// Fast and honest until the joiner is nearly done, then sits on every request.
+    Hoarder,
+    /// Serves nothing, and floods honest peers with the costliest requests there are.
+    Leech,
+    /// Never sends a wrong byte, and works with its group to hold up what all else waits for.
+    Gang,
+    /// Takes every place that it can on every node, and answers rightly at 1 kB a second.
+    Sybil,
+    /// A sybil that also fills its connections with messages that break no rule.
+    Noisy,
+    /// Sends every node forged headers and the largest messages, under ever new identities.
+    Flood,
+}
+
+impl fmt::Display for Behaviour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl FromStr for Behaviour {
+    type Err = serde::de::value::Error;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(name.into_deserializer())
+    }
+}

@@ -1,0 +1,165 @@
+//! What a lab peer really has: a store that follows the chain, and the recent blocks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{Block, Header, SignedHeader, TrustedHeader};
+use larkspur_state::Validators;
+use larkspur_store::{Reader, Result, Store, View};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
+
+use super::forger;
+
+/// A whole state and its recent history, which answers as an honest node would.
+pub struct Replica {
+    store: Store,
+    reader: Reader,
+    retained: usize,
+    recent: VecDeque<(SignedHeader, Bytes)>,
+    newest: Option<TrustedHeader>,
+    /// The handovers that it has heard of, by the epoch that each ended.
+    handovers: BTreeMap<u64, TrustedHeader>,
+    validators: Validators,
+}
+
+impl Replica {
+    /// Takes over a store, and keeps up to `retained` of the blocks that it is given.
+    pub fn new(store: Store, retained: u32, validators: Validators) -> Self {
+        let (reader, retained) = (store.reader(), retained as usize);
+        Self {
+            store,
+            reader,
+            retained,
+            recent: VecDeque::new(),
+            newest: None,
+            handovers: BTreeMap::new(),
+            validators,
+        }
+    }
+
+    /// The chain's validators, as the scenario gives them.
+    pub fn validators(&self) -> &Validators {
+        &self.validators
+    }
+
+    /// The number of its state, if it has one.
+    pub fn number(&self) -> Option<u64> {
+        self.store.head().map(|head| head.number)
+    }
+
+    /// The number of `root`, if it holds that.
+    pub fn number_of(&self, root: &B256) -> Option<u64> {
+        self.reader.held().iter().rfind(|header| header.root == *root).map(|header| header.number)
+    }
+
+    /// The roots that an honest node with its state would hold.
+    pub fn window(&self) -> Option<RangeInclusive<u64>> {
+        let newest = self.number()?;
+        Some((newest + 1).saturating_sub(self.retained as u64)..=newest)
+    }
+
+    /// The header of one of the blocks that it has.
+    pub fn header(&self, number: u64) -> Option<&SignedHeader> {
+        self.recent.iter().map(|(signed, _)| signed).rfind(|signed| signed.header.number == number)
+    }
+
+    /// The newest real header that it has heard of, whether or not it has followed.
+    pub fn newest(&self) -> Option<&TrustedHeader> {
+        self.newest.as_ref()
+    }
+
+    /// Notes a header.
+    pub fn hear(&mut self, header: &TrustedHeader) {
+        if header.is_handover() {
+            self.handovers.insert(header.epoch, header.clone());
+        }
+        if self.newest.as_ref().is_none_or(|newest| newest.number < header.number) {
+            self.newest = Some(header.clone());
+        }
+    }
+
+    /// The root that its state would have after `block`.
+    pub fn root_after(&self, block: &Block) -> Result<B256> {
+        Ok(self.store.prepare(std::slice::from_ref(block))?.root())
+    }
+
+    /// Applies the blocks from its own state up to `header`'s, and holds the last root only. When
+    /// `forging` it adds a theft, and so leaves the real chain.
+    pub fn follow(
+        &mut self,
+        mut blocks: Vec<Block>,
+        header: &TrustedHeader,
+        forging: bool,
+    ) -> Result<()> {
+        let Some(last) = blocks.last_mut() else { return Ok(()) };
+        if forging {
+            forger::steal(last);
+        }
+        let bytes = last.encode();
+        let prepared = self.store.prepare(&blocks)?;
+        let own = Header { root: prepared.root(), ..header.with_block(&bytes) };
+        // Under the real hash, so that the store sees the next header build on it, and keeps it.
+        let held =
+            if forging { TrustedHeader::vouched(own, header.hash()) } else { header.clone() };
+        self.store.commit(prepared, held)?;
+        self.hear(header);
+        if blocks.len() > 1 {
+            self.recent.clear();
+        }
+        self.recent.push_back((SignedHeader { header: own, ..header.signed().clone() }, bytes));
+        if self.recent.len() > self.retained {
+            self.recent.pop_front();
+        }
+        Ok(())
+    }
+
+    /// The honest answer. What it cannot read, it refuses.
+    pub fn answer(&self, request: &Request, encoding: Encoding) -> Response {
+        if let Request::GetHandovers { first, bytes } = *request {
+            let known = (first..=u64::MAX).map_while(|epoch| self.handovers.get(&epoch));
+            return Response::handovers(known, bytes);
+        }
+        let Request::GetBlocks { first, count, bytes } = *request else {
+            let answer = larkspur_serve::answer(&self.reader, request, encoding);
+            return answer.unwrap_or_else(|_| Response::refusal(request));
+        };
+        let wanted = self.recent.iter().skip_while(|(signed, _)| signed.header.number != first);
+        Response::blocks(wanted.cloned(), count, bytes)
+    }
+
+    /// Its state as it is now.
+    pub fn latest(&self) -> View {
+        self.reader.working()
+    }
+
+    /// The honest account of what it has.
+    pub fn holding(&self) -> Gossip {
+        Gossip::Holding {
+            roots: self.reader.held_numbers(),
+            blocks: self.blocks(),
+            state_bytes: None,
+        }
+    }
+
+    /// The claim to have a whole window of roots and blocks up to `number`.
+    pub(super) fn boast(&self, number: u64) -> Gossip {
+        let window = Some((number + 1).saturating_sub(self.retained as u64)..=number);
+        Gossip::Holding { roots: window.clone(), blocks: window, state_bytes: None }
+    }
+
+    /// The roots that it holds, oldest first.
+    pub(super) fn roots(&self) -> Vec<B256> {
+        self.reader.held().iter().map(|header| header.root).collect()
+    }
+
+    /// The numbers of the blocks that it has.
+    pub(super) fn blocks(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.recent.front()?.0.header.number..=self.recent.back()?.0.header.number)
+    }
+
+    /// Those blocks, oldest first.
+    pub(super) fn recent(&self) -> impl Iterator<Item = &(SignedHeader, Bytes)> {
+        self.recent.iter()
+    }
+}

@@ -1,0 +1,249 @@
+//! The chain's end of lark/1: it announces headers, serves handovers and recent blocks, and refuses
+//! all state.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use larkspur_chain::TrustedHeader;
+use larkspur_net::{Contact, Event, Network, PeerId};
+use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response};
+
+use super::audience::{Audience, Role, Step};
+use super::producer::Made;
+use crate::scenario;
+
+/// How often the audience is looked at: soon enough after a kill that no root is late.
+const TICK: Duration = Duration::from_millis(100);
+
+/// A peer with this much unread gets no more answers.
+const MAX_UNSENT_BYTES: u64 = 2 << 20;
+
+/// What the announcer hears of.
+pub(super) enum News {
+    Made(Made),
+    /// A handover from before the producer was started.
+    Handover(TrustedHeader),
+    Net(Event),
+}
+
+pub(super) struct Announcer {
+    network: Network,
+    contacts: Vec<Contact>,
+    audience: Audience,
+    /// The index of the node at each connection.
+    peers: HashMap<PeerId, usize>,
+    /// Consecutive blocks, oldest first.
+    recent: VecDeque<Made>,
+    retained: usize,
+    /// The handover that ended each epoch.
+    handovers: Vec<TrustedHeader>,
+}
+
+impl Announcer {
+    pub(super) fn new(
+        network: Network,
+        guests: Vec<(Role, Contact)>,
+        chain: &scenario::Chain,
+    ) -> Self {
+        let roles = guests.iter().map(|(role, _)| *role);
+        Self {
+            network,
+            audience: Audience::new(roles, chain.root_interval, Instant::now()),
+            contacts: guests.into_iter().map(|(_, contact)| contact).collect(),
+            peers: HashMap::new(),
+            recent: VecDeque::new(),
+            handovers: Vec::new(),
+            retained: chain.retained_roots as usize,
+        }
+    }
+
+    pub(super) fn run(mut self, news: &Receiver<News>) {
+        let mut tick = Instant::now();
+        loop {
+            match news.recv_timeout(tick.saturating_duration_since(Instant::now())) {
+                Ok(News::Made(made)) => self.add(made),
+                Ok(News::Handover(header)) => self.keep_if_handover(&header),
+                Ok(News::Net(event)) => self.hear(event),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= tick {
+                self.seat();
+                tick = Instant::now() + TICK;
+            }
+        }
+    }
+
+    fn seat(&mut self) {
+        for step in self.audience.steps(Instant::now()) {
+            match step {
+                Step::Dial(node) => self.network.dial(self.contacts[node]),
+                Step::Drop(node) => {
+                    let peers = self.peers.iter().filter(|(_, at)| **at == node);
+                    peers.for_each(|(peer, _)| self.network.disconnect(*peer));
+                }
+            }
+        }
+    }
+
+    fn head(&self) -> u64 {
+        self.recent.back().map_or(0, |(header, _)| header.number)
+    }
+
+    /// A producer that has started again tells of blocks that are known already.
+    fn add(&mut self, made: Made) {
+        self.keep_if_handover(&made.0);
+        if made.0.number > self.head() {
+            self.recent.push_back(made);
+            self.recent.drain(..self.recent.len().saturating_sub(self.retained));
+            self.peers.keys().for_each(|peer| self.announce(*peer, 1));
+        }
+    }
+
+    fn keep_if_handover(&mut self, header: &TrustedHeader) {
+        if header.is_handover() && header.epoch == self.handovers.len() as u64 {
+            self.handovers.push(header.clone());
+        }
+    }
+
+    /// Tells `peer` of the newest `count` headers, and which blocks can be had.
+    fn announce(&self, peer: PeerId, count: usize) {
+        let Some((oldest, _)) = self.recent.front() else { return };
+        let newest = self.recent.range(self.recent.len().saturating_sub(count)..);
+        let headers = Gossip::Headers(newest.map(|(header, _)| header.signed().clone()).collect());
+        let holding = Gossip::Holding {
+            roots: None,
+            blocks: Some(oldest.number..=self.head()),
+            state_bytes: None,
+        };
+        self.network.send(peer, headers.encode());
+        self.network.send(peer, holding.encode());
+    }
+
+    fn hear(&mut self, event: Event) {
+        match event {
+            Event::Connected { peer, info } => {
+                let Some(node) = self.contacts.iter().position(|known| known.id() == info.node)
+                else {
+                    return self.network.disconnect(peer);
+                };
+                self.peers.insert(peer, node);
+                self.audience.seen(node, Instant::now());
+                self.announce(peer, MAX_HEADERS);
+            }
+            Event::Message { peer, raw, .. } => {
+                if self
+                    .answer(peer, &raw)
+                    .is_some_and(|number| number.saturating_add(1) >= self.head())
+                    && let Some(node) = self.peers.get(&peer)
+                {
+                    self.audience.seen(*node, Instant::now());
+                }
+            }
+            Event::Disconnected { peer } => {
+                let left = self.peers.remove(&peer);
+                if let Some(node) = left.filter(|node| !self.peers.values().any(|at| at == node)) {
+                    self.audience.gone(node);
+                }
+            }
+        }
+    }
+
+    /// Answers a request. Returns the newest block that the message shows its sender to have.
+    fn answer(&self, peer: PeerId, raw: &Raw) -> Option<u64> {
+        if let Ok(Gossip::Holding { blocks, .. }) = Gossip::decode(raw) {
+            return Some(*blocks?.end());
+        }
+        let (id, encoding, request) = Request::decode(raw).ok()?;
+        if self.network.unsent(peer) > MAX_UNSENT_BYTES {
+            return None;
+        }
+        let Request::GetBlocks { first, count, bytes } = request else {
+            let answer = match request {
+                Request::GetHandovers { first, bytes } => {
+                    Response::handovers(self.handovers.iter().skip(first as usize), bytes)
+                }
+                _ => Response::refusal(&request),
+            };
+            self.network.send(peer, answer.encode(id, encoding));
+            return None;
+        };
+        let wanted = self.recent.iter().skip_while(|(header, _)| header.number != first);
+        let wanted = wanted.map(|(header, block)| (header.signed().clone(), block.clone()));
+        let answer = Response::blocks(wanted, count, bytes);
+        self.network.send(peer, answer.encode(id, encoding));
+        let Response::Blocks(blocks) = answer else { return None };
+        blocks.last().map(|(signed, _)| signed.header.number)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+    use std::sync::mpsc::channel;
+
+    use alloy_primitives::{B256, Bytes};
+    use larkspur_net::{Config, random_key};
+    use larkspur_trie::Span;
+    use larkspur_wire::Encoding;
+
+    use super::*;
+    use crate::chain::{NETWORK_ID, Validators};
+
+    fn start(on_event: impl Fn(Event) + Send + Sync + 'static) -> Network {
+        let config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
+        Network::start(config, on_event).unwrap()
+    }
+
+    #[test]
+    fn a_peer_gets_the_blocks_in_the_window_and_no_older_ones_and_no_state() {
+        let chain = scenario::Chain { retained_roots: 3, ..scenario::Chain::default() };
+        let (validators, (news, heard)) = (Validators::new(1, &chain), channel());
+        let mut head = validators.first(B256::ZERO);
+        for byte in 1..=5 {
+            head = validators.next(&head, 0, B256::ZERO, &[byte]);
+            news.send(News::Made((head.clone(), vec![byte].into()))).unwrap();
+        }
+        let (events, inbox) = channel();
+        let follower = start(move |event| {
+            events.send(event).ok();
+        });
+        let guests = vec![(Role::Honest, follower.enode().parse().unwrap())];
+        let network = start(move |event| {
+            news.send(News::Net(event)).ok();
+        });
+        let announcer = Announcer::new(network.clone(), guests, &chain);
+        std::thread::spawn(move || announcer.run(&heard));
+
+        let Ok(Event::Connected { peer, .. }) = inbox.recv() else { panic!("nobody called") };
+        let mut messages = inbox.iter().filter_map(|event| match event {
+            Event::Message { raw, .. } => Some(raw),
+            _ => None,
+        });
+        let holding =
+            Gossip::Holding { roots: None, blocks: Some(3..=5), state_bytes: None }.encode();
+        assert!(messages.any(|raw| raw == holding));
+        let mut ask = |request: Request| {
+            follower.send(peer, request.encode(1, Encoding::Packed));
+            Response::decode(&messages.next().unwrap()).unwrap()
+        };
+        let newest = Response::Blocks(vec![(head.signed().clone(), Bytes::from_static(&[5]))]);
+        assert_eq!(ask(Request::GetBlocks { first: 5, count: 9, bytes: 999 }), newest);
+        assert_eq!(
+            ask(Request::GetBlocks { first: 3, count: 2, bytes: 999 }).bytes(),
+            2 * newest.bytes()
+        );
+        assert!(ask(Request::GetBlocks { first: 2, count: 9, bytes: 999 }).is_refusal());
+        assert!(
+            ask(Request::GetAccountRange {
+                root: head.root,
+                span: Span::ALL,
+                bytes: 999,
+                known: 0
+            })
+            .is_refusal()
+        );
+        network.stop();
+    }
+}

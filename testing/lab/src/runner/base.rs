@@ -1,0 +1,77 @@
+//! The first state on disk: generated once, and shared by all nodes of a machine through hard
+//! links.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use alloy_primitives::{hex, keccak256};
+use larkspur_state::{self, Base};
+
+use super::folder::{self, Janitor};
+use super::view::Generation;
+use super::{Result, Trying};
+use crate::scenario::Scenario;
+
+/// The place in a cache for one scenario's first state. It is there whole or not at all.
+pub(super) struct Shelf {
+    cache: PathBuf,
+    name: String,
+    scenario: Scenario,
+}
+
+impl Shelf {
+    pub(super) fn new(cache: &Path, scenario: &Scenario) -> Self {
+        let version = (env!("CARGO_PKG_VERSION"), larkspur_store::FORMAT);
+        // The store has header 0, with the validators' signatures.
+        let recipe = (scenario.seed, &scenario.state, scenario.chain.validators);
+        let recipe = format!("{version:?} {recipe:?}");
+        let name = format!("{}-{}", scenario.state.leaves(), hex::encode(&keccak256(recipe)[..8]));
+        Self { cache: cache.into(), name, scenario: scenario.clone() }
+    }
+
+    /// The folder of the store.
+    pub(super) fn store(&self) -> PathBuf {
+        self.cache.join(&self.name).join("state")
+    }
+
+    /// What is known of the state, if it has been generated.
+    pub(super) fn base(&self) -> Option<Base> {
+        serde_json::from_slice(&fs::read(self.cache.join(&self.name).join("base.json")).ok()?).ok()
+    }
+
+    /// Generates the state unless it is there. Of several labs, one does and the others wait.
+    pub(super) fn fill(&self) -> Result<()> {
+        fs::create_dir_all(&self.cache).at("make", &self.cache)?;
+        let path = self.cache.join(format!("{}.lock", self.name));
+        let lock = File::create(&path).at("make", &path)?;
+        lock.lock().at("lock", &path)?;
+        if self.base().is_some() {
+            return Ok(());
+        }
+        let draft = self.cache.join(format!("{}.draft", self.name));
+        folder::remove(&draft).at("remove", &draft)?;
+        let _janitor = Janitor::hire(std::slice::from_ref(&draft), None, &lock)?;
+        fs::create_dir_all(&draft).at("make", &draft)?;
+
+        let progress = Generation::start(self.scenario.state.leaves());
+        let base = self.scenario.generate(&draft.join("state"), &|done| progress.show(done));
+        let base = base.trying("generate the state")?;
+        progress.finish(&base);
+        let text = serde_json::to_string(&base).trying("describe the state")?;
+        folder::publish_durably(&draft.join("base.json"), &text)?;
+        let shelf = self.cache.join(&self.name);
+        folder::remove(&shelf).and_then(|()| fs::rename(&draft, &shelf)).at("make", &shelf)?;
+        rustix::fs::syncfs(&lock).at("sync", &shelf)
+    }
+}
+
+/// The room that a folder takes up. Files that vanish meanwhile count as nothing.
+pub(super) fn size(folder: &Path) -> u64 {
+    let entries = folder.read_dir().into_iter().flatten().flatten();
+    let sizes = entries.filter_map(|entry| {
+        let file = entry.metadata().ok()?;
+        Some(if file.is_dir() { size(&entry.path()) } else { file.blocks() * 512 })
+    });
+    sizes.sum()
+}

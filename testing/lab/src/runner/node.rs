@@ -1,0 +1,369 @@
+//! One node of this machine through all its restarts: its process, its disk and its figures.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use alloy_primitives::hex;
+use larkspur::DataDir;
+use larkspur::units::size;
+use larkspur_state::clone_store;
+use rustix::process::Signal;
+
+use super::cores::Cores;
+use super::launch::Launcher;
+use super::process::Process;
+use super::topology::{Member, Role};
+use super::watch::{FirstRead, Sight, Watch};
+use super::{Result, Trying, base, folder, now_ms};
+use crate::checker::{Checker, Note};
+use crate::disk::{self, Disk};
+use crate::link::Links;
+use crate::report::{Figures, Joined, Record, Sample};
+use crate::scenario::{Action, Rate};
+
+/// A process that has not answered by now counts as up all the same, for a fault that waits its
+/// turn.
+const STARTUP_MS: u64 = 5_000;
+/// Enough of a log to show why its process ended.
+const LAST_LINES: usize = 4;
+
+/// What the nodes of a machine share.
+pub(super) struct Crew {
+    /// How many joiners there are, and honest peers.
+    pub(super) joiners: usize,
+    pub(super) honest_peers: usize,
+    pub(super) links: Links,
+    pub(super) cores: Cores,
+    pub(super) checker: Arc<Checker>,
+    pub(super) launcher: Launcher,
+}
+
+/// A node of this machine.
+pub(super) struct Node {
+    pub(super) member: Member,
+    pub(super) record: Record,
+    /// The faults that it is under.
+    pub(super) faults: Vec<Action>,
+    /// When a fault was last lifted, if it has not been seen synced since.
+    pub(super) lifted_ms: Option<u64>,
+    /// The share of its join that it last said was done.
+    pub(super) done: f64,
+    pub(super) running: Option<Running>,
+    disk: Option<Disk>,
+    datadir: DataDir,
+}
+
+/// One life of a node.
+pub(super) struct Running {
+    pub(super) process: Process,
+    watch: Option<Watch>,
+    since_ms: u64,
+    /// The node's figures, and its link's count, when this life began.
+    figures_before: Figures,
+    /// What its link had carried, in and out.
+    link_bytes_before: (u64, u64),
+}
+
+impl Node {
+    /// A node with its key, and with the first state if it begins with that.
+    pub(super) fn new(member: &Member, crew: &Crew) -> Result<Self> {
+        let datadir = DataDir::from(crew.launcher.datadir(member));
+        lay_key(member, datadir.path()).at("make", datadir.path())?;
+        if member.has_first_state() {
+            clone_store(&crew.launcher.base, &datadir.state())
+                .trying("link to the first state (are --cache and --dir on one file system?)")?;
+        }
+        let (name, joiner) = (member.name.clone(), member.is_joiner());
+        Self::resume(member, Record { name, joiner, ..Record::default() }, crew)
+    }
+
+    /// A node with what its folder holds.
+    pub(super) fn resume(member: &Member, record: Record, crew: &Crew) -> Result<Self> {
+        let datadir = DataDir::from(crew.launcher.datadir(member));
+        let scratch = crew.launcher.folder.own("disks").join(&member.name);
+        let disk =
+            disk_options(member, crew).map(|options| Disk::new(datadir.path(), &scratch, options));
+        let disk = disk.transpose().at("make a disk at", &scratch)?;
+        let (member, faults) = (member.clone(), Vec::new());
+        Ok(Self {
+            member,
+            record,
+            faults,
+            lifted_ms: None,
+            done: 0.0,
+            running: None,
+            disk,
+            datadir,
+        })
+    }
+
+    pub(super) fn start(&mut self, crew: &Crew) -> Result<()> {
+        // A sybil's process is another member's, or its own that no fault has ended.
+        if !self.member.has_process() || self.running.is_some() {
+            return Ok(());
+        }
+        let Member { place, name, .. } = &self.member;
+        let mut command = crew.launcher.command(&self.member);
+        if let Some(disk) = &self.disk {
+            disk.mount(&mut command);
+        }
+        self.tell(crew, Note::Started);
+        let since_ms = now_ms();
+        let link_bytes_before = (crew.links.bytes_in(*place), crew.links.bytes_out(*place));
+        let cores = self.member.is_joiner().then(|| crew.cores.of_joiner(*place));
+        let log = crew.launcher.log(&self.member, "log");
+        let process = Process::spawn(command, Some(&log), cores).trying(format!("start {name}"))?;
+
+        let first_read = (self.member.is_joiner() && self.record.joined.is_none()).then(|| {
+            let (checker, name) = (crew.checker.clone(), name.clone());
+            Box::new(move || checker.first_read(&name)) as FirstRead
+        });
+        let http = crew.launcher.addresses.http(*place);
+        let alike = if self.member.is_joiner() { crew.joiners } else { crew.honest_peers };
+        let watch = self.member.is_larkspur().then(|| Watch::start(http, alike, first_read));
+        let figures_before = self.record.figures;
+        self.running =
+            Some(Running { process, watch, since_ms, figures_before, link_bytes_before });
+        self.record.started_ms.get_or_insert(since_ms);
+        self.record.starts += 1;
+        Ok(())
+    }
+
+    fn tell(&self, crew: &Crew, note: Note) {
+        if self.member.is_larkspur() {
+            crew.checker.note(&self.member.name, note);
+        }
+    }
+
+    /// The last status of its present life.
+    pub(super) fn sight(&self) -> Option<Sight> {
+        self.running.as_ref()?.watch.as_ref()?.latest()
+    }
+
+    /// Brings its figures up to date.
+    pub(super) fn measure(&mut self, crew: &Crew) {
+        let Some(running) = &self.running else { return };
+        let seen = self.sight();
+        self.done = seen.as_ref().map_or(self.done, |sight| sight.progress);
+        let sight = seen.unwrap_or_default();
+        let life = Figures {
+            bytes_in: crew.links.bytes_in(self.member.place) - running.link_bytes_before.0,
+            bytes_out: crew.links.bytes_out(self.member.place) - running.link_bytes_before.1,
+            verified_bytes: sight.verified_bytes,
+            pivots: sight.pivots,
+            heal_bytes: sight.heal_bytes,
+            heal_seconds: sight.heal_seconds,
+            ..running.process.usage()
+        };
+        self.record.figures = running.figures_before.followed_by(life);
+        self.lifted_ms.take_if(|lifted_ms| sight.synced() && sight.at_ms > *lifted_ms);
+    }
+
+    /// How much of the state it has received. Packed replies are smaller than the state that they
+    /// carry, so that is the larger of what its link delivered and what it verified.
+    pub(super) fn progress(&self, crew: &Crew, flat_bytes: u64) -> f64 {
+        let figures = self.record.figures;
+        let bytes_in = self.running.as_ref().map_or(figures.bytes_in, |running| {
+            running.figures_before.bytes_in + crew.links.bytes_in(self.member.place)
+                - running.link_bytes_before.0
+        });
+        let share = bytes_in.max(figures.verified_bytes) as f64 / flat_bytes.max(1) as f64;
+        if self.record.joined.is_some() { share.max(1.0) } else { share }
+    }
+
+    /// Adds a point to a joiner's plot.
+    pub(super) fn sample(&mut self, at_ms: u64) {
+        if self.member.is_joiner() && self.record.starts > 0 && self.record.joined.is_none() {
+            let Figures { bytes_in, verified_bytes, pivots, heal_bytes, .. } = self.record.figures;
+            self.record.samples.push(Sample {
+                at_ms,
+                bytes_in,
+                verified_bytes,
+                pivots,
+                heal_bytes,
+            });
+        }
+    }
+
+    /// Writes down its join if that has just ended, and says whether it has.
+    pub(super) fn take_arrival(&mut self, crew: &Crew) -> bool {
+        let watch = self.running.as_ref().and_then(|running| running.watch.as_ref());
+        let Some(arrival) = watch.and_then(Watch::take_arrival) else { return false };
+        self.measure(crew);
+        self.sample(arrival.at_ms);
+        self.record.joined = Some(Joined {
+            at_ms: arrival.at_ms,
+            number: arrival.sight.number.unwrap_or_default(),
+            root: arrival.sight.root.unwrap_or_default(),
+            read: arrival.read,
+            figures: self.record.figures,
+            disk_bytes: base::size(self.datadir.path()),
+        });
+        true
+    }
+
+    /// What became of its process, if that has ended by itself.
+    pub(super) fn crash(&mut self, crew: &Crew) -> Option<String> {
+        let status = self.running.as_mut()?.process.ended()?;
+        self.running = None;
+        self.tell(crew, Note::Struck(Action::Kill));
+        let log = last_lines(&crew.launcher.log(&self.member, "log"));
+        Some(format!("{} ended by itself ({status}): {log}", self.member.name))
+    }
+
+    /// Whether a fault can strike now, or has to wait its turn.
+    pub(super) fn is_open_to(&self, action: Action) -> bool {
+        let up = self.running.as_ref().is_some_and(|running| {
+            running.watch.is_none()
+                || self.sight().is_some()
+                || now_ms() > running.since_ms + STARTUP_MS
+        });
+        (up || self.member.is_sybil())
+            && !self.faults.iter().any(|fault| [action, Action::Pause].contains(fault))
+    }
+
+    /// Applies a fault. Returns what it destroyed, if anything.
+    pub(super) fn strike(&mut self, action: Action, crew: &Crew) -> io::Result<Option<String>> {
+        self.faults.push(action);
+        if self.member.is_sybil() {
+            return Ok(self.cut_sybil(crew));
+        }
+        if action.kills() {
+            self.take_arrival(crew);
+            self.measure(crew);
+            self.running = None;
+        }
+        self.tell(crew, Note::Struck(action));
+        self.switch(action, true, crew)?;
+        let disk = self.disk.as_ref().filter(|_| action == Action::PowerLoss);
+        let loss = disk.map(Disk::lose_power).transpose()?;
+        Ok(loss.map(|loss| format!("{} and {} names lost", size(loss.bytes), loss.lost_names)))
+    }
+
+    /// Undoes a fault, but for the restart. A disk is damaged only now, just before it is used
+    /// again, so that a node which stays down can still be audited. `fault` is the fault's number.
+    pub(super) fn lift(
+        &mut self,
+        action: Action,
+        fault: usize,
+        crew: &Crew,
+    ) -> io::Result<Option<String>> {
+        self.faults.retain(|other| *other != action);
+        if self.member.is_sybil() {
+            return Ok(self.cut_sybil(crew));
+        }
+        self.lifted_ms = Some(now_ms());
+        self.switch(action, false, crew)?;
+        let damage =
+            action.destroys_data().then(|| self.damage(action, fault, crew)).transpose()?;
+        self.tell(crew, Note::Lifted(action));
+        Ok(damage)
+    }
+
+    /// A sybil has no process or disk of its own, so any fault cuts its link while it lasts.
+    fn cut_sybil(&self, crew: &Crew) -> Option<String> {
+        let cut = !self.faults.is_empty();
+        crew.links.cut(self.member.place, cut);
+        cut.then(|| "its link was cut".into())
+    }
+
+    fn switch(&mut self, action: Action, on: bool, crew: &Crew) -> io::Result<()> {
+        match (action, &self.disk, &mut self.running) {
+            (Action::Cut, ..) => crew.links.cut(self.member.place, on),
+            (Action::Pause, _, Some(running)) => {
+                running.process.signal(if on { Signal::STOP } else { Signal::CONT });
+            }
+            (Action::DiskStall, Some(disk), _) => disk.set_stalled(on)?,
+            (Action::DiskFull, Some(disk), _) => disk.set_full(on)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn damage(&self, action: Action, fault: usize, crew: &Crew) -> io::Result<String> {
+        let path = self.datadir.path();
+        let what = if action == Action::BitRot {
+            let place = (self.member.place as u64) << 32 | u64::from(self.record.starts);
+            fs::create_dir_all(self.datadir.state())?;
+            let flips = disk::rot(&self.datadir.state(), crew.launcher.scenario.seed ^ place)?;
+            format!("{} bytes flipped", flips.len())
+        } else {
+            let (before, copy) = (base::size(path), self.copy_for(fault, crew));
+            folder::remove(path)?;
+            if action == Action::Rollback && copy.exists() {
+                clone_store(&copy, path)?;
+            }
+            // It keeps its identity, or a bootnode could never be found again.
+            lay_key(&self.member, path)?;
+            format!("{} on disk became {}", size(before), size(base::size(path)))
+        };
+        self.disk.as_ref().map_or(Ok(()), Disk::settle).map(|()| what)
+    }
+
+    /// Copies its disk at one instant, for the rollback that has the number `fault`.
+    pub(super) fn take_copy(&mut self, fault: usize, crew: &Crew) -> io::Result<()> {
+        if self.member.is_sybil() {
+            return Ok(());
+        }
+        let copy = self.copy_for(fault, crew);
+        folder::remove(&copy)?;
+        let paused = self.faults.contains(&Action::Pause);
+        let mut process = self.running.as_mut().filter(|_| !paused).map(|life| &mut life.process);
+        process.iter_mut().for_each(|process| process.freeze());
+        let copied = clone_store(self.datadir.path(), &copy);
+        process.iter_mut().for_each(|process| process.signal(Signal::CONT));
+        copied
+    }
+
+    fn copy_for(&self, fault: usize, crew: &Crew) -> PathBuf {
+        crew.launcher.folder.own("copies").join(format!("{}-{fault}", self.member.name))
+    }
+
+    /// Takes its process away at the end of the run, and writes down how it stood.
+    pub(super) fn retire(&mut self, crew: &Crew) -> Option<Process> {
+        if self.member.is_joiner() {
+            self.record.reason = self.sight().map(|sight| sight.reason);
+            self.record.disk_bytes = base::size(self.datadir.path());
+        }
+        self.tell(crew, Note::Struck(Action::Kill));
+        self.running.take().map(|running| running.process)
+    }
+
+    /// Writes down what the node's behaviour and its disk have done so far.
+    pub(super) fn count_deeds(&mut self, crew: &Crew) {
+        let tally = fs::read(crew.launcher.tally(&self.member)).ok();
+        if let Some(misbehaviours) = tally.and_then(|tally| serde_json::from_slice(&tally).ok()) {
+            self.record.misbehaviours = misbehaviours;
+        }
+        let tally = self.disk.as_ref().and_then(|disk| disk.tally().ok());
+        self.record.disk = tally.and_then(|tally| serde_json::to_value(tally).ok());
+    }
+}
+
+fn lay_key(member: &Member, datadir: &Path) -> io::Result<()> {
+    fs::create_dir_all(datadir)?;
+    fs::write(datadir.join("node.key"), hex::encode(member.key.to_secret_bytes()))
+}
+
+/// The disk that a member needs. Most need none but the machine's own, which costs nothing.
+fn disk_options(member: &Member, crew: &Crew) -> Option<disk::Options> {
+    let faults = &crew.launcher.scenario.faults;
+    let may = |action| faults.iter().any(|f| f.target == member.group() && f.action == action);
+    let rate = match &member.role {
+        Role::Joiner(group, _) => group.disk_rate.map(Rate::bytes_per_second),
+        _ => None,
+    };
+    let may_lose_power = may(Action::PowerLoss);
+    let needed =
+        rate.is_some() || may_lose_power || may(Action::DiskStall) || may(Action::DiskFull);
+    (needed && !member.is_sybil()).then_some(disk::Options { rate, may_lose_power })
+}
+
+/// The end of a log, on one line.
+pub(super) fn last_lines(log: &Path) -> String {
+    let text = String::from_utf8_lossy(&fs::read(log).unwrap_or_default()).into_owned();
+    let lines: Vec<_> = text.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
+    lines[lines.len().saturating_sub(LAST_LINES)..].join(" | ")
+}

@@ -1,0 +1,294 @@
+//! Sets up this machine's share of a run: its folder, first state, links and nodes. None is started
+//! yet.
+
+use std::collections::HashMap;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use alloy_primitives::keccak256;
+use larkspur_state::{Base, Genesis};
+use rustix::process::Signal;
+use serde_json::json;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use super::base::Shelf;
+use super::cores::Cores;
+use super::folder::{Folder, publish, publish_durably};
+use super::launch::{self, Launcher};
+use super::node::{Crew, Node};
+use super::process::Process;
+use super::topology::{Member, Role, topology};
+use super::view::View;
+use super::{Error, Fleet, Result, Setting, Trying, now_ms};
+use crate::chain;
+use crate::checker::{Checker, Target};
+use crate::link::{Addresses, Links, Machines, Public, Shape};
+use crate::report::{Identity, Part};
+use crate::scenario::Scenario;
+
+/// How often the lab looks at its nodes and faults. This is the error of a fault's time.
+const TICK: Duration = Duration::from_millis(10);
+/// Addresses are drawn at random, and two labs almost never draw the same twice.
+const ADDRESS_TRIES: usize = 5;
+
+/// Whether the scenario's joiners take part.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Joiners {
+    Started,
+    LeftOut,
+}
+
+/// This machine's share of a run. The fields are dropped in order: processes first, files last.
+pub(super) struct Stage {
+    pub(super) nodes: Vec<Node>,
+    pub(super) topology: Vec<Member>,
+    pub(super) part: Part,
+    pub(super) view: View,
+    /// Exact on a machine that has the first state, and else estimated.
+    pub(super) flat_bytes: u64,
+    pub(super) signal: Interrupt,
+    pub(super) crew: Crew,
+}
+
+/// Notices the signals that ask the lab to stop.
+pub(super) struct Interrupt(Arc<AtomicBool>);
+
+impl Interrupt {
+    fn install() -> Result<Self> {
+        let flag = Arc::default();
+        for signal in [SIGHUP, SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, Arc::clone(&flag)).trying("handle signals")?;
+        }
+        Ok(Self(flag))
+    }
+
+    /// Sleeps for a tick. All the lab's waiting goes through here, so all of it can be interrupted.
+    pub(super) fn tick(&self) -> Result<()> {
+        std::thread::sleep(TICK);
+        if self.0.load(Relaxed) { Err(Error::Interrupted) } else { Ok(()) }
+    }
+}
+
+/// What all machines of a run have in common.
+pub(super) fn identity(setting: &Setting, fleet: Option<&Fleet>) -> Result<Identity> {
+    Ok(Identity {
+        title: setting.source.title(),
+        scenario: setting.source.load()?,
+        machines: fleet.map_or(1, |fleet| fleet.hosts.len()),
+        joiner_machines: fleet.and_then(|fleet| fleet.joiner_machines),
+        start_ms: fleet.map(|fleet| u64::from(fleet.start) * 1000),
+    })
+}
+
+impl Stage {
+    pub(super) fn set(setting: &Setting, fleet: Option<&Fleet>, joiners: Joiners) -> Result<Self> {
+        let run = identity(setting, fleet)?;
+        let scenario = run.scenario.clone();
+        let tunnels = fleet.map(Fleet::tunnels).transpose()?.unwrap_or_default();
+        let machines = Machines { tunnels, here: fleet.map_or(0, |fleet| fleet.index) };
+        let mut topology = topology(&scenario, run.machines, run.joiner_machines);
+        let lab = std::env::current_exe().trying("find the lab's own program")?;
+        let larkspur = setting.larkspur(&lab)?;
+        let signal = Interrupt::install()?;
+
+        let folder = Folder::take(setting, fleet.is_some())?;
+        let path = folder.own("part.json");
+        let saved =
+            path.exists().then(|| Part::load(&path)).transpose().at("resume from", &path)?;
+        let saved = saved.filter(|part| part.run == run && part.machine == machines.here);
+        if saved.is_none() {
+            folder.begin(&scenario.to_toml())?;
+        }
+        let mut part = saved.unwrap_or_else(|| Part::new(run, machines.here));
+        let shapes = shapes(&topology);
+        let public: Vec<_> = topology.iter().map(|member| member.public).collect();
+        topology.retain(|member| joiners == Joiners::Started || !member.is_joiner());
+        let local: Vec<_> =
+            topology.iter().filter(|member| member.machine == part.machine).collect();
+
+        let cache = setting.cache.clone().unwrap_or_else(|| folder.own("base"));
+        let shelf = Shelf::new(&std::path::absolute(&cache).at("find", &cache)?, &scenario);
+        if local.iter().any(|member| member.has_first_state()) {
+            part.base = Some(generate(&shelf, &cache, &lab, &folder, &signal)?);
+        }
+        let estimate = || Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
+        let flat_bytes = part.base.as_ref().map_or_else(estimate, |base| base.flat_bytes);
+
+        let cores = Cores::deal(&core_wants(&local)).trying("choose cores")?;
+        let (addresses, links) = open_links(&part.run, &shapes, &public, &machines)?;
+        let aimed_at_joiners = |group: &str| scenario.joiners.iter().any(|j| j.name == group);
+        let log_requests = setting.log_requests
+            || joiners == Joiners::Started
+                && scenario.faults.iter().any(|f| aimed_at_joiners(&f.target));
+        let base = shelf.store();
+        let launcher = Launcher { lab, larkspur, addresses, scenario, folder, base, log_requests };
+        launcher.write_lists(&topology)?;
+        let checker = Arc::new(start_checker(&launcher, &local)?);
+        let count = |who: fn(&Member) -> bool| local.iter().filter(|member| who(member)).count();
+        let (joiners, honest_peers) = (count(Member::is_joiner), count(Member::is_honest_peer));
+        let crew = Crew { joiners, honest_peers, links, cores, checker, launcher };
+
+        let node = |member: &&Member| match part.nodes.iter().find(|n| n.name == member.name) {
+            Some(record) => Node::resume(member, record.clone(), &crew),
+            None => Node::new(member, &crew),
+        };
+        let nodes = local.iter().map(node).collect::<Result<_>>()?;
+        part.findings.push(crew.checker.findings());
+        Ok(Self { nodes, topology, part, view: View::new(), flat_bytes, signal, crew })
+    }
+
+    pub(super) fn scenario(&self) -> &Scenario {
+        &self.part.run.scenario
+    }
+
+    /// The places of the two ends of the plain copy, which come after the topology's.
+    pub(super) fn copy_ends(&self) -> (usize, usize) {
+        let after = self.topology.last().map_or(0, |chain| chain.place + 1);
+        (after, after + 1)
+    }
+
+    /// Writes `nodes.json`. A node that is not running has no pid.
+    pub(super) fn publish_nodes(&self) -> Result<()> {
+        let launcher = &self.crew.launcher;
+        let pid = |node: &Node| Some((node.member.place, node.running.as_ref()?.process.id()));
+        let pids: HashMap<_, _> = self.nodes.iter().filter_map(pid).collect();
+        let nodes = self.nodes.iter().map(|Node { member, .. }| {
+            let http = launcher.addresses.http(member.place);
+            json!({
+                "name": member.name,
+                "behaviour": member.behaviour(),
+                "pid": pids.get(&member.played_by),
+                "enode": launcher.enode(member),
+                "rpc": member.is_larkspur().then(|| format!("http://{http}")),
+                "datadir": launcher.datadir(member).to_string_lossy(),
+            })
+        });
+        let nodes = serde_json::Value::Array(nodes.collect());
+        publish(&launcher.folder.public("nodes.json"), &format!("{nodes:#}\n"))
+    }
+
+    /// Writes `nodes.json` and then `network.toml`, which tells others that all is ready.
+    pub(super) fn publish(&self) -> Result<()> {
+        self.publish_nodes()?;
+        let launcher = &self.crew.launcher;
+        publish(
+            &launcher.folder.public("network.toml"),
+            &launcher.network(&self.topology).to_toml(),
+        )
+    }
+
+    /// The roots that the chain has made, if it is on this machine.
+    pub(super) fn chain(&self) -> Vec<chain::Entry> {
+        let log = chain::Log::open(self.crew.launcher.chain_log());
+        log.map(|log| log.entries().to_vec()).unwrap_or_default()
+    }
+
+    /// Kills every node that is running. Hundreds die faster together than one after another.
+    pub(super) fn halt(&mut self) {
+        let running = self.nodes.iter_mut().filter(|node| node.running.is_some());
+        let mut dying: Vec<_> = running.filter_map(|node| node.retire(&self.crew)).collect();
+        dying.iter_mut().for_each(|process| process.signal(Signal::KILL));
+    }
+
+    /// Brings the part up to date. On many machines it is also made durable, to be resumed from.
+    pub(super) fn save(&mut self) -> Result<()> {
+        self.nodes.iter_mut().for_each(|node| node.count_deeds(&self.crew));
+        self.part.nodes = self.nodes.iter().map(|node| node.record.clone()).collect();
+        self.part.findings.pop();
+        self.part.findings.push(self.crew.checker.findings());
+        self.part.chain = self.chain();
+        let first = self.part.saved_ms.replace(now_ms()).is_none();
+        if self.part.run.machines == 1 {
+            return Ok(());
+        }
+        let folder = &self.crew.launcher.folder;
+        if first {
+            // A saved part says that the nodes' folders are there.
+            let file = std::fs::File::open(folder.scenario());
+            file.and_then(|file| Ok(rustix::fs::syncfs(file)?))
+                .trying("sync the nodes' folders")?;
+        }
+        let text = serde_json::to_string(&self.part).trying("describe the run")?;
+        publish_durably(&folder.own("part.json"), &text)
+    }
+}
+
+impl Drop for Stage {
+    fn drop(&mut self) {
+        self.halt();
+    }
+}
+
+/// The topology's links, and then those of the plain copy: from the first machine to the first
+/// joiner's.
+fn shapes(topology: &[Member]) -> Vec<Shape> {
+    let sink = topology.iter().find(|member| member.is_joiner()).map(Member::shape);
+    topology.iter().map(Member::shape).chain([Shape::default(), sink.unwrap_or_default()]).collect()
+}
+
+fn core_wants(local: &[&Member]) -> Vec<(usize, usize)> {
+    let wants = local.iter().filter_map(|member| match &member.role {
+        Role::Joiner(group, _) => Some((member.place, group.cores? as usize)),
+        _ => None,
+    });
+    wants.collect()
+}
+
+/// Has the state generated if need be: by a process, whose memory is all free again afterwards.
+fn generate(
+    shelf: &Shelf,
+    cache: &Path,
+    lab: &Path,
+    folder: &Folder,
+    signal: &Interrupt,
+) -> Result<Base> {
+    if shelf.base().is_none() {
+        let mut command = Command::new(lab);
+        command.arg("prepare").arg(folder.scenario()).arg("--cache").arg(cache);
+        let mut process = Process::spawn(command, None, None).trying("generate the state")?;
+        while process.ended().is_none() {
+            signal.tick()?;
+        }
+        signal.tick()?;
+    }
+    shelf.base().ok_or_else(|| Error::NotUp("the state could not be generated".into()))
+}
+
+/// The machines of a run derive their addresses from what they have in common. One alone draws its
+/// own.
+fn open_links(
+    run: &Identity,
+    shapes: &[Shape],
+    public: &[Public],
+    machines: &Machines,
+) -> Result<(Addresses, Links)> {
+    let common = run.start_ms.map(|start| {
+        let hash = keccak256(format!("{start} {} {}", run.machines, run.scenario.to_toml()));
+        hash.iter().fold(0, |token, byte| token << 8 | u64::from(*byte))
+    });
+    let mut tries = 1;
+    loop {
+        let addresses = Addresses::new(common.unwrap_or_else(rand::random));
+        let addresses = addresses.with_public(public.iter().copied());
+        match Links::start(addresses.clone(), shapes, machines.clone()) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && tries < ADDRESS_TRIES => {
+                tries += 1
+            }
+            opened => return Ok((addresses, opened.trying("listen for the nodes' traffic")?)),
+        }
+    }
+}
+
+fn start_checker(launcher: &Launcher, local: &[&Member]) -> Result<Checker> {
+    let targets = local.iter().filter(|member| member.is_larkspur()).map(|member| Target {
+        name: member.name.clone(),
+        http: launcher.addresses.http(member.place),
+        enode: launch::enode(member, launcher.addresses.listen(member.place)),
+        joiner: member.is_joiner(),
+    });
+    Checker::start(&launcher.scenario, targets.collect()).trying("start the checker")
+}

@@ -1,0 +1,132 @@
+//! A file's bytes, and what a power cut leaves of them.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::Rng;
+use rustix::io::Errno;
+
+/// How much of what was not synced outlasts a power cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Survives {
+    /// Nothing.
+    None,
+    /// Any part of it.
+    Some,
+    /// Everything.
+    All,
+    /// Every creation, rename and removal, and no write.
+    Names,
+    /// Of the changes to names and of each file's writes, all but the oldest. This is the order
+    /// that a missing sync is least likely to survive.
+    AllButOldest,
+}
+
+impl Survives {
+    /// Whether the change of a name survives that has `older` unsynced ones before it.
+    pub(crate) fn keeps_name(self, older: usize, rng: &mut impl Rng) -> bool {
+        self == Self::Names || self.keeps_write(older, rng)
+    }
+
+    fn keeps_write(self, older: usize, rng: &mut impl Rng) -> bool {
+        match self {
+            Self::None | Self::Names => false,
+            Self::Some => rng.random_ratio(2, 3),
+            Self::All => true,
+            Self::AllButOldest => older > 0,
+        }
+    }
+}
+
+/// One file. Copies share their memory until they change.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Contents {
+    /// The file as the page cache has it, and as the device has it.
+    bytes: Arc<Vec<u8>>,
+    synced: Arc<Vec<u8>>,
+    /// The writes since the last sync, each with its offset.
+    unsynced: Vec<(usize, Arc<[u8]>)>,
+    /// The bytes that the device cannot read.
+    pub unreadable: Range<usize>,
+}
+
+impl Contents {
+    pub(crate) fn durable(bytes: Vec<u8>) -> Self {
+        let bytes = Arc::new(bytes);
+        Self { synced: bytes.clone(), bytes, ..Self::default() }
+    }
+
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(crate) fn is_synced(&self) -> bool {
+        self.unsynced.is_empty()
+    }
+
+    pub(crate) fn read(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        let end = offset + buffer.len();
+        if offset.max(self.unreadable.start) < end.min(self.unreadable.end) {
+            return Err(Errno::IO.into());
+        }
+        buffer.copy_from_slice(self.bytes.get(offset..end).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    pub(crate) fn write(&mut self, offset: usize, bytes: &[u8]) {
+        overwrite(Arc::make_mut(&mut self.bytes), offset, bytes);
+        self.unsynced.push((offset, bytes.into()));
+    }
+
+    pub(crate) fn sync(&mut self) {
+        for (offset, bytes) in self.unsynced.drain(..) {
+            overwrite(Arc::make_mut(&mut self.synced), offset, &bytes);
+        }
+    }
+
+    /// Does what Linux does when a sync fails: it marks the dirty pages clean. They can still be
+    /// read while they are cached, but they never reach the device, and the next sync succeeds.
+    pub(crate) fn fail_sync(&mut self) {
+        self.unsynced.clear();
+    }
+
+    /// Drops the clean pages from the cache. The file keeps its length.
+    pub(crate) fn drop_cache(&mut self) {
+        let len = self.bytes.len();
+        self.bytes = self.synced.clone();
+        if self.bytes.len() < len {
+            Arc::make_mut(&mut self.bytes).resize(len, 0);
+        }
+        for (offset, bytes) in &self.unsynced {
+            overwrite(Arc::make_mut(&mut self.bytes), *offset, bytes);
+        }
+    }
+
+    /// Keeps what `survives` of the unsynced writes. Each is kept whole, lost, or torn: cut short,
+    /// or with a hole or garbage in it.
+    pub(crate) fn cut_power(&mut self, survives: Survives, rng: &mut impl Rng) {
+        for (older, (offset, bytes)) in std::mem::take(&mut self.unsynced).into_iter().enumerate() {
+            if !survives.keeps_write(older, rng) {
+                continue;
+            }
+            let mut bytes = bytes.to_vec();
+            if !survives.keeps_write(older, rng) {
+                let start = rng.random_range(0..=bytes.len());
+                let torn = start..rng.random_range(start..=bytes.len());
+                match rng.random_range(0..3) {
+                    0 => bytes.truncate(start),
+                    1 => bytes[torn].fill(0),
+                    _ => rng.fill(&mut bytes[torn]),
+                }
+            }
+            overwrite(Arc::make_mut(&mut self.synced), offset, &bytes);
+        }
+        self.bytes = self.synced.clone();
+    }
+}
+
+fn overwrite(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    file.resize(file.len().max(offset + bytes.len()), 0);
+    file[offset..][..bytes.len()].copy_from_slice(bytes);
+}

@@ -1,0 +1,327 @@
+//! The file system as the store sees it, and as a test controls it.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use larkspur_store::{File, FileSystem, Lock, Options, Repair, Result, Store};
+use parking_lot::Mutex;
+use rand::Rng;
+use rustix::io::Errno;
+
+use crate::contents::{Contents, Survives};
+use crate::disk::{Disk, Node};
+use crate::faults::{Call, Fate, Faults};
+
+/// A simulated file system. Clones are handles to the same one; see [`Self::copy`].
+#[derive(Clone, Debug, Default)]
+pub struct SimFs(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    disk: Disk,
+    faults: Faults,
+    capacity_bytes: Option<u64>,
+    /// Each lock, and whether it is shared.
+    locks: BTreeMap<PathBuf, Weak<bool>>,
+    /// The files that have been opened. One keeps its room for as long as it is open.
+    opened: Vec<(u64, Weak<SimFile>)>,
+    /// While it is recording, the disk as it was before each change.
+    recorded: Option<Vec<Disk>>,
+}
+
+impl State {
+    fn fate(&mut self, call: Call) -> io::Result<Fate> {
+        if let Some(recorded) = self.recorded.as_mut().filter(|_| call != Call::Read) {
+            recorded.push(self.disk.clone());
+        }
+        self.faults.fate(call)
+    }
+
+    fn used_bytes(&self) -> u64 {
+        let open = self.opened.iter().filter(|(_, handle)| handle.strong_count() > 0);
+        self.disk.used_bytes(open.map(|(file, _)| *file))
+    }
+
+    fn open(&mut self, fs: &SimFs, file: u64, is_writable: bool) -> Arc<dyn File> {
+        let handle = Arc::new(SimFile { fs: fs.clone(), file, is_writable });
+        self.opened.retain(|(_, handle)| handle.strong_count() > 0);
+        self.opened.push((file, Arc::downgrade(&handle)));
+        handle
+    }
+}
+
+impl SimFs {
+    /// The folder of [`Self::open_store`].
+    pub const STORE: &str = "/state";
+
+    /// Opens the store in [`Self::STORE`], or makes it.
+    pub fn open_store(&self, options: Options) -> Result<Store> {
+        Store::open_on(Arc::new(self.clone()), Self::STORE, options)
+    }
+
+    /// Repairs the store in [`Self::STORE`].
+    pub fn repair_store(&self, options: Options) -> Result<Repair> {
+        Store::repair_on(Arc::new(self.clone()), Self::STORE, options, || true)
+    }
+
+    /// Another file system with the same files, synced and not, and with no faults or locks.
+    /// It is what the next process finds if this one is killed.
+    pub fn copy(&self) -> Self {
+        Self::with_disk(self.0.lock().disk.clone())
+    }
+
+    fn with_disk(disk: Disk) -> Self {
+        Self(Arc::new(Mutex::new(State { disk, ..State::default() })))
+    }
+
+    /// Runs `work`, and returns a [copy](Self::copy) from just before each change that it made.
+    pub fn record<T>(&self, work: impl FnOnce() -> T) -> (T, Vec<Self>) {
+        self.0.lock().recorded = Some(Vec::new());
+        let result = work();
+        let recorded = self.0.lock().recorded.take().unwrap_or_default();
+        (result, recorded.into_iter().map(Self::with_disk).collect())
+    }
+
+    /// Cuts the power and brings it back. Nothing that was opened before may be used afterwards.
+    pub fn cut_power(&self, survives: Survives, rng: &mut impl Rng) {
+        let mut state = self.0.lock();
+        state.disk.cut_power(survives, rng);
+        state.locks.clear();
+        if state.faults.is_dead() {
+            state.faults.fatal_change = None;
+        }
+    }
+
+    /// Takes the files of `other` in place of its own, and keeps its faults and counts.
+    pub fn restore(&self, other: &Self) {
+        let disk = other.0.lock().disk.clone();
+        self.0.lock().disk = disk;
+    }
+
+    /// How many calls it has had.
+    pub fn calls(&self) -> u64 {
+        self.0.lock().faults.calls
+    }
+
+    /// How many of those changed something, or synced it.
+    pub fn changes(&self) -> u64 {
+        self.0.lock().faults.changes
+    }
+
+    /// Lets so many more calls succeed, and makes the one after them fail with `errno`.
+    pub fn fail_after(&self, calls: u64, errno: Errno) {
+        let faults = &mut self.0.lock().faults;
+        faults.failing_call = Some((faults.calls + calls + 1, errno));
+    }
+
+    /// Lets so many more changes succeed. The power goes during the next, and every call fails until
+    /// [`Self::cut_power`] says what is left.
+    pub fn die_after(&self, changes: u64) {
+        let faults = &mut self.0.lock().faults;
+        faults.fatal_change = Some(faults.changes.saturating_add(changes).saturating_add(1));
+    }
+
+    /// Whether the power has gone.
+    pub fn is_dead(&self) -> bool {
+        self.0.lock().faults.is_dead()
+    }
+
+    /// Makes every write, and the making of every file, fail for want of room, however much is removed.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.lock().faults.is_full = is_full;
+    }
+
+    /// Limits the size of all files together.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// The size of all files together. One with several names counts once.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// The names of all files, ascending.
+    pub fn files(&self) -> Vec<PathBuf> {
+        let state = self.0.lock();
+        state
+            .disk
+            .names()
+            .filter(|(_, node)| *node != Node::Folder)
+            .map(|(path, _)| path.clone())
+            .collect()
+    }
+
+    fn with_file<T>(&self, path: &Path, look: impl FnOnce(&mut Contents) -> T) -> T {
+        let disk = &mut self.0.lock().disk;
+        look(disk.contents(disk.file_at(path).expect("the test names a file that exists")))
+    }
+
+    /// The bytes of a file.
+    pub fn read(&self, path: &Path) -> Vec<u8> {
+        self.with_file(path, |contents| contents.bytes().to_vec())
+    }
+
+    /// Whether a power cut would leave a file's bytes as they are.
+    pub fn is_synced(&self, path: &Path) -> bool {
+        self.with_file(path, |contents| contents.is_synced())
+    }
+
+    /// Makes every read that touches these bytes of a file fail with `EIO`, as a bad sector does.
+    pub fn make_unreadable(&self, path: &Path, bytes: Range<usize>) {
+        self.with_file(path, |contents| contents.unreadable = bytes);
+    }
+
+    /// Durably gives a name a file of its own with these bytes, or removes it.
+    pub fn replace(&self, path: &Path, bytes: Option<Vec<u8>>) {
+        let disk = &mut self.0.lock().disk;
+        let file = bytes.map(|bytes| Node::File(disk.new_file(Contents::durable(bytes))));
+        disk.force_name(path, file);
+    }
+
+    /// Counts a call, and makes it unless it is to fail.
+    fn call<T>(&self, call: Call, make: impl FnOnce(&mut State) -> io::Result<T>) -> io::Result<T> {
+        let mut state = self.0.lock();
+        match state.fate(call)? {
+            Fate::Succeeds => make(&mut state),
+            Fate::Fails(error) => Err(error),
+            Fate::Dies(error) => make(&mut state).and(Err(error)),
+        }
+    }
+}
+
+impl FileSystem for SimFs {
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        let missing = dir.ancestors().filter(|dir| self.0.lock().disk.node(dir).is_err());
+        let make = |dir| self.call(Call::Write, |state| state.disk.add_name(dir, Node::Folder));
+        Vec::from_iter(missing).into_iter().rev().try_for_each(make)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.call(Call::Read, |State { disk, .. }| {
+            disk.node(dir)?;
+            let inside = disk.names().filter(|(path, _)| path.parent() == Some(dir));
+            Ok(inside.filter_map(|(path, _)| Some(path.file_name()?.to_str()?.into())).collect())
+        })
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.call(Call::Sync, |State { disk, .. }| disk.node(dir).map(|_| disk.sync_names(dir)))
+    }
+
+    fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>> {
+        self.call(Call::Read, |State { disk, locks, .. }| {
+            disk.node(dir)?;
+            let lock = match locks.get(dir).and_then(Weak::upgrade) {
+                Some(held) if *held && shared => held,
+                Some(_) => return Ok(None),
+                None => Arc::new(shared),
+            };
+            locks.insert(dir.into(), Arc::downgrade(&lock));
+            Ok(Some(Box::new(lock) as Lock))
+        })
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.call(Call::Write, |state| {
+            let file = state.disk.new_file(Contents::default());
+            state.disk.add_name(path, Node::File(file)).map(|()| state.open(self, file, true))
+        })
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.call(Call::Read, |state| Ok(state.open(self, state.disk.file_at(path)?, false)))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.call(Call::Name, |State { disk, .. }| {
+            disk.node(from)
+                .map(|node| disk.rename(vec![(from.into(), None), (to.into(), Some(node))]))
+        })
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.call(Call::Name, |State { disk, .. }| disk.add_name(to, disk.node(from)?))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.call(Call::Name, |State { disk, .. }| {
+            disk.file_at(path).map(|_| disk.rename(vec![(path.into(), None)]))
+        })
+    }
+
+    fn random(&self) -> u64 {
+        (self.calls() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
+}
+
+struct SimFile {
+    fs: SimFs,
+    file: u64,
+    is_writable: bool,
+}
+
+impl SimFile {
+    fn look<T>(&self, look: impl FnOnce(&mut Contents) -> io::Result<T>) -> io::Result<T> {
+        self.fs.call(Call::Read, |state| look(state.disk.contents(self.file)))
+    }
+}
+
+impl File for SimFile {
+    fn size(&self) -> io::Result<u64> {
+        self.look(|contents| Ok(contents.bytes().len() as u64))
+    }
+
+    fn links(&self) -> io::Result<u64> {
+        self.fs.call(Call::Read, |state| {
+            Ok(state.disk.names().filter(|(_, node)| *node == Node::File(self.file)).count() as u64)
+        })
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.look(|contents| contents.read(offset as usize, buffer))
+    }
+
+    fn drop_cache(&self) -> io::Result<()> {
+        self.look(|contents| {
+            contents.drop_cache();
+            Ok(())
+        })
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        assert!(self.is_writable, "a file is written only by the opening that created it");
+        let state = &mut *self.fs.0.lock();
+        let inside = (state.disk.contents(self.file).bytes().len() as u64).saturating_sub(offset);
+        let room = state
+            .capacity_bytes
+            .map_or(u64::MAX, |all| all.saturating_sub(state.used_bytes()) + inside);
+        let fits = bytes.len().min(room as usize);
+        let (len, result) = match state.fate(Call::Write)? {
+            Fate::Succeeds if fits < bytes.len() => (fits, Err(ErrorKind::StorageFull.into())),
+            Fate::Succeeds => (fits, Ok(())),
+            Fate::Fails(error) => (fits / 2, Err(error)),
+            Fate::Dies(error) => (fits, Err(error)),
+        };
+        state.disk.contents(self.file).write(offset as usize, &bytes[..len]);
+        result
+    }
+
+    fn allocate(&self, len: u64) -> io::Result<()> {
+        self.write_at(&vec![0; len as usize], 0)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.fs.0.lock();
+        let (fate, contents) = (state.fate(Call::Sync)?, state.disk.contents(self.file));
+        if let Fate::Fails(error) = fate {
+            contents.fail_sync();
+            return Err(error);
+        }
+        contents.sync();
+        Ok(())
+    }
+}

@@ -1,0 +1,243 @@
+//! The simulated chain, and the real stores from which its peers answer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_adversary::Behaviour;
+use larkspur_adversary::lies::Replica;
+use larkspur_chain::{Block, Epoch, Header, Network, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_state::Validators;
+use larkspur_state::spec;
+use larkspur_store::Options;
+use rand::{Rng, SeedableRng};
+
+use super::SeededRng;
+use super::setup::Setup;
+use super::state::{Shape, State};
+
+/// Peers that hear of a block late hold their oldest root for that much longer.
+const LAG_ROOTS: u32 = 2;
+
+/// Every state and header so far, by number. Clones share their stores, and can only replay.
+#[derive(Clone)]
+pub(crate) struct Chain {
+    pub(crate) network: Network,
+    pub(crate) states: Vec<State>,
+    pub(crate) headers: Vec<TrustedHeader>,
+    /// Every account that has ever been deleted.
+    pub(crate) departed: BTreeSet<B256>,
+    /// The code that no account names any more, with the number of the first such state. Nothing is
+    /// entered if peers never forget code.
+    dropped_code: BTreeMap<B256, u64>,
+    forgets_code: bool,
+    /// The newest header as a root source tells it: unsigned, and perhaps under another number.
+    pub(crate) vouched: TrustedHeader,
+    /// The size of the first state, as a store counts it.
+    pub(crate) first_bytes: u64,
+    /// The headers still to come, if their blocks were made beforehand.
+    recorded: VecDeque<TrustedHeader>,
+    reorganises: bool,
+    /// The first header of the branch that the root source is on, by its real number.
+    branch_start: usize,
+    shape: Shape,
+    /// Its own, so that the blocks do not depend on what the nodes do.
+    rng: SeededRng,
+    validators: Validators,
+    /// The network file that names the validators in office.
+    pub(crate) current_file: Network,
+    honest: Arc<Replica>,
+    stale: Arc<Replica>,
+    forged: Option<Arc<Replica>>,
+}
+
+impl Chain {
+    pub(crate) fn new(setup: &Setup) -> Self {
+        let mut rng = SeededRng::seed_from_u64(!setup.seed);
+        let chain = spec::Chain {
+            root_interval: setup.root_interval,
+            retained_roots: setup.store.retained_roots,
+            validators: setup.signers.count,
+            handover_every: setup.signers.handovers.map(|(every, _)| every),
+            ..spec::Chain::default()
+        };
+        let validators = Validators::new(setup.seed, &chain);
+        let trust_period = setup.signers.handovers.map(|(_, period)| period);
+        let network = Network { trust_period, ..validators.network().clone() };
+        let state = setup.shape.first(&mut rng);
+        let first = validators.first(state.root());
+        let (disk, first_bytes) =
+            import(&state, &first, &setup.store).expect("a state can be imported");
+        let replica = || {
+            let retained_roots = network.retained_roots + LAG_ROOTS;
+            let options = Options { retained_roots, ..setup.store.clone() };
+            let store = disk.copy().open_store(options).expect("it opens");
+            Arc::new(Replica::new(store, retained_roots, validators.clone()))
+        };
+        let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
+        let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
+        Self {
+            current_file: network.clone(),
+            branch_start: 0,
+            network,
+            states: vec![state],
+            headers: vec![first.clone()],
+            departed: BTreeSet::new(),
+            dropped_code: BTreeMap::new(),
+            forgets_code: setup.peers_forget_code,
+            vouched: first,
+            first_bytes,
+            recorded: VecDeque::new(),
+            reorganises: setup.reorganises,
+            shape: setup.shape,
+            rng,
+            validators,
+            honest,
+            stale,
+            forged,
+        }
+    }
+
+    /// A chain whose first `blocks` are made now, for many timed runs to [`Self::replay`]. Its stores
+    /// hold every root, and it has no states to check a joiner against.
+    pub(crate) fn record(setup: &Setup, blocks: u32) -> Self {
+        let store = Options { retained_roots: blocks, ..setup.store.clone() };
+        let mut chain = Self::new(&Setup { store, ..setup.clone() });
+        for earlier in 0..blocks {
+            chain.advance((setup.root_interval * earlier).as_millis() as u64, true);
+            chain.states.remove(0);
+        }
+        chain.states.clear();
+        chain.recorded = chain.headers.split_off(1).into();
+        chain
+    }
+
+    /// A recorded chain at its start, with `setup`'s window.
+    pub(crate) fn replay(&self, setup: &Setup) -> Self {
+        let mut chain = self.clone();
+        chain.network.retained_roots = setup.store.retained_roots;
+        chain
+    }
+
+    /// The state that `header` stands for, if the chain or its root source made that header.
+    pub(crate) fn state_of(&self, header: &TrustedHeader) -> Option<&State> {
+        let same = |real: &TrustedHeader| (real.hash(), real.root) == (header.hash(), header.root);
+        self.headers.iter().rposition(same).map(|number| &self.states[number])
+    }
+
+    pub(crate) fn head(&self) -> &TrustedHeader {
+        &self.headers[self.headers.len() - 1]
+    }
+
+    pub(super) fn validators(&self) -> &Validators {
+        &self.validators
+    }
+
+    /// Whether the root source has left the branch of `header`.
+    pub(super) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
+        self.headers[..self.branch_start].iter().any(|old| old.hash() == header.hash())
+    }
+
+    /// What a peer that behaves so has to answer from.
+    pub(crate) fn replica(&self, behaviour: Behaviour) -> &Replica {
+        match (behaviour, &self.forged) {
+            (Behaviour::Stale, _) => &self.stale,
+            (Behaviour::Forger, Some(forged)) => forged,
+            _ => &self.honest,
+        }
+    }
+
+    /// Makes the next block. With `calm` it changes only single leaves.
+    pub(crate) fn advance(&mut self, timestamp_ms: u64, calm: bool) {
+        if let Some(header) = self.recorded.pop_front() {
+            return self.headers.push(header);
+        }
+        let state = self.shape.next(&self.states, calm, &mut self.rng);
+        let block = state.since(&self.states[self.states.len() - 1], &mut self.rng);
+        let deleted = block.accounts.iter().filter(|change| change.state.is_none());
+        self.departed.extend(deleted.map(|change| change.key));
+        self.note_dropped_code(&block, &state);
+        let root = self.honest.root_after(&block).expect("a block can be prepared");
+        let header = self.validators.next(self.head(), timestamp_ms, root, &block.encode());
+        own(&mut self.honest)
+            .follow(vec![block.clone()], &header, false)
+            .expect("a block can be applied");
+        if let Some(forged) = &mut self.forged {
+            own(forged).follow(vec![block], &header, true).expect("a forged block can be applied");
+        }
+        own(&mut self.stale).hear(&header);
+        self.current_file = file_after(&header, &self.current_file);
+        self.vouch(&header, calm);
+        self.states.push(state);
+        self.headers.push(header);
+    }
+
+    /// Notes the code that `block`, which leads to `state`, drops or brings back.
+    fn note_dropped_code(&mut self, block: &Block, state: &State) {
+        for code in &block.codes {
+            self.dropped_code.remove(&keccak256(code));
+        }
+        let before = &self.states[self.states.len() - 1];
+        let changed = block.accounts.iter().filter_map(|change| before.0.get(&change.key));
+        for old in changed.filter(|_| self.forgets_code) {
+            if state.0.values().all(|holder| holder.code != old.code) {
+                self.dropped_code.insert(keccak256(&old.code), self.states.len() as u64);
+            }
+        }
+    }
+
+    /// Whether a peer whose oldest root has the number `oldest` has forgotten this code.
+    pub(crate) fn is_forgotten(&self, code: &B256, oldest: u64) -> bool {
+        self.dropped_code.get(code).is_some_and(|since| *since <= oldest)
+    }
+
+    /// A source that reorganises now and then steps back, aside or ahead, to a block whose parent
+    /// it has never named.
+    fn vouch(&mut self, real: &TrustedHeader, calm: bool) {
+        let number = self.vouched.number + 1;
+        let mut header = Header { number, block_hash: B256::ZERO, ..**real };
+        if self.reorganises && !calm && self.rng.random_ratio(1, 4) {
+            header.number = number.saturating_add_signed(self.rng.random_range(-3..3));
+            header.parent = B256::ZERO;
+            self.branch_start = real.number as usize;
+        }
+        self.vouched = TrustedHeader::vouched(header, real.hash());
+    }
+}
+
+/// The network file as of `header`, given the one as of its parent.
+fn file_after(header: &TrustedHeader, before: &Network) -> Network {
+    let (Header { epoch: number, handover, .. }, mut file) =
+        (header.child(0, B256::ZERO, &[]), before.clone());
+    file.epoch = Some(Epoch { number, handover, timestamp_ms: header.timestamp_ms });
+    if header.is_handover() {
+        file.validators.clone_from(&header.signed().next_validators);
+    }
+    file
+}
+
+fn own(replica: &mut Arc<Replica>) -> &mut Replica {
+    Arc::get_mut(replica).expect("a replay ends before its recording does")
+}
+
+/// A disk that holds `state` as `header`'s, and the bytes that it counts.
+fn import(
+    state: &State,
+    header: &TrustedHeader,
+    options: &Options,
+) -> larkspur_store::Result<(SimFs, u64)> {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options.clone())?;
+    let mut import = store.import();
+    for (key, holder) in &state.0 {
+        holder.slots.iter().try_for_each(|(slot, value)| import.slot(*key, *slot, value))?;
+        import.account(*key, holder.nonce, holder.balance, holder.state().code_hash)?;
+        if !holder.code.is_empty() {
+            import.code(&holder.code)?;
+        }
+    }
+    import.finish()?;
+    store.declare(header.clone())?;
+    Ok((disk, store.stored_bytes()))
+}

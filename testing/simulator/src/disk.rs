@@ -1,0 +1,35 @@
+//! What the simulator asks of a joiner's simulated file system, and does to it.
+
+use larkspur_simfs::{SimFs, Survives};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::SeededRng;
+
+/// A copy of `disk` that has only what was synced.
+pub(super) fn synced_copy(disk: &SimFs) -> SimFs {
+    let copy = disk.copy();
+    copy.cut_power(Survives::None, &mut SeededRng::seed_from_u64(0));
+    copy
+}
+
+/// Whether a power cut would lose no write of the store.
+pub(super) fn is_durable(disk: &SimFs) -> bool {
+    let is_log = |path: &&std::path::PathBuf| path.extension().is_some_and(|kind| kind == "log");
+    disk.files().iter().filter(is_log).all(|path| disk.is_synced(path))
+}
+
+/// Harms one file: mostly by a flipped byte, and now and then by cutting it short or removing it.
+pub(super) fn rot(disk: &SimFs, rng: &mut SeededRng) {
+    let mut files = disk.files();
+    files.retain(|path| !path.ends_with("reserve") && !disk.read(path).is_empty());
+    let Some(path) = files.choose(rng) else { return };
+    let mut bytes = disk.read(path);
+    let at = rng.random_range(0..bytes.len());
+    match rng.random_range(0..8) {
+        0 => return disk.replace(path, None),
+        1 => bytes.truncate(at),
+        _ => bytes[at] ^= rng.random_range(1..=u8::MAX),
+    }
+    disk.replace(path, Some(bytes));
+}

@@ -1,0 +1,169 @@
+//! `larkspur-lab simulate`: the real engine, verifier, store and server in virtual time.
+//!
+//! A seed decides everything: the state and its changes, the peers and their lies, the faults, and
+//! the order in which a node's threads run. So a seed replays exactly. The promises are checked
+//! throughout. Each run ends with its faults lifted, and every joiner must then reach the head.
+//!
+//! Sockets, discovery and the driver's threads are not here; scenarios test those.
+
+mod chain;
+mod disk;
+mod downlink;
+mod faults;
+mod gang;
+mod joiner;
+mod links;
+mod peer;
+mod promises;
+pub mod search;
+mod setup;
+mod signers;
+mod state;
+#[cfg(test)]
+mod tests;
+mod world;
+
+use std::collections::BTreeMap;
+use std::hash::Hasher;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use larkspur_adversary::{SeededRng, spread};
+use parking_lot::Mutex;
+
+use joiner::Joiner;
+use setup::Setup;
+use world::World;
+
+/// Runs the sync engine against random states, peers and faults, in virtual time.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// One seed, or those from A up to B, written A..B.
+    #[arg(long, default_value = "0..1000", value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// How many run at once. By default, one for each core.
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Print each seed's setup and all that happens.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
+    match text.split_once("..") {
+        Some((first, end)) => Ok(first.parse()?..end.parse()?),
+        None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
+    }
+}
+
+/// How often each kind of thing happened, which shows that the runs were not idle.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Tally(BTreeMap<&'static str, u64>);
+
+impl Tally {
+    fn add(&mut self, what: &'static str, count: u64) {
+        *self.0.entry(what).or_default() += count;
+    }
+
+    fn count_process(&mut self, joiner: &Joiner) {
+        if let Some(report) = joiner.process.as_ref().map(|process| process.engine.report()) {
+            self.add("pivots", report.progress.pivots);
+            self.add("heal passes", report.progress.heal_passes);
+            self.add("checkpoints", report.checkpoints);
+        }
+    }
+
+    fn count_joiner(&mut self, joiner: &Joiner) {
+        self.count_process(joiner);
+        self.add("writes", joiner.disk.changes());
+        self.add("repairs", joiner.repairs);
+        self.add("roots reached by ranges and healing", joiner.declarations);
+        self.add("roots reached by blocks", joiner.roots_held - joiner.declarations);
+    }
+}
+
+/// A run that kept every promise.
+#[derive(Debug, PartialEq, Eq)]
+struct Passed {
+    /// Of all that happened, and when.
+    digest: u64,
+    /// How long after the calm it ended.
+    settling: Duration,
+    tally: Tally,
+}
+
+/// Runs one setup. A panic anywhere is a failure like any other.
+fn simulate(setup: Setup, tracing: bool) -> Result<Passed, String> {
+    let run = || {
+        let mut world = World::new(setup, tracing);
+        world.trace(format_args!("{:#?}", world.setup));
+        world.run().map_err(|violation| format!("at {:.3?}: {violation}", world.now))?;
+        let settling = world.now - world.setup.calm;
+        Ok(Passed { digest: world.digest.finish(), settling, tally: world.tally })
+    };
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("it panicked".into()))
+}
+
+/// What many runs came to.
+#[derive(Debug, Default)]
+struct Summary {
+    failures: BTreeMap<u64, String>,
+    /// The longest settling, and whose it was.
+    slowest: (Duration, u64),
+    tally: Tally,
+}
+
+/// Runs the setup of each of `numbers`, on `jobs` threads or one for each core.
+fn sweep(
+    numbers: Range<u64>,
+    jobs: Option<usize>,
+    run: impl Fn(u64) -> Result<Passed, String> + Sync,
+) -> Summary {
+    let jobs = jobs.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
+    let (next, summary) = (AtomicU64::new(numbers.start), Mutex::new(Summary::default()));
+    let work = || {
+        for number in
+            std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|it| *it < numbers.end)
+        {
+            let (outcome, mut summary) = (run(number), summary.lock());
+            match outcome {
+                Ok(Passed { settling, tally, .. }) => {
+                    summary.slowest = summary.slowest.max((settling, number));
+                    tally.0.into_iter().for_each(|(what, count)| summary.tally.add(what, count));
+                }
+                Err(why) => {
+                    summary.failures.insert(number, why);
+                }
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..jobs.max(1) {
+            scope.spawn(work);
+        }
+    });
+    summary.into_inner()
+}
+
+/// Runs the seeds, prints what happened, and says whether all passed.
+pub fn main(args: &Args) -> bool {
+    let start = Instant::now();
+    let summary = sweep(args.seeds.clone(), args.jobs, |seed| {
+        simulate(Setup::draw(seed), args.trace).inspect_err(|why| println!("seed {seed}: {why}"))
+    });
+    summary.tally.0.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
+    let (settling, seed) = summary.slowest;
+    println!("slowest to settle once its faults were lifted: seed {seed}, {settling:.1?}");
+    let failed = summary.failures.len();
+    let passed = args.seeds.clone().count() - failed;
+    println!("{passed} passed, {failed} failed, in {:.1?}", start.elapsed());
+    failed == 0
+}
+
+/// A time, spread over `range` in milliseconds.
+fn millis(range: Range<u32>, rng: &mut SeededRng) -> Duration {
+    Duration::from_millis(spread(range, rng).into())
+}

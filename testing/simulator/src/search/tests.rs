@@ -1,0 +1,50 @@
+//! The strategies that searches have found do no more harm than is allowed. Times are virtual.
+
+use clap::Parser;
+
+use super::*;
+
+#[derive(Parser)]
+struct CommandLine {
+    #[command(flatten)]
+    replay: Replay,
+}
+
+/// The command line that replays every kept strategy with `flags`.
+fn kept_strategies(flags: &str) -> Replay {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../adversary/strategies");
+    let files = folder.read_dir().unwrap().map(|file| file.unwrap().path().into_os_string());
+    let words = ["replay"].into_iter().chain(flags.split_whitespace()).map(Into::into);
+    CommandLine::parse_from(words.chain(files)).replay
+}
+
+#[test]
+fn no_gang_of_a_third_that_has_been_found_exceeds_its_allowance() {
+    let seeds = if std::env::var_os("CI").is_some() { "0..4" } else { "0" };
+    assert!(replay(&kept_strategies(&format!("--seeds {seeds}"))).unwrap());
+}
+
+#[test]
+fn a_join_ends_when_all_peers_but_one_are_in_the_gang() {
+    let flags = "--gang 49 --honest 1 --course short-downlink --seeds 0 --limit 5m";
+    assert!(replay(&kept_strategies(flags)).unwrap());
+}
+
+#[test]
+fn a_join_that_reaches_the_limit_is_over_its_allowance() {
+    let flags = "--gang 49 --honest 1 --course short-downlink-heal --seeds 0 --limit 2s";
+    assert!(!replay(&kept_strategies(flags)).unwrap());
+}
+
+#[test]
+fn the_search_finds_a_harmful_gang_unaided_and_its_printed_form_replays_exactly() {
+    let (mut courses, _) = kept_strategies("--course follow").courses.select().unwrap();
+    let (arenas, rng) = ([Arena::new(courses.remove(0))], &mut SeededRng::seed_from_u64(0));
+    let [arena] = &arenas;
+    (0..40).for_each(|_| arena.try_one(&arenas, Instant::now(), rng).unwrap());
+    let best = arena.finish(Instant::now()).unwrap().remove(0);
+    assert!(best.mean() > arena.course.baseline() * 2, "{best:?}");
+
+    let printed = best.strategy.to_string().parse().unwrap();
+    assert_eq!(measure(&arena.course, &printed, REPORT_SEEDS, false).unwrap().times, best.times);
+}

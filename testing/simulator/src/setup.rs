@@ -1,0 +1,258 @@
+//! All that a seed decides before a run starts.
+//!
+//! Each setting is drawn from far below its production value, so that a state of a few hundred
+//! leaves has many pages, requests, checkpoints, files and pivots.
+
+use std::time::Duration;
+
+use larkspur_adversary::Behaviour;
+use larkspur_adversary::gang::Strategy;
+use larkspur_simfs::Survives;
+use larkspur_state::NETWORK_ID;
+use larkspur_store::Options;
+use larkspur_sync::RollForward;
+use rand::{Rng, SeedableRng};
+
+use super::signers::Signers;
+use super::state::Shape;
+use super::{SeededRng, millis, spread};
+
+/// The leech is missing: it asks and never answers, and here serving costs no time.
+const BAD: [Behaviour; 13] = [
+    Behaviour::Slow,
+    Behaviour::Trickle,
+    Behaviour::Silent,
+    Behaviour::Flaky,
+    Behaviour::Stale,
+    Behaviour::Refuser,
+    Behaviour::Corrupt,
+    Behaviour::Gappy,
+    Behaviour::WrongRoot,
+    Behaviour::Forger,
+    Behaviour::Garbage,
+    Behaviour::Sly,
+    Behaviour::Hoarder,
+];
+
+/// Stream 0 of a seed's rng draws the setup, and stream 1 the order of events. A setting that is
+/// added later takes a stream of its own, so that every seed keeps the network that it had.
+const FORGET_CODE_STREAM: u64 = 2;
+const SIGNERS_STREAM: u64 = 11;
+
+/// The seeds before this have no gang, so that those which tests and the journal name keep their
+/// networks.
+pub(crate) const FIRST_SEED_WITH_GANGS: u64 = 1_000_000;
+
+/// One simulated network.
+#[derive(Clone, Debug)]
+pub(crate) struct Setup {
+    pub(crate) seed: u64,
+    pub(crate) shape: Shape,
+    pub(crate) root_interval: Duration,
+    /// Whether joiners get unsigned headers from a root source, and so must heal to every root.
+    pub(crate) root_source: bool,
+    /// Whether that source renumbers its blocks. Peers then speak only snap/1, which has no
+    /// numbers.
+    pub(crate) reorganises: bool,
+    pub(crate) signers: Signers,
+    pub(crate) store: Options,
+    pub(crate) checkpoint_bytes: usize,
+    pub(crate) checkpoint_interval: Duration,
+    pub(crate) max_request_bytes: usize,
+    pub(crate) packed: bool,
+    /// The longest that a check, a write or a checkpoint takes.
+    pub(crate) job_time: Duration,
+    /// The first is honest, and fast enough to outrun the chain.
+    pub(crate) peers: Vec<PeerSetup>,
+    /// Whether they have only the code that the roots in their windows name, as a node does that
+    /// joined later or has collected its garbage.
+    pub(crate) peers_forget_code: bool,
+    /// What those of them that are a gang do.
+    pub(crate) gang: Strategy,
+    /// When each joiner starts. They are each other's peers too.
+    pub(crate) joiners: Vec<Duration>,
+    pub(crate) faults: Vec<Fault>,
+    /// When every fault has been lifted. Bad peers stay bad.
+    pub(crate) calm: Duration,
+    /// Present if the run is to be timed. To be quick, such a run skips the checks of whole states.
+    pub(crate) timed: Option<Timed>,
+}
+
+/// What a run that is timed has besides.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timed {
+    /// The first joiner's downlink, in bytes a second.
+    pub(crate) downlink: u32,
+    pub(crate) roll_forward: RollForward,
+    /// How long after the joiner's start those of the gang who dial it first do so.
+    pub(crate) gang_dials_after: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct PeerSetup {
+    pub(crate) behaviour: Behaviour,
+    pub(crate) turns_after: Duration,
+    pub(crate) lark: bool,
+    pub(crate) round_trip: Duration,
+    pub(crate) bytes_per_second: u32,
+    /// How long after a block it has that block, if it is honest.
+    pub(crate) lag: Duration,
+    /// How many roots it holds, and whether it serves blocks, if it is honest.
+    pub(crate) window: u32,
+    pub(crate) has_blocks: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Fault {
+    pub(crate) at: Duration,
+    pub(crate) lasts: Duration,
+    pub(crate) joiner: usize,
+    pub(crate) kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    /// It stops between two writes, and the disk keeps some of what was not synced.
+    PowerLoss,
+    /// It stops in the middle of a write or a sync, after this many more, and then the disk keeps this much.
+    CrashInWrite(u64, Survives),
+    Pause,
+    Cut,
+    Wipe,
+    Rollback,
+    DiskStall,
+    /// Writes go on into memory, and checkpoints block.
+    FlushStall,
+    DiskFull,
+    BitRot,
+    /// No new roots.
+    ChainPause,
+    /// Every honest peer is out of reach.
+    HonestDown,
+}
+
+impl Setup {
+    /// A third of the runs heal without blocks.
+    pub(crate) fn roll_forward(&self) -> RollForward {
+        let ways = [RollForward::Never, RollForward::Always, RollForward::Always];
+        self.timed.map_or(ways[self.checkpoint_bytes % 3], |timed| timed.roll_forward)
+    }
+
+    pub(crate) fn draw(seed: u64) -> Self {
+        let rng = &mut SeededRng::seed_from_u64(seed);
+        let retained_roots = spread(4..24, rng);
+        let calm = millis(2_000..40_000, rng);
+        let joiners: Vec<_> =
+            (0..spread(1..3, rng)).map(|_| calm.mul_f64(rng.random::<f64>() / 2.0)).collect();
+        let peers = 0..spread(1..12, rng);
+        let max_request_bytes = spread(400..40_000, rng) as usize;
+        let mut setup = Self {
+            seed,
+            shape: Shape::draw(rng),
+            root_interval: millis(500..2_000, rng),
+            root_source: rng.random_ratio(1, 10),
+            reorganises: seed.is_multiple_of(2),
+            signers: Signers::draw(&mut own_rng(seed, SIGNERS_STREAM)),
+            store: Options {
+                network: NETWORK_ID,
+                retained_roots,
+                page_bytes: spread(150..9_000, rng) as usize,
+                file_bytes: 2_000 * u64::from(spread(1..20, rng)),
+                heal_bytes: spread(2_000..4_000_000, rng) as usize,
+                ..Options::default()
+            },
+            checkpoint_bytes: spread(32_000..4_000_000, rng) as usize,
+            checkpoint_interval: millis(500..4_000, rng),
+            max_request_bytes,
+            packed: rng.random_ratio(3, 4),
+            job_time: millis(1..25, rng),
+            peers: peers.map(|index| PeerSetup::draw(index == 0, retained_roots, rng)).collect(),
+            faults: (1..spread(1..12, rng)).map(|_| Fault::draw(&joiners, calm, rng)).collect(),
+            joiners,
+            calm,
+            peers_forget_code: own_rng(seed, FORGET_CODE_STREAM).random(),
+            gang: Strategy::default(),
+            timed: None,
+        };
+        setup.reorganises &= setup.root_source;
+        if setup.root_source {
+            setup.signers = Signers::ONE;
+        }
+        setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
+        // One state in 32 is large enough for kept branches under kept branches in both kinds of
+        // tree.
+        if rng.random_ratio(1, 32) {
+            setup.shape.accounts += 2_500;
+            setup.shape.giant_slots += 2_500;
+            // This keeps for each seed the way of rolling forward that it has always had.
+            setup.checkpoint_bytes += 1;
+        }
+        if seed >= FIRST_SEED_WITH_GANGS && rng.random_ratio(1, 3) {
+            setup.add_gang(rng);
+        }
+        setup
+    }
+
+    fn add_gang(&mut self, rng: &mut SeededRng) {
+        self.gang = Strategy::draw(rng);
+        for _ in 0..rng.random_range(0..4) {
+            self.gang.mutate(&Strategy::of_the_lab(), rng);
+        }
+        let member = PeerSetup::draw(true, self.store.retained_roots, rng);
+        let member = PeerSetup { behaviour: Behaviour::Gang, lark: !self.reorganises, ..member };
+        self.peers.extend(vec![member; spread(1..16, rng) as usize]);
+    }
+}
+
+fn own_rng(seed: u64, stream: u64) -> SeededRng {
+    let mut rng = SeededRng::seed_from_u64(seed);
+    rng.set_stream(stream);
+    rng
+}
+
+impl PeerSetup {
+    pub(crate) fn is_in_gang(&self) -> bool {
+        self.behaviour == Behaviour::Gang
+    }
+
+    fn draw(first: bool, retained_roots: u32, rng: &mut SeededRng) -> Self {
+        let honest = first || rng.random_ratio(1, 4);
+        Self {
+            behaviour: if honest { Behaviour::Honest } else { BAD[rng.random_range(0..BAD.len())] },
+            turns_after: if rng.random() { Duration::ZERO } else { millis(1..10_000, rng) },
+            lark: first || rng.random_ratio(3, 4),
+            round_trip: millis(1..if first { 100 } else { 400 }, rng),
+            bytes_per_second: spread(if first { 30_000 } else { 3_000 }..3_000_000, rng),
+            lag: millis(1..if first { 200 } else { 900 }, rng),
+            window: if first { retained_roots } else { rng.random_range(1..=retained_roots) },
+            has_blocks: rng.random_ratio(5, 6),
+        }
+    }
+}
+
+impl Fault {
+    fn draw(joiners: &[Duration], calm: Duration, rng: &mut SeededRng) -> Self {
+        let joiner = rng.random_range(0..joiners.len());
+        // Early faults find the download under way, and late ones the node following.
+        let at = (joiners[joiner] + millis(20..40_000, rng)).min(calm.mul_f64(0.9));
+        let survives = [Survives::None, Survives::Some, Survives::All][rng.random_range(0..3)];
+        let kinds = [
+            Kind::PowerLoss,
+            Kind::PowerLoss,
+            Kind::CrashInWrite(spread(1..30, rng).into(), survives),
+            Kind::CrashInWrite(0, survives),
+            Kind::Pause,
+            Kind::Cut,
+            Kind::Wipe,
+            Kind::Rollback,
+            Kind::DiskStall,
+            Kind::FlushStall,
+            Kind::DiskFull,
+            Kind::BitRot,
+            Kind::ChainPause,
+            Kind::HonestDown,
+        ];
+        let kind = kinds[rng.random_range(0..kinds.len())];
+        Self { at, lasts: millis(100..40_000, rng).min(calm - at), joiner, kind }
+    }
+}

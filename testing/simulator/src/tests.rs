@@ -1,0 +1,259 @@
+use larkspur_adversary::Behaviour;
+use larkspur_simfs::Survives;
+use larkspur_sync::RollForward;
+
+use super::setup::{FIRST_SEED_WITH_GANGS, Fault, Kind, PeerSetup};
+use super::signers::Signers;
+use super::state::Shape;
+use super::*;
+
+fn assert_passed(summary: &Summary) {
+    assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
+}
+
+fn run_seed(seed: u64) -> Result<Passed, String> {
+    simulate(Setup::draw(seed), false)
+}
+
+#[test]
+fn random_networks_keep_every_promise_and_converge() {
+    let seeds = if std::env::var_os("CI").is_some() { 0..4_000 } else { 0..400 };
+    let summary = sweep(seeds, None, run_seed);
+    assert_passed(&summary);
+    let work = [
+        "repairs",
+        "writes cut short",
+        "liars dropped",
+        "heal passes",
+        "altered trie nodes",
+        "altered diffs",
+        "changes hidden",
+        "altered handovers",
+        "forged handovers",
+        "histories by retired validators",
+        "headers with impossible times",
+        "expired network files replaced",
+    ];
+    for what in work.into_iter().chain(["roots reached by blocks", "requests hoarded"]) {
+        assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
+    }
+}
+
+#[test]
+fn random_networks_with_gangs_keep_every_promise_and_converge() {
+    let count = if std::env::var_os("CI").is_some() { 1_000 } else { 100 };
+    let has_gang = |seed: &u64| Setup::draw(*seed).peers.iter().any(PeerSetup::is_in_gang);
+    let seeds: Vec<_> = (FIRST_SEED_WITH_GANGS..).filter(has_gang).take(count).collect();
+    let summary = sweep(0..seeds.len() as u64, None, |index| {
+        let seed = seeds[index as usize];
+        run_seed(seed).map_err(|why| format!("seed {seed}: {why}"))
+    });
+    assert_passed(&summary);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let mut digests = std::collections::BTreeSet::new();
+    for seed in 0..20 {
+        let first = run_seed(seed).unwrap();
+        assert_eq!(first, run_seed(seed).unwrap(), "seed {seed}");
+        assert!(digests.insert(first.digest));
+    }
+}
+
+/// One joiner and one honest peer. The joiner is cut off during its download and paused while it
+/// follows, each time for longer than the window, so that it heals a part and then a whole.
+fn small_sync() -> Setup {
+    let mut setup = Setup::draw(0);
+    let fault = |kind, at_ms| Fault {
+        at: Duration::from_millis(at_ms),
+        lasts: Duration::from_secs(7),
+        joiner: 0,
+        kind,
+    };
+    setup.shape = Shape {
+        accounts: 150,
+        giants: 1,
+        giant_slots: 300,
+        contracts: 0.2,
+        clustered: 0.05,
+        changes: 8,
+        upheavals: 0.05,
+    };
+    setup.root_interval = Duration::from_secs(1);
+    (setup.root_source, setup.reorganises, setup.signers) = (false, false, Signers::ONE);
+    (setup.store.retained_roots, setup.store.page_bytes) = (5, 600);
+    (setup.store.file_bytes, setup.store.heal_bytes) = (8_000, 1 << 20);
+    (setup.checkpoint_bytes, setup.max_request_bytes) = (32_000, 1_000);
+    setup.peers.truncate(1);
+    let peer = &mut setup.peers[0];
+    (peer.lark, peer.has_blocks, peer.window) = (true, true, 5);
+    (peer.round_trip, peer.bytes_per_second) = (Duration::from_millis(50), 10_000);
+    setup.joiners = vec![Duration::ZERO];
+    setup.faults = vec![fault(Kind::Cut, 2_500), fault(Kind::Pause, 25_000)];
+    setup.calm = Duration::from_secs(44);
+    setup
+}
+
+#[test]
+fn a_sync_resumes_rightly_after_a_crash_at_any_write() {
+    let Tally(plain) = simulate(small_sync(), false).unwrap().tally;
+    assert!(plain["pivots"] >= 2 && plain["heal passes"] >= 2, "{plain:?}");
+    assert!(plain["roots reached by ranges and healing"] >= 2, "{plain:?}");
+    assert!(plain["roots reached by blocks"] >= 10, "{plain:?}");
+
+    let outcomes = [Survives::None, Survives::Some, Survives::All];
+    let crashes = plain["writes"] * outcomes.len() as u64;
+    let summary = sweep(0..crashes, None, |crash| {
+        let kind = Kind::CrashInWrite(crash / 3, outcomes[crash as usize % 3]);
+        let mut setup = small_sync();
+        setup.faults.push(Fault { at: Duration::ZERO, lasts: Duration::ZERO, joiner: 0, kind });
+        simulate(setup, false)
+    });
+    assert_passed(&summary);
+    assert_eq!(summary.tally.0["writes cut short"], crashes);
+}
+
+#[test]
+fn a_joiner_that_no_honest_peer_serves_fails_its_run() {
+    let mut setup = small_sync();
+    setup.peers[0].behaviour = Behaviour::Gappy;
+    setup.peers[0].turns_after = Duration::ZERO;
+    assert!(simulate(setup, false).unwrap_err().contains("no convergence"));
+}
+
+// Bugs that seeds have found. What a seed does shifts with every change to the engine, so each test
+// keeps the conditions of its bug instead, and runs them in many orders.
+
+/// Runs `small_sync` without its faults, changed by `change`, under 40 seeds. Returns the longest
+/// time that one took to settle.
+fn passes_with(change: impl Fn(&mut Setup) + Sync) -> Duration {
+    let summary = sweep(0..40, None, |seed| {
+        let mut setup = Setup { seed, faults: Vec::new(), calm: Duration::ZERO, ..small_sync() };
+        change(&mut setup);
+        simulate(setup, false)
+    });
+    assert_passed(&summary);
+    summary.slowest.0
+}
+
+#[test]
+fn a_node_with_a_root_source_calls_no_peer_a_liar_for_its_blocks() {
+    passes_with(|setup| setup.root_source = true);
+}
+
+#[test]
+fn a_write_meant_for_a_store_that_failed_never_reaches_the_next() {
+    passes_with(|setup| {
+        (setup.peers[0].round_trip, setup.peers[0].bytes_per_second) = (Duration::ZERO, 1 << 20);
+        setup.peers = vec![setup.peers[0].clone(); 8];
+        (setup.job_time, setup.calm) = (Duration::from_millis(20), Duration::from_secs(2));
+        let at = Duration::from_millis(50);
+        setup.faults = vec![Fault { at, lasts: setup.calm - at, joiner: 0, kind: Kind::DiskFull }];
+    });
+}
+
+#[test]
+fn a_fast_peer_that_keeps_one_root_cannot_restart_healing_for_ever() {
+    passes_with(|setup| {
+        (setup.shape.clustered, setup.shape.changes, setup.shape.upheavals) = (0.5, 15, 0.0);
+        (setup.root_interval, setup.store.retained_roots) = (Duration::from_millis(500), 16);
+        let round_trip = Duration::from_millis(100);
+        let steady = PeerSetup { window: 16, round_trip, ..setup.peers[0].clone() };
+        let fast = PeerSetup { window: 1, bytes_per_second: 1 << 20, ..steady.clone() };
+        setup.peers = vec![steady, fast];
+        setup.max_request_bytes = 10_000;
+        setup.checkpoint_bytes = 1 << 20;
+    });
+}
+
+#[test]
+fn a_silent_peer_that_is_asked_for_a_block_holds_up_nothing_else() {
+    let slowest = passes_with(|setup| {
+        (setup.shape.accounts, setup.shape.giants) = (3, 0);
+        setup.peers[0].has_blocks = false;
+        let silent = PeerSetup { behaviour: Behaviour::Silent, ..setup.peers[0].clone() };
+        setup.peers.push(PeerSetup { turns_after: Duration::ZERO, ..silent });
+    });
+    // In virtual time: four heals, each after waiting five seconds for the block.
+    assert!(slowest < Duration::from_secs(23), "{slowest:?}");
+}
+
+#[test]
+fn a_resumed_join_does_not_wait_for_code_that_every_peer_has_forgotten() {
+    passes_with(|setup| {
+        (setup.shape.giants, setup.shape.contracts, setup.shape.changes) = (0, 1.0, 15);
+        (setup.peers_forget_code, setup.peers[0].bytes_per_second) = (true, 300_000);
+        (setup.checkpoint_bytes, setup.calm) = (999_999, Duration::from_secs(60));
+        // The stall has all accounts written at once, so that all of their code is owed.
+        let fault = |kind, from_ms, to_ms: u64| Fault {
+            at: Duration::from_millis(from_ms),
+            lasts: Duration::from_millis(to_ms - from_ms),
+            joiner: 0,
+            kind,
+        };
+        setup.faults = vec![
+            fault(Kind::DiskStall, 1, 4_000),
+            fault(Kind::Cut, 3_900, 10_000),
+            fault(Kind::PowerLoss, 9_000, 60_000),
+        ];
+    });
+}
+
+/// Half of its keys share long prefixes, and a root lasts about fifteen round trips. It is run as
+/// it is drawn; as it was found, with larger requests and checkpoints and no code lost; and over
+/// snap/1 alone.
+#[test]
+fn a_heal_of_deep_trees_converges_in_a_window_of_two_seconds() {
+    let drawn = Setup::draw(128_407);
+    let Shape { accounts, giant_slots, clustered, .. } = drawn.shape;
+    assert_eq!((accounts, giant_slots, clustered), (3076, 2764, 0.5));
+    assert_eq!((drawn.root_interval.as_millis(), drawn.store.retained_roots), (507, 4));
+    assert_eq!((drawn.peers.len(), drawn.roll_forward()), (3, RollForward::Never));
+    let (max_request_bytes, checkpoint_bytes) = (23_582, 1_687_797);
+    let found =
+        Setup { max_request_bytes, checkpoint_bytes, peers_forget_code: false, ..drawn.clone() };
+    let plain = Setup { packed: false, ..drawn.clone() };
+    let setups = [drawn, found, plain];
+    assert_passed(&sweep(0..3, None, |at| simulate(setups[at as usize].clone(), false)));
+}
+
+/// In both, a heal needs most of a short window, and converges if the honest peer is alone. These
+/// two are kept as seeds: it takes that whole crowd of bad peers to stall it.
+#[test]
+fn bad_peers_cannot_hold_a_heal_up_until_its_root_is_gone() {
+    for seed in [23_360, 24_739] {
+        run_seed(seed).unwrap();
+    }
+}
+
+/// A peer sends more leaves in one reply than the whole checkpoint limit.
+#[test]
+fn a_reply_that_is_larger_than_a_crash_may_cost_is_not_written() {
+    for seed in [1_006_469, 1_042_723] {
+        run_seed(seed).unwrap();
+    }
+}
+
+/// The honest peers have no blocks, and a gang hands out each one nine roots late.
+#[test]
+fn a_follower_that_blocks_keep_far_behind_heals_instead() {
+    run_seed(1_031_076).unwrap();
+}
+
+/// A block replaces a rotten page before the scrub gets to it, and the root before is still held.
+#[test]
+fn the_scrub_finds_rot_that_only_an_earlier_root_would_read() {
+    for seed in [1_041_660, 1_093_464] {
+        run_seed(seed).unwrap();
+    }
+}
+
+/// Its one peer sends 32 KB a second, in ranges of 500 bytes. With 2 KB of proof for each, the
+/// download does not end in time.
+#[test]
+fn a_large_state_arrives_in_tiny_ranges_over_a_thin_link() {
+    let setup = Setup::draw(144_391);
+    assert_eq!((setup.max_request_bytes, setup.peers[0].bytes_per_second), (492, 32_584));
+    run_seed(144_391).unwrap();
+}

@@ -1,0 +1,32 @@
+//! The synthetic state, and the blocks that change it.
+//!
+//! Both are pure functions of the scenario's seed: every machine works out the same leaves by
+//! itself. Leaves have numbers, and a leaf's key and value are computed from its number when they
+//! are needed, so a [`Model`] knows every value at every block while holding only a few bytes for
+//! each contract and each change. It never reads a store, which is why it can judge one.
+
+mod base;
+mod blocks;
+pub mod dump;
+mod genesis;
+mod history;
+mod model;
+mod oracle;
+mod pool;
+mod sizes;
+pub mod spec;
+mod splitmix;
+mod stream;
+#[cfg(test)]
+mod tests;
+pub mod units;
+mod validators;
+mod zipf;
+
+pub use base::{Base, clone_store, generate};
+pub use genesis::Genesis;
+pub use history::Leaf;
+pub use model::{Model, Snapshot};
+pub use splitmix::{SplitMix, Topic};
+pub use stream::Part;
+pub use validators::{NETWORK_ID, Validators};
