@@ -31,6 +31,7 @@ Figures are of the code as it was then.
 - [One hasher, many nodes at a time](hashing-in-batches.md)
 - [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
 - [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
+- [A heal over a held root is provisional](provisional-heals.md)
 - [Damage costs a page, and a synced mark tells it from a torn write](damage-costs-a-page.md)
 - [Cleaning, and collecting code](cleaning.md)
 - [From 76 ms a root to 44: where a change's time went](cost-of-a-change.md)

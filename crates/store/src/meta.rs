@@ -29,6 +29,9 @@ pub(crate) struct Meta {
     pub unlisted: Gaps,
     /// Set in the commits of a repair, which count only once its snapshot is complete.
     pub repairing: bool,
+    /// Set in the commits of a heal over a held root. Nothing that such writes replace may leave
+    /// the disk until a commit without this, so that the held root outlasts any crash.
+    pub provisional: bool,
     /// See [`Store::base`](crate::Store::base).
     pub base: Option<TrustedHeader>,
 }
@@ -43,6 +46,7 @@ impl Default for Meta {
             orphans: Vec::new(),
             unlisted: Gaps::default(),
             repairing: false,
+            provisional: false,
             base: None,
         }
     }

@@ -8,15 +8,16 @@ pub struct Options {
     /// How many recent roots stay readable.
     pub retained_roots: u32,
     /// Opens a store that exists, writes nothing to its folder, and refuses every write. Any number
-    /// of processes can have a store open so.
+    /// of processes can have a store open so. If a heal over a held root was under way, it shows
+    /// that root and nothing of the heal.
     pub read_only: bool,
     /// The size above which a page is split among the 16 children of its path. The index takes
     /// about 60 bytes for each page, and a change reads the whole page that it is in.
     pub page_bytes: usize,
     /// The least size of a file of the log. Files grow with the store, to a 64th of it.
     pub file_bytes: u64,
-    /// The memory that a heal may take to keep the held roots readable. One that needs more gives
-    /// them up.
+    /// What a heal may write, and keep in memory to undo it, while the roots from before it stay
+    /// held. Nothing is cleaned meanwhile. One that needs more gives them up.
     pub heal_bytes: usize,
 }
 
@@ -28,7 +29,7 @@ impl Default for Options {
             read_only: false,
             page_bytes: 32 << 10,
             file_bytes: 4 << 20,
-            heal_bytes: 96 << 20,
+            heal_bytes: 64 << 20,
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The store: opening it, writing to it, and holding roots.
 //!
 //! While it holds no root, a write is durable from the next checkpoint on. While it holds any, each
-//! write is durable before it returns.
+//! write is durable before it returns, and the newest held root stays complete on disk: the writes
+//! of a heal are then provisional (see `recovery/unfinished.rs`).
 
 use std::path::Path;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use crate::import::Import;
 use crate::index::Version;
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
-use crate::recovery::{self, Audit, Repair};
+use crate::recovery::{self, Audit, Opened, Repair};
 use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, Writer, plan};
 use crate::{Debt, DebtChange, Error, FileSystem, Gaps, Options, OsFileSystem, Reader, Result};
 
@@ -52,7 +53,7 @@ pub struct Store {
     writer: Writer,
     maintenance: Maintenance,
     reader: Reader,
-    /// The memory that it takes to undo the writes since the newest held root.
+    /// The size of the writes since the newest held root, and of what it takes to undo them.
     heal_bytes: usize,
     torn_bytes: u64,
 }
@@ -75,14 +76,20 @@ impl Store {
         dir: impl AsRef<Path>,
         options: Options,
     ) -> Result<Self> {
-        let (mut writer, maintenance, torn_bytes) =
+        let Opened { mut writer, maintenance, heal, torn_bytes } =
             recovery::open(&Folder::new(fs, dir.as_ref()), options)?;
         if !writer.options().read_only {
             recovery::list_unlisted_debts(&mut writer)?;
         }
         let reader = Reader::new(writer.shared().clone(), writer.view());
         let mut store = Self { writer, maintenance, reader, heal_bytes: 0, torn_bytes };
-        store.head().inspect(|head| store.hold(head.clone()));
+        if let Some(head) = store.head() {
+            store.hold(head);
+        }
+        if !store.writer.options().read_only {
+            store.heal_bytes = heal.resume(&mut store.writer)?;
+            store.reader.publish(store.writer.view());
+        }
         Ok(store)
     }
 
@@ -132,9 +139,9 @@ impl Store {
         self.writer.meta().root
     }
 
-    /// The last header declared, if the store is whole at its root now.
+    /// The last header declared, if the store is whole at its root now and no heal is under way.
     pub fn head(&self) -> Option<TrustedHeader> {
-        self.base().filter(|base| self.is_whole_at(base.root))
+        self.base().filter(|base| self.is_whole_at(base.root) && !self.writer.meta().provisional)
     }
 
     /// The header after which blocks alone can make the store whole again: the last one declared,
@@ -208,13 +215,14 @@ impl Store {
         meta: Meta,
         least: Durability,
     ) -> Result<Written> {
-        let is_holding = self.reader.latest().is_some();
-        let durability = if is_holding { Durability::Now } else { least };
-        let mut debts = self.writer.apply(changes, meta, durability)?;
-        self.heal_bytes += self.writer.shared().index.read().newest_history_bytes();
-        if is_holding && self.heal_bytes > self.writer.options().heal_bytes {
+        self.heal_bytes += changes.records.len() + changes.reverts.len();
+        // Readers lose the held roots before the disk does.
+        if self.heal_bytes > self.writer.options().heal_bytes {
             self.reader.drop_held_roots();
         }
+        let provisional = self.reader.latest().is_some();
+        let durability = if provisional { Durability::Now } else { least };
+        let mut debts = self.writer.apply(changes, Meta { provisional, ..meta }, durability)?;
         debts.extend(recovery::list_unlisted_debts(&mut self.writer)?);
         self.maintain()?;
         let durable = durability == Durability::Now;
@@ -261,7 +269,8 @@ impl Store {
         for account in meta.orphans.drain(..) {
             changes.clear(Tree::Storage(account), larkspur_trie::Path::ROOT);
         }
-        let meta = Meta { base: Some(header.clone()), gaps: Gaps::default(), ..meta };
+        let base = Some(header.clone());
+        let meta = Meta { base, gaps: Gaps::default(), provisional: false, ..meta };
         self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);
         self.maintain().map(drop)
@@ -286,7 +295,11 @@ impl Store {
     }
 
     /// Frees all the room on disk that it can. It needs none to begin with, as it keeps a reserve.
+    /// If a heal is under way, that costs the roots from before it.
     pub fn reclaim(&mut self) -> Result<()> {
+        if self.writer.meta().provisional {
+            self.reader.drop_held_roots();
+        }
         self.maintenance.reclaim(&mut self.writer)
     }
 

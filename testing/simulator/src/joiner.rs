@@ -55,6 +55,8 @@ pub(super) struct Joiner {
     /// How many roots it reached by ranges and healing, and how many in all.
     pub(super) declarations: u64,
     pub(super) roots_held: u64,
+    /// How many writes have healed the store while it held a root.
+    writes_in_heals: u64,
 }
 
 impl Joiner {
@@ -67,6 +69,7 @@ impl Joiner {
             repairs: 0,
             declarations: 0,
             roots_held: 0,
+            writes_in_heals: 0,
         }
     }
 
@@ -192,6 +195,15 @@ impl Joiner {
         if job == Job::Write && !self.rotten && rng.random_ratio(1, 64) {
             promises::is_consistent(store, chain)?;
         }
+        let is_healing = job == Job::Write && store.head().is_none();
+        if let Some(held) = &latest
+            && is_healing
+            && !self.rotten
+            && self.writes_in_heals.is_multiple_of(16)
+        {
+            promises::is_stored(&self.disk, &setup.store, held.root, chain)?;
+        }
+        self.writes_in_heals += u64::from(is_healing && latest.is_some());
         let Some(header) = latest.filter(|header| before.as_ref() != Some(header)) else {
             return Ok(());
         };

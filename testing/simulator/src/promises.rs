@@ -76,7 +76,7 @@ pub(super) fn reads_truly(reader: &Reader, header: &TrustedHeader, chain: &Chain
 
 /// Promise 1: what is declared can be had from the disk alone after a power cut, hashes and all.
 pub(super) fn is_stored(disk: &SimFs, options: &Options, root: B256, chain: &Chain) -> Verdict {
-    let store = synced_copy(disk).open_store(options.clone())?;
+    let store = synced_copy(disk).open_store(Options { read_only: true, ..options.clone() })?;
     let header = store.audit(|_| {})?.header;
     promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))?;
     reads_truly(&store.reader(), &header, chain)?;

@@ -102,6 +102,15 @@ fn a_backup_of_a_running_node_verifies_and_starts_another() {
 }
 
 #[test]
+fn a_backup_of_an_unfinished_join_says_that_it_is_one() {
+    let place = Place::new();
+    let node = place.start(RUN);
+    node.wait_for("no_peers");
+    assert!(place.output("backup --datadir data --to copy").contains("an unfinished join"));
+    place.refuses("verify --datadir copy", 1, &["goes on with its join"]);
+}
+
+#[test]
 fn verify_finds_one_flipped_bit() {
     let (place, ..) = seeded();
     place.output("verify --datadir data");

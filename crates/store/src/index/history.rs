@@ -139,13 +139,6 @@ impl History {
         self.layers.back_mut()
     }
 
-    /// The memory that the newest layer takes.
-    pub(super) fn newest_bytes(&self) -> usize {
-        self.layers.back().map_or(0, |Layer { blocks, slots, .. }| {
-            blocks.iter().map(Vec::len).sum::<usize>() + size_of_val(&slots[..])
-        })
-    }
-
     /// Notes that a slot's node changes, and with `revert` its page's leaves too.
     pub(super) fn node_changes(
         &mut self,

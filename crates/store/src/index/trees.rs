@@ -73,6 +73,12 @@ impl Index {
         })
     }
 
+    /// Whether the page at `path` is the one that `stored` is a delta for, if it is a delta.
+    pub(crate) fn has_base_of(&self, tree: Tree, path: &Path, stored: &Stored) -> bool {
+        stored.delta().is_none()
+            || matches!(self.slot(tree, path), Slot::Page { stored: now, .. } if now.base() == stored.base())
+    }
+
     /// Brings the slots on the way to each key into the processor's cache, and with `siblings` the
     /// rest of their branches. Going down to many keys a level at a time, it waits for a dozen loads
     /// from memory at once, where whoever follows one key waits for each in turn.
@@ -125,11 +131,6 @@ impl Index {
     /// Starts the next version. Until the first, changes leave no history.
     pub(crate) fn begin_version(&mut self) {
         self.history.begin();
-    }
-
-    /// The memory that it takes to undo the newest version.
-    pub(crate) fn newest_history_bytes(&self) -> usize {
-        self.history.newest_bytes()
     }
 
     /// Sets the slot at `path`, and returns the one that was there. Branches are made above it

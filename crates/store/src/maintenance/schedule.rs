@@ -11,7 +11,7 @@ use crate::debts::Debts;
 use crate::files::Position;
 use crate::index::Version;
 use crate::meta::Meta;
-use crate::write::{FileUse, Writer};
+use crate::write::{Changes, Durability, FileUse, Writer};
 
 /// Garbage is cleaned once it is this share of the live records. Less would cost more writes.
 const GARBAGE_SHARE: u64 = 7;
@@ -77,6 +77,10 @@ impl Maintenance {
 
     /// Does a step of all that is due. Returns whether more is left that need not wait for anything.
     pub(crate) fn step(&mut self, writer: &mut Writer) -> Result<bool> {
+        // What looks like garbage is still the held root's, and a snapshot would skip over that root.
+        if writer.meta().provisional {
+            return Ok(false);
+        }
         let least = writer.options().file_bytes;
         let bytes = (PACE * (writer.written_bytes() - self.written_bytes))
             .clamp(least / 2, least * MAX_STEP_FILES);
@@ -101,6 +105,10 @@ impl Maintenance {
         let room = Some(self.reserve.bytes()).filter(|bytes| *bytes > 0).unwrap_or(u64::MAX);
         let limit_bytes = room.saturating_add(own_bytes(writer));
         self.release_reserve(writer)?;
+        if writer.meta().provisional {
+            let meta = Meta { provisional: false, ..writer.meta().clone() };
+            writer.apply(Changes::default(), meta, Durability::Now)?;
+        }
         let bytes = writer.options().file_bytes;
         while self.clean(writer, bytes, Urge::DiskFull { limit_bytes })? {}
         if self.tail(writer).map(|file| file.garbage_bytes()).sum::<u64>()
@@ -125,7 +133,7 @@ impl Maintenance {
         if u64::from(end.offset) > least / 4 {
             writer.start_file()?;
         }
-        if self.tail_bytes(writer) > 2 * self.snapshot.bytes + least {
+        if self.tail_bytes(writer) > 2 * self.snapshot.bytes + least && !writer.meta().provisional {
             self.finish_snapshot(writer)?;
         }
         writer.shared().log.sync()

@@ -5,10 +5,11 @@ mod debts;
 mod repair;
 mod replay;
 mod tail;
+mod unfinished;
 
 pub use self::audit::Audit;
 pub(crate) use self::audit::audit;
 pub(crate) use self::debts::list_unlisted_debts;
 pub use self::repair::Repair;
 pub(crate) use self::repair::repair;
-pub(crate) use self::replay::open;
+pub(crate) use self::replay::{Opened, open};

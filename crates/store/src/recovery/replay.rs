@@ -7,6 +7,7 @@ use larkspur_trie::{Malformed, Tree};
 use parking_lot::RwLock;
 
 use super::tail::LogFiles;
+use super::unfinished::{Logged, UnfinishedHeal};
 use crate::codec::take_hash;
 use crate::debts::Debts;
 use crate::error::unless_damaged;
@@ -38,12 +39,22 @@ pub(super) struct Replayed {
     pub damage: Vec<String>,
     /// The bytes after the last complete write.
     pub torn_bytes: u64,
+    /// The writes that were left out because they are provisional. A repair leaves out none.
+    pub heal: UnfinishedHeal,
 }
 
-/// Opens the store in `folder`, or makes an empty one. Also returns the size of the torn write
-/// that it left out.
-pub(crate) fn open(folder: &Folder, options: Options) -> Result<(Writer, Maintenance, u64)> {
-    let Replayed { shared, meta, debts, snapshot, torn_bytes, .. } =
+/// A store as it was after its last write that is not provisional.
+pub(crate) struct Opened {
+    pub writer: Writer,
+    pub maintenance: Maintenance,
+    pub heal: UnfinishedHeal,
+    /// The size of the torn write that was left out.
+    pub torn_bytes: u64,
+}
+
+/// Opens the store in `folder`, or makes an empty one.
+pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
+    let Replayed { shared, meta, debts, snapshot, torn_bytes, heal, .. } =
         replay(folder, &options, OnDamage::Fail)?;
     if meta.repairing {
         return Err(Error::Damaged("its repair was interrupted".into()));
@@ -58,7 +69,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<(Writer, Mainten
         writer.apply(Changes::default(), Meta::default(), Durability::Now)?;
     }
     let maintenance = Maintenance::new(&writer, snapshot)?;
-    Ok((writer, maintenance, torn_bytes))
+    Ok(Opened { writer, maintenance, heal, torn_bytes })
 }
 
 pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) -> Result<Replayed> {
@@ -80,6 +91,10 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
     let snapshot = replay.load_snapshot(folder, &files)?;
     let (end, torn_bytes) = files.find_end()?;
     replay.read_log(&files, snapshot.position, end)?;
+    if on_damage == OnDamage::GoOn {
+        replay.apply_pending();
+        replay.meta.provisional = false;
+    }
 
     // No position that was ever synced is used again, even if its file is lost.
     let position = end.max(files.synced);
@@ -89,9 +104,10 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
         // disk must still open, to be cleaned, and gets its mark with the next write.
         log.make_mark().or_else(|error| if error == Error::Full { Ok(()) } else { Err(error) })?;
     }
-    let Replay { index, meta, debts, damage, .. } = replay;
+    let Replay { index, meta, debts, damage, pending, .. } = replay;
     let shared = Shared { log, index: RwLock::new(index) };
-    Ok(Replayed { shared, meta, debts, snapshot, damage, torn_bytes })
+    let heal = UnfinishedHeal(pending);
+    Ok(Replayed { shared, meta, debts, snapshot, damage, torn_bytes, heal })
 }
 
 struct Replay {
@@ -103,12 +119,15 @@ struct Replay {
     /// Whether the index has to be made from the log alone, which may bring back deleted pages.
     rebuilt: bool,
     damage: Vec<String>,
+    /// What has been read since the last commit that is not provisional.
+    pending: Vec<Logged>,
 }
 
 impl Default for Replay {
     fn default() -> Self {
-        let (index, meta, debts, damage) = Default::default();
-        Self { salt: 0, on_damage: OnDamage::Fail, index, meta, debts, rebuilt: false, damage }
+        let (index, meta, debts, damage, pending) = Default::default();
+        let on_damage = OnDamage::Fail;
+        Self { salt: 0, on_damage, index, meta, debts, rebuilt: false, damage, pending }
     }
 }
 
@@ -193,21 +212,41 @@ impl Replay {
             RecordKind::Page | RecordKind::Delta => {
                 let Heading { tree, path, node, base } = Heading::take(&mut body)?;
                 let stored = Stored::new(base.unwrap_or(location), base.map(|_| location));
-                // A delta for another base is one that the snapshot is ahead of, or whose base is lost.
-                let is_base = |slot| matches!(slot, Slot::Page { stored: now, .. } if now.base() == stored.base());
-                if base.is_none() || is_base(self.index.slot(tree, &path)) {
-                    self.index.set(tree, &path, Slot::Page { node, stored }, Undo::Replace);
-                }
+                self.pending.push(Logged::Slot(tree, path, Slot::Page { node, stored }));
             }
             RecordKind::Clear => {
                 let (tree, path) = Heading::take_place(&mut body)?;
-                self.index.set(tree, &path, Slot::Empty, Undo::Replace);
+                self.pending.push(Logged::Slot(tree, path, Slot::Empty));
             }
-            RecordKind::Code => drop(self.index.set_code(take_hash(&mut body)?, Some(location))),
-            RecordKind::Commit => self.commit(alloy_rlp::decode_exact(body)?),
+            RecordKind::Code => self.pending.push(Logged::Code(take_hash(&mut body)?, location)),
+            RecordKind::Commit => {
+                let commit: Commit = alloy_rlp::decode_exact(body)?;
+                let is_final = !commit.meta.provisional;
+                self.pending.push(Logged::Commit(location.start.file, Box::new(commit)));
+                if is_final {
+                    self.apply_pending();
+                }
+            }
             RecordKind::PageLocations | RecordKind::CodeLocations => return Err(Malformed),
         }
         Ok(())
+    }
+
+    fn apply_pending(&mut self) {
+        for logged in std::mem::take(&mut self.pending) {
+            match logged {
+                // The snapshot is ahead of this delta, or its base is lost.
+                Logged::Slot(tree, path, Slot::Page { stored, .. })
+                    if !self.index.has_base_of(tree, &path, &stored) => {}
+                Logged::Slot(tree, path, slot) => {
+                    self.index.set(tree, &path, slot, Undo::Replace);
+                }
+                Logged::Code(hash, location) => {
+                    self.index.set_code(hash, Some(location));
+                }
+                Logged::Commit(_, commit) => self.commit(*commit),
+            }
+        }
     }
 
     fn commit(&mut self, Commit { debts, dropped_codes, meta }: Commit) {

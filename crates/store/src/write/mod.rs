@@ -18,7 +18,7 @@ mod space;
 mod top;
 mod writer;
 
-pub(crate) use self::changes::{Changes, Content};
+pub(crate) use self::changes::{Changes, Content, PageChange};
 pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::plan::plan;
 pub(crate) use self::set::{Batch, StorageRoots, WriteSet};

@@ -153,7 +153,13 @@ impl Writer {
         }
 
         self.space.grow_to(log.end());
-        self.install(&changes, start);
+        self.adopt(&changes, start, commit);
+        Ok(changes.debts)
+    }
+
+    /// Makes the next version of the store from a write that is in the log at `start`.
+    pub(crate) fn adopt(&mut self, changes: &Changes, start: Position, commit: Commit) {
+        self.install(changes, start);
         if commit.meta.orphans != self.meta.orphans {
             self.shared.index.write().hide(&commit.meta.orphans);
         }
@@ -164,7 +170,6 @@ impl Writer {
         self.named_codes.iter_mut().for_each(|named| named.extend(&changes.named_codes));
         self.meta = commit.meta;
         self.versions.push_back(Arc::new(self.version() + 1));
-        Ok(changes.debts)
     }
 
     /// Makes the next version of the index, for records that were written at `start`.

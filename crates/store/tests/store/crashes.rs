@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{Error, Result, Store};
+use larkspur_store::{Error, Options, Result, Store};
+use larkspur_trie::Tree;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::script::{Script, Step};
-use crate::world::{self, Summary, in_case, open_checked, options, sweep_seeds};
+use crate::world::{self, Summary, in_case, open_checked, options, read, sweep_seeds};
 
 /// The ways to crash: a kill, and power cuts. Random ones are tried three times.
 pub(crate) const CRASHES: [Option<Survives>; 7] = [
@@ -102,14 +103,29 @@ fn assert_recovers(disk: &SimFs, allowed: &Allowed) {
     let store = open_checked(&disk).unwrap();
     position(&store, allowed);
     world::assert_consistent(&store);
-    for header in store.reader().held() {
-        assert!(header.root == store.root() && store.debts().len() == 0, "it holds {header:?}");
+    if let Some((header, view)) = store.reader().latest()
+        && !store.is_whole_at(header.root)
+    {
+        let before_heal = complete_root(&disk).expect("a held root is complete on disk");
+        assert_eq!(before_heal.head(), Some(header));
+        let (audited, accounts) = (before_heal.reader().working(), read(&view, Tree::Accounts));
+        for tree in accounts.keys().iter().map(|key| Tree::Storage(*key)).chain([Tree::Accounts]) {
+            assert_eq!(read(&view, tree), read(&audited, tree));
+        }
     }
     let after = open_checked(&without_unsynced(&disk)).unwrap();
     assert!(Summary::of(&after) == Summary::of(&store), "what it opened with was not durable");
     if after.torn_bytes() == 0 {
         assert_end_is_guarded(&disk);
     }
+}
+
+/// The store on `disk` as `larkspur verify` opens it, if it has a complete root. That is audited.
+fn complete_root(disk: &SimFs) -> Option<Store> {
+    let store = disk.copy().open_store(Options { read_only: true, ..options() }).unwrap();
+    store.head()?;
+    store.audit(|_| {}).unwrap();
+    Some(store)
 }
 
 pub(crate) fn is_log(path: &Path) -> bool {
@@ -207,6 +223,30 @@ fn a_crash_at_any_call_loses_nothing_that_was_durable_and_the_work_can_be_finish
                 });
             }
         });
+    }
+}
+
+#[test]
+fn while_a_root_is_held_a_crash_at_any_call_leaves_that_root_or_a_later_one_complete() {
+    for seed in sweep_seeds() {
+        let (script, disk) = (Script::new(seed), SimFs::default());
+        let (mut store, mut steps_in_heals) = (disk.open_store(options()).ok(), 0);
+        let held = |store: &Option<Store>| Some(store.as_ref()?.reader().latest()?.0.number);
+        for step in &script.steps {
+            let before = held(&store);
+            let (_, mut moments) = disk.record(|| step.take(&disk, &mut store).unwrap());
+            moments.push(disk.copy());
+            // A step that gives the roots up does so first, and one that declares holds its root last.
+            let Some(least) = before.min(held(&store)) else { continue };
+            steps_in_heals += usize::from(store.as_ref().unwrap().head().is_none());
+            moments.par_iter().enumerate().for_each(|(at, moment)| {
+                for way in 0..CRASHES.len() {
+                    let left = complete_root(&crashed(moment, way, at)).and_then(|it| it.head());
+                    assert!(left.is_some_and(|head| head.number >= least), "{least} is lost");
+                }
+            });
+        }
+        assert!(steps_in_heals >= 4);
     }
 }
 

@@ -110,3 +110,20 @@ fn a_crash_at_any_turn_of_a_heal_leaves_no_root_held_that_is_not_whole() {
     }
     joiner.finish(&chain);
 }
+
+#[test]
+fn the_root_at_which_a_healing_follower_is_synced_outlasts_a_power_cut_and_so_does_the_heal() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(20);
+    joiner.answers_per_turn = 1;
+    let before = joiner.store().root();
+    joiner.run(&chain, |_| true, |joiner| joiner.store().root() != before);
+    let (synced, healed) = (joiner.synced_at().unwrap(), joiner.store().root());
+    assert_eq!(synced.root, before);
+
+    joiner.crash();
+    chain.assert_is(synced.number, &joiner.store().reader().at(&before).expect("it is lost"));
+    assert_eq!(joiner.store().root(), healed);
+    joiner.finish(&chain);
+}

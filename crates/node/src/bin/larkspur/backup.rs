@@ -34,7 +34,10 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         Some(head) => {
             format!("{name} has the state at block {}, root {}\n", head.number, head.root)
         }
-        None => format!("{name} has the join as far as it has come\n"),
+        None => format!(
+            "{name} has an unfinished join, as far as it has come, and no complete root: it will \
+             not verify, and a node that starts from it goes on with the join\n"
+        ),
     })
 }
 

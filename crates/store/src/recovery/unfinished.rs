@@ -1,0 +1,68 @@
+//! A heal that was under way, over a held root, when the store was last closed or crashed.
+//!
+//! Its writes are *provisional*: they are durable, but so are all the records that they replaced.
+//! An opening first stops short of them, where the store is complete, and holds that root. Then it
+//! makes them again in memory, so that the heal goes on from where it was.
+
+use alloy_primitives::B256;
+use larkspur_trie::{Path, Tree};
+
+use crate::files::{Location, Position};
+use crate::index::{Slot, rehash};
+use crate::meta::Commit;
+use crate::write::{Changes, Content, PageChange, Writer};
+use crate::{Error, Result};
+
+/// What a record of the log says.
+pub(super) enum Logged {
+    Slot(Tree, Path, Slot),
+    Code(B256, Location),
+    /// The end of a write, all of which is in the file with this number.
+    Commit(u32, Box<Commit>),
+}
+
+/// The provisional writes at the end of a log.
+#[derive(Default)]
+pub(crate) struct UnfinishedHeal(pub(super) Vec<Logged>);
+
+impl UnfinishedHeal {
+    /// Makes the writes again, as versions after the one that `writer` has. Returns their size.
+    pub(crate) fn resume(self, writer: &mut Writer) -> Result<usize> {
+        if self.0.is_empty() {
+            return Ok(0);
+        }
+        let (mut changes, mut bytes) = (Changes::default(), 0);
+        let mut in_file = |record: Location| {
+            bytes += record.bytes() as usize;
+            record.start.offset as usize..record.end() as usize
+        };
+        for logged in self.0 {
+            match logged {
+                Logged::Slot(tree, path, Slot::Page { node, stored }) => {
+                    if !writer.shared().index.read().has_base_of(tree, &path, &stored) {
+                        return Err(Error::Damaged("a delta of its last heal has no page".into()));
+                    }
+                    let base = stored.delta().map(|_| stored.base());
+                    let record = in_file(stored.delta().unwrap_or(stored.base()));
+                    let content = Content::Page { node, base, record };
+                    changes.pages.push(PageChange { tree, path, content, revert: None });
+                }
+                Logged::Slot(tree, path, _) => {
+                    let content = Content::Empty;
+                    changes.pages.push(PageChange { tree, path, content, revert: None });
+                }
+                Logged::Code(hash, record) => changes.codes.push((hash, in_file(record))),
+                Logged::Commit(file, commit) => {
+                    let start = Position { file, offset: 0 };
+                    writer.adopt(&std::mem::take(&mut changes), start, *commit);
+                }
+            }
+        }
+        let mut index = writer.shared().index.write();
+        rehash(&mut index)?;
+        if index.root_hash(Tree::Accounts) != writer.meta().root {
+            return Err(Error::Damaged("its last heal does not give the root it recorded".into()));
+        }
+        Ok(bytes)
+    }
+}
