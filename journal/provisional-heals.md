@@ -19,7 +19,7 @@ root. Of 60 backups of a synced node under a root source, 17 had none, and `veri
   replace. Both promises hold, at no cost in writes. A reader of the folder (`verify`, `backup`) takes only the first step.
 
 With that, none of 60 backups lacked a complete root, and `/ready` gave 200 to each of 1,318 polls meanwhile (a million leaves, 2,000
-changes every 2 s, three peers at 60 ms).
+changes every 2 s, three peers at 60 ms). `verify` passed after each of 12 clean stops.
 
 **The price.** Nothing is cleaned during a heal, so its size needs a bound: 64 MiB, after which the node gives up its roots
 and says `syncing`. An opening in the middle of a heal hashes the top of the trie twice.

@@ -56,3 +56,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has fewer than three peers that are of any use."
+
+      - alert: LarkspurShortWindow
+        expr: larkspur_roots_given_up > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds fewer roots than the window. Raise its --memory."

@@ -29,6 +29,8 @@ pub struct Status {
     pub oldest: Option<u64>,
     /// It holds every root from this number on. Before that, a heal may have skipped some.
     pub unbroken_from: Option<u64>,
+    /// How many more roots it would hold with more `--memory`.
+    pub roots_given_up: u64,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,
     /// The id of its network.

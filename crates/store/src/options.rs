@@ -7,6 +7,8 @@ pub struct Options {
     pub network: u64,
     /// How many recent roots stay readable.
     pub retained_roots: u32,
+    /// The memory that it may take to keep them so. Above it the oldest are given up early.
+    pub history_bytes: usize,
     /// Opens a store that exists, writes nothing to its folder, and refuses every write. Any number
     /// of processes can have a store open so. If a heal over a held root was under way, it shows
     /// that root and nothing of the heal.
@@ -26,6 +28,7 @@ impl Default for Options {
         Self {
             network: 0,
             retained_roots: 128,
+            history_bytes: 512 << 20,
             read_only: false,
             page_bytes: 32 << 10,
             file_bytes: 4 << 20,

@@ -291,6 +291,10 @@ impl Store {
     /// Call it while there is nothing to write, for as long as it returns true.
     pub fn maintain(&mut self) -> Result<bool> {
         self.reader.publish(self.writer.view());
+        let history_bytes = self.writer.options().history_bytes;
+        let oldest = self.writer.shared().index.read().oldest_within(history_bytes);
+        self.reader.drop_roots_before(oldest);
+        self.writer.expire();
         Ok(!self.writer.options().read_only && self.maintenance.step(&mut self.writer)?)
     }
 

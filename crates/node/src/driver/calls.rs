@@ -51,6 +51,7 @@ impl Backend for Node {
                 .reader()
                 .filter(|_| !held.is_empty())
                 .and_then(|reader| Some(*reader.held_numbers()?.start())),
+            roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
             head: chain.head_number(),
             network: self.network.id,
             epoch: chain.validators().newest_epoch(),

@@ -19,6 +19,10 @@ const MESSAGES_SHARE: u64 = 4;
 /// The share of it for recent blocks. With the least memory allowed, that is three of the largest.
 const BLOCKS_SHARE: u64 = 10;
 
+/// The share of it for what keeps the held roots readable. A node that holds roots downloads little,
+/// so this is mostly the room that the backlog had.
+const HISTORY_SHARE: u64 = 3;
+
 /// A header with the most signatures that one can have, and what a peer says that it holds.
 const GOSSIP_BYTES_A_ROOT: f64 = 18_000.0;
 
@@ -41,6 +45,7 @@ pub(super) fn store(network: &Network, settings: &Settings) -> Options {
     Options {
         network: network.id,
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
+        history_bytes: (settings.memory_bytes / HISTORY_SHARE) as usize,
         heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
         ..defaults
     }

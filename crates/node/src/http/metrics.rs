@@ -55,6 +55,7 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
         ("root_number", "The newest root held whole.", status.number.and_then(count)),
+        ("roots_given_up", "Roots not held for lack of memory.", count(status.roots_given_up)),
         ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
         ("epoch", "Handovers between validators so far.", count(status.epoch)),
         ("stored_bytes", "Leaves and code downloaded.", count(progress.stored_bytes)),

@@ -170,6 +170,13 @@ fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>
             units::size(free),
         ));
     }
+    if status.roots_given_up > 0 {
+        warnings.push(
+            "Recent blocks are too large for this node to hold the whole window of roots. It refuses \
+             reads and requests at the oldest ones. Raise --memory to hold them all."
+                .to_owned(),
+        );
+    }
     if heal_gaining == Some(false) {
         warnings.push(
             "Healing is not gaining on the chain. It needs a faster link, nearer peers or a \

@@ -50,6 +50,7 @@ const REPLACED: u8 = 16;
 #[derive(Debug, Default)]
 pub(super) struct Layer {
     blocks: Vec<Vec<u8>>,
+    block_bytes: usize,
     /// The slots that it replaced outright. Branches among them are freed with the layer.
     pub slots: Vec<Slot>,
     /// The trees whose roots it emptied.
@@ -57,11 +58,18 @@ pub(super) struct Layer {
 }
 
 impl Layer {
+    fn memory_bytes(&self) -> usize {
+        self.block_bytes
+            + self.slots.capacity() * size_of::<Slot>()
+            + self.emptied.capacity() * size_of::<Tree>()
+    }
+
     /// Adds a change, and returns where it is.
     fn push(&mut self, previous: Link, nibble: usize, was: Was<'_>) -> u32 {
         let bytes = CHANGE_BYTES + if let Was::Node(_, revert) = was { revert.len() } else { 0 };
         if self.blocks.last().is_none_or(|block| block.len() + bytes > BLOCK_BYTES) {
             self.blocks.push(Vec::with_capacity(bytes.max(BLOCK_BYTES)));
+            self.block_bytes += bytes.max(BLOCK_BYTES);
         }
         let last = self.blocks.len() - 1;
         let (at, block) = (last * BLOCK_BYTES + self.blocks[last].len(), &mut self.blocks[last]);
@@ -137,6 +145,19 @@ impl History {
     /// The layer of the newest version. There is none while the store is being opened.
     pub(super) fn newest(&mut self) -> Option<&mut Layer> {
         self.layers.back_mut()
+    }
+
+    /// The oldest version that can be read with `bytes` of layers.
+    pub(super) fn oldest_within(&self, bytes: usize) -> Version {
+        let (mut oldest, mut used) = (self.version, 0);
+        for layer in self.layers.iter().rev() {
+            used += layer.memory_bytes();
+            if used > bytes {
+                break;
+            }
+            oldest -= 1;
+        }
+        oldest
     }
 
     /// Notes that a slot's node changes, and with `revert` its page's leaves too.

@@ -133,6 +133,11 @@ impl Index {
         self.history.begin();
     }
 
+    /// The oldest version that stays readable if the history may take `bytes` of memory.
+    pub(crate) fn oldest_within(&self, bytes: usize) -> Version {
+        self.history.oldest_within(bytes)
+    }
+
     /// Sets the slot at `path`, and returns the one that was there. Branches are made above it
     /// where there are none, and their hashes must be set afterwards.
     pub(crate) fn set(&mut self, tree: Tree, path: &Path, slot: Slot, undo: Undo<'_>) -> Slot {

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use super::view::View;
 use crate::Result;
 use crate::files::Name;
-use crate::index::Walk;
+use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
 
@@ -31,6 +31,8 @@ pub struct Reader {
 struct Published {
     /// Roots that are whole and durable, oldest first.
     held: VecDeque<(TrustedHeader, View)>,
+    /// The numbers of the roots that were given up for memory, and would otherwise still be held.
+    given_up: VecDeque<u64>,
     /// The local tree as it is, whole or not.
     working: View,
 }
@@ -60,7 +62,7 @@ impl std::fmt::Debug for Reader {
 
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>, working: View) -> Self {
-        let published = Published { held: VecDeque::new(), working };
+        let published = Published { held: VecDeque::new(), given_up: VecDeque::new(), working };
         Self { shared, published: Arc::new(RwLock::new(published)) }
     }
 
@@ -70,7 +72,7 @@ impl Reader {
 
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
-        let Published { held, working } = &mut *self.published.write();
+        let Published { held, given_up, working } = &mut *self.published.write();
         // Signed headers are final. A root source's may be reorganised away, so the roots before
         // one of those are kept only if it is seen to build on them.
         let follows = held.back().is_some_and(|(last, _)| last.hash() == header.parent);
@@ -78,7 +80,23 @@ impl Reader {
         held.retain(|(old, _)| {
             (header.is_signed() || follows) && (oldest..header.number).contains(&old.number)
         });
+        given_up.retain(|number| (oldest..header.number).contains(number));
         held.push_back((header, working.clone()));
+    }
+
+    /// Gives up the roots from before `version`, except the newest.
+    pub(crate) fn drop_roots_before(&self, version: Version) {
+        let Published { held, given_up, .. } = &mut *self.published.write();
+        while held.len() > 1
+            && let Some((header, _)) = held.pop_front_if(|(_, view)| view.version() < version)
+        {
+            given_up.push_back(header.number);
+        }
+    }
+
+    /// How many more roots it would hold if the memory for that were not used up.
+    pub fn roots_given_up(&self) -> usize {
+        self.published.read().given_up.len()
     }
 
     pub(crate) fn drop_held_roots(&self) {

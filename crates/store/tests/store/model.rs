@@ -150,3 +150,29 @@ fn a_heal_keeps_the_held_roots_unless_that_takes_more_memory_than_it_may() {
         world.state.assert_read_by(&store.reader().latest().unwrap().1);
     }
 }
+
+#[test]
+fn large_blocks_cost_the_oldest_roots_and_not_more_memory_and_small_ones_win_the_window_back() {
+    let (mut world, disk) = (World::new(0), SimFs::default());
+    world.large_block(3_000, 0, 0);
+    let mut store = world.import(&disk, Options { history_bytes: 500_000, ..options() });
+    let (reader, window) = (store.reader(), options().retained_roots as usize);
+    let mut states = Vec::new();
+    for _ in 0..window {
+        let block = world.large_block(0, 3_000, 0);
+        world.commit(&mut store, block).unwrap();
+        states.push(world.state.clone());
+    }
+    let held = reader.held().len();
+    assert!((2..window).contains(&held) && held + reader.roots_given_up() == window, "{held}");
+    assert_eq!(reader.held_numbers().unwrap().count(), held);
+    let (refused, kept) = states.split_at(window - held);
+    assert!(refused.iter().all(|state| reader.at(&state.root()).is_none()));
+    kept.iter().for_each(|state| state.assert_read_by(&reader.at(&state.root()).unwrap()));
+
+    for _ in 0..window {
+        let block = world.large_block(1, 0, 0);
+        world.commit(&mut store, block).unwrap();
+    }
+    assert_eq!((reader.held().len(), reader.roots_given_up()), (window, 0));
+}
