@@ -258,7 +258,16 @@ impl Engine {
     fn accept(&mut self, reply: &Reply, verdict: Verdict) {
         let (Some(syncer), assignment) = (&mut self.syncer, reply.assignment()) else { return };
         match (verdict, &assignment.task) {
-            (Verdict::Lie(forgery), _) => self.on_lie(reply.peer(), &forgery),
+            (Verdict::Lie(forgery), task) => {
+                let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
+                if subnet.is_some_and(|subnet| syncer.on_forgery(task, subnet)) {
+                    tracing::warn!(
+                        "unrelated peers all contradict one trie node; checking again from the root"
+                    );
+                } else {
+                    self.on_lie(reply.peer(), &forgery);
+                }
+            }
             (Verdict::Refusal, Task::Handovers(first)) => {
                 self.chain.on_handovers(reply.peer(), *first, &Handovers::Verified(Vec::new()))
             }

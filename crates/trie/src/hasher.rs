@@ -223,7 +223,7 @@ impl Hasher {
                 let Fields { numbers, storage_root, code_hash } = Fields::of(value);
                 // The value is a long list of the numbers and two hashes, inside a long string.
                 let len = numbers.len() as u8 + 2 * 33;
-                self.start_pair(key, depth..64, usize::from(len) + 4);
+                self.start_pair(key, depth..64, true, usize::from(len) + 4);
                 self.arena.extend_from_slice(&[LONG_STRING, len + 2, LONG_LIST, len]);
                 self.arena.extend_from_slice(numbers);
                 for hash in [storage_root, code_hash] {
@@ -235,7 +235,7 @@ impl Hasher {
                 // The value is a string inside a string, unless it is one byte that stands for
                 // itself.
                 let wrapped = !matches!(value, [..STRING]);
-                self.start_pair(key, depth..64, value.len() + 2 * usize::from(wrapped));
+                self.start_pair(key, depth..64, true, value.len() + 2 * usize::from(wrapped));
                 if wrapped {
                     let len = value.len() as u8;
                     self.arena.extend_from_slice(&[STRING + len + 1, STRING + len]);
@@ -248,7 +248,7 @@ impl Hasher {
 
     fn extension(&mut self, key: &B256, nibbles: Range<usize>, child: Handle) -> Handle {
         let at = self.arena.len();
-        self.start_pair(key, nibbles.clone(), child.ref_len());
+        self.start_pair(key, nibbles.clone(), false, child.ref_len());
         let slot = self.arena.len();
         self.arena.resize(slot + child.ref_len(), 0);
         self.refer(child, slot);
@@ -295,14 +295,17 @@ impl Hasher {
     }
 
     /// Writes a leaf or an extension up to its second item, which has `second_len` bytes.
+    ///
+    /// `is_leaf` does not follow from `nibbles`: a liar can describe an extension to depth 64, and
+    /// without the flag that would hash as a leaf does.
     #[inline(always)]
-    fn start_pair(&mut self, key: &B256, nibbles: Range<usize>, second_len: usize) {
+    fn start_pair(&mut self, key: &B256, nibbles: Range<usize>, is_leaf: bool, second_len: usize) {
         let len = nibbles.len() / 2 + 1;
         self.start_list(usize::from(len > 1) + len + second_len);
         if len > 1 {
             self.arena.push(STRING + len as u8);
         }
-        hex_prefix(key, nibbles.start, nibbles.end, nibbles.end == 64, &mut self.arena);
+        hex_prefix(key, nibbles.start, nibbles.end, is_leaf, &mut self.arena);
     }
 
     /// Writes the reference to `child` at `at`, or has it written once the child is hashed.

@@ -15,6 +15,7 @@ use super::pivot::{PivotSelector, Situation};
 use super::readiness::{Readiness, Ready};
 use super::resume::Resume;
 use super::submissions::{Rejection, Submissions};
+use crate::Subnet;
 use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::Config;
 use crate::jobs::{
@@ -170,6 +171,12 @@ impl Syncer {
     pub(crate) fn on_refused(&mut self, task: &Task, peers: usize) {
         self.snap.on_refused(task, peers);
         self.reconsider_pivot();
+    }
+
+    /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
+    /// likely ours, in which case that part of the sync starts again from the root.
+    pub(crate) fn on_forgery(&mut self, task: &Task, subnet: Subnet) -> bool {
+        self.snap.on_forgery(task, subnet)
     }
 
     /// Writes what is still needed of verified ranges or code. Returns whether any was.

@@ -151,6 +151,13 @@ impl DebtQueue {
         code.flatten().into_iter().for_each(|code| self.codes.confirm(code, pivot));
     }
 
+    /// Has every account confirmed again before its storage is asked for.
+    pub(crate) fn forget_confirmations(&mut self) {
+        for account in Vec::from_iter(self.entries.keys().copied()) {
+            self.edit(account, |entry| entry.confirmed = None);
+        }
+    }
+
     /// Whether `account` has a debt, and is not confirmed at `pivot`.
     pub(crate) fn is_unconfirmed(&self, account: &B256, pivot: Option<Pivot>) -> bool {
         self.entries.get(account).is_some_and(|entry| entry.confirmed != pivot)

@@ -182,7 +182,7 @@ impl Heal {
         }
     }
 
-    /// Forgets the known nodes, once the store is complete.
+    /// Forgets the known nodes.
     pub(super) fn forget(&mut self) {
         self.known = KnownNodes::default();
     }

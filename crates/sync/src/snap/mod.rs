@@ -7,6 +7,7 @@
 
 mod bytecodes;
 mod debts;
+mod doubt;
 mod frontier;
 mod heal;
 mod known;
@@ -21,9 +22,11 @@ use larkspur_trie::{Proven, ProvenDiff, Tree};
 use larkspur_wire::PeerId;
 
 use self::debts::DebtQueue;
+use self::doubt::Doubt;
 use self::heal::{Findings, Heal, Healed, Scope};
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, Roller};
+use crate::Subnet;
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
 use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 
@@ -54,6 +57,7 @@ pub(crate) struct SnapSync {
     accounts: Ranges,
     debts: DebtQueue,
     heal: Heal,
+    doubt: Doubt,
     /// The heal passes that moves of the pivot have cut short since the store was last complete.
     passes_lost: u32,
     /// Whether some debt may not be confirmed at the pivot, and no pass has begun to confirm it.
@@ -88,6 +92,7 @@ impl SnapSync {
             accounts,
             debts,
             heal: Heal::default(),
+            doubt: Doubt::default(),
             passes_lost: 0,
             has_unconfirmed: false,
             has_stale: false,
@@ -251,6 +256,7 @@ impl SnapSync {
     pub(crate) fn on_complete(&mut self, root: B256) {
         (self.root, self.passes_lost) = (root, 0);
         self.heal.forget();
+        self.doubt = Doubt::default();
     }
 
     /// Aims new requests at `pivot`. Ranges and replies on their way all still count. Only the heal
@@ -268,6 +274,22 @@ impl SnapSync {
             self.passes_lost = self.passes_lost.saturating_add(1);
         }
         self.heal.stop(&mut self.debts).map(|healed| self.write_healed(healed, backlog))
+    }
+
+    /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
+    /// likely ours. Nothing that was learnt below the pivot's root is then relied on again, except
+    /// what is in the store, which the next pass compares anyway.
+    pub(crate) fn on_forgery(&mut self, task: &Task, subnet: Subnet) -> bool {
+        if !self.doubt.on_forgery(task, subnet) {
+            return false;
+        }
+        // The leaves that wait for their write are as much in doubt, and are dropped with the pass.
+        self.heal.stop(&mut self.debts);
+        self.heal.forget();
+        self.debts.forget_confirmations();
+        self.has_unconfirmed = true;
+        self.has_stale = self.stored_bytes > 0;
+        true
     }
 
     /// Starts, continues or ends a heal pass, and returns the write of the leaves that it has

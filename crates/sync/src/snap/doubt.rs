@@ -1,0 +1,81 @@
+//! Noticing that we, and not our peers, are wrong.
+//!
+//! A heal or storage request names nodes whose hashes we take to be true, and a reply that does not
+//! match them is a lie. If a defect or a flipped bit has made one of those hashes wrong, every honest
+//! peer lies. So when unrelated peers have all contradicted one node, all that led to it is dropped.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use larkspur_trie::{Path, Tree};
+
+use crate::Subnet;
+use crate::task::{HealNode, Place, Task};
+
+/// How many subnets must contradict one node, the first time. It doubles each time, so liars who
+/// agree on a node can have work dropped only three times before the store is next complete.
+const FIRST_QUORUM: usize = 3;
+
+/// How many forgeries are remembered, which bounds the quorum too.
+const REMEMBERED: usize = 16;
+
+/// The recent forgeries, each with the nodes that its request named.
+#[derive(Debug, Default)]
+pub(super) struct Doubt {
+    forgeries: VecDeque<(Subnet, BTreeSet<Place>)>,
+    times: usize,
+}
+
+impl Doubt {
+    /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
+    /// likely ours.
+    pub(super) fn on_forgery(&mut self, task: &Task, subnet: Subnet) -> bool {
+        let places: BTreeSet<Place> = match task {
+            Task::Heal { nodes, .. } => nodes.iter().map(HealNode::place).collect(),
+            Task::StorageRanges { trees, .. } => {
+                trees.iter().map(|(account, _)| (Tree::Storage(*account), Path::ROOT)).collect()
+            }
+            // These are checked against a signed header or their own hashes.
+            _ => return false,
+        };
+        let subnets_against = |place| {
+            let against = self.forgeries.iter().filter(|(_, places)| places.contains(place));
+            BTreeSet::from_iter(against.map(|(subnet, _)| *subnet).chain([subnet])).len()
+        };
+        if places.iter().any(|place| subnets_against(place) >= FIRST_QUORUM << self.times) {
+            *self = Self { forgeries: VecDeque::new(), times: self.times + 1 };
+            return true;
+        }
+        if self.forgeries.len() == REMEMBERED {
+            self.forgeries.pop_front();
+        }
+        self.forgeries.push_back((subnet, places));
+        false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::B256;
+    use larkspur_trie::Span;
+
+    use super::*;
+
+    fn lie(doubt: &mut Doubt, account: u8, subnet: u8) -> bool {
+        let trees = vec![(B256::repeat_byte(account), B256::ZERO)];
+        let task = Task::StorageRanges { trees, span: Span::ALL };
+        doubt.on_forgery(&task, Subnet::of([10, 0, subnet, 1].into()))
+    }
+
+    #[test]
+    fn lies_about_different_nodes_or_from_one_subnet_raise_no_doubt() {
+        let mut doubt = Doubt::default();
+        assert!((1..100).all(|at| !lie(&mut doubt, at, at) && !lie(&mut doubt, 0, 0)));
+    }
+
+    #[test]
+    fn liars_who_agree_can_have_work_dropped_only_three_times() {
+        let mut doubt = Doubt::default();
+        let doubted = (1..=255).filter(|subnet| lie(&mut doubt, 0, *subnet));
+        assert_eq!(Vec::from_iter(doubted), [3, 9, 21]);
+    }
+}
