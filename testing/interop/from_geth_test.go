@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -182,6 +183,52 @@ func TestARootSourceThatIsDownIsShownAndCostsNothing(tt *testing.T) {
 	head = t.mine(chain, 2)
 	up.Store(true)
 	t.sameAnswers(node, chain, head)
+}
+
+// relayTo passes connections on to geth's peer port. It returns geth's enode at the relay's address,
+// and the number of connections so far.
+func (t test) relayTo(chain *geth.Chain) (string, *atomic.Int64) {
+	peer, err := url.Parse(chain.Enode())
+	t.check(err)
+	relay, err := net.Listen("tcp", "127.0.0.1:0")
+	t.check(err)
+	t.Cleanup(func() { relay.Close() })
+	pipe := func(to, from net.Conn) {
+		io.Copy(to, from)
+		to.Close()
+	}
+	target, count := peer.Host, new(atomic.Int64)
+	go func() {
+		for caller, err := relay.Accept(); err == nil; caller, err = relay.Accept() {
+			count.Add(1)
+			if callee, err := net.Dial("tcp", target); err == nil {
+				go pipe(caller, callee)
+				go pipe(callee, caller)
+			}
+		}
+	}()
+	peer.Host = relay.Addr().String()
+	return peer.String(), count
+}
+
+// Except on loopback and private networks, geth allows an address one attempt in 30 s.
+func TestOurFirstDialToGethIsTheOnlyOneHoweverSlowTheRootSource(tt *testing.T) {
+	t := begin(tt)
+	chain := t.startGeth(littleState)
+	head := t.mine(chain, 1)
+	target, err := url.Parse(chain.URL())
+	t.check(err)
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(200 * time.Millisecond)
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(source.Close)
+
+	config := t.followerOf(chain, source.URL)
+	peer, dials := t.relayTo(chain)
+	config.Peers = []string{peer}
+	t.await(t.startNode(config), larkspur.SyncedAt(head.Root))
+	t.equal("the number of dials", dials.Load(), 1)
 }
 
 // loopbackCertificate is self-signed. Go's own test certificate is an authority's, which rustls

@@ -54,6 +54,8 @@ pub struct Config {
     pub lark: bool,
     /// If set, we offer eth too, with this Status.
     pub eth: Option<eth::Status>,
+    /// If set, nobody is dialled before [`Network::start_dialling`](crate::Network::start_dialling).
+    pub hold_dials: bool,
 }
 
 impl Config {
@@ -78,6 +80,7 @@ impl Config {
             needs_peers: true,
             lark: true,
             eth: None,
+            hold_dials: false,
         }
     }
 }

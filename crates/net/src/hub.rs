@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Reputation, eth};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, SetOnce};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use crate::config::Config;
@@ -31,6 +31,8 @@ pub(crate) struct Hub {
     pub(crate) config: Config,
     /// The eth Status for new connections, which starts as the configured one.
     pub(crate) eth: Mutex<Option<eth::Status>>,
+    /// Dials wait until this is set.
+    pub(crate) may_dial: SetOnce<()>,
     pub(crate) download: Throttle,
     pub(crate) upload: Throttle,
     pub(crate) uplink: Uplink,
@@ -51,6 +53,7 @@ impl Hub {
         let manager = PeerManager::new(local, config.max_peers, config.needs_peers);
         Self {
             eth: Mutex::new(config.eth),
+            may_dial: if config.hold_dials { SetOnce::new() } else { SetOnce::from(()) },
             download: Throttle::new(config.download_rate),
             upload: Throttle::new(config.upload_rate),
             uplink: Uplink::new(),

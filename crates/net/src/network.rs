@@ -117,6 +117,11 @@ impl Network {
         *self.hub.eth.lock() = Some(status);
     }
 
+    /// Lets the dials go ahead that [`Config::hold_dials`] has held. Later calls do nothing.
+    pub fn start_dialling(&self) {
+        self.hub.may_dial.set(()).ok();
+    }
+
     /// Dials `contact` once. If it answers it is kept like a static peer, but not dialled again.
     pub fn dial(&self, contact: Contact) {
         self.hub.update(|manager, now| manager.invite(now, contact));

@@ -40,6 +40,7 @@ const GOSSIP_BURST: Duration = Duration::from_secs(10);
 
 /// Dials `contact`, and runs the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
+    hub.may_dial.wait().await;
     let established = handshake::dial(&hub, contact).await;
     hub.update(|manager, now| manager.dial_ended(now, contact.id()));
     match established {

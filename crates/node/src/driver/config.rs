@@ -77,6 +77,9 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         max_gossip_bytes: network.eth.map_or(MAX_GOSSIP_BYTES, |_| MAX_ETH_GOSSIP_BYTES),
         gossip_rate: Some(gossip_rate(network)),
         eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
+        // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its
+        // address for 30 s. The root source tells us what the Status should be.
+        hold_dials: settings.root_source.is_some(),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
     }
 }

@@ -62,6 +62,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
                 if let Ok(chain) = endpoint.eth_chain() {
                     net.set_eth(eth_status(endpoint.network, &chain));
                 }
+                net.start_dialling();
             }
             thread::sleep(interval);
         }
