@@ -70,7 +70,14 @@ impl Served {
         });
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
-        let site = Site { node: node.clone(), monitor, network: 7, datadir, root_source: None };
+        let site = Site {
+            node: node.clone(),
+            monitor,
+            network: 7,
+            datadir,
+            memory_bytes: Settings::default().memory_bytes,
+            root_source: None,
+        };
         let access =
             Access { hosts: vec!["node.test".into()], origins: vec!["https://app.test".into()] };
         let server =

@@ -39,6 +39,13 @@ const READ_THREADS: usize = 16;
 /// A call that takes longer to answer is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Request and response bodies may take an eighth of `--memory`. With the least that is allowed, that
+/// is room for the largest.
+const BODIES_DIVISOR: u64 = 8;
+
+/// More memory than the default buys bodies no more room: this is several of the largest.
+const MAX_BUFFERED_BYTES: u64 = 128 << 20;
+
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,
@@ -48,15 +55,21 @@ pub struct Server {
 impl Server {
     /// Serves `site` on `listener` to those whom `access` lets in.
     pub fn start(listener: TcpListener, access: Access, site: Site) -> io::Result<Self> {
-        Self::serve(listener, access, routes(Arc::new(site)))
+        let buffered_bytes = (site.memory_bytes / BODIES_DIVISOR).min(MAX_BUFFERED_BYTES);
+        Self::serve(listener, access, routes(Arc::new(site)), buffered_bytes)
     }
 
     /// Serves reads of `pinned` in the same way, and nothing else.
     pub fn start_pinned(listener: TcpListener, access: Access, pinned: Pinned) -> io::Result<Self> {
-        Self::serve(listener, access, pinned.routes())
+        Self::serve(listener, access, pinned.routes(), MAX_BUFFERED_BYTES)
     }
 
-    fn serve(listener: TcpListener, access: Access, routes: Router) -> io::Result<Self> {
+    fn serve(
+        listener: TcpListener,
+        access: Access,
+        routes: Router,
+        buffered_bytes: u64,
+    ) -> io::Result<Self> {
         let addr = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let runtime = runtime::Builder::new_multi_thread()
@@ -71,7 +84,9 @@ impl Server {
         let listener = tokio::net::TcpListener::from_std(listener)?;
         let timeout = TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT);
         let router = access.guard(routes.layer(timeout));
-        tokio::spawn(Listener::new(router, rpc::MAX_REQUEST_BYTES).run(listener));
+        tokio::spawn(
+            Listener::new(router, rpc::MAX_REQUEST_BYTES, buffered_bytes as usize).run(listener),
+        );
         Ok(server)
     }
 

@@ -14,6 +14,8 @@ pub struct Site {
     pub network: u64,
     /// Its data folder, where its store is cloned on request.
     pub datadir: DataDir,
+    /// Its `--memory`, of which requests and answers get a part.
+    pub memory_bytes: u64,
     /// Its root source, if it has one, which is asked for a block's transactions.
     pub root_source: Option<RpcClient>,
 }

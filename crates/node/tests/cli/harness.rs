@@ -175,6 +175,11 @@ impl Running {
         self.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
     }
 
+    pub(crate) fn resident_bytes(&self) -> usize {
+        let pages = fs::read_to_string(format!("/proc/{}/statm", self.child.id())).unwrap();
+        pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+    }
+
     pub(crate) fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

@@ -15,6 +15,7 @@ mod pinned;
 mod reasons;
 mod root_source;
 mod validating;
+mod websockets;
 
 /// A node on ports that the system chooses. Flags after these replace them.
 const RUN: &str =

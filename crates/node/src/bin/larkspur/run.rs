@@ -79,8 +79,14 @@ async fn run(args: Args) -> Result<()> {
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
     let monitor = Monitor::start(node.clone(), &datadir, &args.settings)?;
     let root_source = args.settings.root_source.map(RpcClient::new);
-    let site =
-        Site { node: node.clone(), monitor: monitor.clone(), network: id, datadir, root_source };
+    let site = Site {
+        node: node.clone(),
+        monitor: monitor.clone(),
+        network: id,
+        datadir,
+        memory_bytes: args.settings.memory_bytes,
+        root_source,
+    };
     let server = Server::start(listener, args.access, site)?;
     let status = node.status();
     info!("{} on network {id} as {}", status.version, status.enode);

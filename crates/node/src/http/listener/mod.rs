@@ -30,7 +30,7 @@ use tower::ServiceExt;
 use tracing::warn;
 
 use self::socket::{Socket, Tracker};
-use self::table::{State, Table};
+use self::table::{MAX_CONNECTIONS, State, Table};
 use self::turns::Turns;
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
@@ -45,6 +45,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Listener {
     router: Router,
     max_body_bytes: u32,
+    max_buffered_bytes: usize,
     turns: Arc<Turns>,
 }
 
@@ -53,6 +54,9 @@ pub(super) struct Listener {
 #[derive(Clone)]
 pub(super) struct Caller {
     client: Host,
+    /// The largest message that a WebSocket may take. The table cannot see one while it arrives, so
+    /// each connection is allowed an equal part of as much again as the table's budget.
+    pub max_message_bytes: usize,
     tracker: Tracker,
     turns: Arc<Turns>,
 }
@@ -70,13 +74,14 @@ impl Caller {
 }
 
 impl Listener {
-    pub(super) fn new(router: Router, max_body_bytes: u32) -> Self {
-        Self { router, max_body_bytes, turns: Arc::new(Turns::new()) }
+    pub(super) fn new(router: Router, max_body_bytes: u32, max_buffered_bytes: usize) -> Self {
+        Self { router, max_body_bytes, max_buffered_bytes, turns: Arc::new(Turns::new()) }
     }
 
     /// Serves the connections of `tcp` for ever.
     pub(super) async fn run(self, tcp: TcpListener) {
-        let (this, table) = (Arc::new(self), Arc::new(Mutex::new(Table::new())));
+        let table = Arc::new(Mutex::new(Table::new(self.max_buffered_bytes)));
+        let this = Arc::new(self);
         let mut checks = tokio::time::interval(CHECK_INTERVAL);
         loop {
             tokio::select! {
@@ -126,6 +131,7 @@ impl Listener {
         let (mut head, body) = request.into_parts();
         head.extensions.insert(Caller {
             client,
+            max_message_bytes: self.max_buffered_bytes / MAX_CONNECTIONS,
             tracker: tracker.clone(),
             turns: self.turns.clone(),
         });

@@ -12,10 +12,7 @@ use std::time::{Duration, Instant};
 use larkspur_wire::Host;
 
 /// Many times what a pool of RPC clients keeps open.
-const MAX_CONNECTIONS: usize = 512;
-
-/// Request and response bodies in memory, over all connections: several of the largest.
-const MAX_BUFFERED_BYTES: usize = 128 << 20;
+pub(super) const MAX_CONNECTIONS: usize = 512;
 
 /// How long a client may take to send a small request, or to read a small response.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -75,11 +72,13 @@ impl<S> Entry<S> {
 pub(super) struct Table<S> {
     entries: BTreeMap<ConnectionId, Entry<S>>,
     next_id: ConnectionId,
+    /// For request and response bodies in memory, over all connections.
+    max_buffered_bytes: usize,
 }
 
 impl<S> Table<S> {
-    pub(super) fn new() -> Self {
-        Self { entries: BTreeMap::new(), next_id: 0 }
+    pub(super) fn new(max_buffered_bytes: usize) -> Self {
+        Self { entries: BTreeMap::new(), next_id: 0, max_buffered_bytes }
     }
 
     /// Adds a connection, and closes another if there is no room for it.
@@ -117,7 +116,7 @@ impl<S> Table<S> {
         }
         let has_grown = bytes > entry.buffered_bytes;
         entry.buffered_bytes = bytes;
-        while has_grown && self.buffered_bytes() > MAX_BUFFERED_BYTES {
+        while has_grown && self.buffered_bytes() > self.max_buffered_bytes {
             self.evict(|entry| entry.buffered_bytes);
         }
     }
@@ -151,6 +150,8 @@ impl<S> Table<S> {
 mod tests {
     use super::*;
 
+    const MAX_BUFFERED_BYTES: usize = 128 << 20;
+
     fn honest() -> Host {
         Host::of([192, 0, 2, 1].into())
     }
@@ -168,7 +169,7 @@ mod tests {
     #[test]
     fn a_flood_of_connections_closes_only_its_own_kind_from_its_own_address() {
         for (flood, other) in [(State::Idle, State::Upgraded), (State::Upgraded, State::Idle)] {
-            let table = &mut Table::new();
+            let table = &mut Table::new(MAX_BUFFERED_BYTES);
             let kept = [(honest(), flood), (greedy(), other), (greedy(), State::Answering)]
                 .map(|(client, state)| open(table, client, state, 0));
             (0..2 * MAX_CONNECTIONS).for_each(|_| _ = open(table, greedy(), flood, 0));
@@ -179,7 +180,7 @@ mod tests {
 
     #[test]
     fn unfinished_bodies_and_unread_responses_share_one_budget() {
-        let table = &mut Table::new();
+        let table = &mut Table::new(MAX_BUFFERED_BYTES);
         let kept = [
             open(table, honest(), State::Sending, 16 << 20),
             open(table, greedy(), State::Idle, 0),
@@ -193,7 +194,7 @@ mod tests {
 
     #[test]
     fn a_trickle_of_bytes_does_not_move_the_deadline_but_a_steady_upload_does() {
-        let (mut table, start) = (Table::new(), Instant::now());
+        let (mut table, start) = (Table::new(MAX_BUFFERED_BYTES), Instant::now());
         let [trickle, steady] = [(); 2].map(|()| table.open(start, honest(), ()));
         for second in 1..=60 {
             let now = start + Duration::from_secs(second as u64);
@@ -207,7 +208,7 @@ mod tests {
 
     #[test]
     fn idle_connections_and_unread_responses_expire_and_websockets_do_not() {
-        let table = &mut Table::new();
+        let table = &mut Table::new(MAX_BUFFERED_BYTES);
         let ids =
             [State::Sending, State::Idle, State::Upgraded].map(|it| open(table, honest(), it, 0));
         let mut open_after = |time| {

@@ -17,8 +17,8 @@ use std::time::Instant;
 use alloy_primitives::U64;
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::{Request, WebSocketUpgrade};
-use axum::http::StatusCode;
+use axum::extract::Request;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, TowerService, stop_channel};
@@ -154,8 +154,13 @@ impl Rpc {
         page: fn() -> Response,
     ) -> MethodRouter<S> {
         let rpc = self.clone();
-        let on_get = async move |Extension(caller), upgrade: Result<WebSocketUpgrade, _>| {
-            upgrade.map_or_else(|_| page(), |upgrade| websocket::accept(upgrade, rpc, caller))
+        let on_get = async move |Extension(caller), request: Request| {
+            let upgrade = request.headers().get(header::UPGRADE);
+            if upgrade.is_some_and(|to| to.as_bytes().eq_ignore_ascii_case(b"websocket")) {
+                websocket::accept(request, rpc, caller)
+            } else {
+                page()
+            }
         };
         post(|request| self.answer(request)).get(on_get)
     }

@@ -3,20 +3,31 @@
 //! A connection is read only after its last answer has been sent, so a client that sends calls and
 //! does not read holds one answer of ours and no more. jsonrpsee's own WebSocket server starts a
 //! task for every message without such a bound, which is why it is not used.
+//!
+//! An idle connection holds no answer, and at most the buffer of the largest message that it sent.
 
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U64;
 use axum::body::{Body, Bytes};
 use axum::extract::Request;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::http::header;
-use axum::response::Response;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures_util::{SinkExt, StreamExt};
+use hyper::body::Buf;
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::reject_too_many_subscriptions;
 use larkspur_chain::TrustedHeader;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 use tokio::time;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+use tokio_tungstenite::tungstenite::protocol::{Message, Role, WebSocketConfig};
 
 use super::Rpc;
 use super::blocks::header_json;
@@ -25,9 +36,14 @@ use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::http::listener::Caller;
 
-/// Room for a batch of a thousand reads. The listener cannot see a message while it arrives, so
-/// this keeps all connections' messages within what it allows for requests. Blocks go by POST.
-const MAX_MESSAGE_BYTES: usize = 256 << 10;
+/// What every connection sets aside for reading: room for any one ordinary call.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+
+/// Room for the pongs that a client has not taken. Nothing else passes through that buffer.
+const WRITE_BUFFER_BYTES: usize = 1 << 10;
+
+const TEXT: OpCode = OpCode::Data(Data::Text);
+const PING: OpCode = OpCode::Control(Control::Ping);
 
 /// Libraries open one subscription for each listener, and programs have a few of those.
 const MAX_SUBSCRIPTIONS: usize = 16;
@@ -42,16 +58,29 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Completes the handshake, and serves the connection on a task of its own.
-pub(super) fn accept(upgrade: WebSocketUpgrade, rpc: Rpc, caller: Caller) -> Response {
-    let upgrade = upgrade.max_message_size(MAX_MESSAGE_BYTES).max_frame_size(MAX_MESSAGE_BYTES);
-    upgrade.on_upgrade(async move |socket| {
+pub(super) fn accept(request: Request, rpc: Rpc, caller: Caller) -> Response {
+    let response = match create_response_with_body(&request, Body::empty) {
+        Ok(response) => response,
+        Err(error) => return (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
+    };
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .write_buffer_size(0)
+        .max_write_buffer_size(WRITE_BUFFER_BYTES)
+        .max_message_size(Some(caller.max_message_bytes))
+        .max_frame_size(Some(caller.max_message_bytes));
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        let stream = TokioIo::new(upgrade.await.ok()?);
+        let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
         let (subscriptions, last_id, last_head) = (Vec::new(), 0, None);
-        Connection { socket, caller, rpc, subscriptions, last_id, last_head }.run().await;
-    })
+        Connection { socket, caller, rpc, subscriptions, last_id, last_head }.run().await
+    });
+    response
 }
 
 struct Connection {
-    socket: WebSocket,
+    socket: WebSocketStream<TokioIo<Upgraded>>,
     caller: Caller,
     rpc: Rpc,
     subscriptions: Vec<U64>,
@@ -68,20 +97,29 @@ impl Connection {
         let mut pings = time::interval_at(time::Instant::now() + PING_INTERVAL, PING_INTERVAL);
         loop {
             tokio::select! {
-                message = self.socket.recv() => match message?.ok()? {
+                message = self.socket.next() => match message?.ok()? {
                     Message::Text(text) => self.answer(text.into()).await?,
                     Message::Binary(bytes) => self.answer(bytes).await?,
-                    Message::Ping(_) | Message::Pong(_) | Message::Close(_) => {}
+                    Message::Ping(_) | Message::Pong(_) | Message::Close(_) | Message::Frame(_) => {}
                 },
                 _ = polls.tick(), if !self.subscriptions.is_empty() => self.send_heads().await?,
-                _ = pings.tick() => self.send(Message::Ping(Bytes::new())).await?,
+                _ = pings.tick() => self.send(PING, &[]).await?,
             }
         }
     }
 
-    async fn send(&mut self, message: Message) -> Option<()> {
-        self.caller.set_unsent(message.to_text().map_or(0, str::len));
-        time::timeout(SEND_TIMEOUT, self.socket.send(message)).await.ok()?.ok()?;
+    /// Writes one frame straight to the socket. tungstenite would copy it into a buffer that never
+    /// shrinks, and the connection would keep the room of its largest answer for as long as it lived.
+    async fn send(&mut self, opcode: OpCode, payload: &[u8]) -> Option<()> {
+        let (header, mut head) = (FrameHeader { opcode, ..FrameHeader::default() }, Vec::new());
+        header.format(payload.len() as u64, &mut head).ok()?;
+        self.caller.set_unsent(payload.len());
+        let write = async {
+            // A pong may be half written.
+            self.socket.flush().await.ok()?;
+            self.socket.get_mut().write_all_buf(&mut Buf::chain(&head[..], payload)).await.ok()
+        };
+        time::timeout(SEND_TIMEOUT, write).await.ok()??;
         self.caller.set_unsent(0);
         Some(())
     }
@@ -89,7 +127,7 @@ impl Connection {
     /// Every message but a subscription's is answered as the same POST would be.
     async fn answer(&mut self, message: Bytes) -> Option<()> {
         if let Some(reply) = self.manage_subscriptions(&message) {
-            return self.send(Message::text(reply.to_string())).await;
+            return self.send(TEXT, reply.to_string().as_bytes()).await;
         }
         let post = Request::post("/").header(header::CONTENT_TYPE, "application/json");
         let turn = self.caller.take_turn().await;
@@ -98,7 +136,7 @@ impl Connection {
         match axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()? {
             // A call without an id gets no answer.
             reply if reply.is_empty() || reply == "null" => Some(()),
-            reply => self.send(Message::Text(reply.try_into().ok()?)).await,
+            reply => self.send(TEXT, &reply).await,
         }
     }
 
@@ -152,7 +190,7 @@ impl Connection {
                 let params = json!({ "subscription": subscription, "result": result });
                 let news =
                     json!({ "jsonrpc": "2.0", "method": "eth_subscription", "params": params });
-                self.send(Message::text(news.to_string())).await?;
+                self.send(TEXT, news.to_string().as_bytes()).await?;
             }
             self.last_head = Some(head);
         }

@@ -1,0 +1,66 @@
+//! What WebSockets can cost a node.
+
+use std::net::TcpStream;
+
+use alloy_primitives::{B256, U64};
+use serde_json::{Value, json};
+use tungstenite::{Message, WebSocket};
+
+use crate::RUN;
+use crate::common::{self, CONTRACT};
+use crate::harness::{Place, Running};
+
+fn start_with_the_least_memory(place: &Place) -> Running {
+    common::genesis(&place.path("data/state"));
+    let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
+    let node = place.start(&format!("{RUN} --memory 256MiB"));
+    node.submit(header.signed(), &block.encode());
+    node.wait_for_block(1);
+    node
+}
+
+fn connect(node: &Running) -> WebSocket<TcpStream> {
+    tungstenite::client("ws://localhost/", TcpStream::connect(node.http).unwrap()).unwrap().0
+}
+
+fn ask(socket: &mut WebSocket<TcpStream>, request: &Value) -> tungstenite::Result<String> {
+    socket.send(Message::text(request.to_string()))?;
+    loop {
+        if let Message::Text(text) = socket.read()? {
+            return Ok(text.as_str().to_owned());
+        }
+    }
+}
+
+fn call(method: &str, params: Value) -> Value {
+    json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params })
+}
+
+#[test]
+fn idle_websockets_keep_none_of_their_answers_and_stay_open() {
+    let place = Place::new();
+    let node = start_with_the_least_memory(&place);
+    let proofs = call("eth_getProof", json!([CONTRACT, vec![U64::from(1); 1_024]]));
+    let (mut idle, mut answered_bytes) = (Vec::new(), 0);
+    while answered_bytes < 300 << 20 {
+        let mut socket = connect(&node);
+        let answer = ask(&mut socket, &proofs).unwrap();
+        assert!(answer.contains("storageProof"), "{answer}");
+        answered_bytes += answer.len();
+        idle.push(socket);
+    }
+    assert!(node.resident_bytes() < 256 << 20, "{} MiB", node.resident_bytes() >> 20);
+    for socket in &mut idle {
+        assert!(ask(socket, &call("eth_chainId", json!([]))).unwrap().contains("0x7"));
+    }
+}
+
+#[test]
+fn with_less_memory_a_message_must_be_smaller() {
+    let place = Place::new();
+    let node = start_with_the_least_memory(&place);
+    let proofs = |slots| call("eth_getProof", json!([CONTRACT, vec![B256::ZERO; slots]]));
+    let mut socket = connect(&node);
+    assert!(ask(&mut socket, &proofs(900)).is_ok());
+    assert!(ask(&mut socket, &proofs(1_000)).is_err());
+}
