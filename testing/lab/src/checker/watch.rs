@@ -62,6 +62,7 @@ struct Shared {
     genesis: Genesis,
     judge: Mutex<Judge>,
     prober: Prober,
+    client_reads: bool,
     seed: u64,
 }
 
@@ -85,6 +86,7 @@ impl Checker {
             genesis: judge.model.genesis().clone(),
             judge: Mutex::new(judge),
             prober: Prober::start()?,
+            client_reads: scenario.client_reads,
             seed: scenario.seed,
         });
         let spawn = |(node, target): (usize, &Target)| {
@@ -110,6 +112,11 @@ impl Checker {
         if note == Note::Started && judge.model.number() > 0 {
             self.restarts[node].send(()).ok();
         }
+    }
+
+    /// Whether it asks nodes for more than their status.
+    pub fn reads(&self) -> bool {
+        self.shared.client_reads
     }
 
     /// Visits a node now. If it answers a read rightly, returns that read in words.
@@ -172,6 +179,9 @@ impl Shared {
         visit.before = client.status();
         visit.status_ms = now_ms().saturating_sub(visit.sent_ms);
         let Some(status) = visit.before.clone() else { return visit };
+        if !self.client_reads {
+            return visit;
+        }
         let window = Window { oldest: visit.oldest(), newest: status.number.unwrap_or(0) };
 
         visit.first = client.number();

@@ -15,7 +15,7 @@ use super::cores::Cores;
 use super::launch::Launcher;
 use super::process::Process;
 use super::topology::{Member, Role};
-use super::watch::{FirstRead, Sight, Watch};
+use super::watch::{Awaited, Sight, Watch};
 use super::{Result, Trying, base, folder, now_ms};
 use crate::checker::{Checker, Note};
 use crate::disk::{self, Disk};
@@ -116,13 +116,17 @@ impl Node {
         let log = crew.launcher.log(&self.member, "log");
         let process = Process::spawn(command, Some(&log), cores).trying(format!("start {name}"))?;
 
-        let first_read = (self.member.is_joiner() && self.record.joined.is_none()).then(|| {
+        let awaited = if !self.member.is_joiner() || self.record.joined.is_some() {
+            Awaited::Nothing
+        } else if crew.checker.reads() {
             let (checker, name) = (crew.checker.clone(), name.clone());
-            Box::new(move || checker.first_read(&name)) as FirstRead
-        });
+            Awaited::Read(Box::new(move || checker.first_read(&name)))
+        } else {
+            Awaited::Synced
+        };
         let http = crew.launcher.addresses.http(*place);
         let alike = if self.member.is_joiner() { crew.joiners } else { crew.honest_peers };
-        let watch = self.member.is_larkspur().then(|| Watch::start(http, alike, first_read));
+        let watch = self.member.is_larkspur().then(|| Watch::start(http, alike, awaited));
         let figures_before = self.record.figures;
         self.running =
             Some(Running { process, watch, since_ms, figures_before, link_bytes_before });

@@ -59,18 +59,27 @@ struct Seen {
 }
 
 /// Makes one checked read, and describes it if it was answered.
-pub(super) type FirstRead = Box<dyn Fn() -> Option<String> + Send>;
+type FirstRead = Box<dyn Fn() -> Option<String> + Send>;
+
+/// What stops the clock of a node.
+pub(super) enum Awaited {
+    /// It is no joiner, or has arrived.
+    Nothing,
+    /// A status that says `synced`.
+    Synced,
+    /// That, and an answer to a read.
+    Read(FirstRead),
+}
 
 /// Watches one process, on a thread that ends when this is dropped.
 pub(super) struct Watch(Arc<Mutex<Seen>>);
 
 impl Watch {
-    /// Watches one of `alike` joiners, or peers. With `first_read`, it looks out for an arrival
-    /// too.
-    pub(super) fn start(http: SocketAddr, alike: usize, first_read: Option<FirstRead>) -> Self {
+    /// Watches one of `alike` joiners, or peers.
+    pub(super) fn start(http: SocketAddr, alike: usize, awaited: Awaited) -> Self {
         let seen = Arc::default();
         let weak = Arc::downgrade(&seen);
-        thread::spawn(move || watch(&weak, http, alike, first_read));
+        thread::spawn(move || watch(&weak, http, alike, awaited));
         Self(seen)
     }
 
@@ -83,37 +92,38 @@ impl Watch {
     }
 }
 
-fn watch(
-    seen: &Weak<Mutex<Seen>>,
-    http: SocketAddr,
-    alike: usize,
-    mut first_read: Option<FirstRead>,
-) {
+fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, alike: usize, mut awaited: Awaited) {
     let client = Client::new(http);
     let slower = (alike as f64 / FULL_PACE_NODES).max(1.0);
     let [status_interval, ready_interval] =
         [STATUS_INTERVAL, READY_INTERVAL].map(|time| time.mul_f64(slower));
     let mut asked_ms = 0;
     while let Some(seen) = seen.upgrade() {
-        let ready = first_read.is_some() && client.ready() == Some(true);
+        let awaits_read = matches!(awaited, Awaited::Read(_));
+        let ready = awaits_read && client.ready() == Some(true);
         if ready || now_ms() >= asked_ms + status_interval.as_millis() as u64 {
             asked_ms = now_ms();
             if let Some(sight) = client.status().map(|sight| Sight { at_ms: asked_ms, ..sight }) {
                 seen.lock().latest = Some(sight.clone());
-                if let Some(arrival) =
-                    first_read.as_ref().and_then(|read| arrival(&client, sight, read))
-                {
+                if let Some(arrival) = arrival(&client, sight, &awaited) {
                     seen.lock().arrival = Some(arrival);
-                    first_read = None;
+                    awaited = Awaited::Nothing;
                 }
             }
         }
-        thread::sleep(if first_read.is_some() { ready_interval } else { status_interval });
+        thread::sleep(if awaits_read { ready_interval } else { status_interval });
     }
 }
 
 /// The clock stops at a bare read, as the checker's model may take a while to catch up for its own.
-fn arrival(client: &Client, sight: Sight, first_read: &FirstRead) -> Option<Arrival> {
-    let at_ms = (sight.synced() && client.reads()).then(now_ms)?;
-    Some(Arrival { at_ms, sight, read: first_read()? })
+fn arrival(client: &Client, sight: Sight, awaited: &Awaited) -> Option<Arrival> {
+    match awaited {
+        Awaited::Synced if sight.synced() => {
+            Some(Arrival { at_ms: now_ms(), sight, read: "nothing was read".into() })
+        }
+        Awaited::Read(first_read) if sight.synced() && client.reads() => {
+            Some(Arrival { at_ms: now_ms(), sight, read: first_read()? })
+        }
+        _ => None,
+    }
 }

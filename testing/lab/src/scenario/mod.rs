@@ -54,6 +54,9 @@ pub struct Scenario {
     /// How long the run goes on after the last joiner is synced.
     #[serde(with = "units::duration")]
     pub linger: Duration,
+    /// Whether the lab reads from the nodes. Otherwise it only asks for their status, so that what
+    /// they cost is their own work.
+    pub client_reads: bool,
     /// How the nodes' addresses relate to each other.
     pub addressing: Addressing,
     /// The first state.
@@ -77,6 +80,7 @@ impl Default for Scenario {
             timeout: Duration::from_secs(15 * 60),
             expect: Expect::Synced,
             linger: Duration::ZERO,
+            client_reads: true,
             addressing: Addressing::Subnets,
             state: State::default(),
             chain: Chain::default(),

@@ -161,3 +161,12 @@ fn a_join_that_outlasts_the_timeout_fails_the_run() {
     assert_eq!((&report["ok"], &report["joiners"][0]["synced"]), (&false.into(), &false.into()));
     assert_eq!(report["leaves"], 20_000);
 }
+
+#[test]
+fn without_client_reads_a_joiner_is_timed_and_audited_and_nothing_is_read() {
+    let report = pass("no-reads");
+    assert_eq!(
+        (&report["reads_checked"], &report["joiners"][0]["synced"]),
+        (&0.into(), &true.into())
+    );
+}
