@@ -41,3 +41,37 @@ in the middle of the minute. The subscribers got 14,967 heads, with none missing
 
 **https** is rustls with ring, which the node already links, and the system's trusted roots. The first test used
 Go's built-in test certificate and failed: it is an authority's, and rustls refuses such a one from a server.
+
+## What null means
+
+The cases of ethereum/execution-apis for our methods were run against a node that followed go-ethereum on their chain: 30 of 57 passed.
+
+| the failures | cases | now |
+|---|--:|---|
+| a transaction or a receipt was `null` | 14 | passed on to the root source |
+| an old, the safe or the finalized block was an error | 9 | passed on to the root source |
+| an unknown hash was an error, on which ethers throws | 2 | `null` |
+| a balance or fees at a block that is not held | 2 | still an error |
+
+The `null` above was right for a fork and wrong for a wallet, to which it says that a transaction was never mined. Without a root
+source there are no transactions, so it stays. We had meant to leave old blocks an error. But a receipt names its block by hash,
+and `null` for that hash would have contradicted the receipt, so those are passed on too. State is not: the node is there to
+give answers that it has verified.
+
+A filter is a number and a hash, so there is no timer to expire it, only a bound. Dropping the filter that was polled longest ago
+would let two batches from one client remove everyone's, so the client that has the most loses one, as with connections.
+
+## An idle WebSocket kept its largest answer
+
+tungstenite copies each message into a buffer that never shrinks. 150 idle connections that had each read one answer of 15.7 MB
+held 2,372 MiB under `--memory 256MiB`.
+
+| option | |
+|---|---|
+| count the buffer, and close connections when the budget is passed | eight honest idle clients would fill it |
+| send in fragments | bounded, but changes what clients see |
+| soketto, which writes from the caller's memory | from reading it, a pong between two fragments of a message ends the connection |
+| write the frame's header and the answer straight to the socket | chosen; tungstenite still does all the reading |
+
+The same 150 now leave the node at 84 MiB, from 37, and all stay open. Only that option was built. The budget for bodies was a fixed
+128 MiB, and now follows `--memory`, as does the largest message. Answers that are still being built are bounded only by the 64 turns.

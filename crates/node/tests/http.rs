@@ -161,8 +161,9 @@ fn call(method: &str, params: Value) -> Value {
 }
 
 /// Each read of the state, at `block`.
-fn reads(block: &Value) -> [(&'static str, Value); 5] {
+fn reads(block: &Value) -> [(&'static str, Value); 6] {
     [
+        ("eth_getAccount", json!([USER, block])),
         ("eth_getBalance", json!([USER, block])),
         ("eth_getTransactionCount", json!([USER, block])),
         ("eth_getCode", json!([CONTRACT, block])),
@@ -185,6 +186,9 @@ fn reads_return_the_values_of_the_state() {
         ("eth_getStorageAt", json!([CONTRACT, B256::repeat_byte(9)]), json!(B256::ZERO)),
         ("eth_blockNumber", json!([]), json!("0x2")),
         ("eth_getBlockByNumber", json!(["0x3", false]), Value::Null),
+        ("eth_getBlockByHash", json!([B256::ZERO, true]), Value::Null),
+        ("eth_getTransactionByHash", json!([B256::ZERO]), Value::Null),
+        ("eth_getTransactionReceipt", json!([B256::ZERO]), Value::Null),
         ("eth_chainId", Value::Null, json!("0x7")),
         ("net_version", json!([]), json!("7")),
         ("eth_syncing", json!([]), json!(false)),
@@ -279,6 +283,8 @@ fn a_malformed_call_is_told_what_is_wrong() {
         ),
         ("eth_getStorageAt", json!([CONTRACT, format!("0x{:065}", 1)]), "slot"),
         ("eth_getProof", json!([CONTRACT, vec!["0x1"; 1_025]]), "at most 1024"),
+        ("eth_getTransactionReceipt", json!(["0x12"]), "64 hex digits"),
+        ("eth_getFilterChanges", json!(["latest"]), "eth_newBlockFilter"),
         ("larkspur_submitBlock", json!(["0xc0", "0x"]), "header"),
     ] {
         node.fails(method, params, -32602, words);
@@ -426,6 +432,44 @@ fn a_subscription_gets_the_heads_that_can_be_read_until_it_is_ended() {
         assert_eq!([&news["subscription"], &news["result"]["hash"]], [&kept, &json!(head.hash())]);
     }
     assert_eq!(socket.ask(&call("eth_blockNumber", json!([])))["result"], "0x4");
+}
+
+#[test]
+fn a_block_filter_gives_each_head_once_and_loses_none_while_the_node_is_syncing() {
+    let mut node = Served::new();
+    let id = json!([node.result("eth_newBlockFilter", json!([]))]);
+    assert_eq!(node.result("eth_getFilterChanges", id.clone()), json!([]));
+
+    *node.node.reason.lock() = Reason::CatchingUp;
+    let heads = [(); 2].map(|()| common::advance(&mut node.store).0.hash());
+    node.fails("eth_getFilterChanges", id.clone(), -32002, "syncing");
+    *node.node.reason.lock() = Reason::Following;
+    assert_eq!(node.result("eth_getFilterChanges", id.clone()), json!(heads));
+    assert_eq!(
+        node.websocket().ask(&call("eth_getFilterChanges", id.clone()))["result"],
+        json!([])
+    );
+
+    assert_eq!(node.result("eth_uninstallFilter", id.clone()), true);
+    assert_eq!(node.result("eth_uninstallFilter", id.clone()), false);
+    node.fails("eth_getFilterChanges", id, -32000, "filter not found");
+}
+
+#[test]
+fn a_client_that_installs_filters_without_end_loses_only_its_own() {
+    let node = Served::new();
+    let install = call("eth_newBlockFilter", json!([]));
+    let body = install.to_string();
+    let request = format!("{POST}\ncontent-length: {}\n\n{body}", body.len());
+    let response =
+        std::io::read_to_string(&node.connect_many(1, "127.0.0.2", &request)[0]).unwrap();
+    let other: Value = serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
+
+    let [first, last] = [(); 2].map(|()| node.post(&json!(vec![&install; 1_000]).to_string()));
+    node.fails("eth_getFilterChanges", json!([first[0]["result"]]), -32000, "not found");
+    for kept in [&other, &last[0]] {
+        assert_eq!(node.result("eth_getFilterChanges", json!([kept["result"]])), json!([]));
+    }
 }
 
 #[test]

@@ -105,3 +105,20 @@ test('a block that the node does not hold gets an error, never a default value',
   const client = viemAt(setting.larkspur, { retryCount: 0 })
   await assert.rejects(client.getBalance({ address: samples[0].address, blockNumber: 1_000_000n }))
 })
+
+test('a block or a transaction that does not exist is null to ethers, as it is from geth', async (t) => {
+  for (const provider of [setting.larkspur, setting.geth].map((url) => new JsonRpcProvider(url))) {
+    t.after(() => provider.destroy())
+    assert.equal(await provider.getBlock(viem.keccak256('0x01')), null)
+    assert.equal(await provider.getBlock(1_000_000), null)
+    assert.equal(await provider.getTransactionReceipt(viem.keccak256('0x01')), null)
+  }
+})
+
+test('viem installs, polls and removes a block filter', async () => {
+  const client = viemAt(setting.larkspur, { retryCount: 0 })
+  const filter = await client.createBlockFilter()
+  assert.deepEqual(await client.getFilterChanges({ filter }), [])
+  assert.equal(await client.uninstallFilter({ filter }), true)
+  await assert.rejects(client.getFilterChanges({ filter }), /filter not found/)
+})

@@ -53,7 +53,7 @@ pub(super) struct Listener {
 /// and answers count against the same limits as those sent by POST.
 #[derive(Clone)]
 pub(super) struct Caller {
-    client: Host,
+    pub client: Host,
     /// The largest message that a WebSocket may take. The table cannot see one while it arrives, so
     /// each connection is allowed an equal part of as much again as the table's budget.
     pub max_message_bytes: usize,

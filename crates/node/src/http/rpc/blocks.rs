@@ -8,11 +8,13 @@ use alloy_primitives::{Address, B64, B256, Bloom, U64, b256};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::Error::Damaged;
 use larkspur_trie::EMPTY_ROOT;
+use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
+use crate::RpcClient;
 
 /// Nothing is executed here, but a fork takes this as the limit for its own calls. It is mainnet's.
 const GAS_LIMIT: u64 = 60_000_000;
@@ -30,14 +32,18 @@ pub(super) fn number(source: &dyn StateSource, _: &mut Params) -> Result<Value, 
     Ok(json!(U64::from(source.open(BlockId::Latest)?.0.number)))
 }
 
-/// A block, or `null` for a number that has not come yet.
+/// A block, or `null` for a number that has not come yet and for a hash that is not known.
 pub(super) fn block(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
     let (id, full_transactions) = (params.block()?, params.flag("the second parameter")?);
-    let header = match (source.open(id), id) {
-        (Err(Error::NotHeld { newest, .. }), BlockId::Number(number)) if number > newest => {
+    let header = match (source.open(id), id, source.root_source()) {
+        (Err(Error::NotHeld { newest, .. }), BlockId::Number(number), _) if number > newest => {
             return Ok(Value::Null);
         }
-        (opened, _) => opened?.0,
+        (Err(Error::NotHeld { oldest, .. }), _, Some(root_source)) => {
+            return from_root_source(root_source, id, full_transactions, oldest);
+        }
+        (Err(Error::NotHeld { .. }), BlockId::Hash(_), None) => return Ok(Value::Null),
+        (opened, ..) => opened?.0,
     };
     let mut block = block_json(&header)?;
     if let Some(Value::Array(hashes)) = block.get_mut("transactions")
@@ -47,6 +53,30 @@ pub(super) fn block(source: &dyn StateSource, params: &mut Params) -> Result<Val
         *hashes = transactions(source, &header)?;
     }
     Ok(block.into())
+}
+
+/// A block that is not held. A receipt that was passed on can name any block of the chain, and null
+/// would say that there is no such block.
+fn from_root_source(
+    root_source: &RpcClient,
+    id: BlockId,
+    full_transactions: bool,
+    oldest_held: u64,
+) -> Result<Value, Error> {
+    let (method, name) = match id {
+        BlockId::Latest => ("eth_getBlockByNumber", json!("latest")),
+        BlockId::Safe => ("eth_getBlockByNumber", json!("safe")),
+        BlockId::Finalized => ("eth_getBlockByNumber", json!("finalized")),
+        BlockId::Number(number) => ("eth_getBlockByNumber", json!(U64::from(number))),
+        BlockId::Hash(hash) => ("eth_getBlockByHash", json!(hash)),
+    };
+    let block: Value = root_source.call(method, json!([name, full_transactions]))?;
+    // Any newer block that is not held has not come yet, or is on a branch that the chain has left.
+    let is_older = U64::deserialize(&block["number"]).is_ok_and(|it| it < U64::from(oldest_held));
+    if matches!(id, BlockId::Hash(_)) && !is_older {
+        return Ok(Value::Null);
+    }
+    Ok(block)
 }
 
 /// The header alone, as a subscription to `newHeads` gets it.
@@ -59,7 +89,7 @@ pub(super) fn header_json(header: &TrustedHeader) -> Result<Value, Error> {
 /// Only the hashes of a block's transactions are stored, so the root source is asked for the rest.
 /// Without one the list is empty: Hardhat asks for it before it forks, and gives up on an error.
 fn transactions(source: &dyn StateSource, header: &TrustedHeader) -> Result<Vec<Value>, Error> {
-    #[derive(serde::Deserialize)]
+    #[derive(Deserialize)]
     struct Body {
         transactions: Vec<Value>,
     }

@@ -13,11 +13,14 @@ pub(in crate::http) enum Error {
     Syncing(Reason),
     #[error("block {block} is not held: this node holds blocks {oldest} to {newest}")]
     NotHeld { block: String, oldest: u64, newest: u64 },
+    // Clients know go-ethereum's words and code for this, and then install the filter again.
+    #[error("filter not found")]
+    NoFilter,
     #[error("refused: {0}")]
     Refused(String),
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
-    #[error("transactions come from the root source, which {0}")]
+    #[error("this comes from the root source, which {0}")]
     RootSource(#[from] CallError),
     #[error("the call was interrupted")]
     Interrupted,
@@ -36,7 +39,7 @@ impl Error {
     /// Its name in metrics.
     pub(super) fn label(&self) -> &'static str {
         match self {
-            Self::Params(_) => "bad_params",
+            Self::Params(_) | Self::NoFilter => "bad_params",
             Self::Syncing(_) => "syncing",
             Self::NotHeld { .. } => "not_held",
             Self::Refused(_) => "refused",
@@ -51,6 +54,7 @@ impl From<Error> for ErrorObjectOwned {
     fn from(error: Error) -> Self {
         let code = match error {
             Error::Params(_) => INVALID_PARAMS_CODE,
+            Error::NoFilter => -32000,
             Error::NotHeld { .. } => -32001,
             Error::Syncing(_) => -32002,
             Error::Refused(_) => -32003,

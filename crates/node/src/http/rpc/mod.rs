@@ -4,11 +4,14 @@ mod admin;
 mod blocks;
 mod error;
 mod fees;
+mod filters;
+mod heads;
 mod metrics;
 mod node;
 mod params;
 mod reads;
 mod source;
+mod transactions;
 mod websocket;
 
 use std::sync::Arc;
@@ -23,17 +26,19 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, TowerService, stop_channel};
 use jsonrpsee::types::ErrorObjectOwned;
-use jsonrpsee::{Methods, RpcModule};
+use jsonrpsee::{Extensions, Methods, RpcModule};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use serde_json::{Value, json};
 use tower::ServiceExt;
 use tower::layer::util::Identity;
 
 pub(super) use self::error::Error;
+use self::filters::Filters;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
 use self::params::Params;
 pub(super) use self::source::StateSource;
+use super::listener::Caller;
 use super::site::Site;
 use crate::VERSION;
 
@@ -58,7 +63,8 @@ enum Waits {
 type Method<Context> = (&'static str, Waits, fn(&Context, &mut Params) -> Result<Value, Error>);
 
 /// The methods that need only a state.
-const STATE_METHODS: [Method<dyn StateSource>; 24] = [
+const STATE_METHODS: [Method<dyn StateSource>; 25] = [
+    ("eth_getAccount", Waits::Yes, reads::trie_account),
     ("eth_getAccountInfo", Waits::Yes, reads::account_info),
     ("eth_getBalance", Waits::Yes, reads::balance),
     ("eth_getCode", Waits::Yes, reads::code),
@@ -71,10 +77,8 @@ const STATE_METHODS: [Method<dyn StateSource>; 24] = [
     ("eth_gasPrice", Waits::No, fees::gas_price),
     ("eth_feeHistory", Waits::Yes, fees::history),
     ("eth_maxPriorityFeePerGas", Waits::No, |_, _| Ok(json!(U64::ZERO))),
-    // A fork passes these on until it has mined a transaction, and fails on an error. Null is what
-    // go-ethereum answers for a transaction that is not in its index, and we index none.
-    ("eth_getTransactionByHash", Waits::No, |_, _| Ok(Value::Null)),
-    ("eth_getTransactionReceipt", Waits::No, |_, _| Ok(Value::Null)),
+    ("eth_getTransactionByHash", Waits::Yes, transactions::by_hash),
+    ("eth_getTransactionReceipt", Waits::Yes, transactions::receipt),
     ("eth_accounts", Waits::No, |_, _| Ok(json!([]))),
     ("eth_chainId", Waits::No, |source, _| Ok(json!(U64::from(source.network())))),
     ("net_version", Waits::No, |source, _| Ok(json!(source.network().to_string()))),
@@ -86,6 +90,13 @@ const STATE_METHODS: [Method<dyn StateSource>; 24] = [
     // A WebSocket answers these two itself, so they get here only over HTTP or in a batch.
     ("eth_subscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
     ("eth_unsubscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
+];
+
+/// The methods of block filters.
+const FILTER_METHODS: [Method<Filters>; 3] = [
+    ("eth_newBlockFilter", Waits::Yes, Filters::install),
+    ("eth_getFilterChanges", Waits::Yes, Filters::changes),
+    ("eth_uninstallFilter", Waits::Yes, Filters::uninstall),
 ];
 
 /// The methods that need a running node.
@@ -112,8 +123,9 @@ impl Rpc {
     /// All the methods of a node.
     pub(super) fn of_node(site: Arc<Site>) -> Self {
         let metrics = RpcMetrics::new();
-        let methods = bind(NODE_METHODS, &site, &metrics);
-        Self::new(site, methods, metrics)
+        let source: Arc<dyn StateSource> = site.clone();
+        let methods = bind(NODE_METHODS, &site, &source, &metrics);
+        Self::new(source, methods, metrics)
     }
 
     /// The methods of a pinned state, which has no node behind it.
@@ -122,13 +134,19 @@ impl Rpc {
         let refusal = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
             (name, Waits::No, |_, _| Err(Error::NotANode))
         };
-        let methods = bind(NODE_METHODS.map(refusal), &source, &metrics);
+        let methods = bind(NODE_METHODS.map(refusal), &source, &source, &metrics);
         Self::new(source, methods, metrics)
     }
 
     /// The methods that read `source`, beside `methods`.
     fn new(source: Arc<dyn StateSource>, mut methods: Methods, metrics: RpcMetrics) -> Self {
-        methods.merge(bind(STATE_METHODS, &source, &metrics)).expect("the names are distinct");
+        let filters = Arc::new(Filters::new(source.clone()));
+        for more in [
+            bind(STATE_METHODS, &source, &source, &metrics),
+            bind(FILTER_METHODS, &filters, &source, &metrics),
+        ] {
+            methods.merge(more).expect("the names are distinct");
+        }
         let config = ServerConfig::builder()
             .http_only()
             .max_request_body_size(MAX_REQUEST_BYTES)
@@ -174,36 +192,40 @@ impl Rpc {
     }
 }
 
-/// Makes each method of `table` callable with `context`, and has its calls measured.
-fn bind<Context: StateSource + ?Sized>(
+/// Makes each method of `table` callable with `context`, and has its calls measured. `source` is
+/// told of reads that fail.
+fn bind<Context: Send + Sync + ?Sized + 'static>(
     table: impl IntoIterator<Item = Method<Context>>,
     context: &Arc<Context>,
+    source: &Arc<dyn StateSource>,
     metrics: &RpcMetrics,
 ) -> Methods {
     let mut module = RpcModule::new(());
     for (name, waits, method) in table {
-        let (context, metrics) = (context.clone(), metrics.clone());
-        let handler = move |params: jsonrpsee::types::Params<'static>, _, _| {
-            let (context, metrics) = (context.clone(), metrics.clone());
-            let run = move || {
-                let answer = method(&context, &mut Params::new(params.as_str())?);
-                if let Err(Error::Store(error)) = &answer {
-                    context.read_failed(error);
-                }
-                answer
-            };
-            async move {
-                let started = Instant::now();
-                let answer = match waits {
-                    Waits::No => run(),
-                    Waits::Yes => {
-                        tokio::task::spawn_blocking(run).await.unwrap_or(Err(Error::Interrupted))
+        let (context, source, metrics) = (context.clone(), source.clone(), metrics.clone());
+        let handler =
+            move |params: jsonrpsee::types::Params<'static>, _, extensions: Extensions| {
+                let (context, source, metrics) = (context.clone(), source.clone(), metrics.clone());
+                let client = extensions.get::<Caller>().expect("the listener adds it").client;
+                let run = move || {
+                    let answer = method(&context, &mut Params::new(params.as_str(), client)?);
+                    if let Err(Error::Store(error)) = &answer {
+                        source.read_failed(error);
                     }
+                    answer
                 };
-                metrics.record(name, answer.as_ref().err(), started.elapsed());
-                answer.map_err(ErrorObjectOwned::from)
-            }
-        };
+                async move {
+                    let started = Instant::now();
+                    let answer = match waits {
+                        Waits::No => run(),
+                        Waits::Yes => tokio::task::spawn_blocking(run)
+                            .await
+                            .unwrap_or(Err(Error::Interrupted)),
+                    };
+                    metrics.record(name, answer.as_ref().err(), started.elapsed());
+                    answer.map_err(ErrorObjectOwned::from)
+                }
+            };
         module.register_async_method(name, handler).expect("the names are distinct");
     }
     module.into()

@@ -4,6 +4,7 @@ use std::fmt;
 
 use alloy_primitives::{Address, B256, Bytes, U256, hex};
 use larkspur_chain::TrustedHeader;
+use larkspur_wire::Host;
 use serde::de::{self, DeserializeOwned, Deserializer, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use serde_json::{Value, from_str};
@@ -21,14 +22,19 @@ const MAX_BLOCK_BYTES: usize = 512;
 
 /// The parameters not yet taken. They stay text until their type is known, since a tree of JSON
 /// values can take thirty times the memory of the request.
-pub(super) struct Params<'a>(std::vec::IntoIter<&'a RawValue>);
+pub(super) struct Params<'a> {
+    /// Who sent them.
+    pub client: Host,
+    rest: std::vec::IntoIter<&'a RawValue>,
+}
 
 /// A block, as a call names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::http) enum BlockId {
     Latest,
-    /// The newest block, provided that it cannot be undone.
-    Final,
+    /// This and the next are the newest block, provided that it cannot be undone.
+    Safe,
+    Finalized,
     Number(u64),
     Hash(B256),
 }
@@ -42,16 +48,22 @@ pub(super) struct Slot {
 }
 
 impl<'a> Params<'a> {
-    pub(super) fn new(json: Option<&'a str>) -> Result<Self, Error> {
+    pub(super) fn new(json: Option<&'a str>, client: Host) -> Result<Self, Error> {
         let params = list(json.unwrap_or("[]"), MAX_PARAMS).ok_or_else(|| {
             Error::Params(format!("the parameters must be a list of at most {MAX_PARAMS}"))
         })?;
-        Ok(Self(params.into_iter()))
+        Ok(Self { client, rest: params.into_iter() })
     }
 
     pub(super) fn address(&mut self) -> Result<Address, Error> {
         self.take("the address must be 0x and 40 hex digits", |json| {
             Address::try_from(&bytes(json)?[..]).ok()
+        })
+    }
+
+    pub(super) fn hash(&mut self) -> Result<B256, Error> {
+        self.take("the hash must be 0x and 64 hex digits", |json| {
+            B256::try_from(&bytes(json)?[..]).ok()
         })
     }
 
@@ -74,7 +86,7 @@ impl<'a> Params<'a> {
 
     /// The length of a list of at most `most` items; zero, if it is left out.
     pub(super) fn count(&mut self, name: &str, most: usize) -> Result<usize, Error> {
-        if self.0.len() == 0 {
+        if self.rest.len() == 0 {
             return Ok(0);
         }
         let rule = format!("{name} must be a list of at most {most}");
@@ -83,7 +95,7 @@ impl<'a> Params<'a> {
 
     /// A boolean; false, if it is left out.
     pub(super) fn flag(&mut self, name: &str) -> Result<bool, Error> {
-        if self.0.len() == 0 {
+        if self.rest.len() == 0 {
             return Ok(false);
         }
         self.plain(&format!("{name} must be true or false"))
@@ -91,7 +103,7 @@ impl<'a> Params<'a> {
 
     /// A block; the newest, if it is left out.
     pub(super) fn block(&mut self) -> Result<BlockId, Error> {
-        if self.0.len() == 0 {
+        if self.rest.len() == 0 {
             return Ok(BlockId::Latest);
         }
         self.take("the block must be \"latest\", a number in hex or a block's hash", |json| {
@@ -100,7 +112,10 @@ impl<'a> Params<'a> {
     }
 
     fn take<T>(&mut self, rule: &str, parse: impl Fn(&str) -> Option<T>) -> Result<T, Error> {
-        self.0.next().and_then(|json| parse(json.get())).ok_or_else(|| Error::Params(rule.into()))
+        self.rest
+            .next()
+            .and_then(|json| parse(json.get()))
+            .ok_or_else(|| Error::Params(rule.into()))
     }
 }
 
@@ -150,7 +165,8 @@ fn block(value: &Value) -> Option<BlockId> {
     };
     match text {
         "latest" | "pending" => Some(BlockId::Latest),
-        "safe" | "finalized" => Some(BlockId::Final),
+        "safe" => Some(BlockId::Safe),
+        "finalized" => Some(BlockId::Finalized),
         "earliest" => Some(BlockId::Number(0)),
         _ if text.len() == 66 => digits(text)?.parse().ok().map(BlockId::Hash),
         _ => u64::from_str_radix(digits(text)?, 16).ok().map(BlockId::Number),
@@ -163,7 +179,7 @@ impl BlockId {
         match self {
             Self::Latest => true,
             // A root source can reorganise, and does not say what is final. A signature is final.
-            Self::Final => header.is_signed(),
+            Self::Safe | Self::Finalized => header.is_signed(),
             Self::Number(number) => header.number == number,
             Self::Hash(hash) => header.hash() == hash,
         }
@@ -174,7 +190,8 @@ impl fmt::Display for BlockId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Latest => f.write_str("\"latest\""),
-            Self::Final => f.write_str("\"finalized\""),
+            Self::Safe => f.write_str("\"safe\""),
+            Self::Finalized => f.write_str("\"finalized\""),
             Self::Number(number) => number.fmt(f),
             Self::Hash(hash) => write!(f, "{hash}"),
         }

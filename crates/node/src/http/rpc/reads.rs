@@ -31,6 +31,17 @@ pub(super) fn account_info(source: &dyn StateSource, params: &mut Params) -> Res
     Ok(json!({ "balance": account.balance, "nonce": U64::from(account.nonce), "code": code }))
 }
 
+/// The account as the trie has it, which is how alloy asks for it.
+pub(super) fn trie_account(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+    let account = account(source, params)?;
+    Ok(json!({
+        "balance": account.balance,
+        "nonce": U64::from(account.nonce),
+        "codeHash": account.code_hash,
+        "storageRoot": account.storage_root,
+    }))
+}
+
 pub(super) fn storage(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
     let (address, slot, block) = (params.address()?, params.slot()?, params.block()?);
     let value = source.open(block)?.1.slot(&keccak256(address), &slot_key(slot))?;

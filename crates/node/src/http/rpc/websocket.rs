@@ -19,7 +19,6 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::reject_too_many_subscriptions;
-use larkspur_chain::TrustedHeader;
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 use tokio::time;
@@ -32,8 +31,8 @@ use tokio_tungstenite::tungstenite::protocol::{Message, Role, WebSocketConfig};
 use super::Rpc;
 use super::blocks::header_json;
 use super::error::Error;
-use super::params::{BlockId, Params};
-use super::source::StateSource;
+use super::heads::HeadCursor;
+use super::params::Params;
 use crate::http::listener::Caller;
 
 /// What every connection sets aside for reading: room for any one ordinary call.
@@ -73,8 +72,8 @@ pub(super) fn accept(request: Request, rpc: Rpc, caller: Caller) -> Response {
     tokio::spawn(async move {
         let stream = TokioIo::new(upgrade.await.ok()?);
         let socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
-        let (subscriptions, last_id, last_head) = (Vec::new(), 0, None);
-        Connection { socket, caller, rpc, subscriptions, last_id, last_head }.run().await
+        let (subscriptions, last_id, heads) = (Vec::new(), 0, HeadCursor::default());
+        Connection { socket, caller, rpc, subscriptions, last_id, heads }.run().await
     });
     response
 }
@@ -86,7 +85,7 @@ struct Connection {
     subscriptions: Vec<U64>,
     last_id: u64,
     /// The newest head that the subscriptions know of.
-    last_head: Option<TrustedHeader>,
+    heads: HeadCursor,
 }
 
 impl Connection {
@@ -129,7 +128,9 @@ impl Connection {
         if let Some(reply) = self.manage_subscriptions(&message) {
             return self.send(TEXT, reply.to_string().as_bytes()).await;
         }
-        let post = Request::post("/").header(header::CONTENT_TYPE, "application/json");
+        let post = Request::post("/")
+            .header(header::CONTENT_TYPE, "application/json")
+            .extension(self.caller.clone());
         let turn = self.caller.take_turn().await;
         let response = self.rpc.clone().answer(post.body(Body::from(message)).ok()?).await;
         drop(turn);
@@ -144,7 +145,7 @@ impl Connection {
     fn manage_subscriptions(&mut self, message: &[u8]) -> Option<Value> {
         let call: jsonrpsee::types::Request = serde_json::from_slice(message).ok()?;
         let (started, params) = (Instant::now(), call.params());
-        let params = Params::new(params.as_str());
+        let params = Params::new(params.as_str(), self.caller.client);
         let (method, answer) = match call.method_name() {
             "eth_subscribe" if self.subscriptions.len() >= MAX_SUBSCRIPTIONS => {
                 let error = reject_too_many_subscriptions(MAX_SUBSCRIPTIONS as u32);
@@ -169,7 +170,7 @@ impl Connection {
             return Err(Error::Params(RULE.into()));
         }
         if self.subscriptions.is_empty() {
-            self.last_head = latest(&*self.rpc.source);
+            self.heads = HeadCursor::at_latest(&*self.rpc.source);
         }
         self.last_id += 1;
         self.subscriptions.push(U64::from(self.last_id));
@@ -184,7 +185,8 @@ impl Connection {
     }
 
     async fn send_heads(&mut self) -> Option<()> {
-        for head in heads_since(&*self.rpc.source, self.last_head.as_ref()) {
+        // While the node is syncing there are none.
+        for head in self.heads.advance(&*self.rpc.source).unwrap_or_default() {
             let result = header_json(&head).ok()?;
             for subscription in self.subscriptions.clone() {
                 let params = json!({ "subscription": subscription, "result": result });
@@ -192,27 +194,7 @@ impl Connection {
                     json!({ "jsonrpc": "2.0", "method": "eth_subscription", "params": params });
                 self.send(TEXT, news.to_string().as_bytes()).await?;
             }
-            self.last_head = Some(head);
         }
         Some(())
     }
-}
-
-/// The heads that have become readable since `last`, oldest first. Blocks that a heal skipped are
-/// left out, and after a reorganisation the new head is given whatever its number.
-fn heads_since(source: &dyn StateSource, last: Option<&TrustedHeader>) -> Vec<TrustedHeader> {
-    let latest =
-        latest(source).filter(|latest| last.is_none_or(|last| last.hash() != latest.hash()));
-    let new_parent = |child: &TrustedHeader| {
-        source
-            .parent_of(child)
-            .filter(|parent| last.is_some_and(|last| parent.number > last.number))
-    };
-    let mut heads: Vec<_> = std::iter::successors(latest, new_parent).collect();
-    heads.reverse();
-    heads
-}
-
-fn latest(source: &dyn StateSource) -> Option<TrustedHeader> {
-    Some(source.open(BlockId::Latest).ok()?.0)
 }

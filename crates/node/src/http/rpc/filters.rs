@@ -1,0 +1,82 @@
+//! Block filters, with which a client that has no WebSocket polls for new heads.
+//!
+//! Their number is bounded. When it runs out, the client that has the most loses the one that it
+//! polled longest ago, so no client can take another's.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use alloy_primitives::U128;
+use larkspur_chain::TrustedHeader;
+use larkspur_wire::Host;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use super::error::Error;
+use super::heads::HeadCursor;
+use super::params::Params;
+use super::source::StateSource;
+
+/// Two for each connection that there can be. They are so small that none needs to expire.
+const MAX_FILTERS: usize = 1_024;
+
+const ID_RULE: &str = "the filter's id must be as eth_newBlockFilter gave it";
+
+/// The filters of one server.
+pub(super) struct Filters {
+    source: Arc<dyn StateSource>,
+    installed: Mutex<HashMap<U128, Filter>>,
+}
+
+struct Filter {
+    client: Host,
+    polled: Instant,
+    cursor: HeadCursor,
+}
+
+impl Filters {
+    pub(super) fn new(source: Arc<dyn StateSource>) -> Self {
+        Self { source, installed: Mutex::default() }
+    }
+
+    pub(super) fn install(&self, params: &mut Params) -> Result<Value, Error> {
+        let cursor = HeadCursor::at_latest(&*self.source);
+        // An id must not be guessed, nor mean another filter after a restart or at another node
+        // behind the same load balancer.
+        let id = U128::from(rand::random::<u128>());
+        let mut installed = self.installed.lock();
+        if installed.len() >= MAX_FILTERS {
+            evict(&mut installed);
+        }
+        installed.insert(id, Filter { client: params.client, polled: Instant::now(), cursor });
+        Ok(json!(id))
+    }
+
+    /// The hashes of the heads since the last call.
+    pub(super) fn changes(&self, params: &mut Params) -> Result<Value, Error> {
+        let id: U128 = params.plain(ID_RULE)?;
+        let mut installed = self.installed.lock();
+        let filter = installed.get_mut(&id).ok_or(Error::NoFilter)?;
+        filter.polled = Instant::now();
+        let heads = filter.cursor.advance(&*self.source)?;
+        Ok(json!(heads.iter().map(TrustedHeader::hash).collect::<Vec<_>>()))
+    }
+
+    pub(super) fn uninstall(&self, params: &mut Params) -> Result<Value, Error> {
+        let id: U128 = params.plain(ID_RULE)?;
+        Ok(json!(self.installed.lock().remove(&id).is_some()))
+    }
+}
+
+fn evict(installed: &mut HashMap<U128, Filter>) {
+    let mut counts = HashMap::new();
+    for filter in installed.values() {
+        *counts.entry(filter.client).or_insert(0) += 1;
+    }
+    let victim = installed.iter().min_by_key(|(_, it)| (Reverse(counts[&it.client]), it.polled));
+    if let Some((&id, _)) = victim {
+        installed.remove(&id);
+    }
+}
