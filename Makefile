@@ -5,6 +5,10 @@
 # kind of target that brings in the dev-dependencies' features.
 ALL := --release --locked --workspace
 
+# For `larkspur --version`. Set it yourself to build from an archive.
+BUILD_COMMIT ?= $(shell git describe --always --dirty --abbrev=10 --exclude '*' 2>/dev/null || echo unknown)
+export BUILD_COMMIT := $(BUILD_COMMIT)
+
 .PHONY: build demo test test-tutorial test-ops package test-package interop outside bench-geth lint doc reference fuzz setup setup-go
 
 ## build: target/release/larkspur and target/release/larkspur-lab

@@ -25,6 +25,14 @@ tests:
       - { series: 'larkspur_peers{instance="well", reputation="useful"}', values: 30x60 }
       - { series: 'larkspur_peers{instance="lonely", reputation="useful"}', values: 1x60 }
       - { series: 'larkspur_peers{instance="lonely", reputation="liar"}', values: 30x60 }
+      - { series: 'larkspur_root_age_seconds{instance="well"}', values: 6x45 90 6x14 }
+      - { series: 'larkspur_root_max_age_seconds{instance="well"}', values: 96x60 }
+      - { series: 'larkspur_root_age_seconds{instance="lagging"}', values: 60x60 }
+      - { series: 'larkspur_root_max_age_seconds{instance="lagging"}', values: 96x60 }
+      - { series: 'larkspur_trust_left_seconds{instance="well"}', values: 3590x60 }
+      - { series: 'larkspur_trust_period_seconds{instance="well"}', values: 3600x60 }
+      - { series: 'larkspur_trust_left_seconds{instance="deaf"}', values: 3600-60x60 }
+      - { series: 'larkspur_trust_period_seconds{instance="deaf"}', values: 3600x60 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 50m
@@ -37,3 +45,5 @@ tests:
           - { labels: '{alertname="LarkspurStateWillNotFit", instance="small"}', value: 1 }
           - { labels: '{alertname="LarkspurDiskFilling", instance="filling"}', value: 1 }
           - { labels: '{alertname="LarkspurFewPeers", instance="lonely"}', value: 1 }
+          - { labels: '{alertname="LarkspurRootOld", instance="lagging"}', value: 1 }
+          - { labels: '{alertname="LarkspurTrustExpiring", instance="deaf"}', value: 1 }

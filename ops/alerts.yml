@@ -63,3 +63,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} holds fewer roots than the window. Raise its --memory."
+
+      - alert: LarkspurRootOld
+        expr: larkspur_root_age_seconds > larkspur_root_max_age_seconds / 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The newest root of {{ $labels.instance }} is {{ $value | humanizeDuration }} old: the node lags, the chain has stopped, or the clock is wrong."
+
+      - alert: LarkspurTrustExpiring
+        expr: larkspur_trust_left_seconds < larkspur_trust_period_seconds / 2
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Unless {{ $labels.instance }} hears from the validators, it needs a new network file in {{ $value | humanizeDuration }}."

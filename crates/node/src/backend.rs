@@ -1,5 +1,7 @@
 //! What the monitor and the HTTP interface need of a node.
 
+use std::time::Duration;
+
 use alloy_primitives::Bytes;
 use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, View};
@@ -10,6 +12,9 @@ use crate::{Reason, Status};
 pub trait Backend: Send + Sync {
     /// Its status. This never blocks.
     fn status(&self) -> Status;
+
+    /// How long ago its sync engine last ran.
+    fn engine_silence(&self) -> Duration;
 
     /// Its store, once that is open.
     fn reader(&self) -> Option<Reader>;

@@ -25,6 +25,10 @@ pub struct Status {
     pub number: Option<u64>,
     /// That root.
     pub root: Option<B256>,
+    /// Its age by our clock.
+    pub root_age_seconds: Option<f64>,
+    /// The age beyond which a root is not fresh.
+    pub root_max_age_seconds: f64,
     /// The number of the oldest root that it holds.
     pub oldest: Option<u64>,
     /// It holds every root from this number on. Before that, a heal may have skipped some.
@@ -41,6 +45,11 @@ pub struct Status {
     pub listen: Option<SocketAddr>,
     /// How many handovers between validators there have been, as far as it knows.
     pub epoch: u64,
+    /// The time until the newest validators are no longer trusted, unless they sign again. It is
+    /// negative once that has happened, and absent if the network has no trust period.
+    pub trust_left_seconds: Option<f64>,
+    /// That period.
+    pub trust_period_seconds: Option<f64>,
     /// How often the validators were seen to sign two headers that cannot both be in one chain.
     pub equivocations: u64,
     /// The latest such pair.

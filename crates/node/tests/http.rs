@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use common::{CONTRACT, USER};
-use larkspur::http::{Access, Server, Site};
+use larkspur::http::{Access, Probes, Server, Site};
 use larkspur::{Backend, Monitor, Reason, Settings, Status};
 use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, Store, View};
@@ -25,11 +25,16 @@ struct Puppet {
     reason: Mutex<Reason>,
     /// Reads of the state wait while a test holds this, as they would for a stalled disk.
     disk: Mutex<()>,
+    engine_silence: Mutex<Duration>,
 }
 
 impl Backend for Puppet {
     fn status(&self) -> Status {
         Status { reason: self.reason.lock().clone(), ..Status::default() }
+    }
+
+    fn engine_silence(&self) -> Duration {
+        *self.engine_silence.lock()
     }
 
     fn reader(&self) -> Option<Reader> {
@@ -67,6 +72,7 @@ impl Served {
             reader: store.reader(),
             reason: Reason::Following.into(),
             disk: Mutex::new(()),
+            engine_silence: Mutex::default(),
         });
         let datadir = dir.path().into();
         let monitor = Monitor::start(node.clone(), &datadir, &Settings::default()).unwrap();
@@ -80,8 +86,13 @@ impl Served {
         };
         let access =
             Access { hosts: vec!["node.test".into()], origins: vec!["https://app.test".into()] };
-        let server =
-            Server::start(TcpListener::bind("127.0.0.1:0").unwrap(), access, site).unwrap();
+        let server = Server::start(
+            TcpListener::bind("127.0.0.1:0").unwrap(),
+            access,
+            site,
+            &Probes::new("abc"),
+        )
+        .unwrap();
         Self { server, node, store, dir }
     }
 
@@ -234,6 +245,31 @@ fn every_endpoint_refuses_while_the_node_says_that_it_is_not_synced() {
     let status = node.get("/status").1;
     assert!(status.contains(r#""state":"syncing""#) && status.contains("clock is right"));
     assert!(node.get("/metrics").1.contains("larkspur_stuck 1"));
+}
+
+#[test]
+fn health_fails_for_an_engine_that_hangs_and_not_for_a_node_that_is_stuck() {
+    let node = Served::new();
+    *node.node.reason.lock() = Reason::DiskFull;
+    assert_eq!(node.get("/health").0, 200);
+    *node.node.engine_silence.lock() = Duration::from_secs(61);
+    assert_eq!(node.get("/health").0, 503);
+}
+
+#[test]
+fn probes_are_answered_while_the_store_is_still_being_opened() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let server = Server::start_probes(listener, &Probes::new("abc")).unwrap();
+    for (path, status, words) in [
+        ("/health", "200", "ok"),
+        ("/ready", "503", "syncing"),
+        ("/metrics", "200", r#"commit="abc""#),
+    ] {
+        let mut socket = TcpStream::connect(server.addr()).unwrap();
+        write!(socket, "GET {path} HTTP/1.0\r\nhost: any.name\r\n\r\n").unwrap();
+        let response = std::io::read_to_string(socket).unwrap();
+        assert!(&response[9..12] == status && response.contains(words), "{response}");
+    }
 }
 
 #[test]

@@ -38,6 +38,9 @@ impl Backend for Node {
                 lies: liars.iter().find(|liar| liar.id == info.node).map_or(0, |liar| liar.lies),
             })
         });
+        let age_seconds = |timestamp_ms: u64| (now_ms as f64 - timestamp_ms as f64) / 1e3;
+        let validators = chain.validators();
+        let trust_period = validators.current_network().trust_period.map(|it| it.as_secs_f64());
         Status {
             reason: match reason {
                 Some(reason) => reason,
@@ -46,6 +49,8 @@ impl Backend for Node {
             },
             number: held.last().map(|header| header.number),
             root: held.last().map(|header| header.root),
+            root_age_seconds: held.last().map(|header| age_seconds(header.timestamp_ms)),
+            root_max_age_seconds: self.shared.freshness.0.as_secs_f64(),
             oldest: held.first().map(|header| header.number),
             unbroken_from: self
                 .reader()
@@ -54,7 +59,10 @@ impl Backend for Node {
             roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
             head: chain.head_number(),
             network: self.network.id,
-            epoch: chain.validators().newest_epoch(),
+            epoch: validators.newest_epoch(),
+            trust_left_seconds: trust_period
+                .map(|period| period - age_seconds(validators.epoch().timestamp_ms)),
+            trust_period_seconds: trust_period,
             equivocations: conflicts.count(),
             last_equivocation: conflicts.latest().map(Equivocation::from),
             version: VERSION.to_owned(),
@@ -72,6 +80,10 @@ impl Backend for Node {
             lies: report.lies,
             progress: report.progress,
         }
+    }
+
+    fn engine_silence(&self) -> Duration {
+        self.shared.reported_at.lock().elapsed()
     }
 
     fn reader(&self) -> Option<Reader> {

@@ -23,6 +23,7 @@ pub(super) struct Shared {
     pub disk: RwLock<DiskState>,
     /// The engine's last report.
     pub report: Mutex<Report>,
+    pub reported_at: Mutex<Instant>,
     pub clock: Mutex<ClockCheck>,
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
@@ -77,6 +78,7 @@ impl Shared {
             trusts_anyone: !network.validators.is_empty() || settings.root_source.is_some(),
             disk: RwLock::default(),
             report: Mutex::default(),
+            reported_at: Mutex::new(Instant::now()),
             clock: Mutex::new(ClockCheck::new(network.root_interval)),
             offenders: Mutex::default(),
             source_trouble: Mutex::default(),

@@ -12,14 +12,14 @@ use super::shared::Shared;
 
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine) {
-    let mut sync_loop = SyncLoop { shared, net, engine, lines: None, reported: Instant::now() };
+    let mut sync_loop = SyncLoop { shared, net, engine, lines: None };
     while !shared.is_stopping() {
         let events =
             shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut sync_loop.lines));
         for action in sync_loop.engine.step(shared.now(), events) {
             sync_loop.act(action);
         }
-        if sync_loop.reported.elapsed() >= TICK {
+        if shared.reported_at.lock().elapsed() >= TICK {
             sync_loop.report();
         }
     }
@@ -31,7 +31,6 @@ struct SyncLoop<'a> {
     engine: Engine,
     /// Present while the store is open.
     lines: Option<Lines>,
-    reported: Instant,
 }
 
 /// The engine's event for `input`. Notes on the way whether the store is open.
@@ -51,7 +50,7 @@ fn to_event(input: Input, lines: &mut Option<Lines>) -> Event {
 
 impl SyncLoop<'_> {
     fn report(&mut self) {
-        self.reported = Instant::now();
+        *self.shared.reported_at.lock() = Instant::now();
         let report = self.engine.report();
         self.net.report_rates(report.peers.iter().filter_map(|it| Some((it.id, it.rate? as u64))));
         *self.shared.report.lock() = report;

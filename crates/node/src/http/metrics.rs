@@ -11,16 +11,22 @@ use super::rpc::RpcMetrics;
 use crate::{Report, Reputation, State};
 
 /// Without a report, only the process and its calls are described.
-pub(super) fn respond(report: Option<&Report>, rpc: &RpcMetrics) -> Response {
-    match encode(report, rpc) {
+pub(super) fn respond(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Response {
+    match encode(commit, report, rpc) {
         Ok(text) => ([(header::CONTENT_TYPE, TEXT_FORMAT)], text).into_response(),
         Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, error.to_string()).into_response(),
     }
 }
 
-fn encode(report: Option<&Report>, rpc: &RpcMetrics) -> Result<String> {
+fn encode(commit: &str, report: Option<&Report>, rpc: &RpcMetrics) -> Result<String> {
     let registry = Registry::new();
     rpc.register(&registry)?;
+    let build = named("build_info", "1, with the program's version and commit.")
+        .const_label("version", env!("CARGO_PKG_VERSION"))
+        .const_label("commit", commit);
+    let build = Gauge::with_opts(build)?;
+    build.set(1.0);
+    registry.register(Box::new(build))?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
     for (opts, value) in
@@ -56,6 +62,18 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
         ("root_number", "The newest root held whole.", status.number.and_then(count)),
         ("roots_given_up", "Roots not held for lack of memory.", count(status.roots_given_up)),
+        ("root_age_seconds", "The age of the newest root held.", status.root_age_seconds),
+        (
+            "root_max_age_seconds",
+            "The age at which a root is stale.",
+            Some(status.root_max_age_seconds),
+        ),
+        (
+            "trust_left_seconds",
+            "Time until the validators' trust expires.",
+            status.trust_left_seconds,
+        ),
+        ("trust_period_seconds", "The network's trust period.", status.trust_period_seconds),
         ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
         ("epoch", "Handovers between validators so far.", count(status.epoch)),
         ("stored_bytes", "Leaves and code downloaded.", count(progress.stored_bytes)),

@@ -8,6 +8,7 @@ mod listener;
 mod metrics;
 mod page;
 mod pinned;
+mod probes;
 mod rpc;
 mod site;
 
@@ -18,7 +19,6 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::runtime::{self, Runtime};
@@ -26,7 +26,8 @@ use tower_http::timeout::TimeoutLayer;
 
 pub use self::guard::Access;
 use self::listener::Listener;
-pub use self::pinned::Pinned;
+pub use self::pinned::{Pinned, PinnedStatus};
+pub use self::probes::Probes;
 use self::rpc::Rpc;
 pub use self::site::Site;
 
@@ -46,6 +47,9 @@ const BODIES_DIVISOR: u64 = 8;
 /// More memory than the default buys bodies no more room: this is several of the largest.
 const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 
+/// Room for a hundred scrapes that have not been read.
+const PROBE_BUFFERED_BYTES: usize = 4 << 20;
+
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,
@@ -53,23 +57,43 @@ pub struct Server {
 }
 
 impl Server {
-    /// Serves `site` on `listener` to those whom `access` lets in.
-    pub fn start(listener: TcpListener, access: Access, site: Site) -> io::Result<Self> {
+    /// Serves `site` on `listener` to those whom `access` lets in. `probes` answer for it from now on.
+    pub fn start(
+        listener: TcpListener,
+        access: Access,
+        site: Site,
+        probes: &Probes,
+    ) -> io::Result<Self> {
         let buffered_bytes = (site.memory_bytes / BODIES_DIVISOR).min(MAX_BUFFERED_BYTES);
-        Self::serve(listener, access, routes(Arc::new(site)), buffered_bytes)
+        let site = Arc::new(site);
+        probes.attach(site.clone());
+        Self::serve_rpc(listener, access, routes(site, probes), buffered_bytes)
     }
 
     /// Serves reads of `pinned` in the same way, and nothing else.
     pub fn start_pinned(listener: TcpListener, access: Access, pinned: Pinned) -> io::Result<Self> {
-        Self::serve(listener, access, pinned.routes(), MAX_BUFFERED_BYTES)
+        Self::serve_rpc(listener, access, pinned.routes(), MAX_BUFFERED_BYTES)
     }
 
-    fn serve(
+    /// Serves only `probes`, with threads and connections of their own, so that no load of calls
+    /// delays them. They change nothing, and so are answered under any host name.
+    pub fn start_probes(listener: TcpListener, probes: &Probes) -> io::Result<Self> {
+        Self::serve(listener, Listener::new(probes.clone().routes(), 0, PROBE_BUFFERED_BYTES))
+    }
+
+    fn serve_rpc(
         listener: TcpListener,
         access: Access,
         routes: Router,
         buffered_bytes: u64,
     ) -> io::Result<Self> {
+        let timeout = TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT);
+        let router = access.guard(routes.layer(timeout));
+        let service = Listener::new(router, rpc::MAX_REQUEST_BYTES, buffered_bytes as usize);
+        Self::serve(listener, service)
+    }
+
+    fn serve(listener: TcpListener, service: Listener) -> io::Result<Self> {
         let addr = listener.local_addr()?;
         listener.set_nonblocking(true)?;
         let runtime = runtime::Builder::new_multi_thread()
@@ -81,12 +105,7 @@ impl Server {
         let server = Self { addr, runtime: Some(runtime) };
 
         let _context = server.runtime.as_ref().map(Runtime::enter);
-        let listener = tokio::net::TcpListener::from_std(listener)?;
-        let timeout = TimeoutLayer::with_status_code(StatusCode::REQUEST_TIMEOUT, CALL_TIMEOUT);
-        let router = access.guard(routes.layer(timeout));
-        tokio::spawn(
-            Listener::new(router, rpc::MAX_REQUEST_BYTES, buffered_bytes as usize).run(listener),
-        );
+        tokio::spawn(service.run(tokio::net::TcpListener::from_std(listener)?));
         Ok(server)
     }
 
@@ -105,25 +124,12 @@ impl Drop for Server {
     }
 }
 
-fn routes(site: Arc<Site>) -> Router {
+fn routes(site: Arc<Site>, probes: &Probes) -> Router {
     type With = State<Arc<Site>>;
-    let rpc = Rpc::of_node(site.clone());
-    let calls = rpc.metrics().clone();
     Router::new()
-        .route("/", rpc.route(page::page))
+        .route("/", Rpc::of_node(site.clone(), probes.calls.clone()).route(page::page))
         .route("/status", get(async |site: With| Json(site.monitor.report())))
         .route("/history", get(async |site: With| Json(site.monitor.history())))
-        .route(
-            "/metrics",
-            get(async move |site: With| metrics::respond(Some(&site.monitor.report()), &calls)),
-        )
-        .route("/ready", get(ready))
         .with_state(site)
-}
-
-async fn ready(site: State<Arc<Site>>) -> impl IntoResponse {
-    match site.node.readable() {
-        Ok(_) => (StatusCode::OK, "synced\n".to_owned()),
-        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("syncing: {reason}\n")),
-    }
+        .merge(probes.clone().routes())
 }

@@ -5,48 +5,65 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Reader, View};
-use serde_json::json;
+use serde::{Deserialize, Serialize};
 
 use super::metrics;
-use super::rpc::{BlockId, Error, Rpc, StateSource};
+use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
 use crate::{RpcClient, VERSION};
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
+
+/// What `GET /status` says of a pinned state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "state", rename = "pinned")]
+pub struct PinnedStatus {
+    /// The id of its network.
+    pub network: u64,
+    /// The number of its one root.
+    pub number: u64,
+    /// That root.
+    pub root: B256,
+    /// The name and version of the software that serves it.
+    pub version: String,
+}
 
 /// The newest root of a store that nothing writes to.
 pub struct Pinned {
     reader: Reader,
     header: TrustedHeader,
     state: View,
+    commit: &'static str,
 }
 
 impl Pinned {
     /// Pins the newest root of `reader`, if it holds one. The caller must have verified it.
-    pub fn new(reader: Reader) -> Option<Self> {
+    /// `commit` is the one that this program was built from.
+    pub fn new(reader: Reader, commit: &'static str) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        Some(Self { reader, header, state })
+        Some(Self { reader, header, state, commit })
     }
 
     pub(super) fn routes(self) -> Router {
-        let status = json!({
-            "state": "pinned",
-            "network": self.header.network,
-            "number": self.header.number,
-            "root": self.header.root,
-            "version": VERSION,
-        });
-        let rpc = Rpc::of_pinned(Arc::new(self));
-        let calls = rpc.metrics().clone();
+        let status = PinnedStatus {
+            network: self.header.network,
+            number: self.header.number,
+            root: self.header.root,
+            version: VERSION.to_owned(),
+        };
+        let (commit, calls) = (self.commit, RpcMetrics::new());
+        let rpc = Rpc::of_pinned(Arc::new(self), calls.clone());
         Router::new()
             .route("/", rpc.route(page))
             .route("/status", get(Json(status)))
-            .route("/metrics", get(async move || metrics::respond(None, &calls)))
+            .route("/metrics", get(async move || metrics::respond(commit, None, &calls)))
+            .route("/health", get("ok\n"))
             .route("/ready", get((StatusCode::SERVICE_UNAVAILABLE, NOT_A_NODE)))
     }
 }

@@ -1,6 +1,8 @@
 //! What operators expect of a client: layered settings, status, backups, verifying, a clean stop.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::SignedHeader;
@@ -76,6 +78,24 @@ fn a_block_handed_to_a_node_is_applied_and_a_forged_one_is_refused() {
     assert_eq!(node.submit(&header, &block)["result"], json!(header.header.hash()));
     assert_eq!(node.wait_for("following")["number"], 1);
     assert_eq!(node.call("eth_getBalance", json!([USER]))["result"], "0x65");
+}
+
+#[test]
+fn status_waits_for_a_node_to_start_and_then_to_be_synced() {
+    let (place, header, block) = seeded();
+    let mut command = place.command("status --datadir joiner --wait");
+    let mut waiter = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(waiter.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("no node is running")));
+
+    let server = place.start(RUN);
+    server.submit(&header, &block);
+    let lonely = place.start(&format!("{RUN} --datadir joiner"));
+    assert!(said.any(|line| line.contains("no peers")));
+    lonely.stop();
+    let _joiner = place.start(&format!("{RUN} --datadir joiner --peer {}", server.enode()));
+    let output = waiter.wait_with_output().unwrap();
+    assert!(output.status.success() && output.stdout.starts_with(b"synced at block 1"));
 }
 
 #[test]

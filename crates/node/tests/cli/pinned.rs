@@ -44,6 +44,14 @@ fn a_pinned_backup_never_says_that_it_is_synced_or_ready() {
     assert_eq!([pinned.get("/ready"), pinned.get("/metrics")], [503, 200]);
     let status = pinned.wait_until("it answers", |_| true);
     assert_eq!([&status["state"], &status["root"]], [&json!("pinned"), &json!(root)]);
+    let ask = format!("status --http {}", pinned.http);
+    let shown = place.output(&ask);
+    assert!(shown.contains("pinned at block 2") && shown.contains(&root.to_string()), "{shown}");
+    assert_eq!(
+        place.output(&format!("{ask} --json")).parse::<serde_json::Value>().unwrap(),
+        status
+    );
+    place.refuses(&format!("{ask} --wait"), 1, &["never be synced"]);
     for method in ["eth_syncing", "net_listening", "larkspur_submitBlock", "larkspur_clone"] {
         assert!(pinned.call(method, json!([]))["error"].to_string().contains("not a node"));
     }

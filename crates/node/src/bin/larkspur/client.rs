@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use larkspur::http::PinnedStatus;
 use larkspur::{CallError, DataDir, Report, RpcClient, units};
 use serde_json::Value;
 use tempfile::NamedTempFile;
@@ -44,6 +45,14 @@ impl Target {
     }
 }
 
+/// What is found at an address.
+#[derive(serde::Serialize)]
+#[serde(untagged)]
+pub(crate) enum Answer {
+    Node(Box<Report>),
+    Pinned(PinnedStatus),
+}
+
 /// Calls the node at one address.
 pub(crate) struct Client(pub SocketAddr);
 
@@ -61,11 +70,18 @@ impl Client {
         Ok(Self(addr.with_context(|| format!("cannot read {}", path.display()))?))
     }
 
-    pub(crate) fn report(&self) -> Result<Report> {
+    pub(crate) fn status(&self) -> Result<Answer> {
         let agent: Agent =
             Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
         let response = agent.get(format!("http://{}/status", self.0)).call();
-        response.and_then(|mut response| response.body_mut().read_json()).context(self.silence())
+        let status = response.and_then(|mut response| response.body_mut().read_json());
+        let status: Value = status.context(self.silence())?;
+        let answer = if status["state"] == "pinned" {
+            serde_json::from_value(status).map(Answer::Pinned)
+        } else {
+            serde_json::from_value(status).map(Answer::Node)
+        };
+        answer.context(self.silence())
     }
 
     pub(crate) fn call(&self, method: &'static str, params: Value) -> Result<Value> {

@@ -32,9 +32,17 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The commit that this program was built from, which `make` names. A build script could find it
+/// out, but then every commit would compile the library again, and all that depends on it.
+const COMMIT: &str = match option_env!("BUILD_COMMIT") {
+    Some(commit) => commit,
+    None => "unknown",
+};
+
 /// Joins a live network from an empty disk, trusting no peer, and then follows it and answers reads
 #[derive(Parser)]
-#[command(name = "larkspur", version, max_term_width = 100, args_override_self = true)]
+#[command(name = "larkspur", max_term_width = 100, args_override_self = true)]
+#[command(version = format!("{} (commit {COMMIT})", env!("CARGO_PKG_VERSION")))]
 struct Cli {
     /// A TOML file of settings, with the flags of `run` as its keys. Flags win over the
     /// environment, and the environment over this file

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use larkspur::driver::Node;
-use larkspur::http::{Access, Server, Site};
+use larkspur::http::{Access, Probes, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::{task, time};
@@ -42,6 +42,10 @@ pub(crate) struct Args {
     #[arg(value_parser = units::parse_address)]
     http: SocketAddr,
 
+    /// Another address, which answers only /health, /ready and /metrics [default: none]
+    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address, help_heading = "HTTP")]
+    metrics: Option<SocketAddr>,
+
     #[command(flatten, next_help_heading = "HTTP")]
     access: Access,
 
@@ -69,8 +73,12 @@ async fn run(args: Args) -> Result<()> {
 
     // What can be found wrong without touching the data folder comes first.
     let network = crate::network::read(&args.network)?;
-    let listener = TcpListener::bind(args.http)
-        .with_context(|| format!("cannot listen on {} (--http)", args.http))?;
+    let listener = listen(args.http, "--http")?;
+    let probes = Probes::new(crate::COMMIT);
+    let probe_server = match args.metrics {
+        Some(addr) => Some(Server::start_probes(listen(addr, "--metrics")?, &probes)?),
+        None => None,
+    };
 
     let mut display = Display::start(&args.logging);
     let (id, datadir) = (network.id, DataDir::from(args.datadir));
@@ -87,11 +95,14 @@ async fn run(args: Args) -> Result<()> {
         memory_bytes: args.settings.memory_bytes,
         root_source,
     };
-    let server = Server::start(listener, args.access, site)?;
+    let server = Server::start(listener, args.access, site, &probes)?;
     let status = node.status();
-    info!("{} on network {id} as {}", status.version, status.enode);
+    info!("{} (commit {}) on network {id} as {}", status.version, crate::COMMIT, status.enode);
     info!("node record: {}", status.enr);
     info!("status and JSON-RPC: http://{}/", server.addr());
+    if let Some(server) = &probe_server {
+        info!("probes and metrics: http://{}/metrics", server.addr());
+    }
 
     let mut redraw = time::interval(REDRAW_INTERVAL);
     redraw.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
@@ -102,7 +113,7 @@ async fn run(args: Args) -> Result<()> {
             _ = interrupt.recv() => break,
         }
     }
-    drop((display, server, address_file));
+    drop((display, server, probe_server, address_file));
     match time::timeout(STOP_TIMEOUT, task::spawn_blocking(move || node.stop())).await {
         Ok(_) => info!("stopped"),
         Err(_) => {
@@ -110,4 +121,8 @@ async fn run(args: Args) -> Result<()> {
         }
     }
     Ok(())
+}
+
+fn listen(addr: SocketAddr, flag: &str) -> Result<TcpListener> {
+    TcpListener::bind(addr).with_context(|| format!("cannot listen on {addr} ({flag})"))
 }

@@ -1,10 +1,16 @@
 //! `larkspur status`: what a running node is doing.
 
+use std::thread;
 use std::time::Duration;
 
+use anyhow::{Result, bail};
+use larkspur::http::PinnedStatus;
 use larkspur::{Report, Reputation, State, units};
 
-use crate::client::Target;
+use crate::client::{Answer, Target};
+
+/// A script goes on without a delay that anyone would notice.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -14,14 +20,48 @@ pub(crate) struct Args {
     /// Print all of it, as JSON
     #[arg(long)]
     json: bool,
+
+    /// First wait until the node is synced, for as long as that takes. It need not have started yet
+    #[arg(long)]
+    wait: bool,
 }
 
-pub(crate) fn main(args: &Args) -> anyhow::Result<()> {
-    let report = args.node.client()?.report()?;
-    if args.json {
-        return crate::print(serde_json::to_string_pretty(&report)? + "\n");
+pub(crate) fn main(args: &Args) -> Result<()> {
+    let answer = if args.wait { wait(&args.node)? } else { args.node.client()?.status()? };
+    crate::print(match &answer {
+        _ if args.json => serde_json::to_string_pretty(&answer)? + "\n",
+        Answer::Node(report) => format!("{report}\n\n{}", crate::table(&rows(report))),
+        Answer::Pinned(pinned) => describe_pinned(pinned),
+    })
+}
+
+/// Says on standard error what it is waiting for, whenever that changes.
+fn wait(node: &Target) -> Result<Answer> {
+    let mut last_cause = String::new();
+    loop {
+        let (cause, words) = match node.client().and_then(|client| client.status()) {
+            Ok(Answer::Node(report)) if report.state == State::Synced => {
+                return Ok(Answer::Node(report));
+            }
+            Ok(Answer::Node(report)) => (report.reason_code, report.reason),
+            Ok(Answer::Pinned(_)) => bail!("this is a pinned backup, which will never be synced"),
+            Err(error) => (error.to_string(), format!("{error:#}")),
+        };
+        if cause != last_cause {
+            eprintln!("waiting: {words}");
+            last_cause = cause;
+        }
+        thread::sleep(POLL_INTERVAL);
     }
-    crate::print(format!("{report}\n\n{}", crate::table(&rows(&report))))
+}
+
+fn describe_pinned(pinned: &PinnedStatus) -> String {
+    let rows = [
+        ("root", pinned.root.to_string()),
+        ("network", pinned.network.to_string()),
+        ("version", pinned.version.clone()),
+    ];
+    format!("a backup pinned at block {}, and not a node\n\n{}", pinned.number, crate::table(&rows))
 }
 
 fn rows(report: &Report) -> Vec<(&'static str, String)> {

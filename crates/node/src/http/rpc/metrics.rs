@@ -19,7 +19,7 @@ pub(in crate::http) struct RpcMetrics {
 }
 
 impl RpcMetrics {
-    pub(super) fn new() -> Self {
+    pub(in crate::http) fn new() -> Self {
         const VALID: &str = "the names and buckets are valid";
         let calls = Opts::new("larkspur_rpc_calls_total", "JSON-RPC calls, by how they ended.");
         let seconds = HistogramOpts::new(

@@ -121,16 +121,14 @@ pub(super) struct Rpc {
 
 impl Rpc {
     /// All the methods of a node.
-    pub(super) fn of_node(site: Arc<Site>) -> Self {
-        let metrics = RpcMetrics::new();
+    pub(super) fn of_node(site: Arc<Site>, metrics: RpcMetrics) -> Self {
         let source: Arc<dyn StateSource> = site.clone();
         let methods = bind(NODE_METHODS, &site, &source, &metrics);
         Self::new(source, methods, metrics)
     }
 
     /// The methods of a pinned state, which has no node behind it.
-    pub(super) fn of_pinned(source: Arc<dyn StateSource>) -> Self {
-        let metrics = RpcMetrics::new();
+    pub(super) fn of_pinned(source: Arc<dyn StateSource>, metrics: RpcMetrics) -> Self {
         let refusal = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
             (name, Waits::No, |_, _| Err(Error::NotANode))
         };
@@ -160,10 +158,6 @@ impl Rpc {
         let service =
             Server::builder().set_config(config).to_service_builder().build(methods, stop);
         Self { service, source, metrics }
-    }
-
-    pub(super) fn metrics(&self) -> &RpcMetrics {
-        &self.metrics
     }
 
     /// The path `/`: JSON-RPC by POST or over a WebSocket, and `page` for any other GET.
