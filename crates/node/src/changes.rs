@@ -1,15 +1,20 @@
 //! A block, written by hand or by a script as a JSON list of changes to accounts.
 //!
 //! A change names only the fields that it sets. A block has all of an account's fields, so the
-//! rest are read from the state that the block is applied to.
+//! rest are read from the state that the block is applied to. An empty string or a `null` is
+//! refused: it is what a script writes for a variable that was never set.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
-use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block};
 use larkspur_store::View;
 use larkspur_trie::Leaves;
-use serde::Deserialize;
+use serde::de::{self, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+
+use crate::quantity::{Quantity, StorageWord};
 
 /// Why a list of changes gives no block.
 #[derive(Debug, thiserror::Error)]
@@ -17,9 +22,6 @@ pub enum Error {
     /// An account has two changes.
     #[error("account {0} is listed twice")]
     RepeatedAccount(Address),
-    /// A slot is set twice, under two spellings of its number.
-    #[error("slot {1:#x} of account {0} is listed twice")]
-    RepeatedSlot(Address, U256),
     /// An account is both deleted and changed.
     #[error("account {0} is deleted, so its change can have no other field")]
     DeletedAndChanged(Address),
@@ -37,28 +39,58 @@ pub struct Changes(Vec<Change>);
 #[serde(deny_unknown_fields, rename_all = "camelCase")]
 struct Change {
     address: Address,
+    #[serde(default, deserialize_with = "balance")]
     balance: Option<U256>,
-    nonce: Option<U64>,
+    #[serde(default, deserialize_with = "nonce")]
+    nonce: Option<u64>,
+    #[serde(default, deserialize_with = "code")]
     code: Option<Bytes>,
-    #[serde(default)]
-    storage: BTreeMap<Slot, U256>,
+    #[serde(default, deserialize_with = "storage")]
+    storage: BTreeMap<U256, U256>,
     #[serde(default)]
     clear_storage: bool,
     #[serde(default)]
     delete: bool,
 }
 
-/// A slot's number with its spelling, so that `"1"` and `"0x1"` do not silently become one key.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "String")]
-struct Slot(U256, String);
+fn balance<'de, D: Deserializer<'de>>(json: D) -> Result<Option<U256>, D::Error> {
+    Ok(Some(Quantity::deserialize(json)?.0))
+}
 
-impl TryFrom<String> for Slot {
-    type Error = &'static str;
+fn nonce<'de, D: Deserializer<'de>>(json: D) -> Result<Option<u64>, D::Error> {
+    Quantity::deserialize(json)?.to_nonce().map(Some).map_err(de::Error::custom)
+}
 
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        Ok(Self(text.parse().map_err(|_| "a slot must be a number of at most 256 bits")?, text))
+fn code<'de, D: Deserializer<'de>>(json: D) -> Result<Option<Bytes>, D::Error> {
+    let text = String::deserialize(json)?;
+    if text.is_empty() {
+        return Err(de::Error::custom("the code is an empty string; write \"0x\" to remove it"));
     }
+    text.parse().map(Some).map_err(|why| de::Error::custom(format!("the code is not hex: {why}")))
+}
+
+/// Reads values by slot. serde's own maps would keep the last of two entries for one slot.
+fn storage<'de, D: Deserializer<'de>>(json: D) -> Result<BTreeMap<U256, U256>, D::Error> {
+    struct Slots;
+
+    impl<'de> Visitor<'de> for Slots {
+        type Value = BTreeMap<U256, U256>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            f.write_str("values by slot")
+        }
+
+        fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+            let mut slots = BTreeMap::new();
+            while let Some((StorageWord(slot), StorageWord(value))) = map.next_entry()? {
+                if slots.insert(slot, value).is_some() {
+                    return Err(de::Error::custom(format!("slot {slot:#x} is listed twice")));
+                }
+            }
+            Ok(slots)
+        }
+    }
+    json.deserialize_map(Slots)
 }
 
 impl Changes {
@@ -87,30 +119,24 @@ impl Change {
         }
         let old = parent.account(&key)?.unwrap_or_default();
         let state = AccountState {
-            nonce: self.nonce.map_or(old.nonce, |nonce| nonce.to()),
+            nonce: self.nonce.unwrap_or(old.nonce),
             balance: self.balance.unwrap_or(old.balance),
             code_hash: self.code.as_ref().map_or(old.code_hash, keccak256),
         };
-        Ok(AccountChange {
-            key,
-            wipe: self.clear_storage,
-            state: Some(state),
-            slots: self.slots()?,
-        })
+        Ok(AccountChange { key, wipe: self.clear_storage, state: Some(state), slots: self.slots() })
     }
 
     /// The slots in the order of their keys. Zero is the empty value, which deletes.
-    fn slots(&self) -> Result<Leaves, Error> {
-        let mut by_key = BTreeMap::new();
-        for (Slot(number, _), value) in &self.storage {
-            if by_key.insert(keccak256(B256::from(*number)), value).is_some() {
-                return Err(Error::RepeatedSlot(self.address, *number));
-            }
-        }
+    fn slots(&self) -> Leaves {
+        let by_key: BTreeMap<B256, &U256> = self
+            .storage
+            .iter()
+            .map(|(slot, value)| (keccak256(B256::from(*slot)), value))
+            .collect();
         let mut slots = Leaves::default();
         for (key, value) in by_key {
             slots.push(key, &value.to_be_bytes_trimmed_vec());
         }
-        Ok(slots)
+        slots
     }
 }

@@ -7,6 +7,7 @@ pub mod driver;
 pub mod dump;
 pub mod http;
 mod monitor;
+mod quantity;
 mod reason;
 mod rpc_client;
 mod settings;

@@ -7,13 +7,14 @@
 use std::fmt;
 use std::io::{BufReader, Read};
 
-use alloy_primitives::{Address, B256, Bytes, U64, U256, keccak256};
+use alloy_primitives::{Address, B256, Bytes, keccak256};
 use larkspur_chain::{AccountState, MAX_BLOCK_BYTES};
 use larkspur_trie::EMPTY_CODE;
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
 
 use super::Error;
+use crate::quantity::Quantity;
 
 /// A part of the state. Keys are hashed.
 pub(super) enum Item {
@@ -122,7 +123,7 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
                 Field::Root => root = Some(map.next_value()?),
                 Field::Address => draft.address = map.next_value()?,
                 Field::Key => draft.key = map.next_value()?,
-                Field::Nonce => draft.nonce = map.next_value()?,
+                Field::Nonce => draft.nonce = Some(map.next_value()?),
                 Field::Balance => draft.balance = map.next_value()?,
                 Field::Code => draft.code = map.next_value()?,
                 Field::CodeHash => draft.code_hash = map.next_value()?,
@@ -152,8 +153,8 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
 struct Draft {
     address: Option<Address>,
     key: Option<B256>,
-    nonce: U64,
-    balance: Option<U256>,
+    nonce: Option<Quantity>,
+    balance: Option<Quantity>,
     code: Bytes,
     code_hash: Option<B256>,
     has_slots: bool,
@@ -176,8 +177,9 @@ impl Draft {
         if self.code.len() > MAX_BLOCK_BYTES {
             return Err("an account's code is over 8 MiB, which no node could send to another");
         }
-        let balance = self.balance.ok_or("an account has no `balance`")?;
-        let state = AccountState { nonce: self.nonce.to(), balance, code_hash };
+        let balance = self.balance.ok_or("an account has no `balance`")?.0;
+        let nonce = self.nonce.map_or(Ok(0), Quantity::to_nonce)?;
+        let state = AccountState { nonce, balance, code_hash };
         Ok(Item::Account(key, state, self.code))
     }
 }

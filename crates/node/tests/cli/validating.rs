@@ -42,7 +42,7 @@ fn a_block_of_every_kind_of_change_gives_the_root_of_the_same_state_loaded_afres
     let (place, node) = network();
     let changes = json!([
         { "address": MADE, "code": "0x6001", "storage": { "7": 8 } },
-        { "address": KEPT, "balance": "0x10", "storage": { "0x1": "0", "3": "300" } },
+        { "address": KEPT, "balance": "0x10", "storage": { "0x1": "0", "3": 300 } },
         { "address": CLEARED, "nonce": 2, "code": "0x", "clearStorage": true, "storage": { "2": 9 } },
         { "address": DELETED, "delete": true },
     ]);
@@ -94,6 +94,23 @@ fn a_wrong_list_of_changes_or_block_file_is_told_what_is_wrong() {
         (json!([{ "address": KEPT, "code": "00".repeat(9 << 20) }]), "split it"),
     ] {
         place.write("changes.json", &changes.to_string());
+        place.refuses("block changes.json --datadir data", 1, &[word]);
+    }
+    let sixteen = format!("{:064}", 10);
+    for (fields, word) in [
+        (format!(r#""storage": {{ "{sixteen}": 1 }}"#), "decimal or hex"),
+        (format!(r#""balance": "{sixteen}""#), "decimal or hex"),
+        (r#""storage": { "0x1": "10" }"#.into(), "decimal or hex"),
+        (r#""storage": { "0x1": 1, "0x1": 2 }"#.into(), "slot 0x1 is listed twice"),
+        (r#""storage": { "": 1 }"#.into(), "a slot or its value"),
+        (r#""storage": { "0x1": "0x" }"#.into(), "a slot or its value"),
+        (r#""balance": """#.into(), "a whole number"),
+        (r#""balance": "0b11""#.into(), "a whole number"),
+        (r#""nonce": null"#.into(), "a whole number"),
+        (r#""nonce": "0x10000000000000000""#.into(), "64 bits"),
+        (r#""code": """#.into(), "empty string"),
+    ] {
+        place.write("changes.json", &format!(r#"[{{ "address": "{KEPT}", {fields} }}]"#));
         place.refuses("block changes.json --datadir data", 1, &[word]);
     }
     make_block(&place, &json!([{ "address": MADE }]), "");
