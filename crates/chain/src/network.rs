@@ -120,6 +120,12 @@ impl Network {
         toml::to_string_pretty(self).expect("every field has a TOML form")
     }
 
+    /// The same network for a node that takes its roots from a root source: no signature counts,
+    /// and there is no trust to expire.
+    pub fn without_validators(self) -> Self {
+        Self { validators: Vec::new(), trust_period: None, epoch: None, ..self }
+    }
+
     /// The hash that its headers name as their genesis.
     pub fn genesis_hash(&self) -> B256 {
         self.genesis.unwrap_or_default().hash

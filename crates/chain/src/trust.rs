@@ -131,6 +131,11 @@ impl TrustedHeader {
         self.0.source_json.as_ref().map(|json| &json[..])
     }
 
+    /// Whether it came from a root source. Header 0 has no signatures either, and did not.
+    pub fn is_from_root_source(&self) -> bool {
+        self.0.source_json.is_some()
+    }
+
     /// The hash by which its child and clients name it.
     pub fn hash(&self) -> B256 {
         self.0.hash

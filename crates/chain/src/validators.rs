@@ -91,7 +91,7 @@ impl ValidatorHistory {
         let in_office = known.validators(file.number) == Some((file.handover, &network.validators))
             && known.end_of(file.number).is_none_or(|end| end.timestamp_ms >= file.timestamp_ms);
         let is_older = file.number < known.first_epoch && file.timestamp_ms <= known.first_since_ms;
-        let agrees = in_office || is_older;
+        let agrees = !network.validators.is_empty() && (in_office || is_older);
         if !agrees || known.genesis != network.genesis_hash() {
             return Ok(Self::new(network));
         }

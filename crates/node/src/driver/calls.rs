@@ -95,6 +95,12 @@ impl Backend for Node {
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
+        if self.network.validators.is_empty() {
+            return Err(
+                "this node trusts no validators: it has a root source, or its file names none"
+                    .into(),
+            );
+        }
         let header = self.shared.chain.validators().verify(header, Now::unix_ms());
         let header = header.map_err(|untrusted| untrusted.to_string())?;
         if header.is_handover() && self.network.trust_period.is_none() {
@@ -113,7 +119,8 @@ impl Backend for Node {
     }
 
     fn network_file(&self) -> Option<Network> {
-        Some(self.shared.chain.validators().current_network())
+        let network = self.shared.chain.validators().current_network();
+        Some(network).filter(|network| !network.validators.is_empty())
     }
 
     fn read_failed(&self, error: &larkspur_store::Error) {

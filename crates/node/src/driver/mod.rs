@@ -88,6 +88,10 @@ impl Node {
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
+        let network = match settings.root_source {
+            Some(_) => network.without_validators(),
+            None => network,
+        };
         let has_validators = !network.validators.is_empty();
         if has_validators && network.genesis.is_none() {
             return Err(StartError::NoGenesis);
@@ -99,6 +103,8 @@ impl Node {
         let opened =
             folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
         let base = opened.as_ref().ok().and_then(|store| store.base());
+        // A root source's header names no genesis.
+        let base = base.filter(|base| !base.is_from_root_source());
         if has_validators && base.is_some_and(|base| network.check_chain(&base).is_err()) {
             return Err(StartError::OtherGenesis(datadir.state()));
         }

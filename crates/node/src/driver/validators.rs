@@ -5,7 +5,7 @@
 //! network file and fetches the handovers again.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -39,13 +39,7 @@ impl ValidatorsFile {
     /// Reads the file at `path`, as far as `network` agrees with it.
     pub(super) fn open(path: PathBuf, network: Arc<Network>) -> (Self, ValidatorHistory) {
         let interval = network.trust_period.map(|period| period / SAVES_PER_PERIOD);
-        let restored = fs::read(&path).and_then(|bytes| {
-            let (sum, record) = bytes.split_at_checked(32).ok_or(ErrorKind::InvalidData)?;
-            let sound =
-                (keccak256(record) == *sum).then_some(record).ok_or(ErrorKind::InvalidData)?;
-            ValidatorHistory::restore(network.clone(), sound).map_err(io::Error::other)
-        });
-        let history = restored.unwrap_or_else(|error| {
+        let history = read(&path, network.clone()).unwrap_or_else(|error| {
             if error.kind() != ErrorKind::NotFound {
                 warn!("cannot read {}: {error}; starting from the network file", path.display());
             }
@@ -84,6 +78,16 @@ impl ValidatorsFile {
             info!("the validators have handed over; this is epoch {}", new.number);
         }
         Ok(())
+    }
+}
+
+fn read(path: &Path, network: Arc<Network>) -> io::Result<ValidatorHistory> {
+    let bytes = fs::read(path)?;
+    match bytes.split_at_checked(32) {
+        Some((sum, record)) if keccak256(record) == *sum => {
+            ValidatorHistory::restore(network, record).map_err(io::Error::other)
+        }
+        _ => Err(ErrorKind::InvalidData.into()),
     }
 }
 

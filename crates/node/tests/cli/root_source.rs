@@ -1,4 +1,4 @@
-//! A root source whose head jumps: to a descendant, and to another branch.
+//! A root source whose head jumps, and one beside a network file that lists validators.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::harness::Place;
+use crate::validating::{KEPT, network, set_balance, shorten_root_interval};
 use crate::{RUN, common};
 
 /// An endpoint that has some blocks, of which the last is its head.
@@ -82,4 +83,34 @@ fn reads_go_on_over_skipped_blocks_of_one_branch_and_never_come_from_an_abandone
     source.add(&[(0xc5, 0xc4, elsewhere)]);
     assert_eq!(node.wait_until("C5", |status| status["head"] == 5)["state"], "syncing");
     assert_eq!(balance_at("0x1")["error"]["code"], -32002);
+}
+
+#[test]
+fn a_root_source_replaces_the_validators_and_the_data_folder_serves_with_and_without_it() {
+    let (place, source) = network();
+    for copy in ["other", "sourced"] {
+        place.output(&format!("backup --datadir data --to {copy}"));
+    }
+    let other = place.start(&format!("{RUN} --datadir other"));
+    set_balance(&place, "data", KEPT, 111);
+    (0..3).for_each(|_| set_balance(&place, "other", KEPT, 666));
+
+    // The source is polled ten times in a root interval.
+    shorten_root_interval(&place);
+    let plain = format!("{RUN} --datadir sourced --fresh-intervals 1000 --peer {}", other.enode());
+    let sourced = format!("{plain} --root-source http://{} --peer {}", source.http, source.enode());
+    for _ in 0..2 {
+        let node = place.start(&sourced);
+        node.wait_until("both peers", |status| status["peers"].as_array().unwrap().len() == 2);
+        assert_eq!(node.wait_for("following")["head"], 1);
+        assert_eq!(node.call("eth_getBalance", json!([KEPT]))["result"], "0x6f");
+        place.refuses("submit block.json --datadir sourced", 1, &["root source"]);
+        place.refuses("network current --datadir sourced", 1, &["root source"]);
+        node.stop();
+    }
+
+    drop(source);
+    let node = place.start(&plain);
+    node.wait_for_block(3);
+    assert_eq!(node.call("eth_getBalance", json!([KEPT]))["result"], "0x29a");
 }

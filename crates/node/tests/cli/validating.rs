@@ -35,6 +35,22 @@ pub(crate) fn make_block(place: &Place, changes: &Value, flags: &str) {
     place.write("block.json", &place.output(&format!("block changes.json --datadir data {flags}")));
 }
 
+/// Has the node in `datadir` apply a block that both validators sign, and that sets one balance.
+pub(crate) fn set_balance(place: &Place, datadir: &str, address: Address, wei: u64) {
+    place.write("changes.json", &json!([{ "address": address, "balance": wei }]).to_string());
+    let block =
+        place.output(&format!("block changes.json --datadir {datadir} --key a.key --key b.key"));
+    place.write("block.json", &block);
+    place.output(&format!("submit block.json --datadir {datadir}"));
+}
+
+/// Gives the place's network a root interval of a second. Nodes started from now on have it.
+pub(crate) fn shorten_root_interval(place: &Place) {
+    let text = std::fs::read_to_string(place.path("network.toml")).unwrap();
+    place
+        .write("network.toml", &text.replace(r#"root_interval = "1h""#, r#"root_interval = "1s""#));
+}
+
 pub(crate) const SUBMIT: &str = "submit block.json --datadir data";
 
 #[test]

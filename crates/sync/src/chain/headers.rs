@@ -72,10 +72,11 @@ impl Headers {
     }
 
     /// Whether the chain has left `header` behind, so that its state must not be read or built on.
-    /// Under a root source that is any header which is not known to lead to the head.
+    /// Under a root source that is any header which is not known to lead to the head. Under
+    /// validators, so is a header that a root source gave in an earlier run.
     pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         let is_same = self.get(header.number).map(|known| known.hash() == header.hash());
-        if self.newest().is_some_and(|newest| !newest.is_signed()) {
+        if self.newest().is_some_and(|newest| !newest.is_signed() || header.is_from_root_source()) {
             return is_same != Some(true);
         }
         let is_outdone =

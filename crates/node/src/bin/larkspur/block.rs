@@ -57,7 +57,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let changes: Changes = read_json(&args.changes)?;
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no whole root")?;
-        ensure!(parent.source_json().is_none(), "this node follows a root source, and no blocks");
+        ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let block = changes.to_block(&state)?;
         Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))
     })?;

@@ -77,7 +77,8 @@ fn new(args: New) -> Result<()> {
 
 fn current(node: &Target) -> Result<()> {
     let answer = node.client()?.call("larkspur_networkFile", json!([]))?;
-    let text = answer.as_str().context("the node has no network file")?;
+    let text =
+        answer.as_str().context("the node follows a root source, and knows no validators")?;
     let network = parse(text)?;
     if let Some(period) = network.trust_period {
         let end = Duration::from_millis(network.epoch().timestamp_ms).checked_add(period);
