@@ -141,6 +141,18 @@ impl TrustedHeader {
         self.0.hash
     }
 
+    /// Whether it and `other` cannot both be in one chain: they differ at one number, or one comes
+    /// right after the other and names another parent.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let (lower, higher) =
+            if self.number <= other.number { (self, other) } else { (other, self) };
+        match higher.number - lower.number {
+            0 => higher.hash() != lower.hash(),
+            1 => higher.parent != lower.hash(),
+            _ => false,
+        }
+    }
+
     /// Whether peers would trust it too. A root source's headers have no signatures, and no blocks.
     pub fn is_signed(&self) -> bool {
         !self.0.signed.signatures.is_empty()

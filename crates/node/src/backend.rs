@@ -22,6 +22,10 @@ pub trait Backend: Send + Sync {
     /// Its newest root if it is synced at this very moment, and otherwise why it is not.
     fn readable(&self) -> Result<(TrustedHeader, View), Reason>;
 
+    /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
+    /// store may also hold roots of a history that the chain has left.
+    fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
+
     /// Applies a block from a validator durably, or says why not.
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String>;
 
@@ -32,4 +36,11 @@ pub trait Backend: Send + Sync {
 
     /// Tells it that a read of its store failed, so that damage is repaired.
     fn read_failed(&self, _error: &larkspur_store::Error) {}
+}
+
+/// The oldest number from which none is missing among `ancestors`, up to `head`.
+pub(crate) fn unbroken_from(head: &TrustedHeader, ancestors: &[TrustedHeader]) -> u64 {
+    let numbers = ancestors.iter().rev().map(|header| header.number);
+    let unbroken = numbers.zip((0..head.number).rev()).take_while(|(held, next)| held == next);
+    head.number - unbroken.count() as u64
 }

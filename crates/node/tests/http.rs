@@ -49,6 +49,10 @@ impl Backend for Puppet {
         }
     }
 
+    fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
+        self.reader.held().into_iter().filter(|header| header.number < head.number).collect()
+    }
+
     fn submit(&self, _: SignedHeader, _: Bytes) -> Result<(), String> {
         Err("this node takes no blocks".into())
     }

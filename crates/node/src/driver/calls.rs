@@ -9,6 +9,7 @@ use larkspur_store::{Reader, View};
 use larkspur_sync::{Event, Now, Submission};
 
 use super::{Node, readiness};
+use crate::backend::unbroken_from;
 use crate::{Backend, Equivocation, Peer, Reason, Status, VERSION};
 
 /// How long a validator's call waits for its block to be applied.
@@ -52,11 +53,8 @@ impl Backend for Node {
             root_age_seconds: held.last().map(|header| age_seconds(header.timestamp_ms)),
             root_max_age_seconds: self.shared.freshness.0.as_secs_f64(),
             oldest: held.first().map(|header| header.number),
-            unbroken_from: self
-                .reader()
-                .filter(|_| !held.is_empty())
-                .and_then(|reader| Some(*reader.held_numbers()?.start())),
             roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
+            unbroken_from: held.last().map(|head| unbroken_from(head, &self.ancestors(head))),
             head: chain.head_number(),
             network: self.network.id,
             epoch: validators.newest_epoch(),
@@ -92,6 +90,11 @@ impl Backend for Node {
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
         self.shared.synced().ok_or_else(|| readiness::not_synced(&self.shared, &self.net))
+    }
+
+    fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
+        let held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        self.shared.chain.ancestors(head, held)
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {

@@ -1,13 +1,14 @@
 //! Validators who hand over, whose trust runs out, and who sign two histories.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use larkspur_chain::{Epoch, Network};
 use serde_json::json;
 
 use crate::RUN;
 use crate::harness::{Place, Running};
-use crate::validating::{KEPT, network};
+use crate::validating::{KEPT, network, set_balance, shorten_root_interval};
 
 /// Has the node in `datadir` apply a block that `signers` sign, and that hands over to a new key
 /// `heir` if there is one. Keys are named by letters.
@@ -145,4 +146,33 @@ fn two_headers_for_one_number_are_in_the_log_status_and_metrics_of_every_node() 
         assert!(status["warnings"].to_string().contains("two histories"));
         assert!(node.metrics().contains("larkspur_equivocations_total 1"));
     }
+}
+
+#[test]
+fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost() {
+    let (place, first) = network();
+    place.output("backup --datadir data --to loser");
+    let loser = place.start(&format!("{RUN} --datadir loser"));
+    set_balance(&place, "data", KEPT, 111);
+    set_balance(&place, "loser", KEPT, 666);
+    let lost = loser.call("eth_getBlockByNumber", json!(["0x1", false]))["result"]["hash"].clone();
+    loser.stop();
+
+    shorten_root_interval(&place);
+    let line = format!("{RUN} --datadir loser --fresh-intervals 3 --peer {}", first.enode());
+    let loser = place.start(&line);
+    let read = |block| loser.call("eth_getBalance", json!([KEPT, block]));
+    // The chain goes on until the node, which waits out the two headers, has answered in earnest.
+    let answers = (0..400).find_map(|_| {
+        extend(&place, "data", "ab", None);
+        thread::sleep(Duration::from_millis(300));
+        let has_moved_on = loser.status()["number"].as_u64() > Some(1);
+        let answers = [json!("latest"), json!("0x1"), json!({ "blockHash": lost })].map(read);
+        let is_synced = answers.iter().all(|answer| answer["error"]["code"] != -32002);
+        (has_moved_on && is_synced).then_some(answers)
+    });
+    let [latest, by_number, by_hash] = answers.expect("it never followed the history that went on");
+    assert_eq!(latest["result"], "0x6f");
+    assert_eq!([&by_number["error"]["code"], &by_hash["error"]["code"]], [-32001, -32001]);
+    assert!(loser.status()["unbroken_from"].as_u64() > Some(1));
 }

@@ -216,11 +216,15 @@ impl Chain {
     }
 
     fn check_for_rival(&mut self, header: &TrustedHeader) {
-        let mut known = self.headers().get(header.number).into_iter().chain(&self.resumed);
+        let numbers =
+            [Some(header.number), header.number.checked_sub(1), header.number.checked_add(1)];
+        let near = numbers.into_iter().flatten().filter_map(|number| self.headers().get(number));
         let is_rival = |known: &&TrustedHeader| {
-            known.is_signed() && known.number == header.number && known.hash() != header.hash()
+            // After two headers for one number, the winner's child contradicts the loser too.
+            let is_news = known.number == header.number || !self.known.conflicts.contains(known);
+            known.is_signed() && known.contradicts(header) && is_news
         };
-        if let Some(first) = known.find(is_rival).cloned() {
+        if let Some(first) = near.chain(&self.resumed).find(is_rival).cloned() {
             self.on_conflict(Conflict { first, second: header.clone() });
         }
     }

@@ -81,6 +81,32 @@ impl ChainReader {
         snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Forked))
     }
 
+    /// Those of the `held` headers that parent hashes lead to from `head`. Both lists are oldest
+    /// first. A signed header is not enough: the validators may have signed two for its number.
+    pub fn ancestors(
+        &self,
+        head: &TrustedHeader,
+        mut held: Vec<TrustedHeader>,
+    ) -> Vec<TrustedHeader> {
+        let snapshot = self.snapshot.read();
+        let (mut ancestors, mut parent) = (Vec::new(), head.parent);
+        for number in (0..head.number).rev() {
+            while held.pop_if(|header| header.number > number).is_some() {}
+            // A heal skips roots, and then the headers that were heard of bridge the gap.
+            let known = snapshot.headers.get(number).filter(|header| header.hash() == parent);
+            if let Some(header) = held.pop_if(|header| header.hash() == parent) {
+                parent = header.parent;
+                ancestors.push(header);
+            } else if let Some(header) = known {
+                parent = header.parent;
+            } else {
+                break;
+            }
+        }
+        ancestors.reverse();
+        ancestors
+    }
+
     /// Whether the chain has left `header` behind. The store may still hold its root, but nothing
     /// may be read from it.
     pub fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {

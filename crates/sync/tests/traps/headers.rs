@@ -99,3 +99,12 @@ fn a_second_header_that_is_not_fresh_is_reported_and_changes_nothing() {
     assert_eq!(joiner.engine.chain().conflicts().count(), 1);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
+
+#[test]
+fn a_fresh_header_that_names_another_parent_than_ours_shows_two_histories_too() {
+    let chain = Chain::new();
+    let mut joiner = synced(&chain);
+    let unheard = Header { root: B256::repeat_byte(1), ..**chain.head() };
+    hear(&mut joiner, &chain, unheard.child(NOW_MS, unheard.root, &[]));
+    assert_eq!((joiner.engine.chain().conflicts().count(), joiner.synced_at()), (1, None));
+}

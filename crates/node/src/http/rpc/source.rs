@@ -5,6 +5,7 @@ use larkspur_store::{Reader, View};
 
 use super::error::Error;
 use super::params::BlockId;
+use crate::backend::unbroken_from;
 use crate::http::site::Site;
 use crate::{Reason, RpcClient};
 
@@ -33,7 +34,8 @@ pub(in crate::http) trait StateSource: Send + Sync + 'static {
     fn read_failed(&self, error: &larkspur_store::Error);
 }
 
-/// A node can be read while it is synced, at every root that it holds.
+/// A node can be read while it is synced, at its newest root and at those that it holds of the same
+/// history.
 impl StateSource for Site {
     fn network(&self) -> u64 {
         self.network
@@ -44,14 +46,10 @@ impl StateSource for Site {
         if block.names(&latest) {
             return Ok((latest, view));
         }
-        let reader = self.reader()?;
-        // The store may also hold roots of a branch that the chain has left. Only those up to the
-        // one at which the node is synced are known to be the chain's.
-        let mut held = reader.held();
-        held.truncate(held.iter().position(|header| *header == latest).unwrap_or(0));
-        let newest = latest.number;
-        let oldest = reader.held_numbers().map_or(newest, |numbers| newest.min(*numbers.start()));
-        held.iter()
+        let (reader, ancestors) = (self.reader()?, self.node.ancestors(&latest));
+        let (oldest, newest) = (unbroken_from(&latest, &ancestors), latest.number);
+        ancestors
+            .iter()
             .rfind(|header| block.names(header))
             .and_then(|header| Some((header.clone(), reader.at(&header.root)?)))
             .ok_or_else(|| Error::NotHeld { block: block.to_string(), oldest, newest })
