@@ -5,6 +5,9 @@
 //! a set is trusted only for the network's trust period after it was last known to be in office.
 //! Within that period a second history is proof that the set cheated, and nothing is trusted again
 //! until the operator gives a newer network file.
+//!
+//! Validators' clocks can be wrong, and anybody can replay what they once signed. So a header's time
+//! counts only if it is not in the future, and never takes back what is already known.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,10 +57,12 @@ struct Known {
     first_since_ms: u64,
     /// The handover that ended each epoch from the first on.
     handovers: Arc<Vec<TrustedHeader>>,
+    /// For each of those, the latest time at which its signers are known to have been in office.
+    retired_ms: Arc<Vec<u64>>,
     /// The latest time at which the newest set is known to have been in office.
     seen_ms: u64,
-    /// The highest header that the newest set has signed.
-    highest: Option<TrustedHeader>,
+    /// The latest header that the newest set has signed, by its time.
+    latest: Option<TrustedHeader>,
     fork: Option<Conflict>,
 }
 
@@ -72,8 +77,9 @@ impl ValidatorHistory {
             first_validators: Arc::new(network.validators.clone()),
             first_since_ms: epoch.timestamp_ms,
             handovers: Arc::default(),
+            retired_ms: Arc::default(),
             seen_ms: epoch.timestamp_ms,
-            highest: None,
+            latest: None,
             fork: None,
         };
         Self { network, known }
@@ -89,7 +95,7 @@ impl ValidatorHistory {
     pub fn restore(network: Arc<Network>, record: &[u8]) -> alloy_rlp::Result<Self> {
         let (file, mut known) = (network.epoch(), alloy_rlp::decode_exact::<Known>(record)?);
         let in_office = known.validators(file.number) == Some((file.handover, &network.validators))
-            && known.end_of(file.number).is_none_or(|end| end.timestamp_ms >= file.timestamp_ms);
+            && known.retired_ms(file.number).is_none_or(|retired| retired >= file.timestamp_ms);
         let is_older = file.number < known.first_epoch && file.timestamp_ms <= known.first_since_ms;
         let agrees = !network.validators.is_empty() && (in_office || is_older);
         if !agrees || known.genesis != network.genesis_hash() {
@@ -176,33 +182,69 @@ impl ValidatorHistory {
     /// Takes in a header that [`Self::verify`] has passed. A handover appoints the next validators,
     /// and any header shows that its signers were in office at its time.
     ///
-    /// Returns whether the header is still trusted. Trust may have ended since it was verified, or
-    /// end because of it.
-    pub fn record(&mut self, header: &TrustedHeader, now_ms: u64) -> bool {
+    /// Clocks may differ by `drift`. Returns whether the header is still trusted: trust may have ended
+    /// since it was verified, or end because of it.
+    pub fn record(&mut self, header: &TrustedHeader, now_ms: u64, drift: Duration) -> bool {
         if self.signers(header, now_ms).is_err() {
             return false;
         }
-        let known = &mut self.known;
-        let last = known.end_of(header.epoch).or(known.highest.as_ref());
-        if let Some(last) = last.filter(|last| is_past(last, header) || is_past(header, last)) {
-            known.fork = Some(Conflict { first: last.clone(), second: header.clone() });
-        } else if header.epoch == known.newest_epoch() {
-            known.seen_ms = known.seen_ms.max(header.timestamp_ms.min(now_ms));
-            if header.is_handover() {
-                known.highest = None;
-                Arc::make_mut(&mut known.handovers).push(header.clone());
-                self.forget_expired(now_ms);
-            } else if known.highest.as_ref().is_none_or(|highest| highest.number < header.number) {
-                known.highest = Some(header.clone());
-            }
+        let is_early = age(now_ms, header.timestamp_ms) > drift;
+        if header.epoch < self.newest_epoch() {
+            return self.record_of_retired(header, is_early, drift);
         }
-        self.fork().is_none()
+        let known = &mut self.known;
+        if !is_early {
+            known.seen_ms = known.seen_ms.max(header.timestamp_ms.min(now_ms));
+        }
+        if !header.is_handover() {
+            let order = |header: &Header| (header.timestamp_ms, header.number);
+            if !is_early && known.latest.as_ref().is_none_or(|last| order(last) < order(header)) {
+                known.latest = Some(header.clone());
+            }
+            return true;
+        }
+        if let Some(last) = known.latest.take()
+            && is_past(header, &last)
+            && age(last.timestamp_ms, known.seen_ms) <= drift
+        {
+            known.fork = Some(Conflict { first: last, second: header.clone() });
+            return false;
+        }
+        // A handover counts whatever its time, or a chain that has one could never be followed.
+        Arc::make_mut(&mut known.handovers).push(header.clone());
+        Arc::make_mut(&mut known.retired_ms).push(known.seen_ms);
+        self.forget_expired(now_ms);
+        true
+    }
+
+    /// Takes in a header of an epoch that has ended.
+    fn record_of_retired(
+        &mut self,
+        header: &TrustedHeader,
+        is_early: bool,
+        drift: Duration,
+    ) -> bool {
+        let known = &mut self.known;
+        let (Some(end), Some(retired_ms)) =
+            (known.end_of(header.epoch), known.retired_ms(header.epoch))
+        else {
+            return false;
+        };
+        if !is_past(end, header) && !is_past(header, end) {
+            return true;
+        }
+        // A header that cannot have been made when it says is a mistake, and no history.
+        let is_misdated = is_early || age(header.timestamp_ms, retired_ms) > drift;
+        if header.is_handover() || !is_misdated {
+            known.fork = Some(Conflict { first: end.clone(), second: header.clone() });
+        }
+        false
     }
 
     /// How many of the oldest handovers were signed by sets whose trust period has ended.
     fn expired_handovers(&self, now_ms: u64) -> usize {
         let Some(period) = self.network.trust_period else { return 0 };
-        self.known.handovers.partition_point(|end| age(end.timestamp_ms, now_ms) >= period)
+        self.known.retired_ms.partition_point(|retired| age(*retired, now_ms) >= period)
     }
 
     /// Drops the handovers that nobody can use: a network file from before them has expired too.
@@ -210,7 +252,9 @@ impl ValidatorHistory {
         let (count, known) = (self.expired_handovers(now_ms), &mut self.known);
         if let Some(last) = Arc::make_mut(&mut known.handovers).drain(..count).next_back() {
             known.first_epoch += count as u64;
-            (known.first_handover, known.first_since_ms) = (last.hash(), last.timestamp_ms);
+            known.first_handover = last.hash();
+            known.first_since_ms = known.retired_ms[count - 1];
+            Arc::make_mut(&mut known.retired_ms).drain(..count);
             known.first_validators = Arc::new(last.signed().next_validators.clone());
         }
     }
@@ -228,6 +272,11 @@ impl Known {
     /// The handover that ended `epoch`.
     fn end_of(&self, epoch: u64) -> Option<&TrustedHeader> {
         self.handovers.get(self.index(epoch)?)
+    }
+
+    /// The latest time at which the validators of `epoch` were in office, if they have retired.
+    fn retired_ms(&self, epoch: u64) -> Option<u64> {
+        self.retired_ms.get(self.index(epoch)?).copied()
     }
 
     /// The hash of the handover that began `epoch`, and the validators that it appointed.

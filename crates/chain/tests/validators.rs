@@ -12,6 +12,8 @@ use larkspur_chain::{
 /// The trust period. In these tests header `n` is made at time `n`, and one key is a whole set.
 const PERIOD_MS: u64 = 100;
 
+const DRIFT: Duration = Duration::from_millis(8);
+
 fn key(byte: u8) -> SecretKey {
     SecretKey::from_secret_bytes([byte; 32]).unwrap()
 }
@@ -37,7 +39,7 @@ fn chain() -> [SignedHeader; 3] {
 }
 
 fn take(history: &mut ValidatorHistory, signed: &SignedHeader, now_ms: u64) {
-    history.record(&history.verify(signed.clone(), now_ms).unwrap(), now_ms);
+    history.record(&history.verify(signed.clone(), now_ms).unwrap(), now_ms, DRIFT);
 }
 
 fn history(network: Network, headers: &[SignedHeader]) -> ValidatorHistory {
@@ -84,8 +86,43 @@ fn a_network_file_expires_unless_newer_headers_renew_the_trust() {
 
 #[test]
 fn a_header_from_the_future_does_not_lengthen_the_trust() {
-    let history = history(network(), &[header(Header::default(), 1_000_000, 1, None)]);
-    assert!(history.distrust(60 + PERIOD_MS).is_some());
+    for heir in [None, Some(2)] {
+        let history = history(network(), &[header(Header::default(), 1_000_000, 1, heir)]);
+        assert!(history.distrust(PERIOD_MS).is_some());
+    }
+}
+
+/// The same header with another time, signed by key 1.
+fn dated(signed: &SignedHeader, timestamp_ms: u64) -> SignedHeader {
+    let header = Header { timestamp_ms, ..signed.header };
+    SignedHeader::sign_handover(header, signed.next_validators.clone(), &[key(1)])
+}
+
+#[test]
+fn a_misdated_header_above_a_handover_is_no_second_history_whichever_comes_first() {
+    let handover = header(Header::default(), 50, 1, Some(2));
+    for timestamp_ms in [0, u64::MAX] {
+        let stray = dated(&header(Header::default(), 5_000, 1, None), timestamp_ms);
+        for pair in [[stray.clone(), handover.clone()], [handover.clone(), stray]] {
+            let history = history(network(), &pair);
+            assert_eq!((history.distrust(60), history.newest_epoch()), (None, 1));
+        }
+    }
+}
+
+#[test]
+fn a_set_that_misdates_its_handover_is_trusted_for_one_period_after_it_was_last_seen() {
+    let last = header(Header::default(), 40, 1, None);
+    for timestamp_ms in [0, u64::MAX] {
+        let handover = dated(&header(last.header, 50, 1, Some(2)), timestamp_ms);
+        let mut history = history(network(), &[last.clone(), handover.clone()]);
+        take(&mut history, &header(handover.header, 120, 2, Some(3)), 120);
+        let history = restored(&history, network());
+        assert_eq!(history.handovers_from(0).len(), 2, "joiners still need it");
+        assert!(history.verify(last.clone(), 39 + PERIOD_MS).is_ok());
+        let late = history.verify(last.clone(), 40 + PERIOD_MS);
+        assert_eq!(late, Err(Untrusted::ExpiredValidators(0)));
+    }
 }
 
 #[test]

@@ -119,11 +119,16 @@ const FRESH_FOR: Duration = INTERVAL.saturating_mul(8);
 struct Chain {
     node: Running,
     head: Header,
-    _place: Place,
+    place: Place,
 }
 
 impl Chain {
     fn new() -> Self {
+        Self::with("")
+    }
+
+    /// The same, for a node that has these further flags.
+    fn with(flags: &str) -> Self {
         let place = Place::new();
         let network = Network { root_interval: INTERVAL, genesis: None, ..common::network() };
         place.write("network.toml", &network.to_toml());
@@ -132,7 +137,7 @@ impl Chain {
         let printed: Value = serde_json::from_str(&place.output(init)).unwrap();
         let header = alloy_primitives::hex::decode(printed["header"].as_str().unwrap()).unwrap();
         let head = alloy_rlp::decode_exact::<SignedHeader>(header).unwrap().header;
-        Self { node: place.start(RUN), head, _place: place }
+        Self { node: place.start(&format!("{RUN} {flags}")), head, place }
     }
 
     /// Submits a block stamped `offset_ms` from now, waits an interval, and returns the status.
@@ -145,19 +150,31 @@ impl Chain {
         sleep(INTERVAL);
         self.node.wait_until("it answers", |_| true)
     }
-
-    fn step_until(&mut self, offset_ms: i64, code: &str) -> Value {
-        let mut statuses = (0..300).map(|_| self.step(offset_ms));
-        statuses.find(|status| status["reason_code"] == code).expect(code)
-    }
 }
 
 #[test]
 fn a_clock_that_is_wrong_in_either_direction_is_the_reason() {
     for (offset_ms, words) in [(-600_000, "ahead of"), (630_000, "behind")] {
-        let status = Chain::new().step_until(offset_ms, "clock_off");
+        // The first node is lenient enough to take these blocks, and passes them on.
+        let mut chain = Chain::with("--fresh-intervals 10000");
+        let node =
+            chain.place.start(&format!("{RUN} --datadir peer --peer {}", chain.node.enode()));
+        let mut statuses = (0..300).map(|_| {
+            chain.step(offset_ms);
+            node.status()
+        });
+        let status = statuses.find(|status| status["reason_code"] == "clock_off").expect(words);
         assert!(status["reason"].as_str().unwrap().contains(words), "{}", status["reason"]);
     }
+}
+
+#[test]
+fn a_block_from_the_future_is_refused_also_when_no_root_is_fresh() {
+    let (mut chain, block) = (Chain::new(), Block::default().encode());
+    let early = chain.head.child(Now::unix_ms() + 630_000, chain.head.root, &block);
+    let reply = chain.node.submit(&SignedHeader::sign(early, &[common::validator()]), &block);
+    assert!(reply["error"]["message"].as_str().unwrap().contains("in the future"), "{reply}");
+    assert_eq!(chain.step(0)["number"], 1);
 }
 
 #[test]

@@ -120,6 +120,12 @@ impl Chain {
         self.headers().is_impossible(header, self.known.unix_ms)
     }
 
+    /// Whether `header` is dated later than any fresh one can be.
+    pub(crate) fn is_from_future(&self, header: &Header) -> bool {
+        header.timestamp_ms > self.known.unix_ms
+            && !self.freshness.admits(header, self.known.unix_ms)
+    }
+
     pub(crate) fn take_conflicts(&mut self) -> Vec<Conflict> {
         std::mem::take(&mut self.untold)
     }
@@ -206,7 +212,7 @@ impl Chain {
 
     /// Notes what a signed header shows of the validators, and returns whether it may be kept.
     fn admit(&mut self, header: &TrustedHeader) -> bool {
-        let is_trusted = self.known.validators.record(header, self.known.unix_ms);
+        let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
         match self.known.validators.fork().cloned() {
             Some(fork) => self.on_conflict(fork),
             None if is_trusted => self.check_for_rival(header),

@@ -64,6 +64,11 @@ impl ChainReader {
         (snapshot.validators.clone(), snapshot.unix_ms)
     }
 
+    /// By how much a fresh header's time may differ from our clock.
+    pub(crate) fn freshness(&self) -> Freshness {
+        self.freshness
+    }
+
     /// The size of block `number`, if its header is known.
     pub(super) fn block_bytes(&self, number: u64) -> Option<usize> {
         self.snapshot.read().headers.get(number).map(|header| header.block_bytes as usize)

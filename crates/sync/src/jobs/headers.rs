@@ -54,7 +54,7 @@ fn verify_in_order(
     for signed in headers {
         match validators.verify(signed, unix_ms) {
             Ok(header) => {
-                validators.record(&header, unix_ms);
+                validators.record(&header, unix_ms, chain.freshness().0);
                 trusted.push(header);
             }
             Err(untrusted) if untrusted.is_lie() => return Err(Forgery::Mismatch),

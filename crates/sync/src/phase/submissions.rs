@@ -44,6 +44,9 @@ pub enum Rejection {
     /// The header is above a fresh one, and is not fresh.
     #[error("its timestamp is impossible: it is far from now, and its parent's is not")]
     ImpossibleTime,
+    /// The header is dated later than any fresh one can be.
+    #[error("its timestamp is in the future: check the clocks of this node and of its maker")]
+    FromFuture,
     /// The store is at this number, and no longer knows the header of the block's.
     #[error(
         "this node does not need it: it is already at block {0}, and no longer has that header"
@@ -105,6 +108,7 @@ impl Submission {
             None if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
             _ if is_next && chain.is_impossible(header) => Rejection::ImpossibleTime,
+            _ if chain.is_from_future(header) => Rejection::FromFuture,
             _ => return None,
         }))
     }

@@ -156,3 +156,57 @@ fn with_an_expired_network_file_nothing_is_believed_and_nobody_is_called_a_liar(
     assert_eq!(joiner.engine.head(), None);
     assert!(joiner.answered.is_empty() && !joiner.has_judged(Reputation::Liar));
 }
+
+fn hear(joiner: &mut Joiner, chain: &Chain, header: SignedHeader) {
+    joiner.gossip(0, &Gossip::Headers(vec![header]));
+    joiner.turn(chain, |_| true);
+}
+
+fn synced(chain: &Chain) -> Joiner {
+    let mut joiner = joiner(chain);
+    joiner.connect(0);
+    joiner.finish(chain);
+    joiner
+}
+
+#[test]
+fn a_header_with_an_impossible_time_does_not_make_the_next_handover_a_second_history() {
+    for timestamp_ms in [0, u64::MAX] {
+        let chain = Chain::new();
+        let (mut joiner, head) = (synced(&chain), **chain.head());
+        joiner.unix_ms = 100_000;
+        let stray = Header { number: 5_000, timestamp_ms, ..head };
+        hear(&mut joiner, &chain, SignedHeader::sign(stray, &[key(1)]));
+
+        let (end, heir) = (head.child(100_000, head.root, &[]), vec![address_of(&key(2))]);
+        let handover = SignedHeader::sign_handover(end, heir, &[key(1)]);
+        let next = handover.header.child(100_001, head.root, &[]);
+        hear(&mut joiner, &chain, handover);
+        hear(&mut joiner, &chain, SignedHeader::sign(next, &[key(2)]));
+        joiner.run(&chain, |_| true, |joiner| joiner.synced_at().is_some_and(|at| *at == next));
+    }
+}
+
+#[test]
+fn a_set_that_dates_its_handover_in_the_future_is_followed_and_is_not_trusted_for_ever() {
+    let chain = Chain::new();
+    let (mut joiner, first) = (synced(&chain), **chain.head());
+    let (end, heir) = (first.child(u64::MAX, first.root, &[]), vec![address_of(&key(2))]);
+    let handover = SignedHeader::sign_handover(end, heir, &[key(1)]);
+    let send = |exchange: &mut Exchange| {
+        if matches!(exchange.request, Request::GetHandovers { first: 0, .. }) {
+            exchange.response = Response::Handovers(vec![handover.clone()]);
+        }
+        true
+    };
+    let mut head = handover.header;
+    for half_periods in 0..=4 {
+        joiner.unix_ms = half_periods * TRUST_PERIOD.as_millis() as u64 / 2;
+        head = head.child(joiner.unix_ms, first.root, &[]);
+        joiner.gossip(0, &Gossip::Headers(vec![SignedHeader::sign(head, &[key(2)])]));
+        joiner.run(&chain, send, |joiner| joiner.synced_at().is_some_and(|at| *at == head));
+    }
+    let late = Header { number: head.number + 1, timestamp_ms: joiner.unix_ms, ..first };
+    hear(&mut joiner, &chain, SignedHeader::sign(late, &[key(1)]));
+    assert!(joiner.synced_at().is_some_and(|at| *at == head));
+}

@@ -64,8 +64,9 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let [size, limit] = [block.len(), MAX_BLOCK_BYTES].map(|bytes| units::size(bytes as u64));
     ensure!(block.len() <= MAX_BLOCK_BYTES, "the block has {size}, and may have {limit}; split it");
 
+    // The parent's time plays no part, or one wrong clock would misdate all later blocks.
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let header = parent.child(now_ms.max(parent.timestamp_ms + 1), root, &block);
+    let header = parent.child(now_ms, root, &block);
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     eprintln!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::print(&signed, block)
