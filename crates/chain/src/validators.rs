@@ -179,6 +179,13 @@ impl ValidatorHistory {
         }
     }
 
+    /// Whether `header` is by validators that follow from the network file. One on our disk may not
+    /// be: an operator chooses between two histories by giving a new file.
+    pub fn follows_from_file(&self, header: &Header) -> bool {
+        let appointed_by = self.known.validators(header.epoch).map(|(handover, _)| handover);
+        header.epoch >= self.network.epoch().number && appointed_by == Some(header.handover)
+    }
+
     /// Takes in a header that [`Self::verify`] has passed. A handover appoints the next validators,
     /// and any header shows that its signers were in office at its time.
     ///

@@ -176,3 +176,20 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
     assert_eq!([&by_number["error"]["code"], &by_hash["error"]["code"]], [-32001, -32001]);
     assert!(loser.status()["unbroken_from"].as_u64() > Some(1));
 }
+
+#[test]
+fn a_history_that_a_new_network_file_rules_out_is_left_though_it_is_the_longer_one() {
+    let (place, first) = network();
+    place.output("backup --datadir data --to loser");
+    let loser = place.start(&format!("{RUN} --datadir loser"));
+    set_balance(&place, "loser", KEPT, 666);
+    (0..3).for_each(|_| extend(&place, "loser", "ab", None));
+    loser.stop();
+    extend(&place, "data", "ab", Some("c"));
+    extend(&place, "data", "c", None);
+
+    place.write("current.toml", &place.output("network current --datadir data"));
+    let loser = join(&place, "loser", "current.toml", &first);
+    assert_eq!(loser.wait_for("following")["number"], 2);
+    assert_eq!(loser.call("eth_getBalance", json!([KEPT]))["result"], "0x5");
+}

@@ -117,7 +117,7 @@ impl Headers {
         self.by_number = self.by_number.split_off(&self.oldest_number());
     }
 
-    fn fresh_head(&self, unix_ms: u64) -> Option<&TrustedHeader> {
+    pub(super) fn fresh_head(&self, unix_ms: u64) -> Option<&TrustedHeader> {
         self.newest().filter(|newest| self.freshness.admits(newest, unix_ms))
     }
 }

@@ -112,7 +112,7 @@ impl Chain {
 
     /// See [`ChainReader::is_abandoned`].
     pub(crate) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
-        self.headers().is_abandoned(header, self.known.unix_ms)
+        self.known.is_abandoned(header, self.known.unix_ms)
     }
 
     /// Whether `header` would displace a fresh head without being fresh itself.
@@ -230,7 +230,8 @@ impl Chain {
             let is_news = known.number == header.number || !self.known.conflicts.contains(known);
             known.is_signed() && known.contradicts(header) && is_news
         };
-        if let Some(first) = near.chain(&self.resumed).find(is_rival).cloned() {
+        let resumed = self.resumed.iter().filter(|it| self.known.validators.follows_from_file(it));
+        if let Some(first) = near.chain(resumed).find(is_rival).cloned() {
             self.on_conflict(Conflict { first, second: header.clone() });
         }
     }

@@ -18,6 +18,17 @@ pub(super) struct Snapshot {
     pub unix_ms: u64,
 }
 
+impl Snapshot {
+    /// See [`ChainReader::is_abandoned`].
+    pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        let head = self.headers.fresh_head(unix_ms).filter(|head| head.is_signed());
+        // A history that the network file has ruled out may be the longer one, and still fresh.
+        let is_ruled_out = head.is_some_and(|head| head.number <= header.number)
+            && !self.validators.follows_from_file(header);
+        is_ruled_out || self.headers.is_abandoned(header, unix_ms)
+    }
+}
+
 /// A handle to the engine's knowledge of the chain. It is cheap to clone, and never waits for a step.
 #[derive(Clone, Debug)]
 pub struct ChainReader {
@@ -115,6 +126,6 @@ impl ChainReader {
     /// Whether the chain has left `header` behind. The store may still hold its root, but nothing
     /// may be read from it.
     pub fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        self.snapshot.read().headers.is_abandoned(header, unix_ms)
+        self.snapshot.read().is_abandoned(header, unix_ms)
     }
 }
