@@ -27,5 +27,11 @@ source's thread first fetches the blocks between by hash, for one root interval 
 The same test, "is this header abandoned?", replaced two special cases for root sources in the choice of the pivot and
 of the next root. It also serves for [a head with an impossible time](wrong-headers.md).
 
+**Signed headers can be abandoned too.** After two headers for one number, a node went on with the history that won, and still
+answered at that number from the one that lost. Having the store drop its roots whenever a header does not name the last
+would cure that, but a follower that heals over one block would then lose its window, and joiners their pivot. So this too
+is asked at each read: an older root is read only if parent hashes lead to it from the newest, through held roots or headers
+that were heard. Peers name the root that they want, so they are served as before.
+
 **Checks.** The simulator now looks after every step of the engine. With the old rules put back, 8 of its first 400
 seeds fail on that.

@@ -35,6 +35,20 @@ send unasked. The four headers that a new peer sends were never made up for, and
 5 MB with one restart took 20 to 31 s, against 10 s with 12 validators. The allowance now grows with the set in the network
 file, and that join took 15 s. Every peer still sends every header, so such a set doubles what a small join receives.
 
+**Wrong times.** Handovers and [headers with impossible times](wrong-headers.md) were at first tested only apart. Together:
+a misdated header above the chain made the next honest handover a second history, for good; a set that dated its handover
+ahead never expired; one that dated it back was forgotten at once, with the handover that joiners needed; and anybody could
+renew a set's trust by replaying a header from the future.
+
+- *Refuse a misdated handover.* It is in the chain, and every later header names it, so the node could never go on.
+- *Take the next set's first header as the time of retirement.* One header dated back would then expire every earlier set.
+- *Keep, for each handover, the last moment at which the node itself saw that set in office.* It never goes back and never
+  passes the clock, whatever was signed. Chosen. A header above a handover proves a second history only if its time is
+  possible: not in the future, and not from well before that moment.
+
+A misdated handover that is *not* in the chain still halts the nodes that are shown it. Its heirs can sign fresh headers,
+so it is a real second history.
+
 **What is not done.** A node does not fetch handovers from before its own first network file, so it cannot serve them. It
 could check them only backward, by hash.
 
