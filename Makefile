@@ -9,7 +9,7 @@ ALL := --release --locked --workspace
 BUILD_COMMIT ?= $(shell git describe --always --dirty --abbrev=10 --exclude '*' 2>/dev/null || echo unknown)
 export BUILD_COMMIT := $(BUILD_COMMIT)
 
-.PHONY: build demo test test-tutorial test-ops package test-package interop outside bench-geth lint doc reference fuzz setup setup-go
+.PHONY: build demo test test-tutorial test-ops package test-package image test-image interop outside bench-geth lint doc reference fuzz setup setup-go setup-js
 
 ## build: target/release/larkspur and target/release/larkspur-lab
 build: setup
@@ -27,8 +27,8 @@ test: build
 	cargo test $(ALL) --lib link::tests
 	target/release/examples/embed
 
-## test-tutorial: the commands of docs/tutorial.md, as they are written
-test-tutorial: build
+## test-tutorial: the commands of docs/tutorial.md and the README's fork, as they are written
+test-tutorial: build setup-js
 	@scripts/need curl iproute2
 	scripts/tutorial
 
@@ -47,10 +47,18 @@ test-package: package
 	@scripts/need curl iproute2 jq lintian man-db strace systemd
 	packaging/test
 
+## image: an OCI image, in dist/
+image: build
+	@scripts/need binutils ca-certificates jq
+	packaging/image
+
+## test-image: that image, unpacked and put through a join; needs root
+test-image: image
+	@scripts/need curl iproute2 runc umoci yq
+	packaging/test-image
+
 ## interop: tests against go-ethereum, Foundry, Hardhat, viem, ethers and EthereumJS
-interop: build setup-go
-	@command -v npm >/dev/null || scripts/need nodejs npm
-	cd testing/interop/clients && npm ci --no-audit --no-fund --ignore-scripts
+interop: build setup-go setup-js
 	cd testing/interop && ! gofmt -l . | grep . && go vet ./... && go tool devp2p --version
 	cd testing/interop && go test -count=1 -v .
 
@@ -95,3 +103,9 @@ setup:
 
 setup-go:
 	@command -v go >/dev/null || scripts/need golang-go
+
+setup-js: testing/interop/clients/node_modules/.package-lock.json
+
+testing/interop/clients/node_modules/.package-lock.json: testing/interop/clients/package-lock.json
+	@command -v npm >/dev/null || scripts/need nodejs npm
+	cd testing/interop/clients && npm ci --no-audit --no-fund --ignore-scripts
