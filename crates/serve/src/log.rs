@@ -1,4 +1,4 @@
-//! The request log: one line of JSON for each request for state that was answered.
+//! The request log: one line of JSON for each request for state or blocks that was answered.
 //!
 //! It records what was served, not what was asked. From the logs of its peers anyone can work out
 //! what a joiner was sent twice, without taking the joiner's word.
@@ -28,7 +28,7 @@ pub struct Entry {
     pub peer: String,
     /// What was asked for.
     pub kind: Subject,
-    /// The root that was named. A request for code names none.
+    /// The root that was named. A request for code or blocks names none.
     pub root: Option<B256>,
     /// The size of the answer, proof included.
     pub bytes: u64,
@@ -36,7 +36,7 @@ pub struct Entry {
     pub pieces: Vec<Piece>,
 }
 
-/// The kinds of request for state.
+/// The kinds of request that are logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Subject {
@@ -50,6 +50,8 @@ pub enum Subject {
     Nodes,
     /// Diffs of subtrees.
     Diffs,
+    /// Blocks.
+    Blocks,
 }
 
 /// A part of an answer. `account` names a storage tree, and is `None` for the tree of accounts.
@@ -92,6 +94,13 @@ pub enum Piece {
         /// Its size.
         bytes: u64,
     },
+    /// One block.
+    Block {
+        /// Its header's number.
+        number: u64,
+        /// Its size.
+        bytes: u64,
+    },
 }
 
 impl RequestLog {
@@ -120,7 +129,7 @@ impl RequestLog {
 }
 
 impl Entry {
-    /// Describes an honest answer to `request`, unless that is not a request for state.
+    /// Describes an honest answer to `request`, unless that is for handovers.
     pub fn new(time_ms: u64, peer: String, request: &Request, response: &Response) -> Option<Self> {
         let (kind, pieces) = match (request, response) {
             (
@@ -147,6 +156,13 @@ impl Entry {
                     Some((*tree, Fingerprints::decode(sketch).ok()?.path()))
                 };
                 (Subject::Diffs, sketches.iter().map(place).zip(diffs).filter_map(node).collect())
+            }
+            (Request::GetBlocks { first, .. }, Response::Blocks(blocks)) => {
+                let piece = |(number, (_, block)): (u64, &(_, Bytes))| Piece::Block {
+                    number,
+                    bytes: block.len() as u64,
+                };
+                (Subject::Blocks, (*first..=u64::MAX).zip(blocks).map(piece).collect())
             }
             _ => return None,
         };

@@ -64,7 +64,7 @@ fn what_was_not_served_is_not_logged_as_served() {
             },
         ],
     );
-    assert_eq!(entries[0].pieces, []);
-    assert_eq!(entries[1].pieces, [Piece::Code { hash, bytes: 200 }]);
-    assert!(matches!(entries[2].pieces[..], [Piece::Node { hash, .. }] if hash == root));
+    assert!(entries[..2].iter().all(|refusal| refusal.pieces.is_empty()));
+    assert_eq!(entries[2].pieces, [Piece::Code { hash, bytes: 200 }]);
+    assert!(matches!(entries[3].pieces[..], [Piece::Node { hash, .. }] if hash == root));
 }

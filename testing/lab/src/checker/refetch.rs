@@ -1,13 +1,16 @@
 //! What a joiner was sent twice, by the request logs of those who served it: promise 3.
 //!
-//! Each piece of each answer is compared with the last that covered the same keys, code or node:
+//! Each piece of each answer is compared with the last that covered the same keys, code, node or block:
 //!
 //! - With no fault between the two, the second was **hedged**.
 //! - If the first had not arrived when a fault struck, it was **in flight**: never verified.
 //! - A small piece in which the chain has changed a leaf is healing, and is not counted.
 //! - All else was **refetched**, and is charged to the fault.
+//!
+//! A lost block need not be fetched again as a block. So a healed node is refetched too, if every
+//! change under it came in a block that had arrived before a fault.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::Path;
@@ -15,7 +18,7 @@ use std::path::Path;
 use alloy_primitives::B256;
 use larkspur_serve::{Entry, Piece};
 use larkspur_state::Model;
-use larkspur_trie::Span;
+use larkspur_trie::{Path as TriePath, Span};
 use serde::{Deserialize, Serialize};
 
 use super::Violation;
@@ -74,11 +77,11 @@ pub struct Refetch {
     pub violations: Vec<Violation>,
 }
 
-/// Works out from `logs` what each of `joiners` was sent again, while the chain ran up to block
-/// `head`. A log that does not exist is of a node that never started.
+/// Works out from `logs` what each of `joiners` was sent again, while the chain went through
+/// `roots`, from number zero. A log that does not exist is of a node that never started.
 pub fn refetched(
     scenario: &Scenario,
-    head: u64,
+    roots: &[B256],
     logs: &[impl AsRef<Path>],
     joiners: &[Joiner],
 ) -> io::Result<Vec<Refetch>> {
@@ -90,7 +93,7 @@ pub fn refetched(
         }
     }
     let idle = served.values().all(Vec::is_empty);
-    let changed = if idle { Changed::default() } else { Changed::up_to(scenario.model(), head) };
+    let changed = if idle { Changed::default() } else { Changed::of(scenario.model(), roots) };
     let count = |joiner: &Joiner| {
         joiner.count(served.remove(&hex(&joiner.id)).unwrap_or_default(), &changed)
     };
@@ -137,31 +140,42 @@ impl Sent {
     }
 }
 
-/// The keys that blocks have changed, each with the account whose storage it is in.
+/// What the chain's blocks have changed.
 #[derive(Default)]
-struct Changed(BTreeSet<(Option<B256>, B256)>);
+struct Changed {
+    /// Each key, with the account whose storage it is in, and the numbers of the blocks that changed it.
+    keys: BTreeMap<(Option<B256>, B256), Vec<u64>>,
+    numbers: HashMap<B256, u64>,
+}
 
 impl Changed {
-    fn up_to(mut model: Model, head: u64) -> Self {
-        let mut keys = BTreeSet::new();
-        for change in (1..=head).flat_map(|_| model.advance().accounts) {
-            keys.insert((None, change.key));
-            keys.extend(change.slots.keys().iter().map(|slot| (Some(change.key), *slot)));
+    fn of(mut model: Model, roots: &[B256]) -> Self {
+        let mut keys = BTreeMap::<_, Vec<_>>::new();
+        for number in 1..roots.len() as u64 {
+            for change in model.advance().accounts {
+                let slots = change.slots.keys().iter().map(|slot| (Some(change.key), *slot));
+                for key in slots.chain([(None, change.key)]) {
+                    keys.entry(key).or_default().push(number);
+                }
+            }
         }
-        Self(keys)
+        Self { keys, numbers: roots.iter().copied().zip(0..).collect() }
     }
 
-    fn within(&self, account: Option<B256>, span: Span) -> bool {
-        self.0.range((account, span.first)..=(account, span.last)).next().is_some()
+    /// The block of each change within `span`.
+    fn within(&self, account: Option<B256>, span: Span) -> impl Iterator<Item = u64> {
+        let keys = self.keys.range((account, span.first)..=(account, span.last));
+        keys.flat_map(|(_, numbers)| numbers).copied()
     }
 }
 
-/// What a piece is a part of. A code or a node is always sent whole.
+/// What a piece is a part of. A code, a node or a block is always sent whole.
 #[derive(PartialEq, Eq, Hash)]
 enum Whole {
     Tree(Option<B256>),
     Code(B256),
     Node(Option<B256>, alloy_primitives::Bytes, B256),
+    Block(u64),
 }
 
 /// The last time that a span of keys was served.
@@ -200,22 +214,44 @@ impl Cover {
     }
 }
 
+/// Why something that had been served was needed again.
+enum Fate {
+    Hedged,
+    InFlight,
+    /// It had arrived before the outage with this index.
+    Lost {
+        outage: usize,
+    },
+}
+
 impl Joiner {
     fn count(&self, mut answers: Vec<Sent>, changed: &Changed) -> Refetch {
         let mut total = Refetch { by_outage: vec![0; self.outages.len()], ..Refetch::default() };
         let mut covers = HashMap::<Whole, Cover>::new();
+        let mut blocks = BTreeMap::new();
         answers.sort_by_key(|sent| sent.entry.time_ms);
         for Sent { entry: Entry { time_ms, root, pieces, .. }, due_ms } in answers {
             for (whole, span, bytes) in
                 pieces.into_iter().map(place).filter(|p| p.1.first <= p.1.last)
             {
                 let healed = bytes <= HEALED_PIECE_BYTES
-                    && matches!(whole, Whole::Tree(account) if changed.within(account, span));
+                    && matches!(whole, Whole::Tree(account) if changed.within(account, span).next().is_some());
                 let new =
                     Serving { span, density: bytes as f64 / span.share(), time_ms, due_ms, root };
+                if let Whole::Block(number) = whole {
+                    blocks.insert(number, new);
+                }
+                if let Some(outage) = self.lost_blocks(&whole, &new, &blocks, changed) {
+                    total.by_outage[outage] += bytes;
+                    continue;
+                }
                 for (old, bytes) in covers.entry(whole).or_default().lay(new) {
                     if !healed || old.root == root {
-                        self.charge(&old, time_ms, bytes, &mut total);
+                        match self.fate(&old, time_ms) {
+                            Fate::Hedged => total.hedged_bytes += bytes,
+                            Fate::InFlight => total.in_flight_bytes += bytes,
+                            Fate::Lost { outage } => total.by_outage[outage] += bytes,
+                        }
                     }
                 }
             }
@@ -225,8 +261,31 @@ impl Joiner {
         total
     }
 
-    /// Accounts for `bytes` that were served `first`, and again at `again_ms`.
-    fn charge(&self, first: &Serving, again_ms: u64, bytes: u64, total: &mut Refetch) {
+    /// If `whole` is a node under which all that has changed was in `blocks` that an outage came
+    /// after, that outage. Changes from before the first block are in the ranges.
+    fn lost_blocks(
+        &self,
+        whole: &Whole,
+        node: &Serving,
+        blocks: &BTreeMap<u64, Serving>,
+        changed: &Changed,
+    ) -> Option<usize> {
+        let Whole::Node(account, path, _) = whole else { return None };
+        let numbers = *blocks.keys().next()?..=*changed.numbers.get(&node.root?)?;
+        let (path, _) = TriePath::ROOT.join_compact(path).ok()?;
+        let changes = changed.within(*account, path.span());
+        let mut culprit = None;
+        for number in changes.filter(|number| numbers.contains(number)) {
+            let Fate::Lost { outage } = self.fate(blocks.get(&number)?, node.time_ms) else {
+                return None;
+            };
+            culprit = Some(outage);
+        }
+        culprit
+    }
+
+    /// What became of data that was served `first`, and was needed again at `again_ms`.
+    fn fate(&self, first: &Serving, again_ms: u64) -> Fate {
         let mut between = self.outages.iter().enumerate().filter(|(_, outage)| {
             outage.from_ms <= again_ms
                 && outage.until_ms.is_none_or(|until_ms| first.time_ms < until_ms)
@@ -237,14 +296,14 @@ impl Joiner {
             (!outage.action.destroys_data(), !outage.action.kills())
         };
         let Some((culprit, _)) = between.clone().min_by_key(blame) else {
-            return total.hedged_bytes += bytes;
+            return Fate::Hedged;
         };
         // A node whose disk fails still receives what is sent to it.
         let severs = |action| !matches!(action, Action::DiskStall | Action::DiskFull);
         if between.any(|(_, outage)| severs(outage.action) && outage.from_ms <= first.due_ms) {
-            total.in_flight_bytes += bytes;
+            Fate::InFlight
         } else {
-            total.by_outage[culprit] += bytes;
+            Fate::Lost { outage: culprit }
         }
     }
 
@@ -271,6 +330,7 @@ fn place(piece: Piece) -> (Whole, Span, u64) {
             (Whole::Tree(account), Span { first, last }, bytes)
         }
         Piece::Tree { account, bytes } => (Whole::Tree(Some(account)), Span::ALL, bytes),
+        Piece::Block { number, bytes } => (Whole::Block(number), Span::ALL, bytes),
         Piece::Code { hash, bytes } => (Whole::Code(hash), Span::ALL, bytes),
         Piece::Node { account, path, hash, bytes } => {
             (Whole::Node(account, path, hash), Span::ALL, bytes)

@@ -212,8 +212,8 @@ impl<'a> Run<'a> {
                 outages: outages.collect(),
             }
         });
-        let head = self.chain.last().map_or(0, |entry| entry.number);
-        checker::refetched(self.scenario, head, logs, &joiners.collect::<Vec<_>>())
+        let roots: Vec<_> = self.chain.iter().map(|entry| entry.root).collect();
+        checker::refetched(self.scenario, &roots, logs, &joiners.collect::<Vec<_>>())
     }
 
     /// What is wrong with an audited disk.

@@ -55,7 +55,8 @@ fn count(faults: &[(u64, Action)], served: &[(u64, Piece)]) -> Refetch {
     let outages = faults.iter().map(outage).collect();
     let joiner =
         Joiner { name: "new-0".into(), id: "AB".into(), checkpoint_bytes: Some(4 * MB), outages };
-    refetched(&scenario(), 1, &logs, &[joiner]).unwrap().remove(0)
+    let roots = [B256::repeat_byte(1), B256::repeat_byte(20)];
+    refetched(&scenario(), &roots, &logs, &[joiner]).unwrap().remove(0)
 }
 
 #[test]
@@ -122,5 +123,22 @@ fn a_small_tree_that_the_chain_has_changed_is_not_refetched_but_code_and_other_t
             count(&[(10, Action::Kill)], &[(1, piece.clone()), (20, piece)]).refetched_bytes,
             expected
         );
+    }
+}
+
+#[test]
+fn a_block_that_a_fault_lost_is_refetched_whether_it_is_sent_again_or_healed() {
+    let block = |number| Piece::Block { number, bytes: MB };
+    let path = larkspur_trie::Path::ROOT.to_compact().into();
+    let node = Piece::Node { account: None, path, hash: B256::ZERO, bytes: 500 };
+    for (served, expected) in [
+        (vec![(1, block(1)), (20, block(1))], MB),
+        (vec![(1, block(1)), (20, node.clone())], 500),
+        // The change under the node is in a block that it never had, or that came after the fault.
+        (vec![(1, block(0)), (20, node.clone())], 0),
+        (vec![(18, block(1)), (20, node.clone())], 0),
+        (vec![(20, node)], 0),
+    ] {
+        assert_eq!(count(&[(10, Action::Kill)], &served).refetched_bytes, expected, "{served:?}");
     }
 }
