@@ -34,6 +34,8 @@ pub(crate) struct Meta {
     pub provisional: bool,
     /// See [`Store::base`](crate::Store::base).
     pub base: Option<TrustedHeader>,
+    /// See [`Store::next_block`](crate::Store::next_block).
+    pub next_block: Option<u64>,
 }
 
 impl Default for Meta {
@@ -48,6 +50,7 @@ impl Default for Meta {
             repairing: false,
             provisional: false,
             base: None,
+            next_block: None,
         }
     }
 }

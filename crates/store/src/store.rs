@@ -150,6 +150,12 @@ impl Store {
         self.writer.meta().base.clone()
     }
 
+    /// The number of the first block that a partial download has not been rolled forward with, if it
+    /// is being rolled forward.
+    pub fn next_block(&self) -> Option<u64> {
+        self.writer.meta().next_block
+    }
+
     /// Whether every node and code under `root` is stored.
     pub fn is_whole_at(&self, root: B256) -> bool {
         self.root() == root
@@ -189,11 +195,13 @@ impl Store {
 
     /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This
     /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint.
+    /// `next_block` is the number of the block that follows them.
     ///
     /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
     /// from the stored leaves, so whatever this leaves wrong, healing finds.
-    pub fn roll_forward(&mut self, blocks: &[Block]) -> Result<Written> {
+    pub fn roll_forward(&mut self, blocks: &[Block], next_block: u64) -> Result<Written> {
         let Prepared { changes, meta, .. } = self.prepare(blocks)?;
+        let meta = Meta { next_block: Some(next_block), ..meta };
         self.write_unchecked(changes, meta, Durability::Now)
     }
 
@@ -205,7 +213,8 @@ impl Store {
     pub fn replay(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
         let batch = Batch::of_blocks(blocks, self.gaps(), None);
         let (changes, meta) = plan(&self.writer, &batch.write_set(StorageRoots::Computed))?;
-        self.write_unchecked(changes, Meta { base: Some(header), ..meta }, Durability::Now)
+        let meta = Meta { base: Some(header), next_block: None, ..meta };
+        self.write_unchecked(changes, meta, Durability::Now)
     }
 
     /// Makes a write that leads to no known root.
@@ -270,7 +279,8 @@ impl Store {
             changes.clear(Tree::Storage(account), larkspur_trie::Path::ROOT);
         }
         let base = Some(header.clone());
-        let meta = Meta { base, gaps: Gaps::default(), provisional: false, ..meta };
+        let meta =
+            Meta { base, gaps: Gaps::default(), provisional: false, next_block: None, ..meta };
         self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);
         self.maintain().map(drop)

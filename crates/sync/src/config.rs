@@ -6,9 +6,14 @@ use std::time::Duration;
 use larkspur_chain::Network;
 use serde::{Deserialize, Serialize};
 
+use crate::chain::MERGED_BYTES;
+
 /// No request asks for more than one part in this many of the checkpoint limit. A reply may be half
 /// as large again as was asked, and many must fit within the limit at once.
 const REQUESTS_IN_LIMIT: usize = 24;
+
+/// Blocks that wait for an earlier one take at most one part in this many of the checkpoint limit.
+const WAITING_BLOCKS_IN_LIMIT: usize = 3;
 
 /// How an engine behaves.
 #[derive(Clone, Debug)]
@@ -55,6 +60,12 @@ impl Config {
         self.network.root_interval.saturating_mul(self.fresh_intervals)
     }
 
+    /// How many bytes of blocks may be fetched ahead of the one that is applied next. More than one
+    /// write can take would gain nothing.
+    pub(crate) fn block_lookahead_bytes(&self) -> usize {
+        (self.checkpoint_bytes / WAITING_BLOCKS_IN_LIMIT).min(MERGED_BYTES)
+    }
+
     /// The cap that these settings put on every request.
     pub(crate) fn request_limit_bytes(&self) -> usize {
         self.max_request_bytes.min(self.checkpoint_bytes / REQUESTS_IN_LIMIT).max(1)
@@ -67,7 +78,7 @@ impl Config {
 pub enum RollForward {
     /// Ranges and healing alone.
     Never,
-    /// At every move of the pivot.
+    /// Every few roots, so that the pivot keeps up with the head.
     #[default]
     Always,
 }

@@ -75,9 +75,8 @@ impl Blocks {
         Some(oldest..=newest)
     }
 
-    /// Forgets, of the blocks before `needed`, those before `oldest` and any beyond
-    /// `max_bytes`. Returns whether there is room for more.
-    pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) -> bool {
+    /// Forgets, of the blocks before `needed`, those before `oldest` and any beyond `max_bytes`.
+    pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) {
         let mut blocks = self.0.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();
         while let Some(first) = blocks.first_entry()
@@ -87,6 +86,5 @@ impl Blocks {
             let (_, block) = first.remove();
             bytes -= block.len();
         }
-        bytes <= max_bytes
     }
 }

@@ -7,6 +7,7 @@ use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::LARGE_ITEM_BYTES;
 
 use super::{Blocks, Chain, ChainReader, Headers};
+use crate::config::Config;
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
@@ -31,6 +32,8 @@ pub(crate) struct Fetcher {
     chain: ChainReader,
     /// The most memory that blocks may take.
     max_bytes: usize,
+    /// The most that the wanted blocks may take. They are in memory alone until they are applied.
+    lookahead_bytes: usize,
     wanted: Range<u64>,
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
@@ -42,11 +45,12 @@ pub(crate) struct Fetcher {
 
 impl Fetcher {
     /// A fetcher of whatever is wanted and not yet in `chain`.
-    pub(crate) fn new(chain: &Chain, max_bytes: usize) -> Self {
+    pub(crate) fn new(chain: &Chain, config: &Config) -> Self {
         Self {
             blocks: chain.blocks().clone(),
             chain: chain.reader().clone(),
-            max_bytes,
+            max_bytes: config.block_cache_bytes,
+            lookahead_bytes: config.block_lookahead_bytes(),
             wanted: 0..0,
             asked: BTreeSet::new(),
             block_bytes: Ewma::default(),
@@ -54,15 +58,37 @@ impl Fetcher {
         }
     }
 
-    /// Wants the blocks after `number`, or only the next one if memory is short.
+    pub(crate) fn wanted(&self) -> Range<u64> {
+        self.wanted.clone()
+    }
+
+    /// Wants all blocks after `number`, as [`Self::want`] does.
     pub(crate) fn want_after(&mut self, number: Option<u64>, headers: &Headers) {
-        let (oldest, newest) = (headers.oldest_number(), headers.newest());
-        let next = number.map_or(u64::MAX, |number| number.saturating_add(1));
+        self.want(number.map_or(u64::MAX, |number| number.saturating_add(1))..u64::MAX, headers);
+    }
+
+    /// Wants the first of the blocks with these `numbers`, and as many after it as may wait in memory.
+    pub(crate) fn want(&mut self, numbers: Range<u64>, headers: &Headers) {
+        let (next, oldest) = (numbers.start, headers.oldest_number());
+        self.blocks.trim(oldest, next, self.max_bytes);
+        self.wanted = next..next;
         // A root source's headers have no blocks, and one from a peer could not be checked.
-        let last = newest.filter(|newest| newest.is_signed() && next >= oldest);
-        let end = last.map_or(0, |last| last.number.saturating_add(1));
-        let room = self.blocks.trim(oldest, next, self.max_bytes);
-        self.wanted = next..if room { end } else { end.min(next.saturating_add(1)) };
+        let newest = headers.newest().filter(|newest| newest.is_signed() && next >= oldest);
+        let Some(newest) = newest else { return };
+        let mut bytes = 0;
+        for number in numbers.take_while(|number| *number <= newest.number) {
+            bytes += self.size(number);
+            if bytes > self.lookahead_bytes && number > next {
+                break;
+            }
+            self.wanted.end = number + 1;
+        }
+    }
+
+    /// The size of a block by its header, or else a guess.
+    fn size(&self, number: u64) -> usize {
+        let usual = self.block_bytes.get().unwrap_or(BLOCK_BYTES) as usize;
+        self.chain.block_bytes(number).unwrap_or(usual).min(MAX_BLOCK_BYTES)
     }
 
     /// Learns the size of a block that has arrived.
@@ -100,10 +126,9 @@ impl Fetcher {
                 && !self.blocks.contains(*number)
         };
         let first = self.wanted.clone().find(is_free)?;
-        let usual = self.block_bytes.get().unwrap_or(BLOCK_BYTES) as usize;
         let (mut numbers, mut bytes, mut largest) = (first..first, 0, 0);
         for number in (first..self.wanted.end).take(MAX_BLOCKS).take_while(is_free) {
-            let size = self.chain.block_bytes(number).unwrap_or(usual).min(MAX_BLOCK_BYTES);
+            let size = self.size(number);
             largest = size.max(largest);
             // A large block is asked for alone, so that no server lowers the limit below its size.
             let is_full = bytes + size > peer.bytes || largest > LARGE_ITEM_BYTES;

@@ -88,6 +88,11 @@ impl Backlog {
         !self.writes.is_empty()
     }
 
+    /// Whether anything that was verified against a pivot before `number` is being written.
+    pub(crate) fn is_writing_from_before(&self, number: u64) -> bool {
+        self.writes.iter().filter_map(|write| write.pivot).any(|pivot| pivot.number < number)
+    }
+
     /// Notes a write of `bytes` that were verified against `pivot`.
     pub(crate) fn begin_write(&mut self, bytes: usize, pivot: Option<Pivot>) {
         self.writes.push_back(PendingWrite { bytes, pivot });

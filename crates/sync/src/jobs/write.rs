@@ -21,8 +21,8 @@ pub(crate) enum Change {
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
     Blocks(Vec<Bytes>, TrustedHeader),
-    /// Consecutive blocks, for a store that is not complete.
-    RollForward(Vec<Bytes>),
+    /// Consecutive blocks, for a store that is not complete, and the number of the one after them.
+    RollForward(Vec<Bytes>, u64),
     /// The blocks after the base of a store that a heal left unfinished, and the header of the last.
     Replay(Vec<Bytes>, TrustedHeader),
 }
@@ -78,7 +78,9 @@ impl Write {
                 store.declare(header.clone())?;
                 Outcome::Complete(header)
             }
-            Change::RollForward(blocks) => Outcome::Stored(store.roll_forward(&decode(&blocks))?),
+            Change::RollForward(blocks, next_block) => {
+                Outcome::Stored(store.roll_forward(&decode(&blocks), next_block)?)
+            }
             Change::Replay(blocks, header) => {
                 let stored = store.replay(&decode(&blocks), header.clone())?;
                 Outcome::Replayed { stored, complete: store.is_whole_at(header.root) }

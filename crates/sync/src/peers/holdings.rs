@@ -46,6 +46,12 @@ impl Holdings {
         self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }
 
+    /// The oldest of its blocks from `number` on.
+    pub(crate) fn first_block_from(&self, number: u64) -> Option<u64> {
+        let first = number.max(*self.blocks.as_ref()?.start());
+        self.has_block(first).then_some(first)
+    }
+
     pub(crate) fn newest_root(&self) -> Option<u64> {
         self.roots.as_ref().map(|roots| *roots.end())
     }

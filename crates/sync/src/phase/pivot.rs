@@ -1,8 +1,8 @@
 //! Choosing the root that new requests name.
 //!
-//! Every move of the pivot leaves something to heal. So it stays for as long as most of the peers
-//! hold it, and then jumps to the newest root that most of them hold. A download that fits in the
-//! window needs no healing at all.
+//! While blocks roll the download forward, the pivot keeps up with the head, a few roots at a time.
+//! Otherwise every move leaves something to heal. So it then stays for as long as most of the peers
+//! hold it, and jumps to the newest root that most of them hold.
 //!
 //! Peers vote by what they announce, with one vote for each subnet whatever its speed. A third of
 //! them can neither move the pivot nor keep it. Even a majority cannot choose a root that is about
@@ -23,6 +23,14 @@ const QUORUM_TO_MOVE: f64 = 0.6;
 /// The pivot stays while it has more than this share of the votes that any later root has.
 const QUORUM_TO_STAY: f64 = 0.5;
 
+/// The pivot advances by at least this many roots, or a quarter of the window if that is less. Each move
+/// costs a sync and a descent to the debts. But it should still be fresh when the download ends.
+const STRIDE_ROOTS: u32 = 4;
+
+/// It advances to a root that has this share of its own votes, since peers that lag would be left
+/// idle. Once half of its life is over it goes without them, so that they cannot make the blocks expire.
+const QUORUM_TO_ADVANCE: f64 = 0.95;
+
 /// A root is young for the first of this many equal parts of the window.
 const YOUNG_PARTS: u32 = 4;
 
@@ -34,6 +42,8 @@ const MARGIN_ROOTS: u64 = 2;
 pub(super) struct PivotSelector {
     /// The greatest age of a young root.
     youth: Duration,
+    stride: u64,
+    half_window: u64,
     /// Whether anything that the choice rests on has changed.
     in_doubt: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
@@ -48,6 +58,8 @@ pub(super) struct Situation<'a> {
     pub lowest: u64,
     /// How many heal passes have been cut short by a move.
     pub passes_lost: u32,
+    /// Whether blocks would make up for a move.
+    pub may_advance: bool,
     pub headers: &'a Headers,
     pub peers: &'a Peers,
     pub now: Duration,
@@ -65,7 +77,9 @@ struct Candidate {
 impl PivotSelector {
     pub(super) fn new(network: &Network) -> Self {
         let youth = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
-        Self { youth, in_doubt: true, provisional: false }
+        let stride = STRIDE_ROOTS.min(network.retained_roots.div_ceil(YOUNG_PARTS)).into();
+        let half_window = network.retained_roots.div_ceil(2).into();
+        Self { youth, stride, half_window, in_doubt: true, provisional: false }
     }
 
     /// Notes that the headers, the peers' holdings or their credibility have changed.
@@ -83,7 +97,21 @@ impl PivotSelector {
         if candidates.is_empty() {
             candidates = self.count_votes(situation, |_| true);
         }
-        self.choose(situation.pivot, situation.passes_lost, &candidates)
+        let advanced = situation.pivot.filter(|_| situation.may_advance);
+        let advanced = advanced.and_then(|current| self.advance(current, &candidates));
+        advanced.or_else(|| self.choose(situation.pivot, situation.passes_lost, &candidates))
+    }
+
+    /// The newer root to move to from a pivot that is still held, if it is time.
+    fn advance(&self, current: Pivot, candidates: &[Candidate]) -> Option<Pivot> {
+        let at = candidates.iter().position(|candidate| candidate.pivot == current)?;
+        let newest_with = |votes: f64, roots: u64| {
+            let newest = candidates.iter().rfind(|it| it.is_young && it.votes >= votes)?.pivot;
+            (newest.number >= current.number.saturating_add(roots)).then_some(newest)
+        };
+        let best = most_votes(candidates[at..].iter());
+        newest_with(QUORUM_TO_ADVANCE * best, self.stride)
+            .or_else(|| newest_with(QUORUM_TO_MOVE * best, self.half_window))
     }
 
     /// The roots that would be progress and that any of the `voters` holds, oldest first.
@@ -150,18 +178,37 @@ mod tests {
         passes_lost: u32,
         groups: &[(u32, RangeInclusive<u64>)],
     ) -> Option<u64> {
-        let pivot = |number| Pivot { number, ..Pivot::default() };
+        let chosen = selector.choose(current.map(pivot), passes_lost, &candidates(groups));
+        chosen.map(|pivot| pivot.number)
+    }
+
+    fn pivot(number: u64) -> Pivot {
+        Pivot { number, ..Pivot::default() }
+    }
+
+    fn candidates(groups: &[(u32, RangeInclusive<u64>)]) -> Vec<Candidate> {
         let candidates = (100..=115).map(|number| {
             let holders = groups.iter().filter(|(_, roots)| roots.contains(&number));
             let votes = holders.map(|(count, _)| f64::from(*count)).sum();
             Candidate { pivot: pivot(number), is_young: number > 111, votes }
         });
-        let candidates: Vec<_> = candidates.filter(|candidate| candidate.votes > 0.0).collect();
-        selector.choose(current.map(pivot), passes_lost, &candidates).map(|pivot| pivot.number)
+        candidates.filter(|candidate| candidate.votes > 0.0).collect()
     }
 
     fn selector() -> PivotSelector {
-        PivotSelector { youth: Duration::ZERO, in_doubt: true, provisional: false }
+        let network = Network::parse("id = 1\nroot_interval = '1s'\nretained_roots = 16");
+        PivotSelector::new(&network.unwrap())
+    }
+
+    #[test]
+    fn the_pivot_advances_a_stride_at_a_time_and_waits_half_a_window_for_peers_that_lag() {
+        let advance = |current, lagging_at| {
+            let candidates = candidates(&[(34, 100..=115), (17, 100..=lagging_at)]);
+            selector().advance(pivot(current), &candidates).map(|pivot| pivot.number)
+        };
+        assert_eq!([112, 111].map(|current| advance(current, 115)), [None, Some(115)]);
+        assert_eq!([111, 109].map(|current| advance(current, 113)), [None, Some(113)]);
+        assert_eq!([108, 107].map(|current| advance(current, 108)), [None, Some(115)]);
     }
 
     #[test]

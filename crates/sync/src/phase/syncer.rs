@@ -2,7 +2,7 @@
 //! otherwise by ranges and healing toward a pivot.
 
 use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use alloy_primitives::Bytes;
@@ -17,16 +17,16 @@ use super::resume::Resume;
 use super::submissions::{Rejection, Submissions};
 use crate::Subnet;
 use crate::chain::{Chain, Fetcher, Freshness};
-use crate::config::Config;
+use crate::config::{Config, RollForward};
 use crate::jobs::{
     Backlog, Change, HealReply, Held, Outcome, ReadSketches, Sketches, Usage, Write, Written,
 };
 use crate::peers::Peers;
 use crate::requests::Scheduler;
-use crate::snap::{NewWrite, Roll, Roller, SnapSync};
+use crate::snap::{NewWrite, Roll, RollInputs, Roller, SnapSync};
 use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 
-/// Healing, and fetching the blocks after the pivot, start this long before the download ends.
+/// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
 
 /// What the store is, given the writes that have been handed out.
@@ -70,7 +70,10 @@ pub(crate) struct Syncer {
     mode: Mode,
     snap: SnapSync,
     pivot: PivotSelector,
-    roller: Roller,
+    /// Present unless rolling forward is switched off.
+    roller: Option<Roller>,
+    /// The number of the last write of blocks that roll the store forward.
+    last_roll_write: u64,
     fetcher: Fetcher,
     submissions: Submissions,
     follower: Follower,
@@ -88,13 +91,15 @@ impl Syncer {
         config: &Config,
         chain: &Chain,
     ) -> Self {
-        let Resume { root, head, base, held, gaps, debts, stored_bytes } = resume;
+        let Resume { root, head, base, next_block, held, gaps, debts, stored_bytes } = resume;
+        let rolls = config.roll_forward == RollForward::Always;
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
             pivot: PivotSelector::new(&config.network),
-            roller: Roller::new(config.roll_forward),
-            fetcher: Fetcher::new(chain, config.block_cache_bytes),
+            roller: rolls.then(|| Roller::resume(&config.network, next_block)),
+            last_roll_write: 0,
+            fetcher: Fetcher::new(chain, config),
             submissions,
             follower: Follower::new(config.network.root_interval, base),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
@@ -313,7 +318,7 @@ impl Syncer {
         if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
             self.write(write);
         }
-        self.roller.reset();
+        self.reset_roller();
         self.follower.on_replaying(last.clone());
         self.write(NewWrite { change: Change::Replay(blocks, last), bytes: 0, pivot: None });
         self.mode = Mode::Replaying;
@@ -327,6 +332,7 @@ impl Syncer {
             pivot: self.snap.pivot(),
             lowest,
             passes_lost: self.snap.passes_lost(),
+            may_advance: !complete && self.may_advance_pivot(lead_bytes, around),
             headers: chain.headers(),
             peers,
             now,
@@ -336,42 +342,81 @@ impl Syncer {
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write);
         }
-        let rolling = !complete && self.roll_forward(around);
-        let heal_lead = Some(lead_bytes).filter(|_| !rolling);
+        let rolling = if complete { None } else { self.roll_forward(lead_bytes, around) };
+        let heal_lead = Some(lead_bytes).filter(|_| rolling.is_none());
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write);
         }
         if !complete {
             self.follower.on_syncing();
-            let ending =
-                self.snap.accounts().free().is_empty() && self.snap.free_bytes() <= lead_bytes;
-            let after_pivot = pivot.filter(|_| ending).map(|pivot| pivot.number);
-            let after = self.roller.needs_blocks_after().or(after_pivot);
             let base = self.follower.base().map(|base| base.number);
             let replayable =
                 base.filter(|base| base.saturating_add(1) >= chain.headers().oldest_number());
-            self.fetcher.want_after(replayable.or(after), chain.headers());
+            match (replayable, rolling) {
+                (None, Some(numbers)) => self.fetcher.want(numbers, chain.headers()),
+                (base, _) => self.fetcher.want_after(base, chain.headers()),
+            }
         }
     }
 
-    /// Rolls the store toward the pivot. Returns whether healing should wait for that.
-    fn roll_forward(&mut self, Surroundings { chain, requests, .. }: Surroundings<'_>) -> bool {
-        let Some(pivot) = self.snap.pivot() else { return false };
-        match self.roller.advance(pivot, chain.blocks(), |kind| requests.expects(kind)) {
-            Roll::Done => return false,
-            Roll::Wait => {}
-            Roll::Apply(blocks) => {
-                let write = self.snap.roll_forward(blocks, &self.backlog);
+    /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
+    fn may_advance_pivot(&self, lead_bytes: f64, around: Surroundings<'_>) -> bool {
+        let (Some(roller), Some(pivot)) = (&self.roller, self.snap.pivot()) else { return false };
+        let next = pivot.number.saturating_add(1);
+        roller.has_reached(pivot.number)
+            && self.backlog.is_written(self.last_roll_write)
+            && self.snap.can_change_pivot(lead_bytes)
+            && first_block_offered(next, around) == Some(next)
+    }
+
+    /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.
+    fn roll_forward(&mut self, lead_bytes: f64, around: Surroundings<'_>) -> Option<Range<u64>> {
+        let Surroundings { chain, requests, now, .. } = around;
+        let (roller, pivot) = (self.roller.as_mut()?, self.snap.pivot()?.number);
+        // Blocks that arrive meanwhile are applied together, and no more are fetched than can be.
+        if !self.backlog.is_written(self.last_roll_write) {
+            return Some(self.fetcher.wanted());
+        }
+        let is_old_range = |assignment: &Assignment| {
+            matches!(assignment.task, Task::AccountRange(_) | Task::StorageRanges { .. })
+                && assignment.pivot.number < pivot
+        };
+        let roll = roller.advance(RollInputs {
+            pivot,
+            blocks: chain.blocks(),
+            oldest_block: chain.headers().oldest_number(),
+            first_offered: &|number| first_block_offered(number, around),
+            old_ranges_are_coming: &|| {
+                requests.expects(&is_old_range)
+                    || self.backlog.is_writing_from_before(pivot)
+                    || self.snap.debts().has_requests_before(pivot)
+            },
+            blocks_are_coming: &|| requests.expects(&|it| matches!(it.task, Task::Blocks(_))),
+            heal_waits: self.snap.is_download_ending(lead_bytes),
+            now,
+        });
+        match roll {
+            Roll::Done => None,
+            Roll::Fetch(numbers) => Some(numbers),
+            Roll::Apply { blocks, next_block } => {
+                self.last_roll_write = self.backlog.next_write();
+                let write = self.snap.roll_forward(blocks, next_block, &self.backlog);
                 self.write(write);
+                Some(next_block..pivot.saturating_add(1))
             }
         }
-        true
+    }
+
+    fn reset_roller(&mut self) {
+        if let Some(roller) = &mut self.roller {
+            roller.reset();
+        }
     }
 
     fn commit(&mut self, change: Change, from: Option<TrustedHeader>) {
         assert!(!self.backlog.is_writing(), "a commit must see every earlier write");
         self.snap.cancel();
-        self.roller.reset();
+        self.reset_roller();
         self.write(NewWrite { change, bytes: 0, pivot: None });
         self.mode = Mode::Committing { from };
     }
@@ -384,6 +429,14 @@ impl Syncer {
         self.backlog.begin_write(bytes, pivot);
         self.outbox.push(Write(change));
     }
+}
+
+/// The oldest block from `number` on that a credible peer offers.
+fn first_block_offered(number: u64, around: Surroundings<'_>) -> Option<u64> {
+    // A root source's headers have no blocks, and one from a peer could not be checked.
+    around.chain.headers().newest().filter(|newest| newest.is_signed())?;
+    let credible = around.peers.all().filter(|peer| peer.is_credible(around.now));
+    credible.filter_map(|peer| peer.holdings().first_block_from(number)).min()
 }
 
 impl TaskSource for Syncer {

@@ -87,6 +87,12 @@ impl DebtQueue {
         self.downloading > 0
     }
 
+    /// Whether any storage would be asked for at a pivot before `number`.
+    pub(crate) fn has_requests_before(&self, number: u64) -> bool {
+        let mut confirmed = self.requestable.range((Some(Pivot::default()), B256::ZERO)..);
+        confirmed.next().and_then(|key| key.0).is_some_and(|oldest| oldest.number < number)
+    }
+
     /// Whether any storage waits for a heal pass.
     pub(crate) fn needs_healing(&self) -> bool {
         !self.unhealed.is_empty()

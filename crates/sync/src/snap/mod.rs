@@ -25,7 +25,7 @@ use self::debts::DebtQueue;
 use self::doubt::Doubt;
 use self::heal::{Findings, Heal, Healed, Scope};
 use self::ranges::Ranges;
-pub(crate) use self::roll_forward::{Roll, Roller};
+pub(crate) use self::roll_forward::{Roll, RollInputs, Roller};
 use crate::Subnet;
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
 use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
@@ -146,6 +146,17 @@ impl SnapSync {
         !self.accounts.open().is_empty() || self.debts.is_downloading()
     }
 
+    /// Whether the accounts are in, and large trees have at most `lead_bytes` left to ask for.
+    pub(crate) fn is_download_ending(&self, lead_bytes: f64) -> bool {
+        self.accounts.open().is_empty() && self.debts.large_tree_bytes() <= lead_bytes
+    }
+
+    /// Whether a move of the pivot would cut nothing short, and could be caught up with before the
+    /// download ends. That is taken to be when at most `lead_bytes` are left to ask for.
+    pub(crate) fn can_change_pivot(&self, lead_bytes: f64) -> bool {
+        self.heal.scope().is_none() && self.free_bytes() > lead_bytes
+    }
+
     /// The store's root, if nothing is owed under it and nothing is waiting to be written.
     pub(crate) fn settled_root(&self, backlog: &Backlog) -> Option<B256> {
         let is_written = !backlog.is_writing() && self.heal.unwritten_bytes() == 0;
@@ -230,9 +241,15 @@ impl SnapSync {
     }
 
     /// The write of blocks to a store that is not complete. No full heal starts before it is done.
-    pub(crate) fn roll_forward(&mut self, blocks: Vec<Bytes>, backlog: &Backlog) -> NewWrite {
+    pub(crate) fn roll_forward(
+        &mut self,
+        blocks: Vec<Bytes>,
+        next_block: u64,
+        backlog: &Backlog,
+    ) -> NewWrite {
         self.last_accounts_write = backlog.next_write();
-        NewWrite { change: Change::RollForward(blocks), bytes: 0, pivot: None }
+        let bytes = blocks.iter().map(|block| block.len()).sum();
+        NewWrite { change: Change::RollForward(blocks, next_block), bytes, pivot: None }
     }
 
     /// Takes in the result of write number `write`, whose data was verified against `pivot`.

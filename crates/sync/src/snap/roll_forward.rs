@@ -1,21 +1,57 @@
 //! Rolling a partial download forward with blocks, so that next to nothing is left to heal.
 //!
-//! The blocks after the pivot are fetched as they are made. When the pivot moves, those up to the
-//! new one are applied to whatever has been downloaded. It is a help and never a need: what a
-//! missing block would have changed, healing finds.
+//! The pivot keeps up with the head, a few roots at a time. After each move:
+//!
+//! 1. The ranges that were asked for at the old pivot come in. Written later, they would miss the blocks.
+//! 2. The blocks up to the new pivot are fetched, and applied durably as they arrive.
+//!
+//! So no block is fetched before it can be applied, and the store knows which comes next. A crash
+//! loses none. It is all a help and never a need: what a missing block would have changed, healing finds.
+
+use std::ops::Range;
+use std::time::Duration;
 
 use alloy_primitives::Bytes;
+use larkspur_chain::Network;
 
 use crate::chain::{Blocks, MERGED_BYTES};
-use crate::config::RollForward;
-use crate::task::{Assignment, Pivot, Task};
+
+/// Old ranges are not waited for once the next block is in the oldest of this many parts of the window.
+const EXPIRY_PARTS: u32 = 4;
+
+/// A heal stops waiting for blocks when none has come for this long, and none is on its way from a sound peer.
+const STALL: Duration = Duration::from_secs(3);
 
 /// How far a partial download has been rolled forward.
 #[derive(Debug)]
 pub(crate) struct Roller {
-    policy: RollForward,
-    /// The number of the last block that was applied or given up on, or else of the first pivot.
-    rolled_to: Option<u64>,
+    expiry_roots: u64,
+    /// The longest that a heal waits for a roll: half of the window, which leaves it the other half.
+    patience: Duration,
+    /// The first block that the stored leaves may lack, once there has been a pivot.
+    next_block: Option<u64>,
+    /// In step 2, when that began or last applied a block.
+    progress_at: Option<Duration>,
+    heal_waits_since: Option<Duration>,
+}
+
+/// All that the next step in rolling forward depends on.
+#[derive(Clone, Copy)]
+pub(crate) struct RollInputs<'a> {
+    /// The number of the pivot.
+    pub pivot: u64,
+    pub blocks: &'a Blocks,
+    /// The oldest block that peers still keep.
+    pub oldest_block: u64,
+    /// The oldest block from a given number on that a credible peer offers.
+    pub first_offered: &'a dyn Fn(u64) -> Option<u64>,
+    /// Whether leaves from before the pivot are still to be written.
+    pub old_ranges_are_coming: &'a dyn Fn() -> bool,
+    /// Whether a request for blocks is worth waiting for.
+    pub blocks_are_coming: &'a dyn Fn() -> bool,
+    /// Whether the download is at its end, so that the join waits for the roll.
+    pub heal_waits: bool,
+    pub now: Duration,
 }
 
 /// The next step in rolling forward.
@@ -23,55 +59,84 @@ pub(crate) struct Roller {
 pub(crate) enum Roll {
     /// There is nothing to roll, and healing may go on.
     Done,
-    /// Replies that should come first are on their way.
-    Wait,
-    /// These blocks are to be written.
-    Apply(Vec<Bytes>),
+    /// These blocks are to be fetched. While there are none, old ranges are waited for.
+    Fetch(Range<u64>),
+    /// These blocks are to be written, with the number of the one that follows them.
+    Apply { blocks: Vec<Bytes>, next_block: u64 },
 }
 
 impl Roller {
-    pub(crate) fn new(policy: RollForward) -> Self {
-        Self { policy, rolled_to: None }
+    /// Carries on from the `next_block` that the store has noted.
+    pub(crate) fn resume(network: &Network, next_block: Option<u64>) -> Self {
+        Self {
+            expiry_roots: (network.retained_roots / EXPIRY_PARTS).into(),
+            patience: network.root_interval * network.retained_roots / 2,
+            next_block,
+            progress_at: None,
+            heal_waits_since: None,
+        }
     }
 
     /// Forgets how far it had come, once the store is complete.
     pub(crate) fn reset(&mut self) {
-        self.rolled_to = None;
+        (self.next_block, self.progress_at, self.heal_waits_since) = (None, None, None);
     }
 
-    /// The number after which blocks are needed for rolling, if they are.
-    pub(crate) fn needs_blocks_after(&self) -> Option<u64> {
-        self.rolled_to.filter(|_| self.policy == RollForward::Always)
+    /// Whether all blocks up to number `pivot` have been applied or given up on.
+    pub(crate) fn has_reached(&self, pivot: u64) -> bool {
+        self.next_block.is_some_and(|next| next > pivot)
     }
 
-    /// Rolls toward `pivot`. `is_expected` says whether a reply to any request of the given kind is
-    /// still worth waiting for.
-    pub(crate) fn advance(
-        &mut self,
-        pivot: Pivot,
-        blocks: &Blocks,
-        is_expected: impl FnOnce(&dyn Fn(&Assignment) -> bool) -> bool,
-    ) -> Roll {
-        let numbers =
-            self.needs_blocks_after().unwrap_or(pivot.number).saturating_add(1)..=pivot.number;
-        // A range from an old pivot that is written after the blocks would miss them.
-        let comes_first = |assignment: &Assignment| match &assignment.task {
-            Task::AccountRange(_) | Task::StorageRanges { .. } => {
-                assignment.pivot.number < pivot.number
+    /// Rolls toward the pivot.
+    pub(crate) fn advance(&mut self, inputs: RollInputs<'_>) -> Roll {
+        let RollInputs { pivot, blocks, oldest_block, now, .. } = inputs;
+        let end = pivot.saturating_add(1);
+        let Some(next) = self.next_block else {
+            if inputs.heal_waits {
+                return self.finish(end);
             }
-            Task::Blocks(asked) => asked.start <= pivot.number,
-            _ => false,
+            // A download must know where to roll on from, should there be a crash before the first move.
+            self.next_block = Some(end);
+            return Roll::Apply { blocks: Vec::new(), next_block: end };
         };
-        if !numbers.is_empty() && is_expected(&comes_first) {
-            return Roll::Wait;
+        // After a long outage a heal has to visit nearly all that the remaining blocks change.
+        let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block);
+        if next >= end || are_most_gone {
+            return self.finish(end);
         }
-        let Some(first) = blocks.first_within(numbers) else {
-            self.rolled_to = Some(pivot.number);
-            return Roll::Done;
-        };
-        let run = blocks.run(first, (pivot.number - first + 1) as usize, MERGED_BYTES);
-        self.rolled_to = run.last().map(|(last, _)| last.number);
-        Roll::Apply(run.into_iter().map(|(_, block)| block).collect())
+        if inputs.heal_waits {
+            self.heal_waits_since.get_or_insert(now);
+        }
+        let is_patient = self.heal_waits_since.is_none_or(|since| now < since + self.patience);
+        let is_expiring =
+            oldest_block > 0 && next <= oldest_block.saturating_add(self.expiry_roots);
+        let may_wait = self.progress_at.is_none() && is_patient && !is_expiring;
+        if may_wait && (inputs.old_ranges_are_coming)() {
+            return Roll::Fetch(next..next);
+        }
+
+        let progress_at = *self.progress_at.get_or_insert(now);
+        let is_stalled =
+            inputs.heal_waits && now >= progress_at + STALL && !(inputs.blocks_are_coming)();
+        let first_here = blocks.first_within(next..=pivot);
+        if let Some(first) = (inputs.first_offered)(next.max(oldest_block))
+            && first < first_here.unwrap_or(end)
+            && is_patient
+            && !is_stalled
+        {
+            return Roll::Fetch(first..end);
+        }
+        let Some(first) = first_here else { return self.finish(end) };
+        let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
+        let next_block = first + run.len() as u64;
+        (self.next_block, self.progress_at) = (Some(next_block), Some(now));
+        Roll::Apply { blocks: run.into_iter().map(|(_, block)| block).collect(), next_block }
+    }
+
+    fn finish(&mut self, end: u64) -> Roll {
+        self.reset();
+        self.next_block = Some(end);
+        Roll::Done
     }
 }
 
@@ -81,36 +146,97 @@ mod tests {
 
     use super::*;
 
-    /// Each step in rolling from pivot 10 to pivot 15, with these blocks in memory.
-    fn steps(policy: RollForward, numbers: &[u8]) -> Vec<Vec<u8>> {
-        let (blocks, mut roller) = (Blocks::default(), Roller::new(policy));
-        for number in numbers {
-            let header = Header { number: (*number).into(), ..Header::default() };
-            blocks.insert(TrustedHeader::vouched(header, header.hash()), [*number].into());
+    /// A download that has all blocks before 111, and whose pivot has moved to 115. Its heal waits.
+    struct Download {
+        roller: Roller,
+        blocks: Blocks,
+        oldest_block: u64,
+        offered: Range<u64>,
+        has_old_ranges: bool,
+        has_requests: bool,
+        heal_waits: bool,
+    }
+
+    impl Download {
+        fn new() -> Self {
+            let network = Network::parse("id = 1\nroot_interval = '1s'\nretained_roots = 128");
+            Self {
+                roller: Roller::resume(&network.unwrap(), Some(111)),
+                blocks: Blocks::default(),
+                oldest_block: 50,
+                offered: 0..200,
+                has_old_ranges: false,
+                has_requests: false,
+                heal_waits: true,
+            }
         }
-        let mut advance = |number, is_expected| {
-            roller.advance(Pivot { number, ..Pivot::default() }, &blocks, |_| is_expected)
-        };
-        assert_eq!(advance(10, true), Roll::Done);
-        assert_eq!(
-            advance(15, policy == RollForward::Always) == Roll::Wait,
-            policy == RollForward::Always
-        );
-        let next = || match advance(15, false) {
-            Roll::Apply(blocks) => Some(blocks.iter().map(|block| block[0]).collect()),
-            _ => None,
-        };
-        std::iter::from_fn(next).collect()
+
+        fn receive(&self, numbers: &[u8]) {
+            for number in numbers {
+                let header = Header { number: (*number).into(), ..Header::default() };
+                self.blocks.insert(TrustedHeader::vouched(header, header.hash()), [*number].into());
+            }
+        }
+
+        fn at(&mut self, seconds: u64) -> Roll {
+            self.roller.advance(RollInputs {
+                pivot: 115,
+                blocks: &self.blocks,
+                oldest_block: self.oldest_block,
+                first_offered: &|from| self.offered.clone().find(|number| *number >= from),
+                old_ranges_are_coming: &|| self.has_old_ranges,
+                blocks_are_coming: &|| self.has_requests,
+                heal_waits: self.heal_waits,
+                now: Duration::from_secs(seconds),
+            })
+        }
+    }
+
+    fn apply(numbers: Range<u8>) -> Roll {
+        let next_block = numbers.end.into();
+        Roll::Apply { blocks: numbers.map(|number| [number].into()).collect(), next_block }
     }
 
     #[test]
-    fn the_blocks_between_two_pivots_are_applied_and_a_missing_one_costs_only_itself() {
-        assert_eq!(
-            steps(RollForward::Always, &[10, 11, 12, 13, 14, 15, 16]),
-            [[11, 12, 13, 14, 15]]
-        );
-        assert_eq!(steps(RollForward::Always, &[11, 12, 14, 15]), [[11, 12], [14, 15]]);
-        assert!(steps(RollForward::Always, &[]).is_empty());
-        assert!(steps(RollForward::Never, &[11, 12, 13, 14, 15]).is_empty());
+    fn blocks_are_fetched_only_after_the_old_ranges_and_are_then_applied_as_they_arrive() {
+        let mut download = Download { has_old_ranges: true, ..Download::new() };
+        assert_eq!(download.at(0), Roll::Fetch(111..111));
+        download.has_old_ranges = false;
+        assert_eq!(download.at(1), Roll::Fetch(111..116));
+        download.has_old_ranges = true;
+        download.receive(&[110, 111, 112]);
+        assert_eq!([1, 1].map(|time| download.at(time)), [apply(111..113), Roll::Fetch(113..116)]);
+        download.receive(&[113, 114, 115, 116]);
+        assert_eq!([2, 2].map(|time| download.at(time)), [apply(113..116), Roll::Done]);
+    }
+
+    #[test]
+    fn a_block_that_does_not_come_costs_only_itself() {
+        let mut download = Download::new();
+        download.receive(&[112, 113, 114, 115]);
+        assert_eq!(download.at(0), Roll::Fetch(111..116));
+        assert_eq!([3, 3].map(|time| download.at(time)), [apply(112..116), Roll::Done]);
+    }
+
+    #[test]
+    fn only_blocks_that_are_on_offer_are_waited_for() {
+        assert_eq!(Download { offered: 0..0, ..Download::new() }.at(0), Roll::Done);
+        assert_eq!(Download { offered: 114..200, ..Download::new() }.at(0), Roll::Fetch(114..116));
+        assert_eq!(Download { oldest_block: 114, ..Download::new() }.at(0), Roll::Done);
+    }
+
+    #[test]
+    fn old_ranges_are_not_waited_for_while_the_blocks_expire() {
+        let mut download = Download { has_old_ranges: true, oldest_block: 110, ..Download::new() };
+        assert_eq!(download.at(0), Roll::Fetch(111..116));
+    }
+
+    #[test]
+    fn peers_that_always_seem_about_to_answer_keep_a_heal_waiting_for_at_most_half_of_the_window() {
+        let mut download = Download { has_requests: true, heal_waits: false, ..Download::new() };
+        assert_eq!([0, 100].map(|time| download.at(time)), [111..116, 111..116].map(Roll::Fetch));
+        download.heal_waits = true;
+        assert_eq!([100, 163].map(|time| download.at(time)), [111..116, 111..116].map(Roll::Fetch));
+        assert_eq!(download.at(164), Roll::Done);
     }
 }

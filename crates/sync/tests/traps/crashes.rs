@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_trie::{Span, Tree};
-use larkspur_wire::Encoding;
+use larkspur_wire::{Encoding, Response};
 
 use crate::chain::{Chain, GIANT, SMALL, hashed, leaves};
 use crate::joiner::{ENCODINGS, Joiner, REQUEST_BYTES};
@@ -126,4 +126,38 @@ fn the_root_at_which_a_healing_follower_is_synced_outlasts_a_power_cut_and_so_do
     chain.assert_is(synced.number, &joiner.store().reader().at(&before).expect("it is lost"));
     assert_eq!(joiner.store().root(), healed);
     joiner.finish(&chain);
+}
+
+#[test]
+fn a_crash_loses_no_block_that_was_fetched_to_roll_a_download_forward() {
+    for crash_at in [2, 6, 11] {
+        let mut chain = Chain::new();
+        chain.offers_blocks = true;
+        let mut joiner = Joiner::new(&chain, Encoding::Packed);
+        joiner.answers_per_turn = 1;
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(SMALL)) > 0);
+        for number in 1..=12 {
+            chain.change(|state| {
+                state.get_mut(&SMALL).unwrap().slots.extend([(hashed(99 + number), 1)])
+            });
+            chain.window = 0..=number;
+            (0..3).for_each(|_| joiner.turn(&chain, |_| true));
+            if number == crash_at {
+                assert!(joiner.store().head().is_none());
+                joiner.store().reader().checkpoint().unwrap();
+                joiner.crash();
+            }
+        }
+        joiner.finish(&chain);
+
+        // Each block reached the store as a block, so no heal had to look at the contract.
+        let mut nodes = joiner.answered.iter().flat_map(|exchange| exchange.nodes_asked());
+        assert!(nodes.all(|(tree, _)| tree != Tree::Storage(SMALL)), "after block {crash_at}");
+        let sent = joiner.answered.iter().flat_map(|exchange| match &exchange.response {
+            Response::Blocks(blocks) => blocks.as_slice(),
+            _ => &[],
+        });
+        let sent: Vec<_> = sent.map(|(signed, _)| signed.header.number).collect();
+        assert!((1..=12).all(|number| sent.contains(&number)), "{sent:?}");
+    }
 }

@@ -317,9 +317,10 @@ impl Joiner {
                 let headers =
                     Gossip::Headers(headers.map(|header| header.signed().clone()).collect());
                 self.handle(Event::Message(peer, headers.encode()));
+                let blocks = roots.clone().filter(|_| chain.offers_blocks);
                 self.handle(Event::Message(
                     peer,
-                    Gossip::Holding { roots, blocks: None, state_bytes: None }.encode(),
+                    Gossip::Holding { roots, blocks, state_bytes: None }.encode(),
                 ));
             }
         }

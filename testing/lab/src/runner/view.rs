@@ -123,9 +123,10 @@ impl View {
 
     fn note_pivot(&self, record: &Record) {
         if let [.., before, now] = record.samples[..]
-            && (1..now.pivots).contains(&before.pivots)
+            && before.pivots == 1
+            && now.pivots > 1
         {
-            self.say(&format!("{} leaves its pivot for a newer root", record.name));
+            self.say(&format!("{} leaves its first pivot for a newer root", record.name));
         }
     }
 

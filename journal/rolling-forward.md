@@ -1,0 +1,31 @@
+# Rolling forward is the default, and the pivot keeps up with the head
+
+**Why it is the default.** [At first](healing-against-blocks.md) it was not, so that healing would stay the well-trodden path. But it
+was as fast or faster wherever it was measured, on ideal links and [on many machines](../docs/scale.md). Healing is kept
+in use another way: benchmarks and fault tests also run with `--roll-forward never`, and so does a share of the simulator's seeds.
+
+**The problem.** The pivot moved only when peers dropped it. Its blocks were fetched as they were made, and waited in memory for up
+to a window. A kill lost them all, against the third promise, and the node healed what they would have changed. The lab counted
+nothing as refetched, since nothing was sent twice *in the same form*. It now also counts a healed node whose every change was
+in a block that had arrived before the fault.
+
+**Options.** Only the last was built.
+
+- *Write waiting blocks to a file.* A second log, outside the store's commits. The joiner's memory for merging 128 blocks stays, and so does the servers' work of undoing 128 roots.
+- *Apply each block as it arrives, and patch each range that comes from an older pivot.* Every range then needs the blocks decoded, and a second write.
+- *Move the pivot first, and fetch afterwards.* The pivot advances by four roots. The old ranges come in. Only then are the four blocks
+  asked for, and each is applied durably as it arrives, together with the number of the next. Nothing waits, so nothing needs saving.
+
+**Measured** with two joiners at 20 Mbit/s, 2 million leaves, 4,000 changes a second and `--checkpoint-bytes 2MiB`. One is killed after 38 s of 44.
+
+| | before | after |
+|---|--:|--:|
+| the killed joiner received, over its twin | 1.14 | 1.01 |
+| of which the lab counts as refetched | 10.0 MB | 34 bytes |
+| its time | 50.8 s | 44.4 s |
+| the twin's peak memory | 308 MB | 97 MB |
+| the twin's CPU | 6.3 s | 6.2 s |
+
+**What went wrong.** The first version gave each of the two waits a quarter of the window, whatever else was going on. On `home.toml`,
+where a request takes a quarter of the window, it gave up on blocks that were on their way, and healed 1.5 MB. A wait costs nothing while
+the download runs. So time now counts only once a heal is waiting, and the same join heals 0.2 MB.
