@@ -26,6 +26,9 @@ to be small was late, so it was asked of twice as many peers each time. The copi
   size. For a code it sends nothing, and after three refusals the asker asks for that code alone, expecting 8 MiB. A gang
   that refuses three times gains a long deadline, but the request then goes to four peers by lot. Chosen.
 
+**Later:** twenty codes of 600 kB took 47 s from one honest peer, since each needed its own three refusals, and each refusal
+rested the peer for longer. Now each code that proves large lets two more be taken for large at their first refusal.
+
 The price is that go-ethereum, which asks for 512 KiB at most, cannot fetch such a code from us. No EVM deploys one.
 
 **Memory**, as peak resident size with `--memory 256MiB`:

@@ -28,6 +28,10 @@ const CODE_BYTES: f64 = 6000.0;
 /// the upper bound is five rounds of ever more peers, in which an honest one is sure to be asked.
 const LARGE_AFTER_REFUSALS: (usize, usize) = (3, 24);
 
+/// Each code that proves to be very large lets this many others be taken for large at their first refusal.
+/// So a state with many costs few refusals, and a gang gains no more long deadlines than twice their number.
+const GUESSES_PER_LARGE_CODE: usize = 2;
+
 /// The missing codes, by their hashes.
 #[derive(Debug, Default)]
 pub(super) struct ByteCodes {
@@ -35,6 +39,8 @@ pub(super) struct ByteCodes {
     /// Those that nobody is counted on to send, each under its pivot.
     free: BTreeSet<(Option<Pivot>, B256)>,
     code_bytes: Ewma,
+    /// How many more codes may be taken for large at their first refusal.
+    guesses: usize,
 }
 
 #[derive(Debug, Default)]
@@ -108,13 +114,21 @@ impl ByteCodes {
         }
     }
 
-    /// Notes that one of our `peers` sent none of `hashes`. Only the first is suspected of being large, or a peer
-    /// that refuses everything would have whole batches asked for one by one.
+    /// Notes that one of our `peers` sent none of `hashes`. Beyond the guesses that have been earned, only the
+    /// first is suspected of being large, or a peer that refuses everything would have whole batches asked for one by one.
     pub(super) fn on_refused(&mut self, hashes: &[B256], peers: usize) {
-        if let Some(code) = hashes.first().and_then(|hash| self.missing.get_mut(hash)) {
-            code.refusals += 1;
-            code.is_large |=
-                code.refusals >= peers.clamp(LARGE_AFTER_REFUSALS.0, LARGE_AFTER_REFUSALS.1);
+        let enough = peers.clamp(LARGE_AFTER_REFUSALS.0, LARGE_AFTER_REFUSALS.1);
+        for (index, hash) in hashes.iter().enumerate() {
+            let Some(code) = self.missing.get_mut(hash).filter(|code| !code.is_large) else {
+                continue;
+            };
+            if self.guesses > 0 {
+                self.guesses -= 1;
+                code.is_large = true;
+            } else if index == 0 {
+                code.refusals += 1;
+                code.is_large = code.refusals >= enough;
+            }
         }
     }
 
@@ -134,6 +148,8 @@ impl ByteCodes {
     pub(super) fn measure(&mut self, codes: usize, bytes: usize) {
         if bytes <= codes * LARGE_ITEM_BYTES {
             self.code_bytes.add(bytes as f64, codes as f64);
+        } else {
+            self.guesses += codes * GUESSES_PER_LARGE_CODE;
         }
     }
 }

@@ -94,3 +94,18 @@ fn the_slots_of_a_half_downloaded_tree_are_kept_when_it_changes() {
         assert!(fetched < 2000 - kept + 100, "{fetched} after {kept}");
     }
 }
+
+#[test]
+fn a_state_with_many_large_codes_does_not_cost_a_refusal_for_each() {
+    let chain = Chain::with(|state| {
+        state.values_mut().zip(200..220).for_each(|(account, code)| account.code = Some(code));
+    });
+    for encoding in ENCODINGS {
+        let mut joiner = Joiner::with(&chain, 1, |config| {
+            (config.packed, config.max_request_bytes) = (encoding == Encoding::Packed, usize::MAX);
+        });
+        joiner.finish(&chain);
+        let refusals = joiner.answered.iter().filter(|it| it.response.is_refusal()).count();
+        assert!(refusals < 20, "{refusals} refusals");
+    }
+}
