@@ -17,13 +17,14 @@ const MBIT: u64 = 125_000;
 type Side = (usize, Option<u64>);
 
 /// Sources, their round trip in milliseconds, and sinks: the extremes of the scenarios.
-const CASES: [(Side, u64, Side); 7] = [
+const CASES: [(Side, u64, Side); 8] = [
     ((1, None), 0, (1, Some(15))),
     ((1, None), 150, (1, Some(1000))),
     ((3, None), 0, (1, Some(1000))),
     ((50, Some(100)), 80, (1, Some(1000))),
     ((50, Some(10)), 100, (1, Some(1000))),
     ((45, Some(50)), 60, (100, Some(100))),
+    ((8, Some(2000)), 10, (1, Some(10_000))),
     ((16, None), 0, (1, None)),
 ];
 
