@@ -17,10 +17,13 @@ pub(crate) struct Meta {
     pub root: B256,
     /// The accounts still to download.
     pub gaps: Gaps,
-    /// About how many bytes of leaves and code have been downloaded or imported.
+    /// See [`Store::stored_bytes`](crate::Store::stored_bytes).
     pub stored_bytes: u64,
     /// At most this much code has lost its last account since code was last collected.
     pub released_code_bytes: u64,
+    /// Code that has been collected since the last write, which takes it off `stored_bytes`. So
+    /// maintenance changes nothing that the store says of its state.
+    pub swept_code_bytes: u64,
     /// Accounts that were lost to damage while the pages of their storage were not, ascending. An
     /// account that is fetched again takes its tree back. The rest go when a root is declared.
     pub orphans: Vec<B256>,
@@ -45,6 +48,7 @@ impl Default for Meta {
             gaps: Gaps::all(),
             stored_bytes: 0,
             released_code_bytes: 0,
+            swept_code_bytes: 0,
             orphans: Vec::new(),
             unlisted: Gaps::default(),
             repairing: false,

@@ -88,3 +88,8 @@ pub(crate) fn put_code(hash: &B256, code: &[u8], records: &mut Records) -> Range
         out.extend_from_slice(code);
     })
 }
+
+/// The size of the code in the record at `location`.
+pub(crate) fn code_bytes(location: Location) -> u64 {
+    location.body_bytes().saturating_sub(32)
+}

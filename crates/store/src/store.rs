@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Block, TrustedHeader};
-use larkspur_trie::{Proven, Tree};
+use larkspur_trie::Proven;
 
 use crate::files::Folder;
 use crate::import::Import;
@@ -173,7 +173,7 @@ impl Store {
         &self.writer.meta().gaps
     }
 
-    /// About how many bytes of leaves and code it has.
+    /// Its flat size: the bytes of all keys, values and code that it has.
     pub fn stored_bytes(&self) -> u64 {
         self.writer.meta().stored_bytes
     }
@@ -276,7 +276,8 @@ impl Store {
         header: TrustedHeader,
     ) -> Result<()> {
         for account in meta.orphans.drain(..) {
-            changes.clear(Tree::Storage(account), larkspur_trie::Path::ROOT);
+            let dropped_bytes = self.writer.drop_storage(account, &mut changes)?;
+            meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
         }
         let base = Some(header.clone());
         let meta =

@@ -54,6 +54,11 @@ impl Location {
         self.len.get().into()
     }
 
+    /// Its size without the frame and the kind.
+    pub(crate) fn body_bytes(&self) -> u64 {
+        self.bytes().saturating_sub(FRAME_BYTES as u64 + 1)
+    }
+
     /// The offset after its last byte.
     pub(crate) fn end(&self) -> u64 {
         u64::from(self.start.offset) + self.bytes()

@@ -14,7 +14,7 @@ use larkspur_trie::{Account, EMPTY_CODE};
 use crate::Result;
 use crate::index::{Version, Walk};
 use crate::meta::Meta;
-use crate::shared::READ_TOGETHER;
+use crate::shared::{READ_TOGETHER, code_bytes};
 use crate::write::{Changes, Durability, Writer};
 
 /// One collection.
@@ -69,11 +69,14 @@ impl Collection {
         let index = writer.shared().index.read();
         let mut dropped_codes =
             Vec::from_iter(index.codes().keys().filter(|hash| !named.contains(*hash)).copied());
+        let dropped_bytes: u64 =
+            dropped_codes.iter().map(|hash| code_bytes(index.codes()[hash])).sum();
         drop(index);
         dropped_codes.sort_unstable();
         let released_code_bytes =
             writer.meta().released_code_bytes.saturating_sub(self.released_bytes);
-        let meta = Meta { released_code_bytes, ..writer.meta().clone() };
+        let swept_code_bytes = writer.meta().swept_code_bytes + dropped_bytes;
+        let meta = Meta { released_code_bytes, swept_code_bytes, ..writer.meta().clone() };
         writer
             .apply(Changes { dropped_codes, ..Changes::default() }, meta, Durability::Now)
             .map(drop)

@@ -72,6 +72,7 @@ pub(crate) fn repair(
         replay(folder, &options, OnDamage::GoOn)?;
     let mut repair = Repair { log_damage: damage, ..Repair::default() };
     meta.stored_bytes = drop_bad_pages(&shared, go_on, &mut repair)?;
+    meta.swept_code_bytes = 0;
     for hash in shared.code_hashes() {
         let code = unless_damaged(shared.code(&hash))?.flatten();
         if let Some(code) = code.filter(|code| keccak256(code) == hash) {
@@ -105,9 +106,10 @@ pub(crate) fn repair(
     if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
         // The store is whole without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();
-        meta.orphans
-            .drain(..)
-            .for_each(|account| changes.clear(Tree::Storage(account), Path::ROOT));
+        for account in meta.orphans.drain(..) {
+            let dropped_bytes = writer.drop_storage(account, &mut changes)?;
+            meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
+        }
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;
     }
     maintenance.snapshot_as(&writer, &meta, &debts)?;

@@ -7,6 +7,7 @@ use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Path, Span, Tree, precedes}
 
 use super::changes::Changes;
 use super::draft::{Draft, write_drafts};
+use super::flat::{flat_bytes_of_inline, flat_bytes_of_pages};
 use super::locate::{Target, owner};
 use super::planner::{Planner, in_chunks};
 use super::set::StorageRoots;
@@ -64,9 +65,11 @@ pub(super) fn update_accounts<'a>(
 
     let (first_page, mut unhashed) = (out.pages.len(), Unhashed::default());
     for (index, account) in touched.iter_mut().enumerate() {
-        let page = &mut drafts[account.draft].page;
+        let draft = &mut drafts[account.draft];
         let root = account.find_storage(planner, out);
-        if let Some(inline) = account.edit_storage(planner, root, page, &mut unhashed.paged, out)? {
+        if let Some(inline) =
+            account.edit_storage(planner, root, draft, &mut unhashed.paged, out)?
+        {
             unhashed.inline.push((index, inline));
         }
     }
@@ -90,7 +93,7 @@ pub(super) fn update_accounts<'a>(
     }
 
     for account in &mut touched {
-        account.set_storage_root(planner.roots, &mut drafts[account.draft].page)?;
+        account.set_storage_root(planner.roots, &mut drafts[account.draft].page, out)?;
         account.settle(planner, out);
     }
     write_drafts(&drafts, planner.options, out)
@@ -171,13 +174,13 @@ impl<'a> Touched<'a> {
         root
     }
 
-    /// Wipes or edits its storage, whose pages are under `root`. Inline storage is changed in `page`
+    /// Wipes or edits its storage, whose pages are under `root`. Inline storage is changed in `draft`
     /// at once, and is returned if it has to be hashed. Pages to change are added to `paged`.
     fn edit_storage(
         &mut self,
         planner: &Planner<'_>,
         root: Slot,
-        page: &mut Page,
+        draft: &mut Draft,
         paged: &mut Vec<Target<'a>>,
         out: &mut Changes,
     ) -> Result<Option<Page>> {
@@ -191,9 +194,15 @@ impl<'a> Touched<'a> {
             return Ok(None);
         }
         let (tree, wipes) = (Tree::Storage(self.key), is_gone || self.is_wiped());
-        let inline = self.at.map_or(&[][..], |at| page.inline(&page.entries()[at]));
+        let mut inline = match self.at {
+            Some(at) => draft.page.inline(&draft.page.entries()[at]),
+            None => draft.inline_before(&self.key),
+        };
         // Pages take the place of inline slots. A tree can have both only after a repair.
-        let inline = if wipes || root != Slot::Empty { &[] } else { inline };
+        if wipes || root != Slot::Empty {
+            out.added_bytes -= flat_bytes_of_inline(inline)? as i64;
+            inline = &[];
+        }
         let new_bytes: usize = self.storage.iter().map(Edit::bytes).sum();
         let stays_inline = (wipes || root == Slot::Empty)
             && inline.len() + new_bytes <= planner.options.inline_limit();
@@ -201,7 +210,7 @@ impl<'a> Touched<'a> {
             let target =
                 Target { inline: inline.to_vec(), ..Target::root(tree, root, self.storage) };
             target.locate(planner.index, &planner.merges, paged);
-            self.at.inspect(|at| page.set_inline(*at, |_| {}));
+            self.at.inspect(|at| draft.page.set_inline(*at, |_| {}));
             if root == Slot::Empty {
                 self.local_root = EMPTY_ROOT;
             }
@@ -209,24 +218,23 @@ impl<'a> Touched<'a> {
         }
 
         if root != Slot::Empty {
-            let dropped = &mut out.added_bytes;
-            pages_under(planner.index, (tree, Path::ROOT), root, |it| {
-                *dropped -= it.stored.bytes() as i64
-            });
+            let mut dropped = Vec::new();
+            pages_under(planner.index, (tree, Path::ROOT), root, |it| dropped.push(it.stored));
+            out.added_bytes -= flat_bytes_of_pages(planner.log, &dropped)? as i64;
             out.clear(tree, Path::ROOT);
         }
         self.local_root = EMPTY_ROOT;
         let Some(at) = self.at else { return Ok(None) };
         // Most trees of a download are new, small and whole, and their roots are known.
         if let [Edit { span: Span::ALL, root: Some(root), leaves, at: slots, .. }] = self.storage {
-            page.set_inline(at, |out| pack_leaves(leaves.slice(slots.clone()), out));
+            draft.page.set_inline(at, |out| pack_leaves(leaves.slice(slots.clone()), out));
             (self.local_root, out.added_bytes) = (*root, out.added_bytes + new_bytes as i64);
             return Ok(None);
         }
         let slots = Draft::fresh(tree, Page::of_inline(inline)?).edit(self.storage);
         out.added_bytes += slots.added_bytes();
         let count = slots.page.entries().len();
-        page.set_inline(at, |out| slots.page.pack(&Path::ROOT, 0..count, out));
+        draft.page.set_inline(at, |out| slots.page.pack(&Path::ROOT, 0..count, out));
         Ok((count > 0).then_some(slots.page))
     }
 
@@ -236,14 +244,21 @@ impl<'a> Touched<'a> {
     }
 
     /// Gives the account the root of its slots, if the write set leaves that to the store.
-    fn set_storage_root(&mut self, roots: StorageRoots, page: &mut Page) -> Result<()> {
+    fn set_storage_root(
+        &mut self,
+        roots: StorageRoots,
+        page: &mut Page,
+        out: &mut Changes,
+    ) -> Result<()> {
         let Some(at) = self.at.filter(|_| roots != StorageRoots::Named) else { return Ok(()) };
         let keeps_debt = roots == StorageRoots::ComputedUnlessOwed && !self.is_wiped();
         let owed = self.debt.filter(|debt| keeps_debt && debt.owes_storage());
         let storage_root = owed.map_or(self.local_root, |debt| debt.storage_root);
         if storage_root != self.new.0 {
-            let account = Account::from_slim(page.value(&page.entries()[at]))?;
-            page.set_value(at, &Account { storage_root, ..account }.slim());
+            let old = page.value(&page.entries()[at]);
+            let new = Account { storage_root, ..Account::from_slim(old)? }.slim();
+            out.added_bytes += new.len() as i64 - old.len() as i64;
+            page.set_value(at, &new);
             self.new.0 = storage_root;
         }
         Ok(())

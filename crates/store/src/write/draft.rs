@@ -4,6 +4,7 @@
 //! decoded. Once the delta has grown, or the small subtrees are no longer the same, the page gets a
 //! new base, or is split among the children of its path if it is too large.
 
+use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
 use super::changes::{Changes, Content, PageChange};
@@ -107,6 +108,12 @@ impl Draft {
     /// Its entries before it was edited.
     pub(super) fn before(&self) -> &[Entry] {
         &self.before
+    }
+
+    /// The inline storage that an account had before it was edited.
+    pub(super) fn inline_before(&self, account: &B256) -> &[u8] {
+        let at = self.before.binary_search_by_key(account, |entry| entry.key);
+        at.map_or(&[], |at| self.page.inline(&self.before[at]))
     }
 
     /// Adds the record of one of its pieces.

@@ -10,6 +10,7 @@
 mod accounts;
 mod changes;
 mod draft;
+mod flat;
 mod locate;
 mod plan;
 mod planner;

@@ -51,7 +51,8 @@ pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta
     if set.roots == StorageRoots::Named {
         set.split().0.iter().for_each(|edit| meta.gaps.remove(edit.span));
     }
-    meta.stored_bytes = meta.stored_bytes.saturating_add_signed(changes.added_bytes);
+    let added_bytes = changes.added_bytes - std::mem::take(&mut meta.swept_code_bytes) as i64;
+    meta.stored_bytes = meta.stored_bytes.saturating_add_signed(added_bytes);
     meta.released_code_bytes += changes.released_code_bytes;
     meta.orphans.retain(|account| changes.adopted.binary_search(account).is_err());
     Ok((changes, meta))

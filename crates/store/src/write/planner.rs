@@ -9,6 +9,7 @@ use rayon::prelude::*;
 
 use super::changes::Changes;
 use super::draft::Draft;
+use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::set::StorageRoots;
 use crate::debts::Debts;
@@ -59,12 +60,17 @@ impl Planner<'_> {
                 Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
                 Slot::Page { stored, .. } => Draft::edited(self.log, target, &stored)?,
                 Slot::Branch { .. } => {
+                    let mut discarded = Vec::new();
                     let wanted = |page: &IndexedPage| {
                         let discards = target.discards(&page.path);
-                        out.added_bytes -= if discards { page.stored.bytes() as i64 } else { 0 };
+                        if discards {
+                            discarded.push(page.stored);
+                        }
                         !discards
                     };
-                    Draft::merged((self.log, self.index), (tree, path), slot, wanted)?.edit(edits)
+                    let merged = Draft::merged((self.log, self.index), (tree, path), slot, wanted)?;
+                    out.added_bytes -= flat_bytes_of_pages(self.log, &discarded)? as i64;
+                    merged.edit(edits)
                 }
             };
             draft.page.reserve(target.new_storage_bytes());

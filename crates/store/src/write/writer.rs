@@ -6,9 +6,12 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
+use larkspur_trie::{Path, Tree};
 
 use super::changes::{Changes, PageChange};
+use super::flat::flat_bytes_of_pages;
 use super::space::Space;
 use crate::debts::Debts;
 use crate::files::Position;
@@ -216,6 +219,15 @@ impl Writer {
             old.into_iter().for_each(|old| self.space.release(old, 0));
             location.into_iter().for_each(|new| self.space.add(new));
         }
+    }
+
+    /// Adds to `changes` that the pages of an account's storage go, and returns their flat size.
+    pub(crate) fn drop_storage(&self, account: B256, changes: &mut Changes) -> Result<u64> {
+        let (index, tree, mut pages) =
+            (self.shared.index.read(), Tree::Storage(account), Vec::new());
+        pages_under(&index, (tree, Path::ROOT), index.root(tree), |page| pages.push(page.stored));
+        changes.clear(tree, Path::ROOT);
+        flat_bytes_of_pages(&self.shared.log, &pages)
     }
 
     /// Finds out which files a clone shares now.

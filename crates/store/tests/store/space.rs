@@ -35,6 +35,30 @@ fn a_store_that_has_followed_for_long_is_not_much_larger_than_a_fresh_one() {
 }
 
 #[test]
+fn the_flat_size_stays_exact_however_long_the_store_follows() {
+    let (mut world, disk) = (World::sized(4, 300, 400), SimFs::default());
+    let mut store = world.import(&disk, options());
+    let code_bytes = |world: &World, store: &Store| -> u64 {
+        let code = |code| store.reader().code(&keccak256(code)).unwrap();
+        world.codes.iter().filter_map(code).map(|code| code.len() as u64).sum()
+    };
+    for _ in 0..100 {
+        world.follow(&mut store).unwrap();
+        assert_eq!(store.stored_bytes(), world.state.leaf_bytes() + code_bytes(&world, &store));
+    }
+
+    // Only a sample of a large tree is read when it is destroyed.
+    let block = world.large_block(30_000, 0, 0);
+    let giant = block.accounts[0].key;
+    world.commit(&mut store, block).unwrap();
+    let before = store.stored_bytes();
+    let block = world.set(&[(giant, None)], &[]);
+    world.commit(&mut store, block).unwrap();
+    let flat = world.state.leaf_bytes() + code_bytes(&world, &store);
+    assert!(store.stored_bytes().abs_diff(flat) < before / 100);
+}
+
+#[test]
 fn a_destroyed_tree_stays_readable_at_held_roots_and_then_gives_its_room_back() {
     let (mut world, disk) = (World::new(0), SimFs::default());
     let giant = world.large_block(30_000, 0, 0).accounts[0].key;

@@ -40,6 +40,12 @@ impl State {
         slots.map(|(key, value)| (*key, value)).collect()
     }
 
+    /// The size of all keys and values.
+    pub(crate) fn leaf_bytes(&self) -> u64 {
+        let storage = self.accounts.keys().map(|key| Tree::Storage(*key));
+        storage.chain([Tree::Accounts]).map(|tree| self.leaves(tree).bytes() as u64).sum()
+    }
+
     pub(crate) fn assert_read_by(&self, view: &View) {
         let storage = self.accounts.keys().map(|key| Tree::Storage(*key));
         for tree in storage.chain([Tree::Accounts]) {
