@@ -190,6 +190,11 @@ impl Log {
         Ok(())
     }
 
+    /// Whether the file that `record` was written to has not been removed.
+    pub(crate) fn has_file(&self, record: Location) -> bool {
+        self.file(record.start.file).is_some()
+    }
+
     fn file(&self, number: u32) -> Option<Arc<dyn File>> {
         self.files.read().get(&number).cloned()
     }
@@ -205,7 +210,9 @@ impl Log {
         let file = self.file(location.start.file).ok_or_else(missing)?;
         file.read_at(buffer, location.start.offset.into()).map_err(Error::from_read)?;
         match record::open(self.salt, location.start, buffer) {
-            Some((found, body)) if found == kind => Ok(buffer.len() - body.len()..buffer.len()),
+            Some((found, body)) if found.read_as() == kind => {
+                Ok(buffer.len() - body.len()..buffer.len())
+            }
             _ => {
                 Err(Error::Damaged(format!("the record at {} fails its checksum", location.start)))
             }

@@ -82,13 +82,26 @@ pub(crate) enum RecordKind {
     PageLocations,
     /// In a snapshot, where some code is.
     CodeLocations,
+    /// A copy of a page, or of a delta, that only earlier versions read. Replay passes over it.
+    HeldPage,
+    HeldDelta,
 }
 
 impl RecordKind {
     fn from_byte(byte: u8) -> Option<Self> {
         use RecordKind::*;
-        let all = [Page, Delta, Clear, Code, Commit, PageLocations, CodeLocations];
+        let all =
+            [Page, Delta, Clear, Code, Commit, PageLocations, CodeLocations, HeldPage, HeldDelta];
         all.into_iter().find(|kind| *kind as u8 == byte)
+    }
+
+    /// The kind that a reader takes it for.
+    pub(super) fn read_as(self) -> Self {
+        match self {
+            Self::HeldPage => Self::Page,
+            Self::HeldDelta => Self::Delta,
+            kind => kind,
+        }
     }
 }
 

@@ -205,10 +205,24 @@ impl History {
         children
     }
 
-    /// The slots that were replaced outright, each with the version that replaced it.
-    pub(super) fn replaced(&self) -> impl Iterator<Item = (Version, Slot)> {
+    /// The slots that were replaced outright, each with the version that replaced it and its index
+    /// in that version's layer.
+    pub(super) fn replaced(&self) -> impl Iterator<Item = (Version, usize, Slot)> {
         let layers = self.layers.iter().rev().zip((0..=self.version).rev());
-        layers.flat_map(|(layer, version)| layer.slots.iter().map(move |slot| (version, *slot)))
+        layers.flat_map(|(layer, version)| {
+            layer.slots.iter().enumerate().map(move |(at, slot)| (version, at, *slot))
+        })
+    }
+
+    /// Whether the layer of `version` is still there.
+    pub(super) fn has_layer(&self, version: Version) -> bool {
+        ((self.version - version) as usize) < self.layers.len()
+    }
+
+    /// One of [`Self::replaced`].
+    pub(super) fn replaced_mut(&mut self, version: Version, at: usize) -> &mut Slot {
+        let layer = self.layers.len() - 1 - (self.version - version) as usize;
+        &mut self.layers[layer].slots[at]
     }
 
     /// Takes the oldest layer, and its version, unless a reader at `oldest` needs it.

@@ -16,5 +16,5 @@ mod walk;
 pub(crate) use self::history::{Children, Version};
 pub(crate) use self::rehash::{hashes_match, prune, rehash};
 pub(crate) use self::slot::Slot;
-pub(crate) use self::trees::{Index, Undo};
+pub(crate) use self::trees::{HeldPage, Index, Undo};
 pub(crate) use self::walk::{IndexedPage, Walk, pages_under};

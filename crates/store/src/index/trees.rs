@@ -21,6 +21,24 @@ pub(crate) enum Undo<'a> {
     Revert(&'a [u8]),
 }
 
+/// A page that was split, merged or dropped, and that only the versions before that read.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct HeldPage {
+    pub stored: Stored,
+    /// The first version that does not read it.
+    replaced_at: Version,
+    holder: Holder,
+}
+
+/// Where the slot of a [`HeldPage`] is.
+#[derive(Clone, Copy, Debug)]
+enum Holder {
+    /// Among the replaced slots of its version's layer.
+    Layer(usize),
+    /// In a branch that was replaced whole.
+    Branch(BranchId, usize),
+}
+
 #[derive(Debug, Default)]
 struct Branch {
     /// Sixteen, or one in the branch that holds the root of a tree.
@@ -222,25 +240,53 @@ impl Index {
         slots.into_iter().for_each(|slot| self.free_under(slot));
     }
 
-    /// The pages that only earlier versions read, each with the first version that does not.
-    pub(crate) fn replaced_pages(&self) -> Vec<(Version, Stored)> {
-        let (mut pages, mut slots) = (Vec::new(), Vec::from_iter(self.history.replaced()));
-        while let Some((version, slot)) = slots.pop() {
-            match slot {
-                Slot::Empty => {}
-                Slot::Page { stored, .. } => pages.push((version, stored)),
-                Slot::Branch { id, .. } => {
-                    slots.extend(self.slots(id).iter().map(|slot| (version, *slot)));
+    /// Shows `visit` the pages that only earlier versions read.
+    pub(crate) fn held_pages(&self, mut visit: impl FnMut(HeldPage)) {
+        for (version, at, slot) in self.history.replaced() {
+            self.held_under(slot, (version, Holder::Layer(at)), &mut visit);
+        }
+    }
+
+    fn held_under(
+        &self,
+        slot: Slot,
+        (replaced_at, holder): (Version, Holder),
+        visit: &mut impl FnMut(HeldPage),
+    ) {
+        match slot {
+            Slot::Empty => {}
+            Slot::Page { stored, .. } => visit(HeldPage { stored, replaced_at, holder }),
+            Slot::Branch { id, .. } => {
+                for (nibble, slot) in self.slots(id).iter().enumerate() {
+                    self.held_under(*slot, (replaced_at, Holder::Branch(id, nibble)), visit);
                 }
             }
         }
-        pages
     }
 
-    /// Drops the history that no reader of `oldest` or a later version needs.
-    pub(crate) fn expire(&mut self, oldest: Version) {
+    /// Whether some version still reads `page`.
+    pub(crate) fn holds(&self, page: &HeldPage) -> bool {
+        self.history.has_layer(page.replaced_at)
+    }
+
+    /// Notes that the records of a page that it [holds](Self::holds) have been copied.
+    pub(crate) fn move_held(&mut self, page: &HeldPage, copy: Stored) {
+        let slot = match page.holder {
+            Holder::Layer(at) => self.history.replaced_mut(page.replaced_at, at),
+            Holder::Branch(id, nibble) => &mut self.branches[id.0 as usize].slots[nibble],
+        };
+        let Slot::Page { stored, .. } = slot else { panic!("a replaced slot never changes") };
+        *stored = copy;
+    }
+
+    /// Drops the history that no reader of `oldest` or a later version needs, and shows `release`
+    /// the pages that were held for it.
+    pub(crate) fn expire(&mut self, oldest: Version, mut release: impl FnMut(HeldPage)) {
         while let Some((version, layer)) = self.history.pop_unneeded(oldest) {
-            layer.slots.into_iter().for_each(|slot| self.free_under(slot));
+            for (at, slot) in layer.slots.into_iter().enumerate() {
+                self.held_under(slot, (version, Holder::Layer(at)), &mut release);
+                self.free_under(slot);
+            }
             for tree in layer.emptied {
                 let Some(&id) = self.trees.get(&tree) else { continue };
                 let Branch { slots, latest } = &self.branches[id.0 as usize];

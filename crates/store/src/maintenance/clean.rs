@@ -1,7 +1,8 @@
 //! Cleaning: moving the live records out of files that are mostly garbage, so that those can go.
 //!
 //! A page whose base is moved is merged with its delta on the way, so cleaning also does the
-//! rewriting that the page would soon have needed.
+//! rewriting that the page would soon have needed. Pages that only held roots read are moved as
+//! they are, so no root keeps a file from going.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +11,8 @@ use larkspur_trie::{Path, Tree};
 
 use crate::Result;
 use crate::files::{Location, RecordKind};
-use crate::index::{IndexedPage, Slot, Walk};
+use crate::index::{HeldPage, IndexedPage, Slot, Walk};
+use crate::pages::RawPage;
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
 
@@ -21,6 +23,8 @@ pub(super) struct Cleaning {
     /// What was in them when it began, last first. Some of it has been written again since.
     pages: Vec<(Tree, Path)>,
     codes: Vec<B256>,
+    /// Listed once `pages` is empty, since any of those can become held until then.
+    held: Option<Vec<HeldPage>>,
 }
 
 impl Cleaning {
@@ -35,11 +39,11 @@ impl Cleaning {
         });
         let codes = index.codes().iter().filter(|(_, record)| is_inside(record));
         let codes = codes.map(|(hash, record)| (*record, *hash)).collect();
-        Self { pages: last_first(pages), codes: last_first(codes), files }
+        Self { pages: last_first(pages), codes: last_first(codes), held: None, files }
     }
 
     pub(super) fn is_done(&self) -> bool {
-        self.pages.is_empty() && self.codes.is_empty()
+        self.codes.is_empty() && self.held.as_ref().is_some_and(Vec::is_empty)
     }
 
     /// Moves about `bytes` of records, durably.
@@ -49,6 +53,9 @@ impl Cleaning {
             let places = self.pages.split_off(self.pages.len().saturating_sub(READ_TOGETHER));
             self.move_pages(writer, &places, &mut changes)?;
         }
+        if self.pages.is_empty() {
+            self.move_held(writer, bytes, &mut changes)?;
+        }
         while (changes.records.len() as u64) < bytes
             && let Some(hash) = self.codes.pop()
         {
@@ -56,6 +63,28 @@ impl Cleaning {
         }
         if changes.records.len() > 0 {
             writer.apply(changes, writer.meta().clone(), Durability::Now)?;
+        }
+        Ok(())
+    }
+
+    fn move_held(&mut self, writer: &Writer, bytes: u64, out: &mut Changes) -> Result<()> {
+        let shared = writer.shared();
+        let held = self.held.get_or_insert_with(|| {
+            let mut held = Vec::new();
+            shared.index.read().held_pages(|page| {
+                let mut records = page.stored.records();
+                if let Some(record) = records.find(|it| self.files.contains(&it.start.file)) {
+                    held.push((record, page));
+                }
+            });
+            last_first(held)
+        });
+        while (out.records.len() as u64) < bytes
+            && let Some(page) = held.pop()
+        {
+            if shared.index.read().holds(&page) {
+                out.move_held(page, &RawPage::read(&shared.log, &page.stored)?);
+            }
         }
         Ok(())
     }

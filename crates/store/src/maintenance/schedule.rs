@@ -9,7 +9,6 @@ use super::snapshot::{Snapshot, SnapshotDraft, next_snapshot_bytes};
 use crate::Result;
 use crate::debts::Debts;
 use crate::files::Position;
-use crate::index::Version;
 use crate::meta::Meta;
 use crate::write::{Changes, Durability, FileUse, Writer};
 
@@ -208,35 +207,30 @@ impl Maintenance {
 
     /// Removes the files that are empty, and goes on emptying others. Returns whether it did either.
     fn clean(&mut self, writer: &mut Writer, bytes: u64, urge: Urge) -> Result<bool> {
-        let oldest = writer.expire();
-        let removed = self.remove_empty_files(writer, oldest)?;
-        if self.cleaning.is_none() && !self.choose_files(writer, oldest, urge).is_empty() {
+        writer.expire();
+        let removed = self.remove_empty_files(writer)?;
+        if self.cleaning.is_none() && !self.choose_files(writer, urge).is_empty() {
             writer.look_for_clones()?;
-            let files =
-                Some(self.choose_files(writer, oldest, urge)).filter(|files| !files.is_empty());
+            let files = Some(self.choose_files(writer, urge)).filter(|files| !files.is_empty());
             self.cleaning = files.map(|files| Cleaning::begin(writer, files));
         }
         let Some(mut cleaning) = self.cleaning.take() else { return Ok(removed) };
         cleaning.step(writer, bytes)?;
         self.cleaning = Some(cleaning).filter(|cleaning| !cleaning.is_done());
-        self.remove_empty_files(writer, oldest).map(|_| true)
+        self.remove_empty_files(writer).map(|_| true)
     }
 
-    /// The files that replay does not need, and that no view needs but for their live records.
+    /// The files that replay does not need but for their live records.
     fn removable<'a>(
         &self,
         writer: &'a Writer,
-        oldest: Version,
     ) -> impl Iterator<Item = (u32, &'a FileUse)> + use<'a> {
         let tail = self.snapshot.position.file;
-        writer
-            .space()
-            .files()
-            .filter(move |(number, file)| *number < tail && file.needed_before <= oldest)
+        writer.space().files().filter(move |(number, _)| *number < tail)
     }
 
-    fn remove_empty_files(&self, writer: &mut Writer, oldest: Version) -> Result<bool> {
-        let empty = self.removable(writer, oldest).filter(|(_, file)| file.live_bytes == 0);
+    fn remove_empty_files(&self, writer: &mut Writer) -> Result<bool> {
+        let empty = self.removable(writer).filter(|(_, file)| file.live_bytes == 0);
         let (empty, shared) =
             (Vec::from_iter(empty.map(|(number, _)| number)), writer.shared().clone());
         let Some(_names) = (!empty.is_empty()).then(|| shared.log.try_lock_names()).flatten()
@@ -250,9 +244,9 @@ impl Maintenance {
 
     /// The files to empty next: those with the most garbage for their size, up to one file's worth
     /// of live records. A file that a clone shares is left alone, as its room would not come back.
-    fn choose_files(&self, writer: &Writer, oldest: Version, urge: Urge) -> BTreeSet<u32> {
+    fn choose_files(&self, writer: &Writer, urge: Urge) -> BTreeSet<u32> {
         let (space, options) = (writer.space(), writer.options());
-        let own = space.files().filter(|(_, file)| !file.is_shared && file.needed_before <= oldest);
+        let own = space.files().filter(|(_, file)| !file.is_shared);
         let garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
         let is_pressed = urge != Urge::Routine
             || garbage > space.live_bytes() / GARBAGE_SHARE + options.file_bytes;
@@ -260,7 +254,7 @@ impl Maintenance {
             file.live_bytes <= file.bytes / NEARLY_EMPTY_SHARE
                 || (is_pressed && file.garbage_bytes() > file.bytes / WORTHWHILE_SHARE)
         };
-        let mut files = Vec::from_iter(self.removable(writer, oldest));
+        let mut files = Vec::from_iter(self.removable(writer));
         files.retain(|(_, file)| file.live_bytes > 0 && !file.is_shared && is_worth_it(file));
         if let Urge::DiskFull { limit_bytes } = urge {
             // A file that cannot be moved whole would use up the room and free none.

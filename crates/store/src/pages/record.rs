@@ -178,6 +178,11 @@ impl RawPage {
         &self.buffer[self.base.clone()]
     }
 
+    /// The body of its delta.
+    pub(crate) fn delta(&self) -> Option<&[u8]> {
+        self.delta.clone().map(|body| &self.buffer[body])
+    }
+
     /// The page as it is now.
     pub(crate) fn decode(self) -> Result<Page, Malformed> {
         Ok(self.decode_with(false, |_| true)?.0)

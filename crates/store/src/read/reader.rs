@@ -163,16 +163,16 @@ impl Reader {
                 }
             }
         }
-        let replaced = index.read().replaced_pages();
-        for pages in replaced.chunks(SCRUBBED_TOGETHER) {
+        let mut held = Vec::new();
+        index.read().held_pages(|page| held.push(page.stored));
+        for pages in held.chunks(SCRUBBED_TOGETHER) {
             if !go_on() {
                 return Ok(false);
             }
-            for (version, page) in pages {
-                // Its file may go once no root from before that version is held.
+            for page in pages {
                 let raw = RawPage::read(&self.shared.log, page);
-                let held = &self.published.read().held;
-                if held.front().is_some_and(|(_, oldest)| oldest.version() < *version) {
+                // Its file goes once the page has expired or been moved, and is then of no concern.
+                if raw.is_err() && page.records().all(|record| self.shared.log.has_file(record)) {
                     raw?;
                 }
             }

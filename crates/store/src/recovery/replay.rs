@@ -227,6 +227,7 @@ impl Replay {
                     self.apply_pending();
                 }
             }
+            RecordKind::HeldPage | RecordKind::HeldDelta => {}
             RecordKind::PageLocations | RecordKind::CodeLocations => return Err(Malformed),
         }
         Ok(())

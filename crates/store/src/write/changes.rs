@@ -6,9 +6,9 @@ use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Tree};
 
 use crate::DebtChange;
-use crate::files::{Location, Position, Records};
-use crate::index::Slot;
-use crate::pages::{Stored, put_clear};
+use crate::files::{Location, Position, RecordKind, Records};
+use crate::index::{HeldPage, Slot};
+use crate::pages::{RawPage, Stored, put_clear};
 use crate::shared::put_code;
 
 /// What a path holds after a write. A `record` is a place in [`Changes::records`].
@@ -40,12 +40,21 @@ pub(crate) struct PageChange {
     pub revert: Option<Range<usize>>,
 }
 
+/// A held page, and the places in [`Changes::records`] of the copies of its records.
+#[derive(Clone, Debug)]
+pub(crate) struct HeldCopy {
+    pub page: HeldPage,
+    pub base: Range<usize>,
+    pub delta: Option<Range<usize>>,
+}
+
 /// The records of a write, and what they do to the index and to the debts.
 #[derive(Debug, Default)]
 pub(crate) struct Changes {
     pub records: Records,
     pub pages: Vec<PageChange>,
     pub reverts: Vec<u8>,
+    pub held_copies: Vec<HeldCopy>,
     /// The new hashes of the branches above those pages.
     pub branches: Vec<(Tree, Path, NodeRef)>,
     /// Code that is added or moved, with its record, and code that is collected.
@@ -75,6 +84,14 @@ impl Changes {
     /// Notes that a page has a new record and the same leaves.
     pub(crate) fn moved(&mut self, tree: Tree, path: Path, content: Content) {
         self.pages.push(PageChange { tree, path, content, revert: Some(0..0) });
+    }
+
+    /// Copies the records of a held page.
+    pub(crate) fn move_held(&mut self, page: HeldPage, raw: &RawPage) {
+        let mut copy = |kind, body| self.records.push(kind, |out| out.extend_from_slice(body));
+        let base = copy(RecordKind::HeldPage, raw.base());
+        let delta = raw.delta().map(|body| copy(RecordKind::HeldDelta, body));
+        self.held_copies.push(HeldCopy { page, base, delta });
     }
 
     pub(crate) fn add_code(&mut self, hash: B256, code: &[u8]) {

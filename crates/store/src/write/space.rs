@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use larkspur_trie::{Path, Tree};
 
 use crate::files::{Location, Log, Position};
-use crate::index::{Index, Version, pages_under};
+use crate::index::{Index, pages_under};
+use crate::pages::Stored;
 use crate::{Error, Options, Result};
 
 /// A file is a 64th of the store, so that a lost one costs little and few have to be open.
@@ -18,17 +19,16 @@ const MAX_FILE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct FileUse {
     pub bytes: u64,
-    /// The size of its records that the index names.
+    /// The size of its records that some version of the index names.
     pub live_bytes: u64,
-    /// Readers of versions before this one may need other records of it too.
-    pub needed_before: Version,
     /// Whether a clone has it too, when that was last looked at.
     pub is_shared: bool,
 }
 
 impl FileUse {
     pub(crate) fn garbage_bytes(&self) -> u64 {
-        self.bytes - self.live_bytes
+        // After a heal is resumed, a held page and its successor can share a base. It counts twice.
+        self.bytes.saturating_sub(self.live_bytes)
     }
 }
 
@@ -104,11 +104,17 @@ impl Space {
         self.live_records += 1;
     }
 
-    /// Notes that the index no longer names `record`, though versions before `needed_before` do.
-    pub(super) fn release(&mut self, record: Location, needed_before: Version) {
-        let file = self.file_of(record);
-        file.live_bytes -= record.bytes();
-        file.needed_before = file.needed_before.max(needed_before);
+    pub(super) fn add_page(&mut self, page: Stored) {
+        page.records().for_each(|record| self.add(record));
+    }
+
+    pub(super) fn release_page(&mut self, page: Stored) {
+        page.records().for_each(|record| self.release(record));
+    }
+
+    /// Notes that no version needs `record` any more.
+    pub(super) fn release(&mut self, record: Location) {
+        self.file_of(record).live_bytes -= record.bytes();
         self.live_bytes -= record.bytes();
         self.live_records -= 1;
     }

@@ -10,13 +10,14 @@ use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 use larkspur_trie::{Path, Tree};
 
-use super::changes::{Changes, PageChange};
+use super::changes::{Changes, HeldCopy, PageChange};
 use super::flat::flat_bytes_of_pages;
 use super::space::Space;
 use crate::debts::Debts;
 use crate::files::Position;
 use crate::index::{Slot, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
+use crate::pages::Stored;
 use crate::read::View;
 use crate::shared::Shared;
 use crate::{DebtChange, Error, Options, Result};
@@ -107,7 +108,10 @@ impl Writer {
     pub(crate) fn expire(&mut self) -> Version {
         while self.versions.len() > 1 && Arc::strong_count(&self.versions[0]) == 1 {
             self.versions.pop_front();
-            self.shared.index.write().expire(*self.versions[0]);
+            self.shared
+                .index
+                .write()
+                .expire(*self.versions[0], |page| self.space.release_page(page.stored));
         }
         *self.versions[0]
     }
@@ -177,32 +181,30 @@ impl Writer {
 
     /// Makes the next version of the index, for records that were written at `start`.
     fn install(&mut self, changes: &Changes, start: Position) {
-        let (index, version) = (&self.shared.index, self.version() + 1);
+        let index = &self.shared.index;
         index.write().begin_version();
-        let mut replaced = Vec::with_capacity(SET_TOGETHER);
         for pages in changes.pages.chunks(SET_TOGETHER) {
             index.read().warm(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
-            let mut locked = index.write();
+            let mut index = index.write();
             for PageChange { tree, path, content, revert } in pages {
                 let undo =
                     revert.clone().map_or(Undo::Replace, |at| Undo::Revert(&changes.reverts[at]));
-                replaced.push(locked.set(*tree, path, content.slot(start), undo));
-            }
-            drop(locked);
-            let locked = index.read();
-            for (PageChange { tree, path, content, revert }, old) in
-                pages.iter().zip(replaced.drain(..))
-            {
-                let needed_before = if revert.is_some() { 0 } else { version };
-                pages_under(&locked, (*tree, *path), old, |page| {
-                    page.stored
-                        .records()
-                        .for_each(|record| self.space.release(record, needed_before));
-                });
-                if let Slot::Page { stored, .. } = content.slot(start) {
-                    stored.records().for_each(|record| self.space.add(record));
+                let new = content.slot(start);
+                let old = index.set(*tree, path, new, undo);
+                // What is replaced outright is held, and is released when its versions expire.
+                if let (Slot::Page { stored, .. }, Undo::Revert(_)) = (old, undo) {
+                    self.space.release_page(stored);
+                }
+                if let Slot::Page { stored, .. } = new {
+                    self.space.add_page(stored);
                 }
             }
+        }
+        for HeldCopy { page, base, delta } in changes.held_copies.iter().cloned() {
+            let copy = Stored::new(start.locate(base), delta.map(|delta| start.locate(delta)));
+            index.write().move_held(&page, copy);
+            self.space.release_page(page.stored);
+            self.space.add_page(copy);
         }
         for branches in changes.branches.chunks(SET_TOGETHER) {
             index
@@ -216,7 +218,7 @@ impl Writer {
         for (hash, location) in added.chain(changes.dropped_codes.iter().map(|hash| (*hash, None)))
         {
             let old = index.write().set_code(hash, location);
-            old.into_iter().for_each(|old| self.space.release(old, 0));
+            old.into_iter().for_each(|old| self.space.release(old));
             location.into_iter().for_each(|new| self.space.add(new));
         }
     }

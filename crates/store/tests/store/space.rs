@@ -8,6 +8,7 @@ use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Span, Tree};
 
+use crate::crashes::is_log;
 use crate::world::{self, World, options};
 
 /// Lets every root that is held now expire, and all maintenance finish.
@@ -73,6 +74,27 @@ fn a_destroyed_tree_stays_readable_at_held_roots_and_then_gives_its_room_back() 
     wait_out(&mut world, &mut store);
     assert!(disk.used_bytes() < before / 4, "{:?}", store.reader().sizes());
     store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn pages_that_were_split_or_destroyed_stay_readable_and_keep_no_file_from_being_cleaned() {
+    let (mut world, disk) = (World::new(2), SimFs::default());
+    world.large_block(3_000, 0, 0);
+    let mut store = world.import(&disk, options());
+    let (first_files, state, view) = (disk.files(), world.state.clone(), store.reader().working());
+    for cleared in 0..60 {
+        let block = world.large_block(200, 2_000, cleared);
+        world.commit(&mut store, block).unwrap();
+        world.follow(&mut store).unwrap();
+    }
+    state.assert_read_by(&view);
+    assert!(store.reader().scrub(|| true).unwrap());
+    let kept = first_files.iter().filter(|file| is_log(file) && disk.files().contains(file));
+    assert_eq!(Vec::from_iter(kept), [""; 0].map(Path::new));
+
+    // The copies are no part of the state that is replayed.
+    drop((store, view));
+    world.state.assert_read_by(&disk.open_store(options()).unwrap().reader().working());
 }
 
 #[test]
