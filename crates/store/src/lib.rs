@@ -42,6 +42,7 @@ pub use error::{Error, Result};
 pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem};
 pub use gaps::Gaps;
 pub use import::Import;
+pub use maintenance::DiskUse;
 pub use options::Options;
 pub use read::{Cursor, InlineSlots, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};

@@ -18,6 +18,8 @@ pub struct Options {
     pub page_bytes: usize,
     /// The least size of a file of the log. Files grow with the store, to a 64th of it.
     pub file_bytes: u64,
+    /// What the store may take on disk beyond 1.5 times its flat size.
+    pub slack_bytes: u64,
     /// What a heal may write, and keep in memory to undo it, while the roots from before it stay
     /// held. Nothing is cleaned meanwhile. One that needs more gives them up.
     pub heal_bytes: usize,
@@ -32,6 +34,7 @@ impl Default for Options {
             read_only: false,
             page_bytes: 32 << 10,
             file_bytes: 4 << 20,
+            slack_bytes: 128 << 20,
             heal_bytes: 64 << 20,
         }
     }

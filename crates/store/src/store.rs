@@ -306,7 +306,9 @@ impl Store {
         let oldest = self.writer.shared().index.read().oldest_within(history_bytes);
         self.reader.drop_roots_before(oldest);
         self.writer.expire();
-        Ok(!self.writer.options().read_only && self.maintenance.step(&mut self.writer)?)
+        let more = !self.writer.options().read_only && self.maintenance.step(&mut self.writer)?;
+        self.reader.set_disk_use(self.maintenance.disk_use(&self.writer));
+        Ok(more)
     }
 
     /// Frees all the room on disk that it can. It needs none to begin with, as it keeps a reserve.

@@ -116,6 +116,10 @@ impl Folder {
         Ok(self.fs.sync_dir(&self.dir)?)
     }
 
+    pub(crate) fn free_bytes(&self) -> Option<u64> {
+        self.fs.free_bytes(&self.dir)
+    }
+
     pub(crate) fn random(&self) -> u64 {
         self.fs.random()
     }

@@ -58,6 +58,11 @@ impl FileSystem for OsFileSystem {
         fs::remove_file(path)
     }
 
+    fn free_bytes(&self, dir: &Path) -> Option<u64> {
+        let disk = rustix::fs::statvfs(dir).ok()?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn random(&self) -> u64 {
         RandomState::new().hash_one(0)
     }

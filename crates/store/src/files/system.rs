@@ -42,6 +42,11 @@ pub trait FileSystem: Send + Sync {
     /// Removes a name. The file stays readable while it is open.
     fn remove(&self, path: &Path) -> io::Result<()>;
 
+    /// How much more can be written under `dir`, if that is known. A quota may allow less.
+    fn free_bytes(&self, _dir: &Path) -> Option<u64> {
+        None
+    }
+
     /// A number that nobody else can guess. It is here so that a simulation can repeat it.
     fn random(&self) -> u64;
 }

@@ -3,11 +3,14 @@
 //! All of it runs on the writer's thread, in steps: one after each write, sized to keep up with it,
 //! and more while there is nothing to write. Nothing here changes what any version reads.
 
+mod bound;
+mod choice;
 mod clean;
 mod collect;
 mod reserve;
 mod schedule;
 mod snapshot;
 
+pub use self::bound::DiskUse;
 pub(crate) use self::schedule::Maintenance;
 pub(crate) use self::snapshot::{Snapshot, load_snapshot};

@@ -1,7 +1,7 @@
 //! Which maintenance is due, and how much of it is done at a time.
 
-use std::collections::BTreeSet;
-
+use super::bound::{DiskUse, Pressure, RecentFlat};
+use super::choice::{CleaningMode, ROUTINE_COST, URGENT_COST, choose_files};
 use super::clean::Cleaning;
 use super::collect::Collection;
 use super::reserve::Reserve;
@@ -12,41 +12,19 @@ use crate::files::Position;
 use crate::meta::Meta;
 use crate::write::{Changes, Durability, FileUse, Writer};
 
-/// Garbage is cleaned once it is this share of the live records. Less would cost more writes.
-const GARBAGE_SHARE: u64 = 7;
-
-/// Then a file is worth cleaning if this share of it is garbage.
-const WORTHWHILE_SHARE: u64 = 14;
-
-/// A file of which at most this share is live is always worth it.
-const NEARLY_EMPTY_SHARE: u64 = 8;
-
-/// A step may move this many times what was written since the last, which keeps up with any writes
-/// while files of [`WORTHWHILE_SHARE`] garbage are left.
-const PACE: u64 = WORTHWHILE_SHARE;
-
 /// A step moves no more than this many of the least files, so that the next write waits little.
 const MAX_STEP_FILES: u64 = 3;
 
 /// A snapshot is due when the log since the last is this many times its size, so that snapshots add
 /// a few percent to the writes. It is due sooner if that part of the log, which cannot be cleaned,
-/// has this many times its size in garbage.
+/// has this many times its size in garbage, and sooner still when room is short.
 const TAIL_SNAPSHOTS: u64 = 32;
 const TAIL_GARBAGE_SNAPSHOTS: u64 = 6;
+const URGENT_TAIL_GARBAGE_SNAPSHOTS: u64 = 2;
 
 /// Code is collected when what may be unnamed is this share of the store. A collection reads all
 /// accounts.
 const RELEASED_CODE_SHARE: u64 = 64;
-
-/// How hard files are cleaned.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Urge {
-    Routine,
-    /// The files of the log can grow to this size in all.
-    DiskFull {
-        limit_bytes: u64,
-    },
-}
 
 /// The maintenance of one store.
 pub(crate) struct Maintenance {
@@ -55,6 +33,7 @@ pub(crate) struct Maintenance {
     cleaning: Option<Cleaning>,
     collection: Option<Collection>,
     reserve: Reserve,
+    recent_flat: RecentFlat,
     /// What the writer had written at the end of the last step, and the head then.
     written_bytes: u64,
     head: u32,
@@ -69,6 +48,7 @@ impl Maintenance {
             cleaning: None,
             collection: None,
             reserve: Reserve::find(log.folder())?,
+            recent_flat: RecentFlat::default(),
             written_bytes: 0,
             head: log.end().file,
         })
@@ -81,20 +61,59 @@ impl Maintenance {
             return Ok(false);
         }
         let least = writer.options().file_bytes;
-        let bytes = (PACE * (writer.written_bytes() - self.written_bytes))
-            .clamp(least / 2, least * MAX_STEP_FILES);
+        let written_bytes = writer.written_bytes() - self.written_bytes;
+        // This keeps up with any writes while files are left that are worth routine cleaning.
+        let bytes = (ROUTINE_COST * written_bytes).clamp(least / 2, least * MAX_STEP_FILES);
         if std::mem::replace(&mut self.head, writer.shared().log.end().file) != self.head {
             writer.look_for_clones()?;
             self.keep_reserve(writer)?;
         }
+        self.recent_flat.observe(writer.meta());
         let mut more = self.collect_code(writer, bytes)?;
-        if self.next_snapshot.is_some() || self.is_snapshot_due(writer) {
-            self.write_snapshot(writer, bytes)?;
-            more = true;
+        // When room has all but run out, the step goes on until it has freed what the write took.
+        let most_written_bytes = writer.written_bytes() + URGENT_COST * written_bytes;
+        loop {
+            let (pressure, mode) = self.pressure(writer);
+            let is_snapshotting = self.step_snapshot(writer, bytes, pressure)?;
+            let is_cleaning = self.clean(writer, bytes, mode)?;
+            more |= is_snapshotting || is_cleaning;
+            let can_go_on = is_cleaning && writer.written_bytes() < most_written_bytes;
+            if pressure < Pressure::Critical || !can_go_on {
+                break;
+            }
         }
-        more |= self.clean(writer, bytes, Urge::Routine)?;
         self.written_bytes = writer.written_bytes();
         Ok(more)
+    }
+
+    /// The size of the store's files, and the bound on it.
+    pub(crate) fn disk_use(&self, writer: &Writer) -> DiskUse {
+        let log_bytes: u64 = writer.space().files().map(|(_, file)| file.bytes).sum();
+        let draft_bytes = self.next_snapshot.as_ref().map_or(0, SnapshotDraft::bytes);
+        DiskUse {
+            bytes: log_bytes + self.snapshot.bytes + draft_bytes + self.reserve.bytes(),
+            limit_bytes: writer.options().disk_limit_bytes(self.recent_flat.peak_bytes()),
+        }
+    }
+
+    /// How short of room the store is, under its bound or on its disk, and how that is cleaned.
+    fn pressure(&self, writer: &Writer) -> (Pressure, CleaningMode) {
+        let draft_bytes = self.next_snapshot.as_ref().map_or(0, SnapshotDraft::bytes);
+        let for_snapshot_bytes = self.snapshot.bytes.saturating_sub(draft_bytes);
+        let largest = writer.space().files().map(|(_, file)| file.bytes).max().unwrap_or(0);
+        let pressure_at = |room_bytes: u64| {
+            Pressure::of(room_bytes.saturating_sub(for_snapshot_bytes), largest, writer.options())
+        };
+        if let Some(free_bytes) = writer.shared().log.folder().free_bytes()
+            && pressure_at(free_bytes) > Pressure::None
+        {
+            return (pressure_at(free_bytes), CleaningMode::DiskShort { free_bytes });
+        }
+        let DiskUse { bytes, limit_bytes } = self.disk_use(writer);
+        match pressure_at(limit_bytes.saturating_sub(bytes)) {
+            Pressure::None => (Pressure::None, CleaningMode::Routine),
+            pressure => (pressure, CleaningMode::NearBound),
+        }
     }
 
     /// Frees all the room that it can, starting with none but the reserve.
@@ -108,18 +127,27 @@ impl Maintenance {
             let meta = Meta { provisional: false, ..writer.meta().clone() };
             writer.apply(Changes::default(), meta, Durability::Now)?;
         }
-        let bytes = writer.options().file_bytes;
-        while self.clean(writer, bytes, Urge::DiskFull { limit_bytes })? {}
+        self.clean_within(writer, limit_bytes)?;
         if self.tail(writer).map(|file| file.garbage_bytes()).sum::<u64>()
-            > self.snapshot.bytes + bytes
+            > self.snapshot.bytes + writer.options().file_bytes
         {
             writer.start_file()?;
             self.finish_snapshot(writer)?;
             // The room of the snapshot before does not come back if a clone shares it.
-            let limit_bytes = limit_bytes.saturating_sub(self.snapshot.bytes);
-            while self.clean(writer, bytes, Urge::DiskFull { limit_bytes })? {}
+            self.clean_within(writer, limit_bytes.saturating_sub(self.snapshot.bytes))?;
         }
         self.keep_reserve(writer)
+    }
+
+    /// Cleans all that it can while the store's own files grow to at most `limit_bytes`.
+    fn clean_within(&mut self, writer: &mut Writer, limit_bytes: u64) -> Result<()> {
+        let bytes = writer.options().file_bytes;
+        loop {
+            let free_bytes = limit_bytes.saturating_sub(own_bytes(writer));
+            if !self.clean(writer, bytes, CleaningMode::DiskShort { free_bytes })? {
+                return Ok(());
+            }
+        }
     }
 
     pub(crate) fn release_reserve(&mut self, writer: &Writer) -> Result<()> {
@@ -161,14 +189,18 @@ impl Maintenance {
         self.snapshot_as(writer, writer.meta(), writer.debts())
     }
 
-    fn write_snapshot(&mut self, writer: &Writer, bytes: u64) -> Result<()> {
+    /// Writes about `bytes` of a snapshot, if one is due or begun. Returns whether it did.
+    fn step_snapshot(&mut self, writer: &Writer, bytes: u64, pressure: Pressure) -> Result<bool> {
+        if self.next_snapshot.is_none() && !self.is_snapshot_due(writer, pressure) {
+            return Ok(false);
+        }
         let mut draft =
             self.next_snapshot.take().map_or_else(|| SnapshotDraft::begin(writer), Ok)?;
         match draft.step(writer, bytes, (writer.meta(), writer.debts().iter()))? {
             Some(snapshot) => self.snapshot = snapshot,
             None => self.next_snapshot = Some(draft),
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The files that an opening would replay.
@@ -182,13 +214,17 @@ impl Maintenance {
         self.tail(writer).map(|file| file.bytes).sum::<u64>().saturating_sub(offset.into())
     }
 
-    fn is_snapshot_due(&self, writer: &Writer) -> bool {
+    fn is_snapshot_due(&self, writer: &Writer, pressure: Pressure) -> bool {
         let (least, size) = (writer.options().file_bytes, self.snapshot.bytes);
         // The head cannot be cleaned, whatever snapshot there is.
         let ended = self.tail(writer).count().saturating_sub(1);
         let garbage: u64 = self.tail(writer).take(ended).map(FileUse::garbage_bytes).sum();
+        let snapshots = match pressure {
+            Pressure::None | Pressure::High => TAIL_GARBAGE_SNAPSHOTS,
+            Pressure::Critical => URGENT_TAIL_GARBAGE_SNAPSHOTS,
+        };
         self.tail_bytes(writer) > TAIL_SNAPSHOTS * size + 4 * least
-            || garbage > TAIL_GARBAGE_SNAPSHOTS * size + least / 2
+            || garbage > snapshots * size + least / 2
     }
 
     fn collect_code(&mut self, writer: &mut Writer, bytes: u64) -> Result<bool> {
@@ -206,13 +242,15 @@ impl Maintenance {
     }
 
     /// Removes the files that are empty, and goes on emptying others. Returns whether it did either.
-    fn clean(&mut self, writer: &mut Writer, bytes: u64, urge: Urge) -> Result<bool> {
+    fn clean(&mut self, writer: &mut Writer, bytes: u64, mode: CleaningMode) -> Result<bool> {
         writer.expire();
-        let removed = self.remove_empty_files(writer)?;
-        if self.cleaning.is_none() && !self.choose_files(writer, urge).is_empty() {
+        let (removed, tail) = (self.remove_empty_files(writer)?, self.snapshot.position.file);
+        if self.cleaning.is_none() && !choose_files(writer, tail, mode).is_empty() {
             writer.look_for_clones()?;
-            let files = Some(self.choose_files(writer, urge)).filter(|files| !files.is_empty());
-            self.cleaning = files.map(|files| Cleaning::begin(writer, files));
+            let files = choose_files(writer, tail, mode);
+            if !files.is_empty() {
+                self.cleaning = Some(Cleaning::begin(writer, files));
+            }
         }
         let Some(mut cleaning) = self.cleaning.take() else { return Ok(removed) };
         cleaning.step(writer, bytes)?;
@@ -220,17 +258,10 @@ impl Maintenance {
         self.remove_empty_files(writer).map(|_| true)
     }
 
-    /// The files that replay does not need but for their live records.
-    fn removable<'a>(
-        &self,
-        writer: &'a Writer,
-    ) -> impl Iterator<Item = (u32, &'a FileUse)> + use<'a> {
-        let tail = self.snapshot.position.file;
-        writer.space().files().filter(move |(number, _)| *number < tail)
-    }
-
     fn remove_empty_files(&self, writer: &mut Writer) -> Result<bool> {
-        let empty = self.removable(writer).filter(|(_, file)| file.live_bytes == 0);
+        let tail = self.snapshot.position.file;
+        let empty =
+            writer.space().files().filter(|(number, file)| *number < tail && file.live_bytes == 0);
         let (empty, shared) =
             (Vec::from_iter(empty.map(|(number, _)| number)), writer.shared().clone());
         let Some(_names) = (!empty.is_empty()).then(|| shared.log.try_lock_names()).flatten()
@@ -242,41 +273,15 @@ impl Maintenance {
         empty.into_iter().try_for_each(|number| writer.remove_file(number)).map(|()| true)
     }
 
-    /// The files to empty next: those with the most garbage for their size, up to one file's worth
-    /// of live records. A file that a clone shares is left alone, as its room would not come back.
-    fn choose_files(&self, writer: &Writer, urge: Urge) -> BTreeSet<u32> {
-        let (space, options) = (writer.space(), writer.options());
-        let own = space.files().filter(|(_, file)| !file.is_shared);
-        let garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
-        let is_pressed = urge != Urge::Routine
-            || garbage > space.live_bytes() / GARBAGE_SHARE + options.file_bytes;
-        let is_worth_it = |file: &FileUse| {
-            file.live_bytes <= file.bytes / NEARLY_EMPTY_SHARE
-                || (is_pressed && file.garbage_bytes() > file.bytes / WORTHWHILE_SHARE)
-        };
-        let mut files = Vec::from_iter(self.removable(writer));
-        files.retain(|(_, file)| file.live_bytes > 0 && !file.is_shared && is_worth_it(file));
-        if let Urge::DiskFull { limit_bytes } = urge {
-            // A file that cannot be moved whole would use up the room and free none.
-            let free = limit_bytes.saturating_sub(own_bytes(writer));
-            files.retain(|(_, file)| file.live_bytes + file.live_bytes / WORTHWHILE_SHARE <= free);
-        }
-        files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
-        let mut room = if urge != Urge::Routine { 0 } else { space.file_bytes(options) };
-        let fits = |(index, (_, file)): &(usize, (u32, &FileUse))| {
-            room = room.saturating_sub(file.live_bytes);
-            room > 0 || *index == 0
-        };
-        files.into_iter().enumerate().take_while(fits).map(|(_, (number, _))| number).collect()
-    }
-
-    /// Keeps room for a snapshot and for the live records of any one file, though for less of those
-    /// in a store that has little of its own to clean.
+    /// Keeps room for a snapshot and for the live records of any one file. It keeps less for those in
+    /// a store that has little of its own to clean, or a file that one huge write has made.
     fn keep_reserve(&mut self, writer: &Writer) -> Result<()> {
-        let own = writer.space().files().map(|(_, file)| file).filter(|file| !file.is_shared);
+        let (space, options) = (writer.space(), writer.options());
+        let own = space.files().map(|(_, file)| file).filter(|file| !file.is_shared);
         let largest = own.map(|file| file.bytes).max().unwrap_or(0);
-        let wanted = largest.min(own_bytes(writer) / 2) + next_snapshot_bytes(writer);
-        if wanted < writer.options().file_bytes / 2 {
+        let most = (own_bytes(writer) / 2).min(space.file_bytes(options) + options.slack_bytes / 8);
+        let wanted = largest.min(most) + next_snapshot_bytes(writer);
+        if wanted < options.file_bytes / 2 {
             return Ok(());
         }
         self.reserve.keep(writer.shared().log.folder(), wanted)

@@ -62,6 +62,11 @@ impl SnapshotDraft {
         Ok(Self { file, header, len: HEADER_BYTES, walk: Walk::all() })
     }
 
+    /// Its size so far.
+    pub(super) fn bytes(&self) -> u64 {
+        self.len.into()
+    }
+
     /// Writes about `bytes` more. If that is all, and no clone is being made, it ends the snapshot
     /// with `meta` and `debts`, and puts it in the place of the last one.
     pub(super) fn step<'a>(

@@ -10,11 +10,11 @@ use larkspur_chain::TrustedHeader;
 use parking_lot::RwLock;
 
 use super::view::View;
-use crate::Result;
 use crate::files::Name;
 use crate::index::{Version, Walk};
 use crate::pages::RawPage;
 use crate::shared::Shared;
+use crate::{DiskUse, Result};
 
 /// Records that a scrub reads at once, which is about a megabyte.
 const SCRUBBED_TOGETHER: usize = 192;
@@ -35,6 +35,7 @@ struct Published {
     given_up: VecDeque<u64>,
     /// The local tree as it is, whole or not.
     working: View,
+    disk_use: Option<DiskUse>,
 }
 
 /// The room that the parts of a store take on disk, in bytes.
@@ -62,7 +63,8 @@ impl std::fmt::Debug for Reader {
 
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>, working: View) -> Self {
-        let published = Published { held: VecDeque::new(), given_up: VecDeque::new(), working };
+        let published =
+            Published { held: VecDeque::new(), given_up: VecDeque::new(), disk_use: None, working };
         Self { shared, published: Arc::new(RwLock::new(published)) }
     }
 
@@ -72,7 +74,7 @@ impl Reader {
 
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
-        let Published { held, given_up, working } = &mut *self.published.write();
+        let Published { held, given_up, working, .. } = &mut *self.published.write();
         // Signed headers are final. A root source's may be reorganised away, so the roots before
         // one of those are kept only if it is seen to build on them.
         let follows = held.back().is_some_and(|(last, _)| last.hash() == header.parent);
@@ -189,6 +191,15 @@ impl Reader {
     /// Makes a store in the new folder `dir` that shares this one's files by hard links.
     pub fn clone_to(&self, dir: &Path) -> Result<()> {
         self.shared.log.clone_to(dir)
+    }
+
+    pub(crate) fn set_disk_use(&self, disk_use: DiskUse) {
+        self.published.write().disk_use = Some(disk_use);
+    }
+
+    /// The size of its files and the bound on that, as of the last step of maintenance.
+    pub fn disk_use(&self) -> Option<DiskUse> {
+        self.published.read().disk_use
     }
 
     /// The room that it takes on disk. This goes through the whole index.

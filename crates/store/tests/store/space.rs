@@ -6,7 +6,7 @@ use alloy_primitives::{B256, Bytes, U256, keccak256};
 use larkspur_chain::AccountState;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
-use larkspur_trie::{Span, Tree};
+use larkspur_trie::{Proven, Span, Tree};
 
 use crate::crashes::is_log;
 use crate::world::{self, World, options};
@@ -112,6 +112,72 @@ fn cleaning_leaves_alone_the_files_that_a_clone_shares() {
     (0..10).for_each(|_| world.follow(&mut store).unwrap());
     wait_out(&mut world, &mut store);
     assert!(!disk.files().contains(&"/state/00000001.log".into()));
+}
+
+/// Options under which a store of a megabyte or two has as little slack as a large one.
+fn tight_options() -> Options {
+    Options { page_bytes: 8_000, file_bytes: 16_000, slack_bytes: 200_000, ..options() }
+}
+
+/// A store that has downloaded about a megabyte and a half, nearly all in one tree.
+fn joined_store(disk: &SimFs, options: Options) -> (World, Store) {
+    let mut world = World::new(0);
+    world.large_block(30_000, 0, 0);
+    let source = world.import(&SimFs::default(), options.clone());
+    let mut store = disk.open_store(options).unwrap();
+    store.write(&world.range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
+    store.write(&Proven::from_codes(world.codes.clone())).unwrap();
+    let first_gap =
+        |store: &Store| store.debts().next().map(|(key, it)| (*key, it.gaps.spans()[0]));
+    while let Some((key, span)) = first_gap(&store) {
+        store.write(&world.range(&source, Tree::Storage(key), span, 400)).unwrap();
+    }
+    store.declare(world.header()).unwrap();
+    (world, store)
+}
+
+/// The size of the store's folder, with the files that it shares in full.
+fn folder_bytes(disk: &SimFs) -> u64 {
+    let files = disk.files().into_iter().filter(|file| file.starts_with(SimFs::STORE));
+    files.map(|file| disk.read(&file).len() as u64).sum()
+}
+
+#[test]
+fn a_store_that_is_backed_up_again_and_again_stays_within_its_bound_at_every_moment() {
+    let (disk, options) = (SimFs::default(), tight_options());
+    let (mut world, mut store) = joined_store(&disk, options.clone());
+    for number in 0..100 {
+        store.reader().clone_to(Path::new(&format!("/backup-{number}"))).unwrap();
+        let before = format!("/backup-{}", number - 1);
+        disk.files()
+            .iter()
+            .filter(|it| it.starts_with(&before))
+            .for_each(|it| disk.replace(it, None));
+
+        let block = world.large_block(50, 100, 0);
+        let ((), moments) = disk.record(|| world.commit(&mut store, block).unwrap());
+        let limit_bytes = options.disk_limit_bytes(world.state.leaf_bytes());
+        let most_bytes = moments.iter().map(folder_bytes).max().unwrap();
+        assert!(most_bytes <= limit_bytes, "block {number}: {most_bytes} of {limit_bytes}");
+        assert_eq!(store.reader().disk_use().unwrap().bytes, folder_bytes(&disk));
+    }
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn a_store_cleans_harder_when_its_disk_is_smaller_than_it_would_otherwise_grow() {
+    let peak_bytes = |capacity| {
+        let disk = SimFs::default();
+        let (mut world, mut store) = joined_store(&disk, tight_options());
+        disk.set_capacity(capacity);
+        let follow = |_| {
+            let block = world.large_block(0, 40, 0);
+            world.commit(&mut store, block).unwrap();
+            disk.used_bytes()
+        };
+        (0..100).map(follow).max().unwrap()
+    };
+    peak_bytes(Some(peak_bytes(None) * 95 / 100));
 }
 
 #[test]

@@ -253,6 +253,11 @@ impl FileSystem for SimFs {
         })
     }
 
+    fn free_bytes(&self, _dir: &Path) -> Option<u64> {
+        let state = self.0.lock();
+        state.capacity_bytes.map(|all| all.saturating_sub(state.used_bytes()))
+    }
+
     fn random(&self) -> u64 {
         (self.calls() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }

@@ -1,0 +1,81 @@
+//! The bound on a store's size, and how close it is to that and to the end of its disk.
+//!
+//! A store's folder stays within [`Options::slack_bytes`] plus 1.5 times the largest flat size of
+//! its last 1,000 roots. Files that a clone shares count in full.
+
+use crate::Options;
+use crate::meta::Meta;
+
+/// The largest flat size is remembered for one or two periods of this many roots. That is longer
+/// than a destroyed tree is held, and leaves half of the 1,000 roots for cleaning it away.
+const PERIOD_ROOTS: u64 = 250;
+
+/// How much of its bound a store uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskUse {
+    /// The size of its files.
+    pub bytes: u64,
+    /// The size that it keeps them under.
+    pub limit_bytes: u64,
+}
+
+impl Options {
+    /// The most that a store of this flat size takes on disk.
+    pub fn disk_limit_bytes(&self, flat_bytes: u64) -> u64 {
+        self.slack_bytes.saturating_add(flat_bytes).saturating_add(flat_bytes / 2)
+    }
+}
+
+/// The largest flat size of the recent roots.
+#[derive(Debug, Default)]
+pub(super) struct RecentFlat {
+    period: u64,
+    /// In this period, and in the one before.
+    peak_bytes: [u64; 2],
+}
+
+impl RecentFlat {
+    pub(super) fn observe(&mut self, meta: &Meta) {
+        let period = meta.base.as_ref().map_or(0, |base| base.number / PERIOD_ROOTS);
+        if period != self.period {
+            let is_next = period == self.period + 1;
+            self.peak_bytes = [0, if is_next { self.peak_bytes[0] } else { 0 }];
+            self.period = period;
+        }
+        // Code that may be unnamed is no part of the state. During a download none is known to be.
+        let unnamed_bytes = if meta.gaps.is_empty() { meta.released_code_bytes } else { 0 };
+        let flat_bytes = meta.stored_bytes.saturating_sub(unnamed_bytes + meta.swept_code_bytes);
+        self.peak_bytes[0] = self.peak_bytes[0].max(flat_bytes);
+    }
+
+    pub(super) fn peak_bytes(&self) -> u64 {
+        self.peak_bytes[0].max(self.peak_bytes[1])
+    }
+}
+
+/// How badly room is needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Pressure {
+    None,
+    /// Files with little garbage are cleaned too.
+    High,
+    /// Besides, the next write waits for the cleaning.
+    Critical,
+}
+
+impl Pressure {
+    /// For a store that can still grow by `room_bytes`, and whose largest file has `file_bytes`.
+    ///
+    /// Half of the slack is kept for the next write, which may be a large one. Cleaning takes up
+    /// to a file's room before it gives any back, so it starts when little more than that is left.
+    pub(super) fn of(room_bytes: u64, file_bytes: u64, options: &Options) -> Self {
+        let for_write_bytes = options.slack_bytes / 2;
+        if room_bytes < for_write_bytes + file_bytes / 4 {
+            Self::Critical
+        } else if room_bytes < for_write_bytes + file_bytes * 3 / 2 + options.slack_bytes / 16 {
+            Self::High
+        } else {
+            Self::None
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Which files are cleaned next.
+
+use std::collections::BTreeSet;
+
+use crate::write::{FileUse, Writer};
+
+/// Routine cleaning starts when garbage is a seventh of the live records. Less would cost more writes.
+const GARBAGE_DIVISOR: u64 = 7;
+
+/// It then takes files that are a fourteenth garbage, so it moves at most 14 bytes to free one.
+pub(super) const ROUTINE_COST: u64 = 14;
+
+/// The same when room is short. A store whose live records alone fill its room then writes at most
+/// this many times what it otherwise would, and does not clean for ever.
+pub(super) const URGENT_COST: u64 = 32;
+
+/// A file of which at most an eighth is live is always worth cleaning.
+const NEARLY_EMPTY_DIVISOR: u64 = 8;
+
+/// How hard files are cleaned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum CleaningMode {
+    /// There is room. A file that a clone shares is left alone, as moving its records would only
+    /// take more of the disk.
+    Routine,
+    /// The store is near its bound, in which shared files count.
+    NearBound,
+    /// The disk has only this much free. Only the store's own files can give any back.
+    DiskShort { free_bytes: u64 },
+}
+
+/// The files before `tail` to empty next: those with the most garbage for their size, up to one
+/// file's worth of live records.
+pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BTreeSet<u32> {
+    let (space, options) = (writer.space(), writer.options());
+    let own = space.files().filter(|(_, file)| !file.is_shared);
+    let own_garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
+    let is_routine_due = own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
+    let frees_enough = |file: &FileUse, cost| file.garbage_bytes() > file.bytes / cost;
+    let is_worth_it = |file: &FileUse| match mode {
+        CleaningMode::Routine => {
+            let is_nearly_empty = file.live_bytes <= file.bytes / NEARLY_EMPTY_DIVISOR;
+            let is_due = is_routine_due && frees_enough(file, ROUTINE_COST);
+            !file.is_shared && (is_nearly_empty || is_due)
+        }
+        CleaningMode::NearBound => frees_enough(file, URGENT_COST),
+        CleaningMode::DiskShort { free_bytes } => {
+            // A file that cannot be moved whole would use up the room and free none.
+            let fits = file.live_bytes + file.live_bytes / ROUTINE_COST <= free_bytes;
+            !file.is_shared && fits && frees_enough(file, URGENT_COST)
+        }
+    };
+    let mut files = Vec::from_iter(space.files());
+    files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
+    files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
+
+    let mut most_bytes = space.file_bytes(options);
+    if let CleaningMode::DiskShort { free_bytes } = mode {
+        most_bytes = most_bytes.min(free_bytes / 2);
+    }
+    let (mut chosen, mut live_bytes) = (BTreeSet::new(), 0);
+    for (number, file) in files {
+        live_bytes += file.live_bytes;
+        if live_bytes >= most_bytes && !chosen.is_empty() {
+            break;
+        }
+        chosen.insert(number);
+    }
+    chosen
+}
