@@ -144,7 +144,7 @@ impl<'a> Draft<'a> {
     }
 
     fn change(&mut self, kind: Kind, count: u32) {
-        let spec::Chain { inserts, deletes, .. } = self.model.draws.chain;
+        let (inserts, deletes) = self.model.draws.chain.inserts_and_deletes(self.model.head);
         let mut inserts = self.rng.round(inserts * f64::from(count)).min(count);
         let mut deletes = self.rng.round(deletes * f64::from(count));
         let mut hottest = 0;

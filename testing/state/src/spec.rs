@@ -102,12 +102,26 @@ pub struct Chain {
     pub inserts: f64,
     /// The share of the changes that remove one.
     pub deletes: f64,
+    /// After how many roots `inserts` and `deletes` change places, each time.
+    pub reverse_every: Option<u32>,
     /// How many contracts a block destroys, on average. Half come back later, small.
     pub wipes_per_root: f64,
     /// How many validators sign.
     pub validators: u32,
     /// After how many roots a third of the validators is replaced, each time.
     pub handover_every: Option<u32>,
+}
+
+impl Chain {
+    /// The shares of block `number`'s changes that add a leaf, and that remove one.
+    pub fn inserts_and_deletes(&self, number: u32) -> (f64, f64) {
+        match self.reverse_every {
+            Some(every) if number.saturating_sub(1) / every % 2 == 1 => {
+                (self.deletes, self.inserts)
+            }
+            _ => (self.inserts, self.deletes),
+        }
+    }
 }
 
 impl Default for Chain {
@@ -119,6 +133,7 @@ impl Default for Chain {
             hot_skew: 1.0,
             inserts: 0.15,
             deletes: 0.05,
+            reverse_every: None,
             wipes_per_root: 0.1,
             // The fewest of which one can be absent.
             validators: 4,

@@ -98,6 +98,7 @@ fn check_chain(chain: &Chain) -> Result<(), Error> {
     let signers = (1..=MAX_VALIDATORS).contains(&(chain.validators as usize));
     require(signers, "chain.validators", format!("must be from 1 to {MAX_VALIDATORS}"))?;
     not_zero(chain.handover_every, "chain.handover_every")?;
+    not_zero(chain.reverse_every, "chain.reverse_every")?;
     not_negative(chain.hot_skew, "chain.hot_skew")?;
     not_negative(chain.wipes_per_root, "chain.wipes_per_root")?;
     share(chain.inserts, "chain.inserts")?;
