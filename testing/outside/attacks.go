@@ -212,7 +212,6 @@ func (a *attacker) calls() {
 		string(request("eth_getStorageAt", address(0), "0xé", "latest")):                                           "-32602",
 		string(request("eth_getProof", address(0), make([]hash, 1025), "latest")):                                  "-32602",
 		string(request("larkspur_submitBlock", "0xbfffffffffffffffff", "0xff")):                                    "error",
-		string(request("larkspur_clone", "../../escaped")):                                                         "error",
 		"[" + strings.Repeat(balance+",", 1000) + balance + "]":                                                    "-32010",
 		strings.Repeat("[", 1<<20):                                                                                 "error",
 		strings.Replace(balance, `"latest"`, strings.Repeat(`{"a":`, 100_000)+"1"+strings.Repeat("}", 100_000), 1): "error",

@@ -61,11 +61,6 @@ impl DataDir {
         self.0.join("validators.rlp")
     }
 
-    /// Where a running node clones its store for this ticket, and the file that asks it to.
-    pub fn clone_paths(&self, ticket: u32) -> (PathBuf, PathBuf) {
-        (self.0.join(format!("clone-{ticket}")), self.0.join(format!("clone-{ticket}.wanted")))
-    }
-
     /// The room on its disk, if the system says.
     pub(crate) fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::statvfs(&self.0).ok()?;

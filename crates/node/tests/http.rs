@@ -63,7 +63,7 @@ struct Served {
     server: Server,
     node: Arc<Puppet>,
     store: Store,
-    dir: tempfile::TempDir,
+    _dir: tempfile::TempDir,
 }
 
 impl Served {
@@ -84,7 +84,6 @@ impl Served {
             node: node.clone(),
             monitor,
             network: 7,
-            datadir,
             memory_bytes: Settings::default().memory_bytes,
             root_source: None,
         };
@@ -97,7 +96,7 @@ impl Served {
             &Probes::new("abc"),
         )
         .unwrap();
-        Self { server, node, store, dir }
+        Self { server, node, store, _dir: dir }
     }
 
     /// Sends a request as it is written, and returns the status and the whole response.
@@ -422,15 +421,6 @@ fn a_web_page_gets_in_only_by_an_allowed_host_and_origin() {
     }
     let allowed = ask("host: localhost\norigin: https://app.test").1;
     assert!(allowed.contains("access-control-allow-origin: https://app.test"));
-}
-
-#[test]
-fn the_store_is_cloned_only_for_one_who_can_write_in_the_data_folder() {
-    let node = Served::new();
-    node.fails("larkspur_clone", json!([5]), -32003, "no such clone");
-    std::fs::write(node.dir.path().join("clone-5.wanted"), "").unwrap();
-    node.result("larkspur_clone", json!([5]));
-    assert!(node.dir.path().join("clone-5").is_dir());
 }
 
 #[test]

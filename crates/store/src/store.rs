@@ -11,7 +11,7 @@ use alloy_primitives::B256;
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_trie::Proven;
 
-use crate::files::Folder;
+use crate::files::{Folder, Frozen};
 use crate::import::Import;
 use crate::index::Version;
 use crate::maintenance::Maintenance;
@@ -91,6 +91,13 @@ impl Store {
             store.reader.publish(store.writer.view());
         }
         Ok(store)
+    }
+
+    /// Opens, for reading only, a store that another process has open. It is as that process had last
+    /// synced it, and stays so. Files that the other removes keep their room until this is dropped.
+    pub fn open_while_in_use(dir: impl AsRef<Path>) -> Result<Self> {
+        let frozen = Frozen::capture(Arc::new(OsFileSystem), dir.as_ref())?;
+        Self::open_on(Arc::new(frozen), dir, Options { read_only: true, ..Options::default() })
     }
 
     /// Repairs the store in `dir`, which must not be open, so that it opens again with all that

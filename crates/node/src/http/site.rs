@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Backend, DataDir, Monitor, RpcClient};
+use crate::{Backend, Monitor, RpcClient};
 
 /// The node that is served.
 pub struct Site {
@@ -12,8 +12,6 @@ pub struct Site {
     pub monitor: Arc<Monitor>,
     /// The id of its network.
     pub network: u64,
-    /// Its data folder, where its store is cloned on request.
-    pub datadir: DataDir,
     /// Its `--memory`, of which requests and answers get a part.
     pub memory_bytes: u64,
     /// Its root source, if it has one, which is asked for a block's transactions.

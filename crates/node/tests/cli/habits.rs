@@ -1,7 +1,9 @@
 //! What operators expect of a client: layered settings, status, backups, verifying, a clean stop.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use alloy_primitives::Bytes;
@@ -106,16 +108,12 @@ fn a_backup_of_a_running_node_verifies_and_starts_another() {
     let status = node.wait_for("following");
     let (root, enode) = (&status["root"], status["enode"].as_str().unwrap());
     let source = "--datadir data";
-    fs::create_dir(place.path("data/clone-2000000000")).unwrap();
 
     assert!(place.output(&format!("db stats {source}")).contains(root.as_str().unwrap()));
     assert!(place.output(&format!("verify {source}")).contains("256 accounts and 200 slots"));
     place.output(&format!("backup {source} --to copy"));
     place.refuses(&format!("backup {source} --to copy"), 1, &["copy already has a store"]);
     assert!(!place.path("copy/node.key").exists());
-    let mut names =
-        fs::read_dir(place.path("data")).unwrap().map(|entry| entry.unwrap().file_name());
-    assert!(!names.any(|name| name.to_string_lossy().starts_with("clone")));
 
     let status = place.start(&format!("{RUN} --datadir copy --peer {enode}")).wait_for("following");
     assert!(status["root"] == *root && status["verified_bytes"] == 0);
@@ -128,6 +126,31 @@ fn a_backup_of_an_unfinished_join_says_that_it_is_one() {
     node.wait_for("no_peers");
     assert!(place.output("backup --datadir data --to copy").contains("an unfinished join"));
     place.refuses("verify --datadir copy", 1, &["goes on with its join"]);
+}
+
+#[test]
+fn a_command_that_reads_a_running_node_makes_nothing_in_its_folder_that_a_kill_could_leave() {
+    let (place, header, block) = seeded();
+    let node = place.start(RUN);
+    node.submit(&header, &block);
+    node.wait_for("following");
+    // The export cannot end, since its output is full and nobody reads it.
+    let (_unread, output) = UnixStream::pair().unwrap();
+    output.set_nonblocking(true).unwrap();
+    while (&output).write(&[0; 1024]).is_ok() {}
+    output.set_nonblocking(false).unwrap();
+    let mut export =
+        place.command("export --datadir data").stdout(OwnedFd::from(output)).spawn().unwrap();
+    let has_log_open = |_: &_| {
+        let open = fs::read_dir(format!("/proc/{}/fd", export.id())).unwrap().flatten();
+        let mut open = open.flat_map(|fd| fs::read_link(fd.path()));
+        open.any(|path| path.extension() == Some("log".as_ref()))
+    };
+    node.wait_until("the export has begun", has_log_open);
+    export.kill().unwrap();
+    export.wait().unwrap();
+    let paths = fs::read_dir(place.path("data")).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(Vec::from_iter(paths.filter(|path| path.is_dir())), [place.path("data/state")]);
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn a_pinned_backup_never_says_that_it_is_synced_or_ready() {
         status
     );
     place.refuses(&format!("{ask} --wait"), 1, &["never be synced"]);
-    for method in ["eth_syncing", "net_listening", "larkspur_submitBlock", "larkspur_clone"] {
+    for method in ["eth_syncing", "net_listening", "larkspur_submitBlock"] {
         assert!(pinned.call(method, json!([]))["error"].to_string().contains("not a node"));
     }
 }

@@ -45,7 +45,7 @@ impl Folder {
         Self::new(self.fs.clone(), dir)
     }
 
-    fn path(&self, name: Name) -> PathBuf {
+    pub(super) fn path(&self, name: Name) -> PathBuf {
         match name {
             Name::Log(number) => self.dir.join(format!("{number:08}.log")),
             Name::Snapshot => self.dir.join("index"),

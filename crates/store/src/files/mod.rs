@@ -4,6 +4,7 @@
 
 mod clone;
 mod folder;
+mod frozen;
 mod header;
 mod log;
 mod os;
@@ -12,6 +13,7 @@ mod scan;
 mod system;
 
 pub(crate) use self::folder::{Folder, Name};
+pub(crate) use self::frozen::Frozen;
 pub use self::header::FORMAT;
 pub(crate) use self::header::{HEADER_BYTES, Header};
 pub(crate) use self::log::Log;

@@ -8,7 +8,7 @@ use super::reserve::Reserve;
 use super::snapshot::{Snapshot, SnapshotDraft, next_snapshot_bytes};
 use crate::Result;
 use crate::debts::Debts;
-use crate::files::Position;
+use crate::files::{HEADER_BYTES, Position};
 use crate::meta::Meta;
 use crate::write::{Changes, Durability, FileUse, Writer};
 
@@ -90,8 +90,9 @@ impl Maintenance {
     pub(crate) fn disk_use(&self, writer: &Writer) -> DiskUse {
         let log_bytes: u64 = writer.space().files().map(|(_, file)| file.bytes).sum();
         let draft_bytes = self.next_snapshot.as_ref().map_or(0, SnapshotDraft::bytes);
+        let index_bytes = self.snapshot.bytes + draft_bytes;
         DiskUse {
-            bytes: log_bytes + self.snapshot.bytes + draft_bytes + self.reserve.bytes(),
+            bytes: log_bytes + index_bytes + self.reserve.bytes() + u64::from(HEADER_BYTES),
             limit_bytes: writer.options().disk_limit_bytes(self.recent_flat.peak_bytes()),
         }
     }

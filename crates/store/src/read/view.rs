@@ -30,6 +30,10 @@ impl View {
         Self { shared, version }
     }
 
+    pub(super) fn version(&self) -> Version {
+        *self.version
+    }
+
     /// A cursor. Reads that lie close together are much cheaper through the same one.
     pub fn cursor(&self) -> Cursor<'_> {
         Cursor::new(&self.shared, *self.version)

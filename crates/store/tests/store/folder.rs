@@ -52,6 +52,30 @@ fn a_clone_and_its_source_go_their_own_ways() {
 }
 
 #[test]
+fn a_store_in_use_can_be_audited_and_cloned_at_any_moment_however_its_files_come_and_go() {
+    let (mut world, temp) = (World::new(1), tempfile::tempdir().unwrap());
+    let (dir, copy) = (temp.path().join("state"), temp.path().join("copy"));
+    let mut store = world.import_into(Store::open(&dir, options()).unwrap());
+    let (reader, first) = (store.reader(), Store::open_while_in_use(&dir).unwrap());
+    let check = |opened: &Store| {
+        let header = opened.audit(|_| {}).unwrap().header;
+        opened.reader().clone_to(&copy).unwrap();
+        assert_eq!(Store::open(&copy, options()).unwrap().audit(|_| {}).unwrap().header, header);
+        std::fs::remove_dir_all(&copy).unwrap();
+        header.number
+    };
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| (0..150).for_each(|_| world.follow(&mut store).unwrap()));
+        while !writer.is_finished() {
+            let held = reader.latest().unwrap().0.number;
+            assert!(check(&Store::open_while_in_use(&dir).unwrap()) >= held);
+        }
+    });
+    assert!(!dir.join("00000001.log").exists());
+    assert_eq!(check(&first), 0);
+}
+
+#[test]
 fn a_view_reads_the_same_on_another_thread_while_its_files_are_cleaned_away() {
     let (mut world, dir) = (World::new(1), tempfile::tempdir().unwrap());
     let mut store = world.import_into(Store::open(dir.path(), options()).unwrap());

@@ -169,6 +169,7 @@ fn a_store_cleans_harder_when_its_disk_is_smaller_than_it_would_otherwise_grow()
     let peak_bytes = |capacity| {
         let disk = SimFs::default();
         let (mut world, mut store) = joined_store(&disk, tight_options());
+        store.reclaim().unwrap();
         disk.set_capacity(capacity);
         let follow = |_| {
             let block = world.large_block(0, 40, 0);

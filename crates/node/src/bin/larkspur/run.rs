@@ -91,7 +91,6 @@ async fn run(args: Args) -> Result<()> {
         node: node.clone(),
         monitor: monitor.clone(),
         network: id,
-        datadir,
         memory_bytes: args.settings.memory_bytes,
         root_source,
     };

@@ -100,13 +100,12 @@ const FILTER_METHODS: [Method<Filters>; 3] = [
 ];
 
 /// The methods that need a running node.
-const NODE_METHODS: [Method<Site>; 8] = [
+const NODE_METHODS: [Method<Site>; 7] = [
     ("eth_syncing", Waits::No, node::syncing),
     ("net_listening", Waits::No, |_, _| Ok(json!(true))),
     ("net_peerCount", Waits::No, node::peer_count),
     ("admin_nodeInfo", Waits::No, node::info),
     ("admin_peers", Waits::No, node::peers),
-    ("larkspur_clone", Waits::Yes, admin::clone_store),
     ("larkspur_networkFile", Waits::No, admin::network_file),
     ("larkspur_submitBlock", Waits::Yes, admin::submit_block),
 ];

@@ -1,0 +1,204 @@
+//! Reading a store that another process is writing, without its help.
+//!
+//! No record is ever overwritten, and a file is removed or replaced only after the mark has passed
+//! the records that take its place. So the files that are there while the mark stands still, cut
+//! off at that mark, are the store as a power cut would leave it. Once they are open, the writer
+//! can do nothing to them. Nothing is written to its folder, so a reader that is killed leaves
+//! nothing behind.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::folder::{Folder, Name};
+use super::header::{HEADER_BYTES, Header};
+use super::system::{File, FileSystem, Lock};
+use crate::{Error, Result};
+
+/// A try takes well under a millisecond once the files are open, and fails only if the writer
+/// syncs meanwhile.
+const TRIES: usize = 10_000;
+
+/// A file system on which one store's folder stays as it was at one moment.
+pub(crate) struct Frozen {
+    fs: Arc<dyn FileSystem>,
+    dir: PathBuf,
+    files: BTreeMap<PathBuf, Arc<dyn File>>,
+    snapshot: PathBuf,
+}
+
+impl Frozen {
+    pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
+        let (folder, mut logs) = (Folder::new(fs.clone(), dir), BTreeMap::new());
+        for _ in 0..TRIES {
+            let Some((mark, mark_file)) = read_mark(&folder)? else { continue };
+            let (end, mut present) = (mark.position, BTreeMap::new());
+            for number in folder.log_numbers()?.into_iter().filter(|number| *number <= end.file) {
+                let file = match logs.remove(&number) {
+                    Some(file) => Some(file),
+                    None => folder.open(Name::Log(number))?,
+                };
+                if let Some(file) = file {
+                    present.insert(number, file);
+                }
+            }
+            logs = present;
+            // It comes last: a newer snapshot needs fewer files, and an older one may need more.
+            let snapshot = folder.open(Name::Snapshot)?;
+            if read_mark(&folder)?.is_none_or(|(now, _)| now != mark) {
+                continue;
+            }
+
+            let mut files = BTreeMap::from([(folder.path(Name::Mark), mark_file)]);
+            for (number, mut file) in logs {
+                if number == end.file {
+                    file = Arc::new(Prefix { file, bytes: end.offset.into() });
+                }
+                files.insert(folder.path(Name::Log(number)), file);
+            }
+            if let Some(snapshot) = snapshot {
+                files.insert(folder.path(Name::Snapshot), snapshot);
+            }
+            return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
+        }
+        Err(Error::Io("the store is in use, and its mark cannot be read; try again".into()))
+    }
+}
+
+/// The mark and a copy of its file, unless it is being written just now.
+fn read_mark(folder: &Folder) -> Result<Option<(Header, Arc<dyn File>)>> {
+    let Some(file) = folder.open(Name::Mark)? else { return Ok(None) };
+    let mut copy = MarkCopy([0; HEADER_BYTES as usize]);
+    file.read_at(&mut copy.0, 0)?;
+    Ok(Header::read(&copy)?.map(|mark| (mark, Arc::new(copy) as Arc<dyn File>)))
+}
+
+fn read_only<T>() -> io::Result<T> {
+    Err(io::ErrorKind::ReadOnlyFilesystem.into())
+}
+
+/// Other folders are as they really are, so that the store can be cloned into one.
+impl FileSystem for Frozen {
+    fn create_dir(&self, dir: &Path) -> io::Result<()> {
+        self.fs.create_dir(dir)
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        if dir != self.dir {
+            return self.fs.list(dir);
+        }
+        let names = self.files.keys().filter_map(|path| path.file_name());
+        Ok(names.map(|name| name.to_string_lossy().into()).collect())
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.fs.sync_dir(dir)
+    }
+
+    fn lock(&self, dir: &Path, shared: bool) -> io::Result<Option<Lock>> {
+        if dir == self.dir { Ok(Some(Box::new(()))) } else { self.fs.lock(dir, shared) }
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.fs.create(path)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        if path.parent() != Some(&self.dir) {
+            return self.fs.open(path);
+        }
+        self.files.get(path).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.fs.rename(from, to)
+    }
+
+    /// A clone copies what it cannot link: a file of the log that has been removed since, and the
+    /// snapshot, whose name may be a newer one's by now.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        if from == self.snapshot {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        self.fs.link(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.fs.remove(path)
+    }
+
+    fn random(&self) -> u64 {
+        self.fs.random()
+    }
+}
+
+/// The first bytes of a file that is still growing.
+struct Prefix {
+    file: Arc<dyn File>,
+    bytes: u64,
+}
+
+impl File for Prefix {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.size()?.min(self.bytes))
+    }
+
+    fn links(&self) -> io::Result<u64> {
+        self.file.links()
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_at(buffer, offset)
+    }
+
+    fn is_cached(&self, offset: u64) -> bool {
+        self.file.is_cached(offset)
+    }
+
+    fn prefetch(&self, bytes: Range<u64>) {
+        self.file.prefetch(bytes);
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        read_only()
+    }
+
+    fn allocate(&self, _: u64) -> io::Result<()> {
+        read_only()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        read_only()
+    }
+}
+
+/// The mark as it was read. It is the one file that is written over.
+struct MarkCopy([u8; HEADER_BYTES as usize]);
+
+impl File for MarkCopy {
+    fn size(&self) -> io::Result<u64> {
+        Ok(HEADER_BYTES.into())
+    }
+
+    fn links(&self) -> io::Result<u64> {
+        Ok(1)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        io::Read::read_exact(&mut self.0.get(offset as usize..).unwrap_or_default(), buffer)
+    }
+
+    fn write_at(&self, _: &[u8], _: u64) -> io::Result<()> {
+        read_only()
+    }
+
+    fn allocate(&self, _: u64) -> io::Result<()> {
+        read_only()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        read_only()
+    }
+}
