@@ -59,6 +59,12 @@ impl Draws {
         }
     }
 
+    /// The number that a contract's next new slot gets. All that it has had are below that.
+    pub(super) fn next_slot(&self, genesis: &Genesis, contract: u32) -> u32 {
+        let first = || genesis.slots_of(contract).max(NUMBERED_SLOTS);
+        self.next_slots.get(&contract).copied().unwrap_or_else(first)
+    }
+
     fn pool(&mut self, kind: Kind) -> &mut Pool {
         match kind {
             Kind::Account => &mut self.accounts,
@@ -227,11 +233,9 @@ impl<'a> Draft<'a> {
     }
 
     fn add_slot(&mut self, contract: u32) {
-        let first = self.model.genesis.slots_of(contract).max(NUMBERED_SLOTS);
-        let next = self.model.draws.next_slots.entry(contract).or_insert(first);
-        let leaf = Leaf::Slot(contract, *next);
-        *next += 1;
-        self.add(Kind::Slot, leaf);
+        let slot = self.model.draws.next_slot(&self.model.genesis, contract);
+        self.model.draws.next_slots.insert(contract, slot + 1);
+        self.add(Kind::Slot, Leaf::Slot(contract, slot));
     }
 
     fn add(&mut self, kind: Kind, leaf: Leaf) {

@@ -170,6 +170,11 @@ impl Genesis {
         (account < self.state.contracts).then(|| account % self.codes())
     }
 
+    /// How many contracts start with a code.
+    pub(super) fn users_of(&self, code: u32) -> u32 {
+        if code < self.codes() { (self.state.contracts - code).div_ceil(self.codes()) } else { 0 }
+    }
+
     /// A code. Sizes lie evenly around the mean, as widely as the limits allow.
     pub(super) fn code(&self, code: u32) -> Bytes {
         // Its first bytes count up, which makes the codes distinct however short they are.

@@ -8,6 +8,7 @@
 mod base;
 mod blocks;
 pub mod dump;
+mod flat;
 mod genesis;
 mod history;
 mod model;
@@ -24,6 +25,7 @@ mod validators;
 mod zipf;
 
 pub use base::{Base, clone_store, generate};
+pub use flat::FlatGrowth;
 pub use genesis::Genesis;
 pub use history::Leaf;
 pub use model::{Model, Snapshot};

@@ -1,9 +1,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, U256, keccak256};
-use larkspur_chain::Block;
+use larkspur_chain::{AccountState, Block};
 use larkspur_store::{Options, Store};
-use larkspur_trie::{EMPTY_CODE, Leaves};
+use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Leaves};
 use proptest::prelude::*;
 
 use super::*;
@@ -155,6 +155,41 @@ fn blocks_insert_and_delete_their_shares_and_a_third_of_their_changes_are_accoun
         let [added, _, removed] = apply(&block, &mut state);
         assert!(added == 45 && (13..=15).contains(&removed), "{added} {removed}");
         assert_eq!(block.accounts.iter().map(|change| change.slots.len()).sum::<usize>(), 200);
+    }
+}
+
+#[test]
+fn inserts_and_deletes_change_places_again_and_again() {
+    let (changes_per_root, reverse_every) = (300, Some(3));
+    let chain = Chain { changes_per_root, reverse_every, wipes_per_root: 0.0, ..Chain::default() };
+    let mut model = Model::new(Genesis::new(1, &state()), &chain);
+    let mut state = model.snapshot(0);
+    let added = [(); 10].map(|()| apply(&model.advance(), &mut state)[0]);
+    assert_eq!(added, [45, 45, 45, 15, 15, 15, 45, 45, 45, 15]);
+}
+
+#[test]
+fn the_flat_size_is_known_at_every_block_without_going_through_the_state() {
+    let flat_bytes = |model: &Model| {
+        let (snapshot, mut bytes, mut codes) = (model.snapshot(model.number()), 0, BTreeSet::new());
+        for (state, slots) in snapshot.values() {
+            let AccountState { nonce, balance, code_hash } = *state;
+            let storage_root = if slots.is_empty() { EMPTY_ROOT } else { B256::ZERO };
+            bytes += 32 + Account { nonce, balance, storage_root, code_hash }.slim().len();
+            bytes += slots.bytes();
+        }
+        codes.extend((0..40).map(|contract| model.code(contract, model.number())));
+        (bytes + codes.iter().map(|code| code.len()).sum::<usize>()) as i64
+    };
+    let state = State { accounts: 200, contracts: 40, slots: 300, codes: 25, ..State::default() };
+    let chain =
+        Chain { changes_per_root: 60, deletes: 0.4, wipes_per_root: 1.5, ..Chain::default() };
+    let (mut model, mut growth) =
+        (Model::new(Genesis::new(1, &state), &chain), FlatGrowth::default());
+    let first = flat_bytes(&model);
+    for _ in 0..40 {
+        model.advance();
+        assert_eq!(first + growth.catch_up(&model), flat_bytes(&model));
     }
 }
 

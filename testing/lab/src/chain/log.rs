@@ -21,12 +21,14 @@ pub struct Entry {
     pub hash: B256,
     /// When it was made, in milliseconds since 1970.
     pub timestamp_ms: u64,
+    /// By how much the state's flat size exceeds the first state's.
+    pub growth_bytes: i64,
 }
 
-impl From<&TrustedHeader> for Entry {
-    fn from(header: &TrustedHeader) -> Self {
+impl Entry {
+    pub(crate) fn new(header: &TrustedHeader, growth_bytes: i64) -> Self {
         let (number, root, timestamp_ms) = (header.number, header.root, header.timestamp_ms);
-        Self { number, root, hash: header.hash(), timestamp_ms }
+        Self { number, root, hash: header.hash(), timestamp_ms, growth_bytes }
     }
 }
 
@@ -89,7 +91,13 @@ mod tests {
     fn a_half_written_line_is_not_read_and_is_written_over() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("log");
-        let entry = |number| Entry { number, root: B256::ZERO, hash: B256::ZERO, timestamp_ms: 7 };
+        let entry = |number| Entry {
+            number,
+            root: B256::ZERO,
+            hash: B256::ZERO,
+            timestamp_ms: 7,
+            growth_bytes: 0,
+        };
         let mut reader = Log::open(&path).unwrap();
         Log::open(&path).unwrap().append(entry(0)).unwrap();
         File::options().append(true).open(&path).unwrap().write_all(b"{\"num").unwrap();

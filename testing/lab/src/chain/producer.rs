@@ -7,10 +7,10 @@ use std::path::Path;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Header, TrustedHeader};
-use larkspur_state::Model;
+use larkspur_state::{FlatGrowth, Model};
 use larkspur_store::{Options, Store};
 
-use super::{Log, NETWORK_ID, Validators};
+use super::{Entry, Log, NETWORK_ID, Validators};
 use crate::actor::Error;
 use crate::scenario::Scenario;
 
@@ -20,6 +20,7 @@ pub(super) type Made = (TrustedHeader, Bytes);
 pub(super) struct Producer {
     validators: Validators,
     model: Model,
+    growth: FlatGrowth,
     store: Store,
     log: Log,
     head: TrustedHeader,
@@ -33,13 +34,14 @@ impl Producer {
         let head = store.head().ok_or(Error::NoState)?;
         let mut log = Log::open(log)?;
         if log.entries().is_empty() {
-            log.append((&head).into())?;
+            log.append(Entry::new(&head, 0))?;
         }
-        if log.entries().get(head.number as usize) != Some(&(&head).into()) {
+        if log.entries().get(head.number as usize).is_none_or(|entry| entry.hash != head.hash()) {
             return Err(Error::OtherChain);
         }
         let validators = Validators::new(scenario.seed, &scenario.chain);
-        let mut producer = Self { validators, model: scenario.model(), store, log, head };
+        let (model, growth) = (scenario.model(), FlatGrowth::default());
+        let mut producer = Self { validators, model, growth, store, log, head };
 
         let last = producer.log.entries().len() as u64 - 1;
         producer.model.reach(last);
@@ -93,9 +95,10 @@ impl Producer {
         let block = self.model.advance();
         let encoded = block.encode();
         let prepared = self.store.prepare(&[block])?;
+        let growth_bytes = self.growth.catch_up(&self.model);
         let timestamp_ms = crate::now_ms().max(self.head.timestamp_ms + 1);
         self.head = self.validators.next(&self.head, timestamp_ms, prepared.root(), &encoded);
-        self.log.append((&self.head).into())?;
+        self.log.append(Entry::new(&self.head, growth_bytes))?;
         announce((self.head.clone(), encoded));
         Ok(self.store.commit(prepared, self.head.clone())?)
     }

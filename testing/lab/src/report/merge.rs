@@ -9,6 +9,10 @@ use crate::checker::{self, Findings, Outage, Refetch, Violation};
 use crate::runner::topology::{Member, Role, topology, wire_rate};
 use crate::scenario::{Action, Expect, Scenario};
 
+/// A data folder is held against this much, plus a multiple of the largest flat size of so many roots.
+const DISK_SLACK_BYTES: f64 = (128 << 20) as f64;
+const DISK_ROOTS: usize = 1_000;
+
 /// Why there is no report.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Error {
@@ -67,6 +71,7 @@ impl Report {
             serving_timely_share: run.timely_share(),
             serving_peak_rss_bytes: run.peak_rss_bytes(Member::is_honest_peer),
             honest_peak_rss_bytes: run.peak_rss_bytes(Member::is_larkspur),
+            peak_disk_ratio: run.peak_disk_ratio(),
             roots: run.chain.last().map_or(0, |entry| entry.number),
             run_seconds: run.seconds(run.end_ms()),
             machines: identity.machines,
@@ -197,6 +202,7 @@ impl<'a> Run<'a> {
         let strikes = self.strikes();
         let joiners = self.joiners().map(|member| {
             let outages = strikes.iter().filter(|(_, strike)| strike.node == member.name);
+            let outages = outages.filter(|(_, strike)| strike.action != Action::Backup);
             let outages = outages.map(|&(from_ms, strike)| Outage {
                 action: strike.action,
                 from_ms,
@@ -238,6 +244,13 @@ impl<'a> Run<'a> {
             let what = self.flaw(self.record(member)?.audit.as_ref()?)?;
             Some(Violation { promise: 1, node: member.name.clone(), what })
         }));
+        for member in &self.topology {
+            let backups = self.record(member).into_iter().flat_map(|record| &record.backups);
+            violations.extend(backups.filter_map(|audit| {
+                let what = format!("has a backup that {}", self.flaw(audit)?);
+                Some(Violation { promise: 1, node: member.name.clone(), what })
+            }));
+        }
         violations
     }
 
@@ -296,6 +309,19 @@ impl<'a> Run<'a> {
         records.map(|record| record.figures.peak_rss_bytes).max().unwrap_or(0)
     }
 
+    /// The largest data folder, less its slack, over the largest flat size of the roots before.
+    fn peak_disk_ratio(&self) -> Option<f64> {
+        let samples = self.parts.iter().flat_map(|part| &part.largest_folder);
+        let ratios = samples.filter_map(|(at_ms, bytes)| {
+            let made = self.chain.partition_point(|entry| entry.timestamp_ms <= *at_ms);
+            let recent = &self.chain[made.saturating_sub(DISK_ROOTS)..made];
+            let growth_bytes = recent.iter().map(|entry| entry.growth_bytes).max()?;
+            let flat_bytes = self.flat_bytes.saturating_add_signed(growth_bytes).max(1);
+            Some((*bytes as f64 - DISK_SLACK_BYTES) / flat_bytes as f64)
+        });
+        ratios.reduce(f64::max)
+    }
+
     /// The samples just outside the joins are taken, so this errs against the node.
     fn serving_cpu_seconds(&self) -> f64 {
         let (from_ms, until_ms) = self.joins_ms();
@@ -351,6 +377,7 @@ impl<'a> Run<'a> {
                 behaviour: member.behaviour(),
                 cpu_seconds: member.is_honest_peer().then_some(record.figures.cpu_seconds),
                 bytes_out: member.is_honest_peer().then_some(record.figures.bytes_out),
+                rss_bytes_by_minute: record.rss_bytes_by_minute.clone(),
                 misbehaviours: record.misbehaviours.clone(),
                 disk: record.disk.clone(),
             })

@@ -44,6 +44,7 @@ pub(crate) struct Report {
     serving_timely_share: Option<f64>,
     serving_peak_rss_bytes: u64,
     honest_peak_rss_bytes: u64,
+    peak_disk_ratio: Option<f64>,
     roots: u64,
     run_seconds: f64,
     machines: usize,
@@ -135,6 +136,7 @@ struct Peer {
     behaviour: String,
     cpu_seconds: Option<f64>,
     bytes_out: Option<u64>,
+    rss_bytes_by_minute: Vec<u64>,
     misbehaviours: BTreeMap<String, u64>,
     disk: Option<serde_json::Value>,
 }

@@ -58,6 +58,8 @@ pub(crate) struct Part {
     pub(crate) strikes: Vec<Strike>,
     /// The honest peers' processor seconds so far, over time.
     pub(crate) serving_cpu: Vec<(u64, f64)>,
+    /// The size of the largest data folder of an honest node, over time.
+    pub(crate) largest_folder: Vec<(u64, u64)>,
     /// For each block, the last time that an honest peer which no fault had touched was still
     /// there.
     pub(crate) last_seen_at: BTreeMap<u64, u64>,
@@ -83,6 +85,7 @@ impl Part {
             schedule: Schedule::default(),
             strikes: Vec::new(),
             serving_cpu: Vec::new(),
+            largest_folder: Vec::new(),
             last_seen_at: BTreeMap::new(),
             chain: Vec::new(),
             findings: Vec::new(),
@@ -100,7 +103,9 @@ impl Part {
             Expect::Synced => matches!(joiner.audit, Some(Audit::Whole(_))),
             Expect::Syncing => self.finished && joiner.joined.is_none(),
         };
+        let mut backups = self.nodes.iter().flat_map(|node| &node.backups);
         self.failures.is_empty()
+            && backups.all(|backup| matches!(backup, Audit::Whole(_)))
             && self.findings.iter().all(|findings| findings.violations.is_empty())
             && self.nodes.iter().filter(|node| node.joiner).all(as_expected)
     }
@@ -130,6 +135,10 @@ pub(crate) struct Record {
     pub(crate) figures: Figures,
     pub(crate) joined: Option<Joined>,
     pub(crate) audit: Option<Audit>,
+    /// The audits of those of its backups that must verify.
+    pub(crate) backups: Vec<Audit>,
+    /// The most memory that it was seen to have in each minute of the run.
+    pub(crate) rss_bytes_by_minute: Vec<u64>,
     /// What a joiner last said that it was doing.
     pub(crate) reason: Option<String>,
     /// The size of a joiner's folder at the end.

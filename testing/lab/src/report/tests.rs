@@ -25,8 +25,13 @@ fn parts() -> [Part; 2] {
         finished: true,
         ..Part::new(run.clone(), machine)
     });
-    let entry =
-        |number| Entry { number, root: ROOT, hash: ROOT, timestamp_ms: CLOCK_MS + number * 2_000 };
+    let entry = |number| Entry {
+        number,
+        root: ROOT,
+        hash: ROOT,
+        timestamp_ms: CLOCK_MS + number * 2_000,
+        growth_bytes: 0,
+    };
     parts[0].chain = (0..10).map(entry).collect();
     parts[0].base = Some(Base { root: ROOT, leaves: 10, flat_bytes: 10_000_000 });
     parts[0].serving_cpu = (0..20).map(|n| (CLOCK_MS + n * 1_000, n as f64)).collect();
@@ -65,6 +70,33 @@ fn figures_are_put_together_from_the_machines_that_saw_them() {
     assert_eq!(report.joiners[0].wire_seconds, Some(10.0));
     assert_eq!(report.wire_ratio.p99, Some(1.2));
     assert_eq!((report.serving_cpu_seconds, report.serving_max_lag_roots), (12.0, 3));
+}
+
+#[test]
+fn a_data_folder_is_held_against_the_largest_state_of_the_thousand_roots_before() {
+    let ratio_at = |number: u64| {
+        let report = merged(|parts| {
+            let first = parts[0].chain[0];
+            let entry = |number| Entry {
+                number,
+                timestamp_ms: CLOCK_MS + number,
+                growth_bytes: if number == 100 { 30_000_000 } else { 0 },
+                ..first
+            };
+            parts[0].chain = (0..2_000).map(entry).collect();
+            parts[1].largest_folder = vec![(CLOCK_MS + number, (128 << 20) + 20_000_000)];
+        });
+        report.peak_disk_ratio.unwrap()
+    };
+    assert_eq!([99, 100, 1_099, 1_100].map(ratio_at), [2.0, 0.5, 0.5, 2.0]);
+}
+
+#[test]
+fn a_backup_that_must_verify_and_does_not_fails_the_run() {
+    for audit in [Audit::Failed("no root".into()), Audit::Whole(B256::ZERO)] {
+        let report = merged(|parts| parts[1].nodes[0].backups = vec![Audit::Whole(ROOT), audit]);
+        assert!(!report.ok && report.violations[0].what.starts_with("has a backup"), "{report}");
+    }
 }
 
 #[test]

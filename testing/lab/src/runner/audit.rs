@@ -1,6 +1,8 @@
 //! Stops the nodes, and has `larkspur verify` rehash what each one that joined has on its disk.
 
 use std::fs;
+use std::path::Path;
+use std::process::ExitStatus;
 
 use alloy_primitives::B256;
 use rustix::process::Signal;
@@ -32,16 +34,13 @@ pub(super) fn audit(stage: &mut Stage) -> Result<()> {
         if let Some(node) = waiting.pop_if(|_| running.len() < at_once) {
             let log = crew.launcher.log(&node.member, "audit");
             folder::remove(&log).at("remove", &log)?;
-            let process = Process::spawn(crew.launcher.audit(&node.member), Some(&log), None);
+            let command = crew.launcher.verify(&crew.launcher.datadir(&node.member));
+            let process = Process::spawn(command, Some(&log), None);
             running.push((node, process.trying("start an audit")?, log));
         }
         running.retain_mut(|(node, process, log)| {
             let Some(status) = process.ended() else { return true };
-            node.record.audit =
-                Some(match root_in(&fs::read_to_string(&log).unwrap_or_default()) {
-                    Some(root) if status.success() => Audit::Whole(root),
-                    _ => Audit::Failed(format!("{status}: {}", last_lines(log))),
-                });
+            node.record.audit = Some(outcome(status, log));
             false
         });
     }
@@ -59,6 +58,14 @@ fn stop(stage: &mut Stage) -> Result<()> {
         stopping.retain_mut(|process| process.ended().is_none());
     }
     Ok(())
+}
+
+/// What `larkspur verify` found, if it ended with `status` and wrote `log`.
+pub(super) fn outcome(status: ExitStatus, log: &Path) -> Audit {
+    match root_in(&fs::read_to_string(log).unwrap_or_default()) {
+        Some(root) if status.success() => Audit::Whole(root),
+        _ => Audit::Failed(format!("{status}: {}", last_lines(log))),
+    }
 }
 
 /// The last hash that the audit printed: the root that it found whole.

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
@@ -148,9 +148,16 @@ impl Launcher {
         line.0
     }
 
-    /// The command that audits the member's disk.
-    pub(super) fn audit(&self, member: &Member) -> Command {
-        Line::new(&self.larkspur, "verify").flag("--datadir", self.datadir(member)).0
+    /// The command that audits a data folder.
+    pub(super) fn verify(&self, datadir: &Path) -> Command {
+        Line::new(&self.larkspur, "verify").flag("--datadir", datadir).0
+    }
+
+    pub(super) fn backup(&self, member: &Member, to: &Path) -> Command {
+        Line::new(&self.larkspur, "backup")
+            .flag("--datadir", self.datadir(member))
+            .flag("--to", to)
+            .0
     }
 
     fn node(&self, member: &Member, checkpoint_bytes: Option<u64>) -> Line {

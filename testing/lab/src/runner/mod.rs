@@ -8,6 +8,7 @@
 //! However the lab ends, even by SIGKILL, its processes end with it and its files are removed.
 
 mod audit;
+mod backup;
 mod base;
 mod cores;
 mod folder;

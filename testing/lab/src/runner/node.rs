@@ -11,16 +11,17 @@ use larkspur::units::size;
 use larkspur_state::clone_store;
 use rustix::process::Signal;
 
+use super::backup::{Backup, Outcome};
 use super::cores::Cores;
 use super::launch::Launcher;
 use super::process::Process;
 use super::topology::{Member, Role};
 use super::watch::{Awaited, Sight, Watch};
 use super::{Result, Trying, base, folder, now_ms};
-use crate::checker::{Checker, Note};
+use crate::checker::{Checker, Client, Note};
 use crate::disk::{self, Disk};
 use crate::link::Links;
-use crate::report::{Figures, Joined, Record, Sample};
+use crate::report::{Audit, Figures, Joined, Record, Sample};
 use crate::scenario::{Action, Rate};
 
 /// A process that has not answered by now counts as up all the same, for a fault that waits its
@@ -51,6 +52,7 @@ pub(super) struct Node {
     /// The share of its join that it last said was done.
     pub(super) done: f64,
     pub(super) running: Option<Running>,
+    pub(super) backup: Option<Backup>,
     disk: Option<Disk>,
     datadir: DataDir,
 }
@@ -94,6 +96,7 @@ impl Node {
             lifted_ms: None,
             done: 0.0,
             running: None,
+            backup: None,
             disk,
             datadir,
         })
@@ -203,7 +206,7 @@ impl Node {
             root: arrival.sight.root.unwrap_or_default(),
             read: arrival.read,
             figures: self.record.figures,
-            disk_bytes: base::size(self.datadir.path()),
+            disk_bytes: self.disk_bytes(),
         });
         true
     }
@@ -224,6 +227,9 @@ impl Node {
                 || self.sight().is_some()
                 || now_ms() > running.since_ms + STARTUP_MS
         });
+        if action == Action::Backup && self.backup.is_some() {
+            return false;
+        }
         (up || self.member.is_sybil())
             && !self.faults.iter().any(|fault| [action, Action::Pause].contains(fault))
     }
@@ -231,6 +237,9 @@ impl Node {
     /// Applies a fault. Returns what it destroyed, if anything.
     pub(super) fn strike(&mut self, action: Action, crew: &Crew) -> io::Result<Option<String>> {
         self.faults.push(action);
+        if let Some(backup) = &mut self.backup {
+            backup.interrupt();
+        }
         if self.member.is_sybil() {
             return Ok(self.cut_sybil(crew));
         }
@@ -264,6 +273,41 @@ impl Node {
             action.destroys_data().then(|| self.damage(action, fault, crew)).transpose()?;
         self.tell(crew, Note::Lifted(action));
         Ok(damage)
+    }
+
+    /// Starts a backup, for the strike with this `number`. The node itself is not touched.
+    pub(super) fn begin_backup(&mut self, number: usize, crew: &Crew) -> io::Result<()> {
+        let must_verify = self.member.is_larkspur()
+            && self.faults.is_empty()
+            && Client::new(crew.launcher.addresses.http(self.member.place)).ready() == Some(true);
+        self.backup = Some(Backup::begin(&crew.launcher, &self.member, number, must_verify)?);
+        Ok(())
+    }
+
+    /// Goes on with its backup, and says what became of that once it has ended.
+    pub(super) fn advance_backup(&mut self, crew: &Crew) -> io::Result<Option<&'static str>> {
+        let Some(backup) = &mut self.backup else { return Ok(None) };
+        let Some(outcome) = backup.advance(&crew.launcher)? else { return Ok(None) };
+        self.backup = None;
+        let Outcome::Checked(audit) = outcome else {
+            return Ok(Some("not checked, as the node was syncing or under another fault"));
+        };
+        let effect = if matches!(audit, Audit::Whole(_)) { "verified" } else { "does not verify" };
+        self.record.backups.push(audit);
+        Ok(Some(effect))
+    }
+
+    /// The room that its data folder takes, with the files that it shares in full.
+    pub(super) fn disk_bytes(&self) -> u64 {
+        base::size(self.datadir.path())
+    }
+
+    /// Notes its present memory under this minute of the run.
+    pub(super) fn sample_memory(&mut self, minute: usize) {
+        let Some(running) = &self.running else { return };
+        let peaks = &mut self.record.rss_bytes_by_minute;
+        peaks.resize(peaks.len().max(minute + 1), 0);
+        peaks[minute] = peaks[minute].max(running.process.rss_bytes());
     }
 
     /// A sybil has no process or disk of its own, so any fault cuts its link while it lasts.
@@ -329,7 +373,7 @@ impl Node {
     pub(super) fn retire(&mut self, crew: &Crew) -> Option<Process> {
         if self.member.is_joiner() {
             self.record.reason = self.sight().map(|sight| sight.reason);
-            self.record.disk_bytes = base::size(self.datadir.path());
+            self.record.disk_bytes = self.disk_bytes();
         }
         self.tell(crew, Note::Struck(Action::Kill));
         self.running.take().map(|running| running.process)

@@ -42,7 +42,8 @@ pub(super) fn perform(stage: &mut Stage, plain_copy: Duration) -> Result<()> {
     }
     strikes::lift_all(stage)?;
     let deadline_ms = deadline_ms.max(now_ms() + RECOVERY_MS);
-    while joiners(stage).any(is_recovering) && now_ms() < deadline_ms {
+    let is_busy = |node: &Node| is_recovering(node) || node.backup.is_some();
+    while stage.nodes.iter().any(is_busy) && now_ms() < deadline_ms {
         rounds.next(stage)?;
     }
 
@@ -227,6 +228,7 @@ impl Rounds {
     fn next(&mut self, stage: &mut Stage) -> Result<()> {
         stage.signal.tick()?;
         notice_crashes(stage)?;
+        strikes::advance_backups(stage)?;
         for node in &mut stage.nodes {
             if node.take_arrival(&stage.crew) {
                 stage.view.arrived(&node.record);
@@ -258,8 +260,11 @@ fn notice_crashes(stage: &mut Stage) -> Result<()> {
 fn measure(stage: &mut Stage) -> Result<()> {
     let Stage { nodes, part, crew, flat_bytes, .. } = stage;
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
+    let (minute, mut disk_bytes) = (now_ms.saturating_sub(part.clock_ms) / 60_000, 0);
     for node in nodes.iter_mut().filter(|node| node.member.is_larkspur()) {
         node.measure(crew);
+        node.sample_memory(minute as usize);
+        disk_bytes = node.disk_bytes().max(disk_bytes);
         node.sample(now_ms);
         if node.member.is_joiner() {
             let id = larkspur_net::node_id(&node.member.key.public_key()).to_string();
@@ -274,6 +279,7 @@ fn measure(stage: &mut Stage) -> Result<()> {
         }
     }
     part.serving_cpu.push((now_ms, cpu_seconds));
+    part.largest_folder.push((now_ms, disk_bytes));
     if !progress.is_empty() {
         publish(&crew.launcher.progress(), &serde_json::Value::Object(progress).to_string())?;
     }

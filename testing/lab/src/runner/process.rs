@@ -79,6 +79,12 @@ impl Process {
         stats.into_iter().any(|stat| matches!(stat_fields(&stat).next(), Some("R" | "S" | "D")))
     }
 
+    /// Its resident memory now.
+    pub(super) fn rss_bytes(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.id())).unwrap_or_default();
+        number_after("VmRSS:", &status) * 1024
+    }
+
     /// Its processor time, peak memory and writes so far.
     pub(super) fn usage(&self) -> Figures {
         let read =

@@ -37,6 +37,20 @@ pub(super) fn advance(stage: &mut Stage, estimate: f64) -> Result<()> {
     Ok(())
 }
 
+/// Goes on with the backups that are under way. A backup lasts until it has been verified.
+pub(super) fn advance_backups(stage: &mut Stage) -> Result<()> {
+    let strikes = stage.part.strikes.iter_mut();
+    for strike in strikes.filter(|it| it.action == Action::Backup && it.is_in_force()) {
+        let what = format!("backup of {}", strike.node);
+        let node = victim(&mut stage.nodes, strike);
+        if let Some(effect) = node.advance_backup(&stage.crew).trying(format!("make a {what}"))? {
+            stage.view.fault(&what, Some(effect));
+            (strike.effect, strike.lifted_ms) = (Some(effect.into()), Some(now_ms()));
+        }
+    }
+    Ok(())
+}
+
 /// Lifts at once every fault that was going to be lifted.
 pub(super) fn lift_all(stage: &mut Stage) -> Result<()> {
     for number in 0..stage.part.strikes.len() {
@@ -93,7 +107,10 @@ fn due(stage: &mut Stage, estimate: f64) -> Vec<Due> {
 
 /// When a strike that is in force is to be lifted.
 fn end_of(stage: &Stage, strike: &Strike) -> Option<u64> {
-    let lasts = stage.scenario().faults[strike.fault?].lasts.filter(|_| strike.is_in_force())?;
+    if !strike.is_in_force() || strike.action == Action::Backup {
+        return None;
+    }
+    let lasts = stage.scenario().faults[strike.fault?].lasts?;
     Some(strike.struck_ms? + lasts.as_millis() as u64)
 }
 
@@ -106,7 +123,11 @@ fn apply(stage: &mut Stage, number: usize) -> Result<()> {
     let strike = &mut stage.part.strikes[number];
     strike.struck_ms.get_or_insert_with(now_ms);
     let what = format!("{} {}", strike.action, strike.node);
-    let effect = victim(&mut stage.nodes, strike).strike(strike.action, &stage.crew);
+    let node = victim(&mut stage.nodes, strike);
+    if strike.action == Action::Backup {
+        return node.begin_backup(number, &stage.crew).trying(&what);
+    }
+    let effect = node.strike(strike.action, &stage.crew);
     strike.effect = effect.trying(&what)?;
     stage.view.fault(&what, strike.effect.as_deref());
     if strike.action.kills() { stage.publish_nodes() } else { Ok(()) }

@@ -188,6 +188,8 @@ pub enum Action {
     DiskFull,
     /// Killed, and 16 bytes of its data files are flipped; restarted.
     BitRot,
+    /// `larkspur backup` of the running node; then its backup before that is deleted.
+    Backup,
 }
 
 impl Action {

@@ -129,7 +129,7 @@ impl Node {
     /// The promises that `judge` has seen broken, once its claims are confirmed.
     fn verdict(&self, judge: &Judge) -> Vec<u8> {
         let findings = judge.findings();
-        let log: Vec<_> = self.headers.iter().map(Entry::from).collect();
+        let log: Vec<_> = self.headers.iter().map(|header| Entry::new(header, 0)).collect();
         let violations = findings.violations.into_iter().chain(confirm(&findings.claims, &log));
         let mut promises: Vec<_> = violations.map(|violation| violation.promise).collect();
         promises.dedup();
