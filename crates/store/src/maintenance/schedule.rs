@@ -20,7 +20,7 @@ const MAX_STEP_FILES: u64 = 3;
 /// has this many times its size in garbage, and sooner still when room is short.
 const TAIL_SNAPSHOTS: u64 = 32;
 const TAIL_GARBAGE_SNAPSHOTS: u64 = 6;
-const URGENT_TAIL_GARBAGE_SNAPSHOTS: u64 = 2;
+const URGENT_TAIL_GARBAGE_SNAPSHOTS: u64 = 1;
 
 /// Code is collected when what may be unnamed is this share of the store. A collection reads all
 /// accounts.

@@ -21,15 +21,14 @@ use crate::{Debt, Error, Result};
 /// Pages or codes in one record.
 const PER_RECORD: usize = 1024;
 
-/// About the most that a snapshot takes for one record of the log, which is for a page of storage,
-/// and for one debt.
-const BYTES_PER_RECORD: u64 = 80;
+/// About the most that a snapshot takes for one page or code, which is for a page of storage with a
+/// delta, and for one debt.
+const BYTES_PER_ENTRY: u64 = 92;
 const BYTES_PER_DEBT: u64 = 200;
 
 /// The room that a snapshot needs now. During a join that may be several times the last one's.
 pub(super) fn next_snapshot_bytes(writer: &Writer) -> u64 {
-    writer.space().live_records() * BYTES_PER_RECORD
-        + writer.debts().iter().len() as u64 * BYTES_PER_DEBT
+    writer.space().entries() * BYTES_PER_ENTRY + writer.debts().iter().len() as u64 * BYTES_PER_DEBT
 }
 
 /// A complete snapshot.

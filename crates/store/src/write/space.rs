@@ -37,7 +37,8 @@ impl FileUse {
 pub(crate) struct Space {
     files: BTreeMap<u32, FileUse>,
     live_bytes: u64,
-    live_records: u64,
+    /// How many pages and codes the index has.
+    entries: u64,
 }
 
 impl Space {
@@ -47,7 +48,7 @@ impl Space {
         for (number, file) in log.files() {
             space.files.insert(number, FileUse { bytes: file.size()?, ..FileUse::default() });
         }
-        let mut lost = None;
+        let (mut lost, mut pages) = (None, 0);
         let mut add = |record: Location| match space.files.get(&record.start.file) {
             Some(file) if record.end() <= file.bytes && record.bytes() <= file.garbage_bytes() => {
                 space.add(record)
@@ -56,13 +57,15 @@ impl Space {
         };
         for (tree, root) in index.trees(Tree::Accounts) {
             pages_under(index, (tree, Path::ROOT), root, |page| {
-                page.stored.records().for_each(&mut add)
+                page.stored.records().for_each(&mut add);
+                pages += 1;
             });
         }
         index.codes().values().copied().for_each(add);
         if let Some(lost) = lost {
             return Err(Error::Damaged(format!("the record at {lost} is missing")));
         }
+        space.entries = pages + index.codes().len() as u64;
         space.look_for_clones(log)?;
         Ok(space)
     }
@@ -84,8 +87,8 @@ impl Space {
         self.live_bytes
     }
 
-    pub(crate) fn live_records(&self) -> u64 {
-        self.live_records
+    pub(crate) fn entries(&self) -> u64 {
+        self.entries
     }
 
     /// The size at which the head is ended.
@@ -98,25 +101,35 @@ impl Space {
         self.files.entry(end.file).or_default().bytes = end.offset.into();
     }
 
-    pub(super) fn add(&mut self, record: Location) {
+    fn add(&mut self, record: Location) {
         self.file_of(record).live_bytes += record.bytes();
         self.live_bytes += record.bytes();
-        self.live_records += 1;
     }
 
     pub(super) fn add_page(&mut self, page: Stored) {
         page.records().for_each(|record| self.add(record));
+        self.entries += 1;
     }
 
     pub(super) fn release_page(&mut self, page: Stored) {
         page.records().for_each(|record| self.release(record));
+        self.entries -= 1;
+    }
+
+    pub(super) fn add_code(&mut self, record: Location) {
+        self.add(record);
+        self.entries += 1;
+    }
+
+    pub(super) fn release_code(&mut self, record: Location) {
+        self.release(record);
+        self.entries -= 1;
     }
 
     /// Notes that no version needs `record` any more.
-    pub(super) fn release(&mut self, record: Location) {
+    fn release(&mut self, record: Location) {
         self.file_of(record).live_bytes -= record.bytes();
         self.live_bytes -= record.bytes();
-        self.live_records -= 1;
     }
 
     pub(super) fn remove(&mut self, number: u32) {

@@ -218,8 +218,8 @@ impl Writer {
         for (hash, location) in added.chain(changes.dropped_codes.iter().map(|hash| (*hash, None)))
         {
             let old = index.write().set_code(hash, location);
-            old.into_iter().for_each(|old| self.space.release(old));
-            location.into_iter().for_each(|new| self.space.add(new));
+            old.into_iter().for_each(|old| self.space.release_code(old));
+            location.into_iter().for_each(|new| self.space.add_code(new));
         }
     }
 
