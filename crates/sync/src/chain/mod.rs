@@ -138,7 +138,9 @@ impl Chain {
     pub(crate) fn on_opened(&mut self, base: Option<TrustedHeader>) {
         self.resumed = None;
         if let Some(base) = base.filter(TrustedHeader::is_signed) {
-            self.check_for_rival(&base);
+            if self.known.validators.follows_from_file(&base) {
+                self.check_for_rival(&base);
+            }
             self.recover_handover(&base);
             self.reader.publish(self.known.clone());
             self.resumed = Some(base);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_chain::{Distrust, Header, SecretKey, SignedHeader, address_of};
-use larkspur_sync::{PeerId, Reputation};
+use larkspur_chain::{Distrust, Epoch, Header, Network, SecretKey, SignedHeader, address_of};
+use larkspur_sync::{Config, Engine, Event, Now, PeerId, Reputation, Resume};
 use larkspur_wire::{Gossip, Request, Response};
 
 use crate::chain::{Chain, hashed};
@@ -209,4 +209,22 @@ fn a_set_that_dates_its_handover_in_the_future_is_followed_and_is_not_trusted_fo
     let late = Header { number: head.number + 1, timestamp_ms: joiner.unix_ms, ..first };
     hear(&mut joiner, &chain, SignedHeader::sign(late, &[key(1)]));
     assert!(joiner.synced_at().is_some_and(|at| *at == head));
+}
+
+#[test]
+fn a_store_of_a_history_that_the_network_file_rules_out_is_no_rival_whenever_it_is_opened() {
+    let chain = Chain::new();
+    let joiner = synced(&chain);
+    let chosen = Header { root: hashed(1), ..**chain.head() };
+    let epoch = Epoch { number: 1, handover: chosen.hash(), timestamp_ms: 0 };
+    let network = Network { epoch: Some(epoch), ..chain.network.clone() };
+    let header = Header { epoch: 1, handover: chosen.hash(), ..chosen.child(0, chosen.root, &[]) };
+    let header = network.trust(SignedHeader::sign(header, &[key(1)])).unwrap();
+    for opens_first in [true, false] {
+        let mut events = [Event::Header(header.clone()), Event::Opened(Resume::of(joiner.store()))];
+        events.rotate_left(opens_first.into());
+        let mut engine = Engine::new(Config::new(network.clone()));
+        engine.step(Now::default(), events);
+        assert_eq!(engine.chain().conflicts().count(), 0);
+    }
 }
