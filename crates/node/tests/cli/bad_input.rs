@@ -21,6 +21,9 @@ fn a_wrong_flag_or_value_is_named_with_what_is_allowed() {
         ("--root-source ws://a.test", ["--root-source", "https://"]),
         ("--root-source http://a.test --root-source https://b.test", ["--root-source", "only one"]),
         ("LARKSPUR_MEMORY=lots", ["LARKSPUR_MEMORY", "512MiB"]),
+        ("LARKSPUR_MAX_PEER=3", ["LARKSPUR_MAX_PEER ", "LARKSPUR_MAX_PEERS"]),
+        ("LARKSPUR_MEMROY=1GiB", ["LARKSPUR_MEMROY", "LARKSPUR_MEMORY"]),
+        ("LARKSPUR_LOG_JSON=maybe", ["LARKSPUR_LOG_JSON", "boolean"]),
     ] {
         place.refuses(&format!("{RUN} {flags}"), 2, &words);
     }

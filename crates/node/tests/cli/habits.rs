@@ -36,6 +36,24 @@ fn a_flag_wins_over_the_environment_and_that_over_the_file() {
 }
 
 #[test]
+fn a_variable_that_is_no_setting_is_warned_of() {
+    let place = Place::new();
+    place.start(&format!("{RUN} LARKSPUR_HTTP_PORT=80")).wait_for_log("LARKSPUR_HTTP_PORT is not");
+}
+
+#[test]
+fn a_switch_in_the_environment_may_be_one_or_zero() {
+    let place = Place::new();
+    for (value, is_json) in [("1", true), ("true", true), ("0", false), ("no", false)] {
+        let mut command = place.command(&format!("{RUN} LARKSPUR_LOG_JSON={value}"));
+        let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+        let line = BufReader::new(node.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert!(line.contains("INFO") && line.starts_with('{') == is_json, "{value}: {line}");
+    }
+}
+
+#[test]
 fn the_settings_file_that_we_ship_is_accepted() {
     let place = Place::new();
     place.write("settings.toml", include_str!("../../../../ops/larkspur.toml"));

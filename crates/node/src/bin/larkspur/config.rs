@@ -10,6 +10,7 @@ use std::error::Error as _;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+use clap::builder::BoolishValueParser;
 use clap::error::ErrorKind;
 use clap::{Arg, ArgAction, ArgMatches, Command, CommandFactory, Error, FromArgMatches};
 use toml::{Table, Value};
@@ -31,6 +32,7 @@ pub(crate) fn parse() -> Result<Cli, Error> {
             check(flag, &value).map_err(|why| refusal(format!("{}: {why}", variable(name))))?;
         }
     }
+    refuse_mistyped_variables(&flags)?;
     // A first look finds the file. Whatever else is wrong is reported by the second.
     let glance = Cli::command().ignore_errors(true).try_get_matches().ok();
     let values = match glance.as_ref().and_then(|glance| glance.get_one::<PathBuf>("config")) {
@@ -42,6 +44,29 @@ pub(crate) fn parse() -> Result<Cli, Error> {
     let matches = layer(Cli::command(), &flags, &values).try_get_matches()?;
     refuse_second_root_source(&matches)?;
     Cli::from_arg_matches(&matches)
+}
+
+/// The variables that begin with `LARKSPUR_` and are no setting.
+pub(crate) fn unknown_variables() -> Vec<String> {
+    let known: Vec<_> = known_variables(&flags()).collect();
+    let names = env::vars_os().map(|(name, _)| name.to_string_lossy().into_owned());
+    names.filter(|name| name.starts_with("LARKSPUR_") && !known.contains(name)).collect()
+}
+
+fn known_variables(flags: &BTreeMap<String, Arg>) -> impl Iterator<Item = String> {
+    flags.keys().map(String::as_str).chain(["config"]).map(variable)
+}
+
+/// Only a variable that is one slip away from a setting is refused. Others may not be meant for us:
+/// Kubernetes sets `LARKSPUR_PORT` and more wherever there is a Service of that name.
+fn refuse_mistyped_variables(flags: &BTreeMap<String, Arg>) -> Result<(), Error> {
+    for name in unknown_variables() {
+        let is_meant = |known: &String| strsim::damerau_levenshtein(&name, known) == 1;
+        if let Some(meant) = known_variables(flags).find(is_meant) {
+            return Err(refusal(format!("{name} is not a setting; did you mean {meant}?")));
+        }
+    }
+    Ok(())
 }
 
 /// A repeated flag normally replaces the earlier one. But an operator who names two root sources
@@ -64,7 +89,15 @@ pub(crate) fn command() -> Command {
 fn flags() -> BTreeMap<String, Arg> {
     let cli = Cli::command();
     let flags = cli.find_subcommand("run").into_iter().flat_map(Command::get_arguments);
-    flags.filter_map(|flag| Some((flag.get_long()?.to_owned(), flag.clone()))).collect()
+    flags.filter_map(|flag| Some((flag.get_long()?.to_owned(), lenient(flag.clone())))).collect()
+}
+
+/// A switch takes 1, yes and on for true, and their opposites, as variables usually do.
+fn lenient(flag: Arg) -> Arg {
+    match flag.get_action() {
+        ArgAction::SetTrue => flag.value_parser(BoolishValueParser::new()),
+        _ => flag,
+    }
 }
 
 fn variable(name: &str) -> String {
@@ -79,7 +112,7 @@ fn layer(command: Command, flags: &BTreeMap<String, Arg>, values: &Values) -> Co
         let Some((name, _)) = flag.get_long().and_then(|name| flags.get_key_value(name)) else {
             return flag;
         };
-        let flag = flag.env(variable(name)).hide_env_values(true);
+        let flag = lenient(flag).env(variable(name)).hide_env_values(true);
         match values.get(name) {
             Some(values) => flag.required(false).default_values(values),
             None => flag,

@@ -103,6 +103,10 @@ async fn run(args: Args) -> Result<()> {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
 
+    for name in crate::config::unknown_variables() {
+        warn!("the variable {name} is not a setting, and is ignored");
+    }
+
     let mut redraw = time::interval(REDRAW_INTERVAL);
     redraw.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
     loop {
