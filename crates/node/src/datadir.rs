@@ -8,6 +8,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use secp256k1::SecretKey;
+use tracing::warn;
 
 /// Why a data folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +79,7 @@ impl DataDir {
         let key = str::from_utf8(&text.map_err(failed)?).ok().and_then(|s| s.trim().parse().ok());
         let key = key.ok_or_else(|| DataDirError::BadKey(path.clone()))?;
         if fs::metadata(&path).map_err(failed)?.permissions().mode() & 0o077 != 0 {
+            warn!("other users had access to {}, and now have none", path.display());
             fs::set_permissions(&path, Permissions::from_mode(0o600)).map_err(failed)?;
         }
         Ok(key)

@@ -1,8 +1,9 @@
 //! What operators expect of a client: layered settings, status, backups, verifying, a clean stop.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::io::{BufRead, BufReader, Write};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
@@ -51,6 +52,21 @@ fn a_switch_in_the_environment_may_be_one_or_zero() {
         node.kill().and_then(|()| node.wait()).unwrap();
         assert!(line.contains("INFO") && line.starts_with('{') == is_json, "{value}: {line}");
     }
+}
+
+#[test]
+fn a_key_that_others_can_read_is_warned_of() {
+    let place = Place::new();
+    let open_up = |name| fs::set_permissions(place.path(name), Permissions::from_mode(0o644));
+    let warning = || place.command("key address alice.key").output().unwrap().stderr;
+    place.output("key new alice.key");
+    assert!(warning().is_empty());
+    open_up("alice.key").unwrap();
+    assert!(String::from_utf8(warning()).unwrap().contains("chmod 600 alice.key"));
+
+    place.start(RUN).stop();
+    open_up("data/node.key").unwrap();
+    place.start(RUN).wait_for_log("other users had access to data/node.key");
 }
 
 #[test]

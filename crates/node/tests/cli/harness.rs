@@ -80,11 +80,12 @@ impl Place {
         let mut child =
             self.command(line).arg("--log-json").stderr(Stdio::piped()).spawn().unwrap();
         let mut log = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let logged = Arc::<Mutex<String>>::default();
         let http = log.find_map(|line| {
+            logged.lock().push_str(&line);
             let entry: Value = serde_json::from_str(&line).expect(&line);
             address_in(entry["message"].as_str()?)
         });
-        let logged = Arc::<Mutex<String>>::default();
         let copy = logged.clone();
         let keep = move |line: String| {
             eprintln!("{line}");

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -47,6 +47,14 @@ pub(crate) fn main(command: &Command) -> Result<()> {
 pub(crate) fn read(path: &Path) -> Result<SecretKey> {
     let context = || format!("cannot read a key from {}", path.display());
     let text = fs::read_to_string(path).with_context(context)?;
+    // A pipe has no permissions that matter.
+    if fs::metadata(path).is_ok_and(|file| file.is_file() && file.permissions().mode() & 0o044 != 0)
+    {
+        eprintln!(
+            "warning: other users can read the key in {0}; run chmod 600 {0}",
+            path.display()
+        );
+    }
     text.trim().trim_start_matches("0x").parse().with_context(context)
 }
 
