@@ -52,11 +52,6 @@ impl DataDir {
         self.0.join("peers.txt")
     }
 
-    /// Where a running node notes the address of its HTTP interface.
-    pub fn http_address(&self) -> PathBuf {
-        self.0.join("http.txt")
-    }
-
     /// Where the handovers between validators are kept.
     pub fn validators(&self) -> PathBuf {
         self.0.join("validators.rlp")

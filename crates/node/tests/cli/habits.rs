@@ -99,7 +99,7 @@ fn status_finds_the_node_of_a_data_folder_and_never_another_at_its_old_address()
     let http = node.http;
     drop(node);
     let _other = place.start(&format!("{RUN} --datadir other --http {http}"));
-    assert!(place.path("data/http.txt").exists());
+    assert!(place.path(&format!("data/http@{http}")).exists());
     place.refuses("status --datadir data", 1, &["no node is running in data"]);
 }
 

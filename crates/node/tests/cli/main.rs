@@ -6,6 +6,7 @@ mod big_blocks;
 mod common;
 mod damage;
 mod freshness;
+mod full_disk;
 mod habits;
 mod handovers;
 mod harness;

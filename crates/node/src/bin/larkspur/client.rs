@@ -1,24 +1,27 @@
 //! Finding a running node, and calling it.
 //!
-//! A node writes its HTTP address to a file in its data folder, and keeps that file locked. The
-//! lock ends with the process, so the file that a killed node leaves never leads to another node
-//! that has since taken its port.
+//! A node keeps a locked file in its data folder, with its HTTP address in the name. The file is empty,
+//! so that a node on a full disk can be found too. The lock ends with the process, so the file that
+//! is left never leads to another node that has since taken the port.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use larkspur::http::PinnedStatus;
-use larkspur::{CallError, DataDir, Report, RpcClient, units};
+use larkspur::{CallError, Report, RpcClient, units};
 use serde_json::Value;
-use tempfile::NamedTempFile;
 use ureq::Agent;
 
 /// Where a node serves HTTP unless it is told otherwise. It is go-ethereum's port.
 pub(crate) const DEFAULT_HTTP: &str = "127.0.0.1:8545";
+
+/// What comes before the address in that file's name.
+const ADDRESS_PREFIX: &str = "http@";
 
 /// Longer than the node lets any call run.
 const TIMEOUT: Duration = Duration::from_secs(35);
@@ -59,15 +62,15 @@ pub(crate) struct Client(pub SocketAddr);
 impl Client {
     /// The node that is running in `datadir`.
     pub(crate) fn of_folder(datadir: &Path) -> Result<Self> {
-        let path = DataDir::from(datadir).http_address();
         let absent = || anyhow!("no node is running in {}", datadir.display());
-        let file = match File::open(&path) {
+        let context = || format!("cannot read {}", datadir.display());
+        let (path, addr) = match AddressFile::find(datadir) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(absent()),
-            file => file.with_context(|| format!("cannot read {}", path.display()))?,
+            found => found.with_context(context)?.ok_or_else(absent)?,
         };
+        let file = File::open(path).with_context(context)?;
         ensure!(file.try_lock_shared().is_err(), absent());
-        let addr = io::read_to_string(file)?.trim().parse();
-        Ok(Self(addr.with_context(|| format!("cannot read {}", path.display()))?))
+        Ok(Self(addr))
     }
 
     pub(crate) fn status(&self) -> Result<Answer> {
@@ -99,29 +102,33 @@ impl Client {
 
 /// A running node's address in its data folder, until this is dropped.
 pub(crate) struct AddressFile {
-    path: PathBuf,
     _locked: File,
 }
 
 impl AddressFile {
-    pub(crate) fn write(datadir: &DataDir, mut addr: SocketAddr) -> io::Result<Self> {
+    /// The caller must have the data folder to itself.
+    pub(crate) fn write(datadir: &Path, mut addr: SocketAddr) -> io::Result<Self> {
         match addr.ip() {
             IpAddr::V4(Ipv4Addr::UNSPECIFIED) => addr.set_ip(Ipv4Addr::LOCALHOST.into()),
             IpAddr::V6(Ipv6Addr::UNSPECIFIED) => addr.set_ip(Ipv6Addr::LOCALHOST.into()),
             _ => {}
         }
-        // It gets its name last, so that nobody finds it half written or not yet locked.
-        let mut file = NamedTempFile::new_in(datadir.path())?;
-        writeln!(file, "{addr}")?;
-        file.as_file().lock()?;
-        let path = datadir.http_address();
-        Ok(Self { _locked: file.persist(&path)?, path })
+        let path = datadir.join(format!("{ADDRESS_PREFIX}{addr}"));
+        // A disk can be too full even for an empty file, so that of the last run is used again.
+        if let Some((old, _)) = Self::find(datadir)? {
+            fs::rename(old, &path)?;
+        }
+        // Another user who could open it could hold its lock.
+        let file = File::options().append(true).create(true).mode(0o600).open(path)?;
+        file.lock()?;
+        Ok(Self { _locked: file })
     }
-}
 
-impl Drop for AddressFile {
-    fn drop(&mut self) {
-        // Without its lock the file is ignored anyway.
-        fs::remove_file(&self.path).ok();
+    /// The file in `datadir`, locked or not, and the address in its name.
+    fn find(datadir: &Path) -> io::Result<Option<(PathBuf, SocketAddr)>> {
+        Ok(fs::read_dir(datadir)?.flatten().find_map(|entry| {
+            let addr = entry.file_name().to_str()?.strip_prefix(ADDRESS_PREFIX)?.parse().ok()?;
+            Some((entry.path(), addr))
+        }))
     }
 }

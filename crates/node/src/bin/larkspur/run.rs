@@ -83,7 +83,7 @@ async fn run(args: Args) -> Result<()> {
     let mut display = Display::start(&args.logging);
     let (id, datadir) = (network.id, DataDir::from(args.datadir));
     let node = Arc::new(Node::start(network, datadir.clone(), args.settings.clone())?);
-    let address_file = AddressFile::write(&datadir, listener.local_addr()?)
+    let address_file = AddressFile::write(datadir.path(), listener.local_addr()?)
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
     let monitor = Monitor::start(node.clone(), &datadir, &args.settings)?;
     let root_source = args.settings.root_source.map(RpcClient::new);

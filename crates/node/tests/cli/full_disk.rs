@@ -1,0 +1,59 @@
+//! The commands on a disk that has no room.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::symlink;
+use std::process::{Child, Command, Stdio};
+
+use crate::RUN;
+use crate::harness::Place;
+
+/// A small file system, which a place has as `disk`. It is mounted in a namespace of its own, and
+/// so ends with the test whatever happens.
+struct SmallDisk {
+    holder: Child,
+}
+
+impl SmallDisk {
+    /// `None` if this process may not make namespaces.
+    fn mount(place: &Place) -> Option<Self> {
+        let script = "mount -t tmpfs -o size=32m none /mnt && echo && exec cat";
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+        let mut disk =
+            Self { holder: command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()? };
+        disk.holder.stdout.as_mut()?.read_exact(&mut [0]).ok()?;
+        symlink(format!("/proc/{}/root/mnt", disk.holder.id()), place.path("disk")).unwrap();
+        Some(disk)
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        // This closes its input first.
+        self.holder.wait().ok();
+    }
+}
+
+fn fill_disk(place: &Place) {
+    let mut filler = File::create(place.path("disk/filler")).unwrap();
+    let full = io::copy(&mut io::repeat(1), &mut filler).unwrap_err();
+    assert_eq!(full.kind(), io::ErrorKind::StorageFull);
+}
+
+#[test]
+fn status_finds_a_node_that_started_on_a_full_disk() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    place.output("key enode --datadir disk/data --at localhost:1");
+    fill_disk(&place);
+    let node = place.start(&format!("{RUN} --datadir disk/data"));
+    node.wait_for("disk_full");
+    assert!(place.output("status --datadir disk/data --json").contains("disk_full"));
+}
+
+fn skip() {
+    // Straight to the terminal, since a passing test's output is hidden.
+    let note = b"SKIPPED, as it needs a mount namespace: a command on a full disk\n";
+    io::Write::write_all(&mut io::stderr(), note).unwrap();
+}
