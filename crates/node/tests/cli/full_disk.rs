@@ -1,12 +1,12 @@
 //! The commands on a disk that has no room.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::symlink;
 use std::process::{Child, Command, Stdio};
 
-use crate::RUN;
 use crate::harness::Place;
+use crate::{RUN, common};
 
 /// A small file system, which a place has as `disk`. It is mounted in a namespace of its own, and
 /// so ends with the test whatever happens.
@@ -50,6 +50,24 @@ fn status_finds_a_node_that_started_on_a_full_disk() {
     let node = place.start(&format!("{RUN} --datadir disk/data"));
     node.wait_for("disk_full");
     assert!(place.output("status --datadir disk/data --json").contains("disk_full"));
+}
+
+#[test]
+fn a_backup_that_fails_or_is_killed_can_be_made_again() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    common::genesis(&place.path("data/state"));
+    fill_disk(&place);
+    let backup = "backup --datadir data --to disk/copy";
+    place.refuses(backup, 1, &["disk/copy", "full"]);
+    assert!(!place.path("disk/copy").exists());
+
+    fs::remove_file(place.path("disk/filler")).unwrap();
+    fs::create_dir_all(place.path("disk/copy/state.partial")).unwrap();
+    place.write("disk/copy/state.partial/MARK", "what a killed backup left");
+    place.output(backup);
+    place.output("verify --datadir disk/copy");
+    assert!(!place.path("disk/copy/state.partial").exists());
 }
 
 fn skip() {

@@ -2,11 +2,13 @@
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
+use std::fs::{self, TryLockError};
+use std::io;
 use std::path::PathBuf;
-use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use larkspur::DataDir;
+use larkspur_store::Store;
 
 use crate::store::Source;
 
@@ -24,10 +26,13 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let (state, name) = (DataDir::from(&args.to).state(), args.to.display());
     ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
     let head = args.source.with(|store| {
+        let is_new = !args.to.exists();
         fs::create_dir_all(&args.to).with_context(|| format!("cannot make {name}"))?;
-        store.reader().clone_to(&state).with_context(|| format!("cannot copy to {name}"))?;
-        copy_validators(&args.source.datadir(), &DataDir::from(&args.to))?;
-        fs::File::open(&args.to)?.sync_all()?;
+        let copied = copy(store, &args.source.datadir(), &DataDir::from(&args.to));
+        if copied.is_err() && is_new {
+            fs::remove_dir(&args.to).ok();
+        }
+        copied.with_context(|| format!("cannot copy to {name}"))?;
         Ok(store.head())
     })?;
     crate::print(match head {
@@ -39,6 +44,26 @@ pub(crate) fn main(args: &Args) -> Result<()> {
              not verify, and a node that starts from it goes on with the join\n"
         ),
     })
+}
+
+/// The store gets its name last. So a backup that failed or was killed is never taken for one, and
+/// does not stand in the way of the next.
+fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
+    let folder = fs::File::open(to.path())?;
+    // Only this refusal matters: some network file systems cannot lock a folder at all.
+    let is_taken = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
+    ensure!(!is_taken, "another backup is being made there");
+    let partial = to.state().with_extension("partial");
+    if partial.exists() {
+        fs::remove_dir_all(&partial)?;
+    }
+    let write = || -> Result<()> {
+        store.reader().clone_to(&partial)?;
+        copy_validators(from, to)?;
+        fs::rename(&partial, to.state())?;
+        Ok(folder.sync_all()?)
+    };
+    write().inspect_err(|_| _ = fs::remove_dir_all(&partial))
 }
 
 /// With the handovers, a node that starts from the backup does not need a current network file.
