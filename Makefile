@@ -32,9 +32,9 @@ test-tutorial: build setup-js
 	@scripts/need curl iproute2
 	scripts/tutorial
 
-## test-ops: a join watched by Prometheus and Chromium
+## test-ops: a join watched by Prometheus, Chromium and a terminal
 test-ops: build
-	@scripts/need chromium curl jq prometheus
+	@scripts/need chromium curl jq prometheus tmux
 	ops/test
 
 ## package: a Debian package, in dist/

@@ -53,6 +53,39 @@ pub struct Report {
 }
 
 impl Report {
+    /// How far it is and what it is doing, in words.
+    pub fn headline(&self) -> String {
+        if let (State::Synced, Some(number)) = (self.state, self.status.number) {
+            return format!("synced at block {number}, {}", self.peers());
+        }
+        format!("{:.1}%, {}: {}", self.progress * 100.0, self.time_left(), self.reason)
+    }
+
+    /// How fast a join is going and what limits it, in words, once that is known.
+    pub fn pace(&self) -> Option<String> {
+        let mut parts = Vec::new();
+        if let Some(limit) = self.limit {
+            let rate = units::size(self.rate as u64);
+            parts.push(format!("{rate}/s from {}, limited by {limit}", self.peers()));
+        }
+        match self.heal_gaining {
+            Some(true) => parts.push("gaining on the chain".to_owned()),
+            Some(false) => parts.push("not gaining on the chain".to_owned()),
+            None => {}
+        }
+        if self.state == State::Synced || parts.is_empty() {
+            return None;
+        }
+        Some(parts.join(", "))
+    }
+
+    fn peers(&self) -> String {
+        match self.status.peers.len() {
+            1 => "1 peer".to_owned(),
+            count => format!("{count} peers"),
+        }
+    }
+
     /// What this process has downloaded, in words.
     pub fn downloaded(&self) -> String {
         let progress = &self.status.progress;
@@ -78,24 +111,12 @@ impl Report {
 /// One line that says it all.
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let peers = match self.status.peers.len() {
-            1 => "1 peer".to_owned(),
-            count => format!("{count} peers"),
-        };
-        if let (State::Synced, Some(number)) = (self.state, self.status.number) {
-            return write!(f, "synced at block {number}, {peers}");
-        }
-        write!(f, "{:.1}%, {}: {}", self.progress * 100.0, self.time_left(), self.reason)?;
+        f.write_str(&self.headline())?;
         if self.reason_code == Reason::Downloading.code() {
             write!(f, ", {}", self.downloaded())?;
         }
-        if let Some(limit) = self.limit {
-            let rate = units::size(self.rate as u64);
-            write!(f, " ({rate}/s from {peers}, limited by {limit})")?;
-        }
-        match self.heal_gaining {
-            Some(true) => f.write_str(", gaining on the chain"),
-            Some(false) => f.write_str(", not gaining on the chain"),
+        match self.pace() {
+            Some(pace) => write!(f, " ({pace})"),
             None => Ok(()),
         }
     }

@@ -3,6 +3,7 @@
 use std::io::{self, IsTerminal, Write};
 use std::time::{Duration, Instant};
 
+use console::{Term, truncate_str};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use larkspur::{Phase, Report, State, units};
 use tracing::{info, warn};
@@ -76,8 +77,8 @@ impl Display {
     }
 
     pub(crate) fn show(&mut self, report: &Report) {
-        self.bar.set_prefix(report.to_string());
-        self.bar.set_message(details(report));
+        self.bar.set_prefix(fit(&report.headline()));
+        self.bar.set_message(fit(&details(report)));
         self.bar.set_position((report.progress * STEPS) as u64);
 
         let moving = report.state == State::Syncing && self.bar.is_hidden();
@@ -139,13 +140,26 @@ fn hidden() -> ProgressBar {
     ProgressBar::with_draw_target(None, ProgressDrawTarget::hidden())
 }
 
-/// The lines under the bar: counts, then a small bar for each giant tree or for the heal pass.
+/// Cuts each line to the terminal's width. Only a reason can be over 80 columns, and the log has all of it.
+fn fit(text: &str) -> String {
+    let columns = Term::stderr().size().1.into();
+    text.lines().map(|line| truncate_str(line, columns, "…")).collect::<Vec<_>>().join("\n")
+}
+
+/// The lines under the bar: the pace, counts, then a small bar for each giant tree or for the heal pass.
 fn details(report: &Report) -> String {
     let (status, progress) = (&report.status, &report.status.progress);
     let [stored, healed, served] =
         [progress.stored_bytes, progress.heal_bytes, status.served_bytes].map(units::size);
     let (pivots, lies) = (progress.pivots, status.lies);
-    let mut text = format!(
+    let mut text = String::new();
+    if let Some(pace) = report.pace() {
+        text += &format!("{pace}\n");
+    }
+    if report.state == State::Syncing {
+        text += &format!("{}\n", report.downloaded());
+    }
+    text += &format!(
         "stored {stored} · healed {healed} · served {served} · pivots {pivots} · lies {lies}"
     );
     let mut add = |name: String, share: f64, note: String| {
