@@ -72,6 +72,7 @@ Figures are of the code as it was then.
 - [A reason must say what happened](true-reasons.md)
 - [The time left, and what limits a join](time-left.md)
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
+- [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)
 
 ## Testing
 
