@@ -221,3 +221,10 @@ After the last change to the node, `8cde01a`, all 22 held once more, in 127 s.
 headers for one number, a network file without a trust period, and cleaning a store that has followed for hours.
 
 The changes to `testing/outside/` that are listed here were in turn read by someone who had not written them, and found as strict.
+
+### A restarted joiner that heard no header for 5.1 s
+
+Seen once, and its record is gone. In 198 more restarts of nodes with peers, the slowest first header took 0.9 s. No wait in the node that
+applies to a static peer lasts five seconds. Two in the check do: after a crash it keeps the joiner's link cut until `/status` shows
+stored bytes, for five seconds at most, and it gives one call of `/status` five seconds. So the check probably kept the headers away
+itself, after a `/status` that hung or showed an empty store. Why that would be is not known. The length of the cut is now among its figures.

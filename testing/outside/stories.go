@@ -82,6 +82,7 @@ func (l *link) crash(end func()) {
 	kept := n.until("durable", "it has kept something", func(s status) bool { return s.Stored > 0 || now() > started+5000 }).Stored
 	l.cut.Store(false)
 	opened, lost := now(), ended
+	n.measure("kept cut off after a restart by this check, ms", opened-started)
 	// Healing can also shrink the store, so a larger figure was lost only if none since was as small.
 	for _, e := range slices.Backward(past) {
 		if e.Value <= kept {
