@@ -74,4 +74,8 @@ held 2,372 MiB under `--memory 256MiB`.
 | write the frame's header and the answer straight to the socket | chosen; tungstenite still does all the reading |
 
 The same 150 now leave the node at 84 MiB, from 37, and all stay open. Only that option was built. The budget for bodies was a fixed
-128 MiB, and now follows `--memory`, as does the largest message. Answers that are still being built are bounded only by the 64 turns.
+128 MiB, and now follows `--memory`, as does the largest message.
+
+That left answers which were still being built: 32 such batches at once took the same node to 671 MiB. Fewer turns would have slowed
+every client for the sake of a few large answers. Instead each call's result counts against the budget as soon as it exists, and a batch whose
+connection has been closed is not run further. The peak is now 195 MiB. The price is that only 2 of the 32 are answered under that `--memory`.

@@ -176,9 +176,10 @@ impl Running {
         self.call("larkspur_submitBlock", json!([Bytes::from(alloy_rlp::encode(header)), block]))
     }
 
-    pub(crate) fn resident_bytes(&self) -> usize {
-        let pages = fs::read_to_string(format!("/proc/{}/statm", self.child.id())).unwrap();
-        pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap() * rustix::param::page_size()
+    pub(crate) fn peak_memory_mib(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.child.id())).unwrap();
+        let kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+        kib.unwrap().parse::<u64>().unwrap() >> 10
     }
 
     pub(crate) fn signal(&self, signal: Signal) {

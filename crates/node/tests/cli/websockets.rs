@@ -25,6 +25,10 @@ fn connect(node: &Running) -> WebSocket<TcpStream> {
 
 fn ask(socket: &mut WebSocket<TcpStream>, request: &Value) -> tungstenite::Result<String> {
     socket.send(Message::text(request.to_string()))?;
+    next_text(socket)
+}
+
+fn next_text(socket: &mut WebSocket<TcpStream>) -> tungstenite::Result<String> {
     loop {
         if let Message::Text(text) = socket.read()? {
             return Ok(text.as_str().to_owned());
@@ -49,10 +53,24 @@ fn idle_websockets_keep_none_of_their_answers_and_stay_open() {
         answered_bytes += answer.len();
         idle.push(socket);
     }
-    assert!(node.resident_bytes() < 256 << 20, "{} MiB", node.resident_bytes() >> 20);
+    assert!(node.peak_memory_mib() < 256, "{} MiB", node.peak_memory_mib());
     for socket in &mut idle {
         assert!(ask(socket, &call("eth_chainId", json!([]))).unwrap().contains("0x7"));
     }
+}
+
+#[test]
+fn answers_that_are_being_built_come_under_the_memory_setting_too() {
+    let place = Place::new();
+    let node = start_with_the_least_memory(&place);
+    let proofs = call("eth_getProof", json!([CONTRACT, vec![U64::from(1); 64]]));
+    let batch = Message::text(json!(vec![proofs; 100]).to_string());
+    let mut sockets: Vec<_> = (0..32).map(|_| connect(&node)).collect();
+    sockets.iter_mut().for_each(|socket| socket.send(batch.clone()).unwrap());
+    let answers = sockets.iter_mut().filter_map(|socket| next_text(socket).ok());
+    let sizes: Vec<_> = answers.map(|answer| answer.len()).collect();
+    assert!(!sizes.is_empty() && sizes.iter().all(|size| *size > 10 << 20), "{sizes:?}");
+    assert!(node.peak_memory_mib() < 256, "{} MiB", node.peak_memory_mib());
 }
 
 #[test]

@@ -67,6 +67,15 @@ impl Caller {
         self.turns.take(self.client).await
     }
 
+    /// Reports that the answer which is being built has grown.
+    pub(super) fn add_unsent(&self, bytes: usize) {
+        self.tracker.grow(bytes);
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        self.tracker.check_open().is_ok()
+    }
+
     /// Reports the size of the message that a WebSocket is waiting to send.
     pub(super) fn set_unsent(&self, bytes: usize) {
         self.tracker.set(State::Upgraded, bytes);

@@ -46,6 +46,10 @@ impl Tracker {
         self.table.lock().set(Instant::now(), self.id, state, buffered_bytes);
     }
 
+    pub(super) fn grow(&self, bytes: usize) {
+        self.table.lock().grow(self.id, bytes);
+    }
+
     /// Moves on to the state `to`, in which nothing is buffered, if the state is `from`.
     fn advance(&self, from: State, to: State) {
         let mut table = self.table.lock();
@@ -54,7 +58,7 @@ impl Tracker {
         }
     }
 
-    fn check_open(&self) -> io::Result<()> {
+    pub(super) fn check_open(&self) -> io::Result<()> {
         self.table.lock().state(self.id).map(drop).ok_or(io::ErrorKind::ConnectionAborted.into())
     }
 }

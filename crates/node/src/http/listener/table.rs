@@ -121,6 +121,13 @@ impl<S> Table<S> {
         }
     }
 
+    /// Notes that `bytes` more are in memory for a connection.
+    pub(super) fn grow(&mut self, id: ConnectionId, bytes: usize) {
+        if let Some(entry) = self.entries.get(&id) {
+            self.set(entry.since, id, entry.state, entry.buffered_bytes + bytes);
+        }
+    }
+
     /// Closes the connections that have waited too long for their clients.
     pub(super) fn expire(&mut self, now: Instant) {
         self.entries.retain(|_, entry| entry.deadline().is_none_or(|deadline| now < deadline));

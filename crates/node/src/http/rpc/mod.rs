@@ -25,10 +25,12 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
 use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, TowerService, stop_channel};
-use jsonrpsee::types::ErrorObjectOwned;
+use jsonrpsee::types::{ErrorObjectOwned, Params as RawParams};
 use jsonrpsee::{Extensions, Methods, RpcModule};
 use larkspur_chain::MAX_BLOCK_BYTES;
+use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
+use tokio::task::spawn_blocking;
 use tower::ServiceExt;
 use tower::layer::util::Identity;
 
@@ -196,30 +198,42 @@ fn bind<Context: Send + Sync + ?Sized + 'static>(
     let mut module = RpcModule::new(());
     for (name, waits, method) in table {
         let (context, source, metrics) = (context.clone(), source.clone(), metrics.clone());
-        let handler =
-            move |params: jsonrpsee::types::Params<'static>, _, extensions: Extensions| {
-                let (context, source, metrics) = (context.clone(), source.clone(), metrics.clone());
-                let client = extensions.get::<Caller>().expect("the listener adds it").client;
-                let run = move || {
-                    let answer = method(&context, &mut Params::new(params.as_str(), client)?);
-                    if let Err(Error::Store(error)) = &answer {
-                        source.read_failed(error);
-                    }
-                    answer
+        let handler = move |params: RawParams<'static>, _, extensions: Extensions| {
+            let (context, source, metrics) = (context.clone(), source.clone(), metrics.clone());
+            let caller = extensions.get::<Caller>().expect("the listener adds it").clone();
+            let run = move || run(method, &context, &*source, &caller, &params);
+            async move {
+                let started = Instant::now();
+                let answer = match waits {
+                    Waits::No => run(),
+                    Waits::Yes => spawn_blocking(run).await.unwrap_or(Err(Error::Interrupted)),
                 };
-                async move {
-                    let started = Instant::now();
-                    let answer = match waits {
-                        Waits::No => run(),
-                        Waits::Yes => tokio::task::spawn_blocking(run)
-                            .await
-                            .unwrap_or(Err(Error::Interrupted)),
-                    };
-                    metrics.record(name, answer.as_ref().err(), started.elapsed());
-                    answer.map_err(ErrorObjectOwned::from)
-                }
-            };
+                metrics.record(name, answer.as_ref().err(), started.elapsed());
+                answer.map_err(ErrorObjectOwned::from)
+            }
+        };
         module.register_async_method(name, handler).expect("the names are distinct");
     }
     module.into()
+}
+
+/// Runs one call. Its result counts against the listener's budget at once, because a batch's answer
+/// grows for as long as its calls take. If that closes the connection, the rest are not run.
+fn run<Context: ?Sized>(
+    method: fn(&Context, &mut Params) -> Result<Value, Error>,
+    context: &Context,
+    source: &dyn StateSource,
+    caller: &Caller,
+    params: &RawParams,
+) -> Result<Box<RawValue>, Error> {
+    if !caller.is_connected() {
+        return Err(Error::Interrupted);
+    }
+    let answer = method(context, &mut Params::new(params.as_str(), caller.client)?);
+    if let Err(Error::Store(error)) = &answer {
+        source.read_failed(error);
+    }
+    let text = to_raw_value(&answer?).expect("a Value is always JSON");
+    caller.add_unsent(text.get().len());
+    Ok(text)
 }

@@ -136,7 +136,10 @@ impl Connection {
         drop(turn);
         match axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()? {
             // A call without an id gets no answer.
-            reply if reply.is_empty() || reply == "null" => Some(()),
+            reply if reply.is_empty() || reply == "null" => {
+                self.caller.set_unsent(0);
+                Some(())
+            }
             reply => self.send(TEXT, &reply).await,
         }
     }
