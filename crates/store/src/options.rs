@@ -50,6 +50,12 @@ impl Options {
         self.page_bytes * if depth < 5 { 1 } else { 4 }
     }
 
+    /// The size below which the pages of a branch become one again. It is far below the size at
+    /// which they were split, so that no page goes back and forth.
+    pub(crate) fn merge_limit(&self) -> u64 {
+        self.page_bytes as u64 / 8
+    }
+
     /// The size up to which a storage tree lies inline. All of such a tree is rehashed when one of
     /// its slots changes, and any larger one takes about 150 bytes of index.
     pub(crate) fn inline_limit(&self) -> usize {

@@ -83,7 +83,7 @@ pub(super) fn update_accounts<'a>(
     in_chunks(&unhashed.paged, out, |targets, out| {
         write_drafts(&planner.drafts(targets, out)?, planner.options, out)
     })?;
-    for (tree, root) in rehash_top(planner.index, planner.options, out, first_page, |_| true) {
+    for (tree, root) in rehash_top(planner, out, first_page, |_| true) {
         let index = touched.binary_search_by_key(&tree, |account| Tree::Storage(account.key));
         let account = &mut touched[index.expect("only touched accounts' storage changes")];
         // A tree that has lost its pages may have moved inline, and then has its root already.

@@ -21,6 +21,14 @@ const EDIT_BYTES: usize = 256;
 
 /// The changes that make `set` true of the store, and the store's state after them.
 pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
+    plan_merging_below(writer.options().merge_limit(), writer, set)
+}
+
+fn plan_merging_below(
+    merge_bytes: u64,
+    writer: &Writer,
+    set: &WriteSet<'_>,
+) -> Result<(Changes, Meta)> {
     let (index, mut meta) = (writer.shared().index.read(), writer.meta().clone());
     let new_codes = set.codes.iter().map(|(hash, _)| *hash);
     let mut planner = Planner {
@@ -32,19 +40,17 @@ pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta
         is_collecting_code: writer.is_collecting_code(),
         roots: set.roots,
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
+        merge_bytes,
         merges: BTreeSet::new(),
     };
     let mut changes = loop {
         let mut changes = plan_leaves(&planner, set)?;
-        let roots =
-            rehash_top(&index, planner.options, &mut changes, 0, |tree| tree == Tree::Accounts);
+        let roots = rehash_top(&planner, &mut changes, 0, |tree| tree == Tree::Accounts);
         if changes.merges.is_empty() {
             meta.root = roots.first().map_or(meta.root, |(_, root)| *root);
             break changes;
         }
-        let known = planner.merges.len();
-        planner.merges.extend(changes.merges);
-        assert!(planner.merges.len() > known, "a merged page is never split so that it must merge");
+        planner.add_merges(changes.merges)?;
     };
     plan_codes(&planner, set, &mut changes);
 
@@ -109,4 +115,38 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
         }
     }
     changes.debts.sort_by_key(|it| it.account);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use alloy_primitives::{U256, keccak256};
+    use larkspur_chain::AccountState;
+    use larkspur_trie::EMPTY_CODE;
+
+    use super::*;
+    use crate::files::Folder;
+    use crate::write::Batch;
+    use crate::{Options, OsFileSystem, recovery};
+
+    #[test]
+    fn a_plan_whose_merged_pages_split_again_keeps_them_and_has_the_same_root() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(Arc::new(OsFileSystem), dir.path());
+        let options = Options { page_bytes: 600, ..Options::default() };
+        let (writer, ..) = recovery::open(&folder, options).unwrap();
+        let (mut batch, state) = (
+            Batch::default(),
+            AccountState { nonce: 1, balance: U256::ONE, code_hash: EMPTY_CODE },
+        );
+        for key in BTreeSet::from_iter((0..=255).map(|byte| keccak256([byte]))) {
+            batch.push_account(key, state);
+        }
+        let set = batch.write_set(StorageRoots::Computed);
+
+        let (changes, meta) = plan_merging_below(u64::MAX, &writer, &set).unwrap();
+        assert!(changes.pages.len() >= 16);
+        assert_eq!(meta.root, plan(&writer, &set).unwrap().1.root);
+    }
 }

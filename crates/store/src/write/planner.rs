@@ -16,7 +16,7 @@ use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Slot};
 use crate::pages::Page;
-use crate::{Options, Result};
+use crate::{Error, Options, Result};
 
 /// With at least this many pages the work is spread over the cores. Waking them costs more CPU
 /// than it saves time on an ordinary block.
@@ -36,11 +36,29 @@ pub(super) struct Planner<'a> {
     pub roots: StorageRoots,
     /// The code that this write adds.
     pub new_codes: B256Set,
+    /// See [`Options::merge_limit`].
+    pub merge_bytes: u64,
     /// The branches that are to become one page.
     pub merges: BTreeSet<(Tree, Path)>,
 }
 
 impl Planner<'_> {
+    /// Has the next attempt write each of these branches afresh, from all the leaves under it.
+    ///
+    /// Every node plans the same blocks, so no layout may stop one. If those branches have been
+    /// written afresh already, the pages that this gave are kept whatever their size. A branch that
+    /// is left with a lone page even then is a fault of the index, which a repair mends.
+    pub(super) fn add_merges(&mut self, branches: Vec<(Tree, Path)>) -> Result<()> {
+        if branches.iter().all(|branch| self.merges.contains(branch)) {
+            if self.merge_bytes == 0 {
+                return Err(Error::Damaged(format!("pages are missing under {branches:?}")));
+            }
+            self.merge_bytes = 0;
+        }
+        self.merges.extend(branches);
+        Ok(())
+    }
+
     /// `code`, if the store lacks it even after this write.
     pub(super) fn missing(&self, code: B256) -> Option<B256> {
         let is_here = code == EMPTY_CODE

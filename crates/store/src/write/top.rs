@@ -9,13 +9,9 @@ use alloy_primitives::B256;
 use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
 
 use super::changes::{Changes, Content, PageChange};
-use crate::Options;
+use super::planner::Planner;
 use crate::index::{Index, Slot};
 use crate::pages::Branches;
-
-/// The pages of a branch are merged when together they are under this share of a page's limit. It is
-/// far below the size at which they were split, so that no page goes back and forth.
-const MERGE_SHARE: u64 = 8;
 
 /// Branches that are encoded before they are hashed, which is as many as stay in the cache.
 const HASHED_TOGETHER: usize = 64;
@@ -65,15 +61,13 @@ struct Top<'a> {
 /// Adds to `out` the hashes above its page changes from `first` on, those of `trees` alone, and
 /// returns the new root of each tree that changed, ascending.
 pub(super) fn rehash_top(
-    index: &Index,
-    options: &Options,
+    &Planner { index, merge_bytes, .. }: &Planner<'_>,
     out: &mut Changes,
     first: usize,
     trees: impl Fn(Tree) -> bool,
 ) -> Vec<(Tree, B256)> {
     let mut pages = Vec::from_iter(out.pages[first..].iter().filter(|page| trees(page.tree)));
     pages.sort_by(|a, b| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
-    let merge_bytes = options.page_bytes as u64 / MERGE_SHARE;
     let mut top = Top {
         index,
         merge_bytes,
@@ -118,7 +112,9 @@ impl<'a> Top<'a> {
         }
 
         let Census { children, branches, page_bytes, last } = Census::of(old, &changed);
-        if branches == 0 && (children < 2 || page_bytes < self.merge_bytes) {
+        // A plan rewrites only what its edits reach, so an unchanged branch stays however small it is.
+        let is_small = page_bytes < self.merge_bytes && !changed.is_empty();
+        if branches == 0 && (children < 2 || is_small) {
             self.merges.push((tree, path));
             let node = B256::ZERO.into();
             return if children == 0 {

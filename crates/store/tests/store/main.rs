@@ -6,6 +6,7 @@ mod folder;
 mod forgeries;
 mod harms;
 mod held_roots;
+mod layout;
 mod model;
 mod recovery;
 mod script;

@@ -1,0 +1,79 @@
+//! Valid blocks that leave the pages in an unusual shape. None may stop the store.
+
+use alloy_primitives::{B256, U256, keccak256};
+use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
+use larkspur_simfs::SimFs;
+use larkspur_store::{Options, Store};
+use larkspur_trie::EMPTY_CODE;
+
+pub(crate) fn key(number: u64) -> B256 {
+    keccak256(number.to_be_bytes())
+}
+
+/// Gives these slots of an account one value. An empty one deletes them.
+pub(crate) fn change(
+    account: B256,
+    slots: impl IntoIterator<Item = B256>,
+    value: &[u8],
+) -> AccountChange {
+    let mut slots = Vec::from_iter(slots);
+    slots.sort();
+    let state = Some(AccountState { nonce: 1, balance: U256::ZERO, code_hash: EMPTY_CODE });
+    let slots = slots.into_iter().map(|key| (key, value)).collect();
+    AccountChange { key: account, wipe: false, state, slots }
+}
+
+pub(crate) fn next_header(store: &Store, root: B256) -> TrustedHeader {
+    let number = store.base().map_or(0, |base| base.number + 1);
+    let header = Header { number, root, parent: key(number.wrapping_sub(1)), ..Header::default() };
+    TrustedHeader::vouched(header, key(number))
+}
+
+/// Commits a block under whichever root it gives.
+pub(crate) fn commit_block(store: &mut Store, mut block: Block) {
+    block.accounts.sort_by_key(|change| change.key);
+    if store.base().is_none() {
+        store.declare(next_header(store, store.root())).unwrap();
+    }
+    let prepared = store.prepare(&[block]).unwrap();
+    let header = next_header(store, prepared.root());
+    store.commit(prepared, header).unwrap();
+}
+
+pub(crate) fn commit(store: &mut Store, accounts: impl IntoIterator<Item = AccountChange>) {
+    commit_block(store, Block { accounts: Vec::from_iter(accounts), codes: Vec::new() });
+}
+
+/// Commits blocks that change an unrelated account, until `file` has been cleaned away.
+pub(crate) fn follow_until_cleaned(store: &mut Store, disk: &SimFs, file: &str) {
+    for round in 1..=255 {
+        if !disk.files().contains(&file.into()) {
+            return;
+        }
+        commit(store, [change(B256::repeat_byte(0xff), (0..1000).map(key), &[round; 32])]);
+    }
+    panic!("{file} was not cleaned");
+}
+
+/// Pages of the usual size, in small files.
+fn options() -> Options {
+    Options { retained_roots: 2, file_bytes: 256 << 10, ..Options::default() }
+}
+
+#[test]
+fn the_last_sibling_of_a_branch_that_cleaning_has_made_small_can_be_deleted() {
+    let (disk, account) = (SimFs::default(), key(1));
+    let mut store = disk.open_store(options()).unwrap();
+    let under = |byte| Vec::from_iter((0..).map(key).filter(|key| key[0] == byte).take(33));
+    let (pages, sibling) = (Vec::from_iter((0..16).map(under)), under(0x80)[0]);
+    let of_each_page =
+        |at: std::ops::Range<usize>| pages.iter().flat_map(move |page| page[at.clone()].to_vec());
+    commit(&mut store, [change(account, of_each_page(0..33).chain([sibling]), &[9; 32])]);
+    // The first deletion writes new bases, and the second deltas, which make the pages larger.
+    commit(&mut store, [change(account, of_each_page(8..33), &[])]);
+    commit(&mut store, [change(account, of_each_page(1..8), &[])]);
+    follow_until_cleaned(&mut store, &disk, "/state/00000001.log");
+
+    commit(&mut store, [change(account, [sibling], &[])]);
+    store.audit(|_| {}).unwrap();
+}
