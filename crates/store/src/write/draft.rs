@@ -55,9 +55,13 @@ impl Draft {
     }
 
     /// The page at `target`, edited.
-    pub(super) fn edited(log: &Log, target: &Target<'_>, stored: &Stored) -> Result<Self> {
-        let delta_bytes = stored.delta().map_or(0, |delta| delta.bytes());
-        if delta_bytes + target.new_bytes() as u64 <= delta_limit(stored.base().bytes()) {
+    pub(super) fn edited(
+        log: &Log,
+        options: &Options,
+        target: &Target<'_>,
+        stored: &Stored,
+    ) -> Result<Self> {
+        if takes_delta(options, target, stored) {
             let (page, base) =
                 RawPage::read(log, stored)?.decode_part(|path| target.reaches(path))?;
             let draft =
@@ -133,6 +137,16 @@ impl Draft {
         };
         Ok(Content::Page { node: *node, base: heading.base, record })
     }
+}
+
+/// Whether the edits of `target` are few enough for a delta.
+fn takes_delta(options: &Options, target: &Target<'_>, stored: &Stored) -> bool {
+    let delta_bytes = stored.delta().map_or(0, |delta| delta.bytes());
+    // Only a new base is ever split, and any edit of storage may end up inline.
+    let storage_bytes: usize = target.storage.iter().map(Edit::bytes).sum();
+    let most_bytes = 2 * options.page_limit(target.path.depth());
+    delta_bytes + target.new_bytes() as u64 <= delta_limit(stored.base().bytes())
+        && stored.bytes() as usize + storage_bytes <= most_bytes
 }
 
 /// The size above which a delta is merged into its base.

@@ -2,9 +2,11 @@
 
 use alloy_primitives::{B256, U256, keccak256};
 use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Options, Store};
 use larkspur_trie::EMPTY_CODE;
+
+use crate::crashes::is_log;
 
 pub(crate) fn key(number: u64) -> B256 {
     keccak256(number.to_be_bytes())
@@ -76,4 +78,18 @@ fn the_last_sibling_of_a_branch_that_cleaning_has_made_small_can_be_deleted() {
 
     commit(&mut store, [change(account, [sibling], &[])]);
     store.audit(|_| {}).unwrap();
+}
+
+/// Cleaning writes a page and its delta as one, so nothing else would ever split such a page. It
+/// could be grown until the index cannot hold its length.
+#[test]
+fn slots_that_lie_beside_their_accounts_do_not_make_a_page_grow_past_its_limit() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    commit(&mut store, (0..600).map(|account| change(key(account), [], &[])));
+    commit(&mut store, (0..60).map(|account| change(key(account), (0..60).map(key), &[9; 32])));
+    for path in disk.files().iter().filter(|path| is_log(path)) {
+        let sizes = StoreFile::read(&disk, path).records.into_iter().map(|record| record.at.len());
+        assert!(sizes.max() < Some(2 * options().page_bytes));
+    }
 }
