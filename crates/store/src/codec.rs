@@ -8,6 +8,11 @@ use larkspur_trie::{Malformed, NodeRef, Path, Tree};
 use crate::files::{Location, Position};
 
 #[inline]
+pub(crate) fn require(holds: bool) -> Result<(), Malformed> {
+    if holds { Ok(()) } else { Err(Malformed) }
+}
+
+#[inline]
 pub(crate) fn take<'a>(input: &mut &'a [u8], len: usize) -> Result<&'a [u8], Malformed> {
     input.split_off(..len).ok_or(Malformed)
 }

@@ -8,10 +8,10 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed};
+use larkspur_trie::{Kind, Malformed, precedes};
 
 use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
-use crate::codec::{put_bytes, take_bytes, take_hash};
+use crate::codec::{put_bytes, require, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
 pub(crate) fn encode_changes(
@@ -76,9 +76,11 @@ pub(super) fn apply_changes(
     applies: &mut dyn FnMut(&B256, Range<usize>) -> bool,
 ) -> Result<Vec<Entry>, Malformed> {
     let mut merged = Vec::with_capacity((entries.len() + range.len() / 32).next_power_of_two());
+    let mut last = None;
     while !range.is_empty() {
         let start = range.start;
         let Entry { key, value, slots: nested } = take_change(kind, buffer, &mut range)?;
+        require(last.replace(key).is_none_or(|last| precedes(&last, &key)))?;
         if !applies(&key, start..range.start) {
             continue;
         }
@@ -90,6 +92,7 @@ pub(super) fn apply_changes(
         if value.is_empty() {
             continue;
         }
+        require(kind.admits(value.of(buffer)))?;
         let mut slots = old.map_or_else(Extent::default, |old| old.slots);
         if !nested.is_empty() {
             let old = unpack_inline(buffer, slots.range())?;

@@ -8,7 +8,7 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use larkspur_trie::{Kind, Malformed, Packer, Path, Unpacker, precedes};
 
-use crate::codec::{put_bytes, take_bytes};
+use crate::codec::{put_bytes, require, take_bytes};
 
 /// Few runs of packed leaves take less for each, so this guesses how many some bytes hold.
 pub(super) const TYPICAL_LEAF_BYTES: usize = 40;
@@ -91,6 +91,9 @@ pub(super) fn count_before(entries: &[Entry], key: &B256) -> usize {
 }
 
 /// Decodes the packed leaves under `path` that fill `range` of `buffer`, and adds them to `entries`.
+///
+/// A checksum does not show that a record was right when it was written. Hashing and serving rely on
+/// keys that ascend and values that are well formed, so those are checked here.
 pub(super) fn unpack(
     (kind, path): (Kind, &Path),
     buffer: &[u8],
@@ -98,14 +101,20 @@ pub(super) fn unpack(
     entries: &mut Vec<Entry>,
 ) -> Result<(), Malformed> {
     let (end, mut rest) = (range.end, &buffer[range]);
-    let mut unpacker = Unpacker::after(kind, path.first_key());
+    let (mut unpacker, first) = (Unpacker::after(kind, path.first_key()), entries.len());
     while !rest.is_empty() {
         let (key, value) = unpacker.unpack(&mut rest)?;
+        require(kind.admits(value) && entries.last().is_none_or(|last| precedes(&last.key, &key)))?;
         let value = Extent::before(rest, end, value.len());
         let slots = if kind == Kind::Account { take_bytes(&mut rest)?.len() } else { 0 };
         entries.push(Entry { key, value, slots: Extent::before(rest, end, slots) });
     }
-    Ok(())
+    require(lie_under(path, &entries[first..]))
+}
+
+/// Whether all of the ascending `entries` lie under `path`.
+pub(super) fn lie_under(path: &Path, entries: &[Entry]) -> bool {
+    [entries.first(), entries.last()].into_iter().flatten().all(|entry| path.covers(&entry.key))
 }
 
 /// Decodes inline storage.

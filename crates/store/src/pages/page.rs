@@ -112,13 +112,6 @@ impl Page {
         pack((self.kind, path), &self.buffer, &self.entries[at], out);
     }
 
-    /// Whether its keys ascend and lie under its path, and its values are well formed.
-    pub(crate) fn is_well_formed(&self) -> bool {
-        let fits =
-            |entry: &Entry| self.path.covers(&entry.key) && self.kind.admits(self.value(entry));
-        self.entries.is_sorted_by(|a, b| precedes(&a.key, &b.key)) && self.entries.iter().all(fits)
-    }
-
     /// The subtrees whose hashes it knows.
     pub(super) fn known(&self) -> &[Subtree] {
         &self.known

@@ -15,13 +15,13 @@ use alloy_primitives::B256;
 use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree, Tree, precedes};
 
 use super::changes::{apply_changes, encode_changes, merge_changes};
-use super::entry::{Entry, TYPICAL_LEAF_BYTES, unpack};
+use super::entry::{Entry, TYPICAL_LEAF_BYTES, lie_under, unpack};
 use super::hashes::Piece;
 use super::page::Page;
 use super::stored::Stored;
 use crate::Result;
 use crate::codec::{
-    put_bytes_with, put_location, put_node, put_path, put_tree, take_bytes, take_location,
+    put_bytes_with, put_location, put_node, put_path, put_tree, require, take_bytes, take_location,
     take_node, take_path, take_tree,
 };
 use crate::files::{Location, Log, RecordKind, Records};
@@ -213,6 +213,9 @@ impl RawPage {
         while !rest.is_empty() {
             let subtree = take_subtree(&mut rest, &heading)?;
             let (len, end) = (take_bytes(&mut rest)?.len(), body.end - rest.len());
+            let follows =
+                |last: &Subtree| last.path < subtree.path && !last.path.leads_to(&subtree.path);
+            require(len > 0 && subtrees.last().is_none_or(follows))?;
             if wanted(&subtree.path) {
                 unpack((tree.kind(), &subtree.path), &buffer, end - len..end, &mut entries)?;
                 decoded.extend(keeps_base.then_some(subtree.path));
@@ -241,6 +244,7 @@ impl RawPage {
             true => apply_changes(tree.kind(), &mut buffer, &entries, changes, applies)?,
             false => std::mem::take(&mut entries),
         };
+        require(!subtrees.is_empty() && (keeps_base || !now.is_empty()) && lie_under(&path, &now))?;
         let base = Base { subtrees, decoded, entries, unread_changes };
         Ok((Page::new((tree.kind(), path), buffer, now, known), base))
     }

@@ -6,6 +6,7 @@ use larkspur_trie::{Account, Kind, Leaves, Path, Span, Tree, Unpacker, precedes}
 use super::nodes;
 use super::trail::{Place, Trail};
 use crate::Result;
+use crate::codec::require;
 use crate::index::Version;
 use crate::pages::{Entry, Page};
 use crate::shared::Shared;
@@ -17,9 +18,11 @@ pub struct InlineSlots<'a>(&'a [u8]);
 impl InlineSlots<'_> {
     /// Appends them to `leaves`.
     pub fn append_to(mut self, leaves: &mut Leaves) -> Result<()> {
-        let mut unpacker = Unpacker::new(Kind::Slot);
+        let (mut unpacker, mut last) = (Unpacker::new(Kind::Slot), None);
         while !self.0.is_empty() {
             let (key, value) = unpacker.unpack(&mut self.0)?;
+            let ascends = last.replace(key).is_none_or(|last| precedes(&last, &key));
+            require(ascends && Kind::Slot.admits(value))?;
             leaves.push(key, value);
         }
         Ok(())

@@ -82,30 +82,27 @@ pub(super) struct Contents {
     pub bytes: u64,
 }
 
-/// Checks that a page is well formed, and that its leaves have every hash that is kept of them.
+/// Checks that a page decodes, and that its leaves have every hash that is kept of them.
 pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents> {
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
-    let mut is_sound = (page.kind(), page.path()) == (tree.kind(), path) && page.is_well_formed();
+    let mut is_sound = (page.kind(), page.path()) == (tree.kind(), path);
     let bytes_of =
         |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
     let (mut inline_slots, mut bytes) = (0, bytes_of(&page));
     for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
         let slots = Page::of_inline(page.inline(entry))?;
-        is_sound &= slots.is_well_formed();
         inline_slots += slots.entries().len() as u64;
         bytes += bytes_of(&slots);
     }
-    if is_sound && !page.entries().is_empty() {
+    if is_sound {
         let kept = page.forget_hashes();
         let small =
             Vec::from_iter(kept.iter().copied().filter(|it| it.path != path || kept.len() == 1));
         let pieces = Vec::from_iter(small.iter().map(|subtree| Piece::under(&page, subtree.path)));
-        let are_apart = small.is_sorted_by(|a, b| a.path.span().last < *b.path.first_key());
         let sizes = pieces.iter().map(|piece| piece.at.len());
-        is_sound = are_apart
-            && sizes.clone().all(|size| size > 0)
-            && sizes.sum::<usize>() == page.entries().len();
+        is_sound =
+            sizes.clone().all(|size| size > 0) && sizes.sum::<usize>() == page.entries().len();
         is_sound = is_sound && hash_leaves(&pieces).into_iter().eq(small.iter().map(|it| it.node));
         if is_sound {
             // Those hashes are right, and spare hashing the leaves a second time.

@@ -23,45 +23,77 @@ fn forged(sound: &SimFs, path: &Path, forge: impl FnOnce(&mut StoreFile)) -> Sim
     disk
 }
 
+/// A store whose pages have several small subtrees, deltas, and slots beside their accounts.
+fn with_large_pages(seed: u64) -> (World, SimFs, Store) {
+    let large = larkspur_store::Options { page_bytes: 6_000, file_bytes: 1 << 20, ..options() };
+    let (mut world, disk) = (World::sized(seed, 120, 100), SimFs::default());
+    let mut store = world.import(&disk, large);
+    world.follow(&mut store).unwrap();
+    (world, disk, store)
+}
+
+/// Shows `check` copies of `sound` with one bit forged, in every so many bytes of each page and code.
+fn for_each_forgery(seed: u64, sound: &SimFs, step: usize, check: impl Fn(SimFs) + Sync) {
+    let path = Path::new("/state/00000001.log");
+    let records = StoreFile::read(sound, path).records;
+    let data = records.iter().enumerate().filter(|(_, it)| it.holds() != Holds::Commit);
+    let places = data.flat_map(|(index, record)| {
+        let len = record.payload.len();
+        (0..len)
+            .filter(move |at| at % step == index % step || at + 1 == len)
+            .map(move |at| (index, at))
+    });
+    places.par_bridge().for_each(|(index, at)| {
+        in_case(format_args!("seed {seed}, record {index}, byte {at}"), || {
+            check(forged(sound, path, |file| file.records[index].payload[at] ^= 1 << (at % 8)))
+        })
+    });
+}
+
 #[test]
 fn an_audit_passes_no_forged_page_or_code_and_a_repair_mends_what_it_finds() {
     // With seed 6 one forgery leaves the pages of a tree that was wiped.
     for seed in sweep_seeds().chain([6]) {
-        // Pages this large have several small subtrees, deltas, and slots beside their accounts.
-        let large = larkspur_store::Options { page_bytes: 6_000, file_bytes: 1 << 20, ..options() };
-        let (mut world, sound) = (World::sized(seed, 120, 100), SimFs::default());
-        let mut store = world.import(&sound, large);
-        world.follow(&mut store).unwrap();
+        let (world, sound, store) = with_large_pages(seed);
         let (truth, source) = (leaves(&store).unwrap(), world.import(&SimFs::default(), options()));
-
-        let path = Path::new("/state/00000001.log");
-        let records = StoreFile::read(&sound, path).records;
-        let data = records.iter().enumerate().filter(|(_, it)| it.holds() != Holds::Commit);
-        let places = data.flat_map(|(index, record)| {
-            let len = record.payload.len();
-            (0..len)
-                .filter(move |at| at % 41 == index % 41 || at + 1 == len)
-                .map(move |at| (index, at))
+        for_each_forgery(seed, &sound, 41, |disk| {
+            let mut store = audited(&disk).unwrap_or_else(|error| {
+                assert!(matches!(error, Error::Damaged(_)), "{error}");
+                disk.repair_store(options()).unwrap();
+                let mut store = disk.open_store(options()).unwrap();
+                world::assert_consistent(&store);
+                world.finish(&source, &mut store);
+                store
+            });
+            store.declare(world.header()).unwrap();
+            store.audit(|_| {}).unwrap();
+            assert!(leaves(&store).unwrap() == truth);
+            let has =
+                |code: &Bytes| store.reader().code(&keccak256(code)) == Ok(Some(code.clone()));
+            assert!(world.codes.iter().all(has));
         });
-        places.par_bridge().for_each(|(index, at)| {
-            in_case(format_args!("seed {seed}, record {index}, byte {at}"), || {
-                let disk =
-                    forged(&sound, path, |file| file.records[index].payload[at] ^= 1 << (at % 8));
-                let mut store = audited(&disk).unwrap_or_else(|error| {
-                    assert!(matches!(error, Error::Damaged(_)), "{error}");
-                    disk.repair_store(options()).unwrap();
-                    let mut store = disk.open_store(options()).unwrap();
-                    world::assert_consistent(&store);
-                    world.finish(&source, &mut store);
-                    store
-                });
-                store.declare(world.header()).unwrap();
-                store.audit(|_| {}).unwrap();
-                assert!(leaves(&store).unwrap() == truth);
-                let has =
-                    |code: &Bytes| store.reader().code(&keccak256(code)) == Ok(Some(code.clone()));
-                assert!(world.codes.iter().all(has));
-            })
+    }
+}
+
+#[test]
+fn a_leaf_that_is_malformed_under_a_valid_checksum_is_damage_to_reads_and_to_blocks() {
+    for seed in sweep_seeds() {
+        let (mut world, sound, _) = with_large_pages(seed);
+        let blocks = [(); 3].map(|()| world.block());
+        let proven = Vec::from_iter(world.state.accounts.keys().copied().step_by(10));
+        let read_and_write = |disk: SimFs| {
+            let mut store = disk.open_store(options())?;
+            // A plan decodes only parts of pages, so it runs whether or not all leaves can be read.
+            let planned = store.prepare(&blocks);
+            for ((tree, key), value) in leaves(&store)? {
+                assert!(tree.kind().admits(&value), "{tree:?} has {value:x?} at {key}");
+            }
+            store.reader().working().cursor().prove(Tree::Accounts, &proven)?;
+            planned.and_then(|_| store.roll_forward(&blocks)).and_then(|_| store.reclaim())
+        };
+        for_each_forgery(seed, &sound, 7, |disk| {
+            let result = read_and_write(disk);
+            assert!(matches!(result, Ok(()) | Err(Error::Damaged(_))), "{result:?}");
         });
     }
 }
