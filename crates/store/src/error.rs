@@ -3,6 +3,8 @@
 use alloy_primitives::B256;
 use larkspur_trie::Malformed;
 
+use crate::files::Location;
+
 /// The result of anything that touches the disk.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -49,6 +51,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// A record has a valid checksum, and is not what the index says.
+    pub(crate) fn replaced(record: Location) -> Self {
+        Self::Damaged(format!("the record at {} is not the one that was written", record.start))
+    }
+
     /// A failed read of a record is damage if the file is too short, or if the device or a
     /// checksumming file system says that the bytes are lost.
     pub(crate) fn from_read(error: std::io::Error) -> Self {

@@ -2,9 +2,10 @@
 //! progress never runs ahead of the data that it describes.
 
 use alloy_primitives::B256;
-use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
+use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 use larkspur_trie::EMPTY_ROOT;
+use twox_hash::XxHash3_64;
 
 use crate::files::{RecordKind, Records};
 use crate::{Debt, Gaps};
@@ -62,6 +63,9 @@ impl Default for Meta {
 /// The body of a commit record.
 #[derive(Debug, RlpEncodable, RlpDecodable)]
 pub(crate) struct Commit {
+    /// The [digest] of the commit before it, so that replay notices a file from another history. In
+    /// a snapshot, that of the last commit before the position at which replay starts.
+    pub previous: u64,
     /// The debts that the write opened, changed or closed. In a snapshot, all that are open.
     pub debts: Vec<AccountDebt>,
     /// The code that the write collected.
@@ -78,7 +82,15 @@ pub(crate) struct AccountDebt {
 }
 
 impl Commit {
-    pub(crate) fn put(&self, records: &mut Records) {
-        records.push(RecordKind::Commit, |out| self.encode(out));
+    /// Adds its record, and returns its [digest].
+    pub(crate) fn put(&self, records: &mut Records) -> u64 {
+        let body = alloy_rlp::encode(self);
+        records.push(RecordKind::Commit, |out| out.extend_from_slice(&body));
+        digest(&body)
     }
+}
+
+/// What stands for the commit record with this body, and so for all those before it.
+pub(crate) fn digest(body: &[u8]) -> u64 {
+    XxHash3_64::oneshot(body)
 }

@@ -31,7 +31,7 @@ impl Shared {
         pages: &'a [IndexedPage],
     ) -> impl Iterator<Item = Result<RawPage>> + 'a {
         RawPage::prefetch(&self.log, pages.iter().map(|page| page.stored));
-        pages.iter().map(|page| RawPage::read(&self.log, &page.stored))
+        pages.iter().map(|page| RawPage::read(&self.log, page))
     }
 
     /// Runs `work` on the next few thousand pages of `walk`, on all cores if there are as many.
@@ -58,7 +58,7 @@ impl Shared {
         let locate = || self.index.read().codes().get(hash).copied();
         loop {
             let Some(location) = locate() else { return Ok(None) };
-            match self.read_code(location) {
+            match self.read_code(hash, location) {
                 // The cleaner has moved it, and removed its file, since it was looked up.
                 Err(Error::Damaged(_)) if locate() != Some(location) => {}
                 read => return read.map(Some),
@@ -74,10 +74,13 @@ impl Shared {
         codes.into_iter().map(|(_, hash)| hash).collect()
     }
 
-    fn read_code(&self, location: Location) -> Result<Bytes> {
+    fn read_code(&self, hash: &B256, location: Location) -> Result<Bytes> {
         let mut buffer = vec![0; location.bytes() as usize];
         let body = self.log.read(location, RecordKind::Code, &mut buffer)?;
-        Ok(Bytes::from(buffer).slice((body.start + 32).min(body.end)..))
+        if !buffer[body.clone()].starts_with(&hash.0) {
+            return Err(Error::replaced(location));
+        }
+        Ok(Bytes::from(buffer).slice(body.start + hash.len()..))
     }
 }
 

@@ -110,7 +110,8 @@ impl Layer {
 #[derive(Debug)]
 pub(crate) struct Children {
     slots: Vec<Slot>,
-    reverts: Vec<(usize, Vec<u8>)>,
+    /// Each with its slot, and the node that the page has before it is applied.
+    reverts: Vec<(usize, NodeRef, Vec<u8>)>,
 }
 
 impl Children {
@@ -120,7 +121,12 @@ impl Children {
 
     /// The changes to apply, in this order, to the page that a slot names.
     pub(crate) fn reverts(&self, nibble: usize) -> impl Iterator<Item = &[u8]> {
-        self.reverts.iter().filter(move |(of, _)| *of == nibble).map(|(_, revert)| &revert[..])
+        self.reverts.iter().filter(move |(of, ..)| *of == nibble).map(|(.., revert)| &revert[..])
+    }
+
+    /// The node that the records of that page have, if that is not the slot's.
+    pub(crate) fn node_before_reverts(&self, nibble: usize) -> Option<NodeRef> {
+        self.reverts.iter().find(|(of, ..)| *of == nibble).map(|(_, node, _)| *node)
     }
 }
 
@@ -190,14 +196,14 @@ impl History {
             let (previous, nibble, was) = layer.get(link.at).expect("a link names a change");
             match was {
                 Was::Node(node, revert) => {
+                    if let Slot::Page { node: newer, .. } = children.slots[nibble] {
+                        children.reverts.push((nibble, newer, revert.to_vec()));
+                    }
                     children.slots[nibble].set_node(node);
-                    children
-                        .reverts
-                        .extend((!revert.is_empty()).then(|| (nibble, revert.to_vec())));
                 }
                 Was::Slot(index) => {
                     children.slots[nibble] = layer.slots[index as usize];
-                    children.reverts.retain(|(of, _)| *of != nibble);
+                    children.reverts.retain(|(of, ..)| *of != nibble);
                 }
             }
             link = previous;

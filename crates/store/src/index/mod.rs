@@ -17,4 +17,5 @@ pub(crate) use self::history::{Children, Version};
 pub(crate) use self::rehash::{hashes_match, prune, rehash};
 pub(crate) use self::slot::Slot;
 pub(crate) use self::trees::{HeldPage, Index, Undo};
-pub(crate) use self::walk::{IndexedPage, Walk, pages_under};
+pub(crate) use self::walk::{Walk, pages_under};
+pub(crate) use crate::pages::IndexedPage;

@@ -24,6 +24,7 @@ pub(crate) enum Undo<'a> {
 /// A page that was split, merged or dropped, and that only the versions before that read.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HeldPage {
+    pub node: NodeRef,
     pub stored: Stored,
     /// The first version that does not read it.
     replaced_at: Version,
@@ -255,7 +256,7 @@ impl Index {
     ) {
         match slot {
             Slot::Empty => {}
-            Slot::Page { stored, .. } => visit(HeldPage { stored, replaced_at, holder }),
+            Slot::Page { node, stored } => visit(HeldPage { node, stored, replaced_at, holder }),
             Slot::Branch { id, .. } => {
                 for (nibble, slot) in self.slots(id).iter().enumerate() {
                     self.held_under(*slot, (replaced_at, Holder::Branch(id, nibble)), visit);

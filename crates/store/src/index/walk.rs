@@ -1,20 +1,11 @@
 //! Going through all pages, a few at a time, while the index changes.
 
 use alloy_primitives::B256;
-use larkspur_trie::{NodeRef, Path, Tree};
+use larkspur_trie::{Path, Tree};
 
 use super::slot::Slot;
 use super::trees::Index;
-use crate::pages::Stored;
-
-/// A page, as the index knows it.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct IndexedPage {
-    pub tree: Tree,
-    pub path: Path,
-    pub node: NodeRef,
-    pub stored: Stored,
-}
+use crate::pages::IndexedPage;
 
 impl IndexedPage {
     pub(crate) fn slot(&self) -> Slot {

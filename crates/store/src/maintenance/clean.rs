@@ -12,7 +12,7 @@ use larkspur_trie::{Path, Tree};
 use crate::Result;
 use crate::files::{Location, RecordKind};
 use crate::index::{HeldPage, IndexedPage, Slot, Walk};
-use crate::pages::RawPage;
+use crate::pages::{RawPage, read_delta};
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
 
@@ -83,7 +83,7 @@ impl Cleaning {
             && let Some(page) = held.pop()
         {
             if shared.index.read().holds(&page) {
-                out.move_held(page, &RawPage::read(&shared.log, &page.stored)?);
+                out.move_held(page, &RawPage::read_by_node(&shared.log, page.node, &page.stored)?);
             }
         }
         Ok(())
@@ -101,13 +101,12 @@ impl Cleaning {
             let Slot::Page { node, stored } = shared.index.read().slot(tree, &path) else {
                 continue;
             };
+            let page = IndexedPage { tree, path, node, stored };
             if is_inside(&stored.base()) {
-                whole.push(IndexedPage { tree, path, node, stored });
+                whole.push(page);
             } else if let Some(delta) = stored.delta().filter(is_inside) {
-                let mut buffer = vec![0; delta.bytes() as usize];
-                let body = shared.log.read(delta, RecordKind::Delta, &mut buffer)?;
-                let record =
-                    out.records.push(RecordKind::Delta, |out| out.extend_from_slice(&buffer[body]));
+                let body = read_delta(&shared.log, &page, delta)?;
+                let record = out.records.push(RecordKind::Delta, |out| out.extend(body));
                 out.moved(tree, path, Content::Page { node, base: Some(stored.base()), record });
             }
         }

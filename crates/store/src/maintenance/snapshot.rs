@@ -49,6 +49,7 @@ impl Snapshot {
 pub(super) struct SnapshotDraft {
     file: Arc<dyn File>,
     header: Header,
+    last_commit: u64,
     len: u32,
     walk: Walk,
 }
@@ -58,7 +59,13 @@ impl SnapshotDraft {
         let log = &writer.shared().log;
         let (file, header) = (log.folder().create(Name::SnapshotDraft)?, log.header(log.end()));
         header.write(&*file)?;
-        Ok(Self { file, header, len: HEADER_BYTES, walk: Walk::all() })
+        Ok(Self {
+            file,
+            header,
+            last_commit: writer.last_commit(),
+            len: HEADER_BYTES,
+            walk: Walk::all(),
+        })
     }
 
     /// Its size so far.
@@ -89,8 +96,13 @@ impl SnapshotDraft {
             put_codes(&index, &mut records);
             let debts = debts
                 .map(|(account, debt)| AccountDebt { account: *account, debt: Some(debt.clone()) });
-            Commit { debts: debts.collect(), dropped_codes: Vec::new(), meta: meta.clone() }
-                .put(&mut records);
+            Commit {
+                previous: self.last_commit,
+                debts: debts.collect(),
+                dropped_codes: Vec::new(),
+                meta: meta.clone(),
+            }
+            .put(&mut records);
         }
         let sealed = records.seal(self.header.salt, Position { file: 0, offset: self.len });
         self.file.write_at(&sealed, self.len.into())?;

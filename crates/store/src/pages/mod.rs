@@ -17,5 +17,5 @@ pub(crate) use self::hashes::{
     Branches, PageHashes, Piece, hash_leaves, page_hashes, small_subtrees,
 };
 pub(crate) use self::page::{Edit, Page};
-pub(crate) use self::record::{Base, Heading, RawPage, put_base, put_clear, put_delta};
-pub(crate) use self::stored::Stored;
+pub(crate) use self::record::{Base, Heading, RawPage, put_base, put_clear, put_delta, read_delta};
+pub(crate) use self::stored::{IndexedPage, Stored};

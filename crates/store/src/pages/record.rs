@@ -3,11 +3,14 @@
 //! | record | body |
 //! |---|---|
 //! | base | tree, path, node, no location, and each small subtree's path, node and packed leaves |
-//! | delta | tree, path, node, the base's location, the small subtrees that differ, changes |
+//! | delta | tree, path, node, the base's location and node, the small subtrees that differ, changes |
 //! | clear | tree, path |
 //!
 //! A delta leaves its page with the small subtrees that the base has, none of them empty or large.
 //! So a change decodes and rehashes only the one that it falls into.
+//!
+//! Stores that come from one backup have the same salt, so a checksum does not show whose a record
+//! is. Each record that is read must therefore have the node that the index, or its delta, names.
 
 use std::ops::Range;
 
@@ -18,13 +21,13 @@ use super::changes::{apply_changes, encode_changes, merge_changes};
 use super::entry::{Entry, TYPICAL_LEAF_BYTES, lie_under, unpack};
 use super::hashes::Piece;
 use super::page::Page;
-use super::stored::Stored;
-use crate::Result;
+use super::stored::{IndexedPage, Stored};
 use crate::codec::{
     put_bytes_with, put_location, put_node, put_path, put_tree, require, take_bytes, take_location,
     take_node, take_path, take_tree,
 };
 use crate::files::{Location, Log, RecordKind, Records};
+use crate::{Error, Result};
 
 /// Room in a page's buffer for the values that a block adds, so that it seldom has to grow.
 const SPARE_BYTES: usize = 512;
@@ -108,6 +111,7 @@ pub(crate) fn put_delta(
     let mut merged = Ok(());
     let record = records.push(RecordKind::Delta, |out| {
         heading.put(out);
+        put_node(&base.node, out);
         put_bytes_with(out, |out| differing.for_each(|(new, _)| put_subtree(new, heading, out)));
         merged = merge_changes(kind, &changes, unread, out);
     });
@@ -133,6 +137,7 @@ pub(crate) struct RawPage {
 /// What it takes to give a page that is decoded in part its next delta.
 #[derive(Debug)]
 pub(crate) struct Base {
+    node: NodeRef,
     /// All small subtrees, as the base has them, and the paths of those that are decoded.
     pub subtrees: Vec<Subtree>,
     decoded: Vec<Path>,
@@ -152,7 +157,28 @@ impl Base {
 }
 
 impl RawPage {
-    pub(crate) fn read(log: &Log, stored: &Stored) -> Result<Self> {
+    /// Reads the page that the index names.
+    pub(crate) fn read(log: &Log, page: &IndexedPage) -> Result<Self> {
+        let raw = Self::read_by_node(log, page.node, &page.stored)?;
+        if Heading::take_place(&mut raw.base())? != (page.tree, page.path) {
+            return Err(Error::replaced(page.stored.base()));
+        }
+        Ok(raw)
+    }
+
+    /// Reads a page of which the index knows the node, but no longer the place.
+    pub(crate) fn read_by_node(log: &Log, mut node: NodeRef, stored: &Stored) -> Result<Self> {
+        let raw = Self::read_unchecked(log, stored)?;
+        let base = Heading::take(&mut raw.base())?;
+        if let Some((body, at)) = raw.delta.clone().zip(stored.delta()) {
+            let page = IndexedPage { tree: base.tree, path: base.path, node, stored: *stored };
+            node = check_delta(&page, at, &raw.buffer[body])?;
+        }
+        if base.node == node { Ok(raw) } else { Err(Error::replaced(stored.base())) }
+    }
+
+    /// Reads whichever page is there.
+    pub(crate) fn read_unchecked(log: &Log, stored: &Stored) -> Result<Self> {
         let (len, split) = (stored.bytes() as usize, stored.base().bytes() as usize);
         // Each size of block that a thread uses can cost it half a megabyte, so few sizes are used.
         let mut buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
@@ -203,7 +229,7 @@ impl RawPage {
     ) -> Result<(Page, Base), Malformed> {
         let Self { mut buffer, base: body, delta } = self;
         let mut rest = &buffer[body.clone()];
-        let mut heading @ Heading { tree, path, .. } = Heading::take(&mut rest)?;
+        let mut heading @ Heading { tree, path, node, .. } = Heading::take(&mut rest)?;
         let (mut subtrees, mut decoded) = (Vec::with_capacity(16), Vec::new());
         let mut entries = Vec::with_capacity(if keeps_base {
             SMALL_SUBTREE / 2
@@ -229,6 +255,7 @@ impl RawPage {
         if let Some(body) = delta {
             let mut rest = &buffer[body.clone()];
             heading = Heading::take(&mut rest)?;
+            take_node(&mut rest)?;
             replace_nodes(&mut known, &heading, take_bytes(&mut rest)?)?;
             changes = body.end - rest.len()..body.end;
         }
@@ -245,9 +272,26 @@ impl RawPage {
             false => std::mem::take(&mut entries),
         };
         require(!subtrees.is_empty() && (keeps_base || !now.is_empty()) && lie_under(&path, &now))?;
-        let base = Base { subtrees, decoded, entries, unread_changes };
+        let base = Base { node, subtrees, decoded, entries, unread_changes };
         Ok((Page::new((tree.kind(), path), buffer, now, known), base))
     }
+}
+
+/// Reads the body of the delta of `page`, which is `at` this location.
+pub(crate) fn read_delta(log: &Log, page: &IndexedPage, at: Location) -> Result<Vec<u8>> {
+    let mut buffer = vec![0; at.bytes() as usize];
+    let body = log.read(at, RecordKind::Delta, &mut buffer)?;
+    buffer.drain(..body.start);
+    check_delta(page, at, &buffer).map(|_| buffer)
+}
+
+/// Checks that `body` is of the delta of `page`, and returns the node that its base must have.
+fn check_delta(page: &IndexedPage, at: Location, mut body: &[u8]) -> Result<NodeRef> {
+    let Heading { tree, path, node, .. } = Heading::take(&mut body)?;
+    if (tree, path, node) != (page.tree, page.path, page.node) {
+        return Err(Error::replaced(at));
+    }
+    Ok(take_node(&mut body)?)
 }
 
 /// Gives `subtrees` the nodes that a delta has for them.

@@ -2,7 +2,18 @@
 
 use std::num::NonZeroU32;
 
+use larkspur_trie::{NodeRef, Path, Tree};
+
 use crate::files::{Location, Position};
+
+/// A page, as the index knows it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IndexedPage {
+    pub tree: Tree,
+    pub path: Path,
+    pub node: NodeRef,
+    pub stored: Stored,
+}
 
 /// The locations of a page's base and delta. The index has millions of these, so each is packed
 /// into eleven bytes: the position, and three for the length, which is zero for no delta.

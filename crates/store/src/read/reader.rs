@@ -166,15 +166,17 @@ impl Reader {
             }
         }
         let mut held = Vec::new();
-        index.read().held_pages(|page| held.push(page.stored));
+        index.read().held_pages(|page| held.push(page));
         for pages in held.chunks(SCRUBBED_TOGETHER) {
             if !go_on() {
                 return Ok(false);
             }
             for page in pages {
-                let raw = RawPage::read(&self.shared.log, page);
+                let raw = RawPage::read_by_node(&self.shared.log, page.node, &page.stored);
                 // Its file goes once the page has expired or been moved, and is then of no concern.
-                if raw.is_err() && page.records().all(|record| self.shared.log.has_file(record)) {
+                if raw.is_err()
+                    && page.stored.records().all(|record| self.shared.log.has_file(record))
+                {
                     raw?;
                 }
             }

@@ -3,7 +3,7 @@
 use larkspur_trie::{Path, Subtree, Tree};
 
 use crate::index::{Children, Slot, Version};
-use crate::pages::{Page, RawPage, Stored};
+use crate::pages::{IndexedPage, Page, RawPage};
 use crate::shared::Shared;
 use crate::{Error, Result};
 
@@ -52,12 +52,14 @@ impl<'a> Trail<'a> {
     pub(super) fn find(&mut self, path: &Path) -> Result<Place<'_>> {
         while self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
             let (at, slot) = self.descend(path);
-            let stored = match slot {
+            let page = match slot {
                 Slot::Empty => return Ok(Place::Nothing(at)),
                 Slot::Branch { .. } => return Ok(Place::Branch(&self.levels[at.depth() + 1])),
-                Slot::Page { stored, .. } => stored,
+                Slot::Page { node, stored } => {
+                    IndexedPage { tree: self.tree, path: at, node, stored }
+                }
             };
-            match self.read(&at, slot, &stored) {
+            match self.read(page) {
                 Err(Error::Damaged(_)) if self.has_moved(&at, slot) => {}
                 page => self.page = Some(page?),
             }
@@ -89,19 +91,16 @@ impl<'a> Trail<'a> {
         }
     }
 
-    /// Reads the page in the `slot` that the trail has just reached, as it was at its version.
-    fn read(&self, path: &Path, slot: Slot, stored: &Stored) -> Result<Page> {
-        let mut page = RawPage::read(&self.shared.log, stored)?.decode()?;
-        if page.path() != *path {
-            return Err(Error::Damaged(format!(
-                "the page at {} is misplaced",
-                stored.base().start
-            )));
-        }
-        for revert in self.levels[path.depth()].reverts(nibble_above(path, path.depth())) {
+    /// Reads the page that the trail has just reached, as it was at its version.
+    fn read(&self, indexed @ IndexedPage { path, node, .. }: IndexedPage) -> Result<Page> {
+        let (level, nibble) = (&self.levels[path.depth()], nibble_above(&path, path.depth()));
+        let newest =
+            IndexedPage { node: level.node_before_reverts(nibble).unwrap_or(node), ..indexed };
+        let mut page = RawPage::read(&self.shared.log, &newest)?.decode()?;
+        for revert in level.reverts(nibble) {
             page.apply(revert)?;
         }
-        page.learn(slot.node().map(|node| Subtree { path: *path, node }));
+        page.learn([Subtree { path, node }]);
         Ok(page)
     }
 

@@ -86,7 +86,6 @@ pub(super) struct Contents {
 pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents> {
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
-    let mut is_sound = (page.kind(), page.path()) == (tree.kind(), path);
     let bytes_of =
         |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
     let (mut inline_slots, mut bytes) = (0, bytes_of(&page));
@@ -95,21 +94,18 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
         inline_slots += slots.entries().len() as u64;
         bytes += bytes_of(&slots);
     }
-    if is_sound {
-        let kept = page.forget_hashes();
-        let small =
-            Vec::from_iter(kept.iter().copied().filter(|it| it.path != path || kept.len() == 1));
-        let pieces = Vec::from_iter(small.iter().map(|subtree| Piece::under(&page, subtree.path)));
-        let sizes = pieces.iter().map(|piece| piece.at.len());
-        is_sound =
-            sizes.clone().all(|size| size > 0) && sizes.sum::<usize>() == page.entries().len();
-        is_sound = is_sound && hash_leaves(&pieces).into_iter().eq(small.iter().map(|it| it.node));
-        if is_sound {
-            // Those hashes are right, and spare hashing the leaves a second time.
-            page.learn(small);
-        }
-        if is_sound
-            && page_hashes(&[Piece::whole(&page)])[0].node == node
+    let kept = page.forget_hashes();
+    let small =
+        Vec::from_iter(kept.iter().copied().filter(|it| it.path != path || kept.len() == 1));
+    let pieces = Vec::from_iter(small.iter().map(|subtree| Piece::under(&page, subtree.path)));
+    let sizes = pieces.iter().map(|piece| piece.at.len());
+    if sizes.clone().all(|size| size > 0)
+        && sizes.sum::<usize>() == page.entries().len()
+        && hash_leaves(&pieces).into_iter().eq(small.iter().map(|it| it.node))
+    {
+        // Those hashes are right, and spare hashing the leaves a second time.
+        page.learn(small);
+        if page_hashes(&[Piece::whole(&page)])[0].node == node
             && kept[0] == (Subtree { path, node })
         {
             return Ok(Contents { leaves: page.entries().len() as u64, inline_slots, bytes });

@@ -68,7 +68,7 @@ pub(crate) fn repair(
     options: Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<Repair> {
-    let Replayed { shared, mut meta, debts, snapshot, damage, .. } =
+    let Replayed { shared, mut meta, last_commit, debts, snapshot, damage, .. } =
         replay(folder, &options, OnDamage::GoOn)?;
     let mut repair = Repair { log_damage: damage, ..Repair::default() };
     meta.stored_bytes = drop_bad_pages(&shared, go_on, &mut repair)?;
@@ -85,7 +85,7 @@ pub(crate) fn repair(
     }
     let lone = prune(&mut shared.index.write());
 
-    let mut writer = Writer::new(options, shared, meta, debts)?;
+    let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     let mut maintenance = Maintenance::new(&writer, snapshot)?;
     maintenance.release_reserve(&writer)?;
     let changes = move_up(&writer, &lone)?;
@@ -122,9 +122,9 @@ pub(crate) fn repair(
 fn drop_bad_pages(shared: &Shared, go_on: &dyn Fn() -> bool, repair: &mut Repair) -> Result<u64> {
     let base_alone = |page: &IndexedPage| {
         let stored = Stored::new(page.stored.base(), None);
-        let raw = RawPage::read(&shared.log, &stored)?;
-        let page = IndexedPage { node: Heading::take(&mut raw.base())?.node, stored, ..*page };
-        check_page(&page, raw).map(|contents| (page, contents.bytes))
+        let node = Heading::take(&mut RawPage::read_unchecked(&shared.log, &stored)?.base())?.node;
+        let page = IndexedPage { node, stored, ..*page };
+        check_page(&page, RawPage::read(&shared.log, &page)?).map(|contents| (page, contents.bytes))
     };
     let salvage = |page: &IndexedPage, raw: Result<RawPage>| {
         if let Some(contents) = unless_damaged(raw.and_then(|raw| check_page(page, raw)))? {

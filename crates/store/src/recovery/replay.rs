@@ -16,15 +16,16 @@ use crate::files::{
 };
 use crate::index::{Index, Slot, Undo, rehash};
 use crate::maintenance::{Maintenance, Snapshot, load_snapshot};
-use crate::meta::{AccountDebt, Commit, Meta};
+use crate::meta::{AccountDebt, Commit, Meta, digest};
 use crate::pages::{Heading, Stored};
 use crate::shared::Shared;
 use crate::write::{Changes, Durability, Writer};
 use crate::{Error, Options, Result};
 
 /// What an opening does about damage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum OnDamage {
+    #[default]
     Fail,
     GoOn,
 }
@@ -33,6 +34,7 @@ pub(super) enum OnDamage {
 pub(super) struct Replayed {
     pub shared: Shared,
     pub meta: Meta,
+    pub last_commit: u64,
     pub debts: Debts,
     pub snapshot: Snapshot,
     /// The damage that was met in the log.
@@ -54,7 +56,7 @@ pub(crate) struct Opened {
 
 /// Opens the store in `folder`, or makes an empty one.
 pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
-    let Replayed { shared, meta, debts, snapshot, torn_bytes, heal, .. } =
+    let Replayed { shared, meta, last_commit, debts, snapshot, torn_bytes, heal, .. } =
         replay(folder, &options, OnDamage::Fail)?;
     if meta.repairing {
         return Err(Error::Damaged("its repair was interrupted".into()));
@@ -64,7 +66,7 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
         return Err(Error::Damaged("its pages do not have the root that it recorded".into()));
     }
     let is_new = shared.log.end() == Position::default() && !options.read_only;
-    let mut writer = Writer::new(options, shared, meta, debts)?;
+    let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
     if is_new {
         writer.apply(Changes::default(), Meta::default(), Durability::Now)?;
     }
@@ -104,31 +106,25 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
         // disk must still open, to be cleaned, and gets its mark with the next write.
         log.make_mark().or_else(|error| if error == Error::Full { Ok(()) } else { Err(error) })?;
     }
-    let Replay { index, meta, debts, damage, pending, .. } = replay;
+    let Replay { index, meta, last_commit, debts, damage, pending, .. } = replay;
     let shared = Shared { log, index: RwLock::new(index) };
     let heal = UnfinishedHeal(pending);
-    Ok(Replayed { shared, meta, debts, snapshot, damage, torn_bytes, heal })
+    Ok(Replayed { shared, meta, last_commit, debts, snapshot, damage, torn_bytes, heal })
 }
 
+#[derive(Default)]
 struct Replay {
     salt: u64,
     on_damage: OnDamage,
     index: Index,
     meta: Meta,
+    last_commit: u64,
     debts: Debts,
     /// Whether the index has to be made from the log alone, which may bring back deleted pages.
     rebuilt: bool,
     damage: Vec<String>,
     /// What has been read since the last commit that is not provisional.
     pending: Vec<Logged>,
-}
-
-impl Default for Replay {
-    fn default() -> Self {
-        let (index, meta, debts, damage, pending) = Default::default();
-        let on_damage = OnDamage::Fail;
-        Self { salt: 0, on_damage, index, meta, debts, rebuilt: false, damage, pending }
-    }
 }
 
 impl Replay {
@@ -158,6 +154,7 @@ impl Replay {
                 .map(|()| Snapshot::NONE);
         };
         self.index = index;
+        self.last_commit = commit.previous;
         self.commit(commit);
         Ok(snapshot)
     }
@@ -192,7 +189,14 @@ impl Replay {
         while let Some(found) = scanner.next()? {
             let (offset, len) = match found {
                 Found::Record(location, kind, body) => match self.record(location, kind, body) {
-                    Ok(()) => continue,
+                    Ok(true) => continue,
+                    // After other damage, commits may well be missing.
+                    Ok(false) if !self.damage.is_empty() => continue,
+                    Ok(false) => {
+                        let at = location.start;
+                        self.damaged(format!("the write at {at} follows another store's"))?;
+                        continue;
+                    }
                     Err(Malformed) => (location.start.offset, location.len.get()),
                 },
                 Found::Garbage(bytes) => (bytes.start, bytes.end - bytes.start),
@@ -202,12 +206,13 @@ impl Replay {
         Ok(())
     }
 
+    /// Replays a record. Returns false if it is a commit that does not follow the one before it.
     fn record(
         &mut self,
         location: Location,
         kind: RecordKind,
         mut body: &[u8],
-    ) -> Result<(), Malformed> {
+    ) -> Result<bool, Malformed> {
         match kind {
             RecordKind::Page | RecordKind::Delta => {
                 let Heading { tree, path, node, base } = Heading::take(&mut body)?;
@@ -221,16 +226,19 @@ impl Replay {
             RecordKind::Code => self.pending.push(Logged::Code(take_hash(&mut body)?, location)),
             RecordKind::Commit => {
                 let commit: Commit = alloy_rlp::decode_exact(body)?;
+                let follows = commit.previous == self.last_commit;
+                self.last_commit = digest(body);
                 let is_final = !commit.meta.provisional;
                 self.pending.push(Logged::Commit(location.start.file, Box::new(commit)));
                 if is_final {
                     self.apply_pending();
                 }
+                return Ok(follows);
             }
             RecordKind::HeldPage | RecordKind::HeldDelta => {}
             RecordKind::PageLocations | RecordKind::CodeLocations => return Err(Malformed),
         }
-        Ok(())
+        Ok(true)
     }
 
     fn apply_pending(&mut self) {
@@ -250,7 +258,7 @@ impl Replay {
         }
     }
 
-    fn commit(&mut self, Commit { debts, dropped_codes, meta }: Commit) {
+    fn commit(&mut self, Commit { debts, dropped_codes, meta, .. }: Commit) {
         debts.into_iter().for_each(|AccountDebt { account, debt }| self.debts.set(account, debt));
         for hash in dropped_codes {
             self.index.set_code(hash, None);

@@ -59,18 +59,19 @@ impl Draft {
         log: &Log,
         options: &Options,
         target: &Target<'_>,
-        stored: &Stored,
+        indexed: &IndexedPage,
     ) -> Result<Self> {
+        let stored = &indexed.stored;
         if takes_delta(options, target, stored) {
             let (page, base) =
-                RawPage::read(log, stored)?.decode_part(|path| target.reaches(path))?;
+                RawPage::read(log, indexed)?.decode_part(|path| target.reaches(path))?;
             let draft =
                 Self::new(target.tree, page, Origin::Delta(stored.base(), base)).edit(target.edits);
             if matches!(&draft.origin, Origin::Delta(_, base) if base.fits(&draft.page)) {
                 return Ok(draft);
             }
         }
-        Ok(Self::new(target.tree, RawPage::read(log, stored)?.decode()?, Origin::Page)
+        Ok(Self::new(target.tree, RawPage::read(log, indexed)?.decode()?, Origin::Page)
             .edit(target.edits))
     }
 
@@ -87,12 +88,16 @@ impl Draft {
         slot: Slot,
         mut wanted: impl FnMut(&IndexedPage) -> bool,
     ) -> Result<Self> {
-        let mut stored = Vec::new();
-        pages_under(index, place, slot, |page| stored.extend(wanted(&page).then_some(page.stored)));
+        let mut pages = Vec::new();
+        pages_under(index, place, slot, |page| {
+            if wanted(&page) {
+                pages.push(page);
+            }
+        });
         let mut page = Page::empty(tree.kind(), path);
-        RawPage::prefetch(log, stored.iter().copied());
-        for stored in &stored {
-            page.append(&RawPage::read(log, stored)?.decode()?);
+        RawPage::prefetch(log, pages.iter().map(|page| page.stored));
+        for indexed in &pages {
+            page.append(&RawPage::read(log, indexed)?.decode()?);
         }
         Ok(Self::new(tree, page, Origin::Replaced))
     }

@@ -135,7 +135,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::new(Arc::new(OsFileSystem), dir.path());
         let options = Options { page_bytes: 600, ..Options::default() };
-        let (writer, ..) = recovery::open(&folder, options).unwrap();
+        let writer = recovery::open(&folder, options).unwrap().writer;
         let (mut batch, state) = (
             Batch::default(),
             AccountState { nonce: 1, balance: U256::ONE, code_hash: EMPTY_CODE },

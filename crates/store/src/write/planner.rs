@@ -76,8 +76,9 @@ impl Planner<'_> {
                     Draft::fresh(tree, Page::empty(tree.kind(), path)).edit(edits)
                 }
                 Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
-                Slot::Page { stored, .. } => {
-                    Draft::edited(self.log, self.options, target, &stored)?
+                Slot::Page { node, stored } => {
+                    let page = IndexedPage { tree, path, node, stored };
+                    Draft::edited(self.log, self.options, target, &page)?
                 }
                 Slot::Branch { .. } => {
                     let mut discarded = Vec::new();

@@ -39,6 +39,8 @@ pub(crate) struct Writer {
     options: Options,
     shared: Arc<Shared>,
     meta: Meta,
+    /// See [`Commit::previous`].
+    last_commit: u64,
     debts: Debts,
     space: Space,
     /// The newest version, and those before it from the oldest that a view may still be reading.
@@ -50,7 +52,13 @@ pub(crate) struct Writer {
 }
 
 impl Writer {
-    pub(crate) fn new(options: Options, shared: Shared, meta: Meta, debts: Debts) -> Result<Self> {
+    pub(crate) fn new(
+        options: Options,
+        shared: Shared,
+        meta: Meta,
+        last_commit: u64,
+        debts: Debts,
+    ) -> Result<Self> {
         let space = Space::measure(&shared.log, &shared.index.read())?;
         shared.index.write().hide(&meta.orphans);
         let versions = VecDeque::from([Arc::new(shared.index.read().version())]);
@@ -59,6 +67,7 @@ impl Writer {
             options,
             shared,
             meta,
+            last_commit,
             debts,
             space,
             versions,
@@ -77,6 +86,10 @@ impl Writer {
 
     pub(crate) fn meta(&self) -> &Meta {
         &self.meta
+    }
+
+    pub(crate) fn last_commit(&self) -> u64 {
+        self.last_commit
     }
 
     pub(crate) fn debts(&self) -> &Debts {
@@ -148,17 +161,19 @@ impl Writer {
             debt: change.debt.clone(),
         };
         let commit = Commit {
+            previous: self.last_commit,
             debts: changes.debts.iter().filter(differs).map(debt).collect(),
             dropped_codes: changes.dropped_codes.clone(),
             meta,
         };
-        commit.put(&mut records);
+        let digest = commit.put(&mut records);
         self.written_bytes += records.len() as u64;
         let start = log.append(records, self.space.file_bytes(&self.options))?;
         if durability == Durability::Now {
             log.sync()?;
         }
 
+        self.last_commit = digest;
         self.space.grow_to(log.end());
         self.adopt(&changes, start, commit);
         Ok(changes.debts)

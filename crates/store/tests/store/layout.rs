@@ -25,6 +25,11 @@ pub(crate) fn change(
     AccountChange { key: account, wipe: false, state, slots }
 }
 
+pub(crate) fn with_code(account: B256, code: &[u8]) -> AccountChange {
+    let state = Some(AccountState { nonce: 1, balance: U256::ZERO, code_hash: keccak256(code) });
+    AccountChange { state, ..change(account, [], &[]) }
+}
+
 pub(crate) fn next_header(store: &Store, root: B256) -> TrustedHeader {
     let number = store.base().map_or(0, |base| base.number + 1);
     let header = Header { number, root, parent: key(number.wrapping_sub(1)), ..Header::default() };

@@ -12,4 +12,5 @@ mod recovery;
 mod script;
 mod space;
 mod syncs;
+mod twins;
 mod world;
