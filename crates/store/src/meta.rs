@@ -26,7 +26,7 @@ pub(crate) struct Meta {
     /// maintenance changes nothing that the store says of its state.
     pub swept_code_bytes: u64,
     /// Accounts that were lost to damage while the pages of their storage were not, ascending. An
-    /// account that is fetched again takes its tree back. The rest go when a root is declared.
+    /// account that is fetched again takes its tree back. The rest go once the store is whole.
     pub orphans: Vec<B256>,
     /// Accounts that may lack code and have no debt for it yet. A repair leaves them here when too
     /// many accounts name the code that was lost.

@@ -83,6 +83,13 @@ impl Store {
         }
         let reader = Reader::new(writer.shared().clone(), writer.view());
         let mut store = Self { writer, maintenance, reader, heal_bytes: 0, torn_bytes };
+        if heal.is_empty() {
+            match store.drop_orphans_if_whole() {
+                // A full disk must still open, to be cleaned.
+                Ok(()) | Err(Error::Full) => {}
+                Err(error) => return Err(error),
+            }
+        }
         if let Some(head) = store.head() {
             store.hold(head);
         }
@@ -240,6 +247,7 @@ impl Store {
         let durability = if provisional { Durability::Now } else { least };
         let mut debts = self.writer.apply(changes, Meta { provisional, ..meta }, durability)?;
         debts.extend(recovery::list_unlisted_debts(&mut self.writer)?);
+        self.drop_orphans_if_whole()?;
         self.maintain()?;
         let durable = durability == Durability::Now;
         Ok(Written { root: self.root(), debts, stored_bytes: self.stored_bytes(), durable })
@@ -282,16 +290,25 @@ impl Store {
         mut meta: Meta,
         header: TrustedHeader,
     ) -> Result<()> {
-        for account in meta.orphans.drain(..) {
-            let dropped_bytes = self.writer.drop_storage(account, &mut changes)?;
-            meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
-        }
+        self.writer.drop_orphans(&mut meta, &mut changes)?;
         let base = Some(header.clone());
         let meta =
             Meta { base, gaps: Gaps::default(), provisional: false, next_block: None, ..meta };
         self.writer.apply(changes, meta, Durability::Now)?;
         self.hold(header);
         self.maintain().map(drop)
+    }
+
+    /// A store that is whole takes blocks, and an account that one of those makes must not find the
+    /// slots of an earlier one.
+    fn drop_orphans_if_whole(&mut self) -> Result<()> {
+        let has_orphans = !self.writer.meta().orphans.is_empty();
+        if has_orphans && self.head().is_some() && !self.writer.options().read_only {
+            let (mut changes, mut meta) = (Changes::default(), self.writer.meta().clone());
+            self.writer.drop_orphans(&mut meta, &mut changes)?;
+            self.writer.apply(changes, meta, Durability::Now)?;
+        }
+        Ok(())
     }
 
     fn hold(&mut self, header: TrustedHeader) {

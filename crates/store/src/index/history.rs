@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 
+use alloy_primitives::B256;
 use larkspur_trie::{Malformed, NodeRef, Tree};
 
 use super::slot::Slot;
@@ -55,6 +56,8 @@ pub(super) struct Layer {
     pub slots: Vec<Slot>,
     /// The trees whose roots it emptied.
     pub emptied: Vec<Tree>,
+    /// The accounts whose storage was hidden until then.
+    pub shown: Vec<B256>,
 }
 
 impl Layer {

@@ -58,8 +58,9 @@ pub(crate) struct Index {
     free: Vec<BranchId>,
     history: History,
     codes: B256Map<Location>,
-    /// See [`Meta::orphans`](crate::meta::Meta::orphans). Readers do not see these trees.
-    hidden: BTreeSet<B256>,
+    /// See [`Meta::orphans`](crate::meta::Meta::orphans). Each has the first version whose readers
+    /// see its tree, which is the last of all while it is an orphan.
+    hidden: B256Map<Version>,
 }
 
 impl Index {
@@ -133,7 +134,8 @@ impl Index {
     /// The root slot that readers of `version` see, unless the tree has no pages for them.
     pub(crate) fn root_at(&self, tree: Tree, version: Version) -> Option<Children> {
         let id = self.trees.get(&tree)?;
-        let is_hidden = tree.account().is_some_and(|account| self.hidden.contains(&account));
+        let shown_from = tree.account().and_then(|account| self.hidden.get(&account));
+        let is_hidden = shown_from.is_some_and(|first| version < *first);
         Some(self.children_at(*id, version)).filter(|it| !is_hidden && it.slots() != [Slot::Empty])
     }
 
@@ -288,6 +290,9 @@ impl Index {
                 self.held_under(slot, (version, Holder::Layer(at)), &mut release);
                 self.free_under(slot);
             }
+            for account in layer.shown {
+                self.hidden.remove(&account);
+            }
             for tree in layer.emptied {
                 let Some(&id) = self.trees.get(&tree) else { continue };
                 let Branch { slots, latest } = &self.branches[id.0 as usize];
@@ -313,8 +318,16 @@ impl Index {
         }
     }
 
-    /// Hides the storage of exactly these accounts from readers.
+    /// Hides the storage of these accounts from readers.
     pub(crate) fn hide(&mut self, accounts: &[B256]) {
-        self.hidden = accounts.iter().copied().collect();
+        self.hidden.extend(accounts.iter().map(|account| (*account, Version::MAX)));
+    }
+
+    /// Ends that for readers of the newest version and of later ones.
+    pub(crate) fn show(&mut self, account: B256) {
+        self.hidden.insert(account, self.version());
+        if let Some(layer) = self.history.newest() {
+            layer.shown.push(account);
+        }
     }
 }

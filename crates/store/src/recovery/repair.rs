@@ -106,10 +106,7 @@ pub(crate) fn repair(
     if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
         // The store is whole without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();
-        for account in meta.orphans.drain(..) {
-            let dropped_bytes = writer.drop_storage(account, &mut changes)?;
-            meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
-        }
+        writer.drop_orphans(&mut meta, &mut changes)?;
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;
     }
     maintenance.snapshot_as(&writer, &meta, &debts)?;

@@ -26,9 +26,13 @@ pub(super) enum Logged {
 pub(crate) struct UnfinishedHeal(pub(super) Vec<Logged>);
 
 impl UnfinishedHeal {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Makes the writes again, as versions after the one that `writer` has. Returns their size.
     pub(crate) fn resume(self, writer: &mut Writer) -> Result<usize> {
-        if self.0.is_empty() {
+        if self.is_empty() {
             return Ok(0);
         }
         let (mut changes, mut bytes) = (Changes::default(), 0);

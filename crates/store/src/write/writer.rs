@@ -182,8 +182,10 @@ impl Writer {
     /// Makes the next version of the store from a write that is in the log at `start`.
     pub(crate) fn adopt(&mut self, changes: &Changes, start: Position, commit: Commit) {
         self.install(changes, start);
-        if commit.meta.orphans != self.meta.orphans {
-            self.shared.index.write().hide(&commit.meta.orphans);
+        for account in &self.meta.orphans {
+            if commit.meta.orphans.binary_search(account).is_err() {
+                self.shared.index.write().show(*account);
+            }
         }
         commit
             .debts
@@ -238,13 +240,16 @@ impl Writer {
         }
     }
 
-    /// Adds to `changes` that the pages of an account's storage go, and returns their flat size.
-    pub(crate) fn drop_storage(&self, account: B256, changes: &mut Changes) -> Result<u64> {
-        let (index, tree, mut pages) =
-            (self.shared.index.read(), Tree::Storage(account), Vec::new());
-        pages_under(&index, (tree, Path::ROOT), index.root(tree), |page| pages.push(page.stored));
-        changes.clear(tree, Path::ROOT);
-        flat_bytes_of_pages(&self.shared.log, &pages)
+    /// Adds to `changes` that the storage of the orphans of `meta` goes, and notes that in `meta`.
+    pub(crate) fn drop_orphans(&self, meta: &mut Meta, changes: &mut Changes) -> Result<()> {
+        let (index, mut pages) = (self.shared.index.read(), Vec::new());
+        for tree in meta.orphans.drain(..).map(Tree::Storage) {
+            pages_under(&index, (tree, Path::ROOT), index.root(tree), |page| pages.push(page));
+            changes.clear(tree, Path::ROOT);
+        }
+        let dropped_bytes = flat_bytes_of_pages(&self.shared.log, &pages)?;
+        meta.stored_bytes = meta.stored_bytes.saturating_sub(dropped_bytes);
+        Ok(())
     }
 
     /// Finds out which files a clone shares now.

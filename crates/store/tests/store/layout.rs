@@ -63,7 +63,7 @@ pub(crate) fn follow_until_cleaned(store: &mut Store, disk: &SimFs, file: &str) 
 }
 
 /// Pages of the usual size, in small files.
-fn options() -> Options {
+pub(crate) fn options() -> Options {
     Options { retained_roots: 2, file_bytes: 256 << 10, ..Options::default() }
 }
 

@@ -3,10 +3,12 @@
 use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
+use larkspur_chain::{AccountChange, Block};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
 
+use crate::layout::{self, change, commit, commit_block, follow_until_cleaned, key, with_code};
 use crate::world::{self, World, options};
 
 #[test]
@@ -106,6 +108,55 @@ fn a_lost_page_of_accounts_does_not_cost_the_large_storage_of_its_accounts() {
     store.write(&world.range(&source, Tree::Accounts, Span::ALL, usize::MAX)).unwrap();
     world::assert_consistent(&store);
     assert!(store.debts().all(|(account, _)| *account != giant));
+}
+
+/// A store that is whole at its base but for one code, and in which a repair without the snapshot
+/// has brought back the pages of `DESTROYED`.
+fn with_orphan(code: &Bytes) -> SimFs {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(layout::options()).unwrap();
+    // The tree is written into a file that stays, and destroyed in one that is cleaned away.
+    let accounts = vec![
+        change(DESTROYED, (0..200).map(key), &[7; 32]),
+        with_code(key(2), code),
+        change(key(3), (0..20_000).map(key), &[8; 32]),
+    ];
+    commit_block(&mut store, Block { accounts, codes: vec![code.clone()] });
+    commit(&mut store, [AccountChange { key: DESTROYED, ..AccountChange::default() }]);
+    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    drop(store);
+    disk.replace(Path::new("/state/index"), None);
+    flip_in(&disk, code);
+    disk.repair_store(layout::options()).unwrap();
+    disk
+}
+
+const DESTROYED: B256 = B256::ZERO;
+
+#[test]
+fn a_view_does_not_come_to_show_orphaned_storage() {
+    let code = Bytes::from(vec![0xab; 999]);
+    let mut store = with_orphan(&code).open_store(layout::options()).unwrap();
+    let view = store.reader().working();
+    store.write(&Proven::from_codes(vec![code])).unwrap();
+    store.declare(store.head().unwrap()).unwrap();
+    assert_eq!(view.slot(&DESTROYED, &key(0)), Ok(U256::ZERO));
+}
+
+#[test]
+fn a_block_does_not_give_a_new_account_the_orphaned_storage_of_an_old_one() {
+    let code = Bytes::from(vec![0xab; 999]);
+    let disk = with_orphan(&code);
+    let mut store = disk.open_store(layout::options()).unwrap();
+    store.write(&Proven::from_codes(vec![code])).unwrap();
+    // The store is whole, and stops before that has been declared.
+    store.close().unwrap();
+    let mut store = disk.open_store(layout::options()).unwrap();
+    commit(&mut store, [change(DESTROYED, [], &[])]);
+    for header in store.reader().held() {
+        let view = store.reader().at(&header.root).unwrap();
+        assert_eq!(view.slot(&DESTROYED, &key(0)), Ok(U256::ZERO));
+    }
 }
 
 #[test]
