@@ -265,7 +265,7 @@ impl Store {
     /// Makes prepared blocks durable, and then holds their root as `header`'s.
     ///
     /// Fails with [`Error::NotWhole`], and changes nothing, if they do not give all of that root,
-    /// or if the store has been written to or maintained since they were prepared.
+    /// or if the store has been written to since they were prepared, as maintenance may do.
     pub fn commit(&mut self, prepared: Prepared, header: TrustedHeader) -> Result<()> {
         let Prepared { version, changes, meta } = prepared;
         let is_current = version == self.writer.version() && self.head().is_some();

@@ -1,8 +1,8 @@
 //! Collecting code that nothing names, by mark and sweep.
 //!
 //! A collection that begins at some version marks the code of every account that it finds. While it
-//! runs, each write marks the code that it adds, and the code of the accounts that it changes, as
-//! they were and as they become. Code that stays unmarked is thus named by no version since the
+//! runs, each write marks the code that it adds, and the code that accounts begin or cease to
+//! name by it. Code that stays unmarked is thus named by no version since the
 //! beginning. It is dropped once no view of an earlier version is left.
 //!
 //! Blocks carry the code that they newly name. If a heal brings back an account whose code has been

@@ -267,7 +267,7 @@ impl<'a> Touched<'a> {
     /// Works out its debt, and notes the code that it names and named.
     fn settle(&self, planner: &Planner<'_>, out: &mut Changes) {
         let ((storage_root, code), (_, old_code)) = (self.new, self.old);
-        if planner.is_collecting_code {
+        if code != old_code {
             out.named_codes.extend([code, old_code]);
         }
         if old_code != code && old_code != EMPTY_CODE {

@@ -61,7 +61,8 @@ pub(crate) struct Changes {
     pub codes: Vec<(B256, Range<usize>)>,
     pub dropped_codes: Vec<B256>,
     pub debts: Vec<DebtChange>,
-    /// The code that the changed accounts name or named, if code is being collected.
+    /// The code that it adds, and that accounts begin or cease to name. A collection may begin
+    /// between the plan and the write, so this is always listed.
     pub named_codes: Vec<B256>,
     /// The size of the code that accounts stopped naming.
     pub released_code_bytes: u64,

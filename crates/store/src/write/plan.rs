@@ -37,7 +37,6 @@ fn plan_merging_below(
         index: &index,
         debts: writer.debts(),
         orphans: &writer.meta().orphans,
-        is_collecting_code: writer.is_collecting_code(),
         roots: set.roots,
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
         merge_bytes,
@@ -97,7 +96,7 @@ fn prefetch_storage(planner: &Planner<'_>, edits: &[Edit<'_>]) {
 fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) {
     let (settled, mut added) = (changes.debts.len(), B256Set::default());
     for (hash, code) in set.codes {
-        changes.named_codes.extend(planner.is_collecting_code.then_some(*hash));
+        changes.named_codes.push(*hash);
         if !planner.new_codes.contains(hash) || !added.insert(*hash) {
             continue;
         }

@@ -32,7 +32,6 @@ pub(super) struct Planner<'a> {
     pub index: &'a Index,
     pub debts: &'a Debts,
     pub orphans: &'a [B256],
-    pub is_collecting_code: bool,
     pub roots: StorageRoots,
     /// The code that this write adds.
     pub new_codes: B256Set,

@@ -129,10 +129,6 @@ impl Writer {
         *self.versions[0]
     }
 
-    pub(super) fn is_collecting_code(&self) -> bool {
-        self.named_codes.is_some()
-    }
-
     /// While this is set, every write adds to it the code that its accounts name or named.
     pub(crate) fn named_codes(&mut self) -> &mut Option<B256Set> {
         &mut self.named_codes

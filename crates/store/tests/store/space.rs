@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
-use larkspur_chain::AccountState;
+use larkspur_chain::{AccountState, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
@@ -249,4 +249,54 @@ fn an_account_that_is_healed_at_any_step_of_a_collection_has_its_code_or_owes_it
         outcomes.insert(store.debts().len());
     }
     assert!(outcomes.into_iter().eq([0, 1]), "the collection did not race the heal");
+}
+
+/// A store with so many accounts that marking takes many steps. Deleting the first makes a
+/// collection due, and the last names `code`.
+fn before_a_collection(disk: &SimFs, code: &Bytes) -> (World, Store) {
+    let mut world = World::sized(0, 3_000, 0);
+    for (key, code) in [(B256::ZERO, &Bytes::from(vec![7; 20_000])), (LAST, code)] {
+        world.codes.push(code.clone());
+        world.state.accounts.insert(key, (contract(code).unwrap(), Default::default()));
+    }
+    let store = world.import(disk, options());
+    (world, store)
+}
+
+const LAST: B256 = B256::repeat_byte(0xff);
+
+#[test]
+fn code_that_is_released_before_a_collection_has_reached_it_stays_for_the_held_roots() {
+    let code = Bytes::from_static(b"old");
+    let (mut world, mut store) = before_a_collection(&SimFs::default(), &code);
+    for key in [B256::ZERO, LAST] {
+        let block = world.set(&[(key, None)], &[]);
+        world.commit(&mut store, block).unwrap();
+    }
+    let reader = store.reader();
+    let names_it =
+        |header: &TrustedHeader| reader.at(&header.root).unwrap().account(&LAST) != Ok(None);
+    while reader.held().iter().any(names_it) {
+        while store.maintain().unwrap() {}
+        assert_eq!(reader.code(&keccak256(&code)), Ok(Some(code.clone())));
+        let block = world.set(&[], &[]);
+        world.commit(&mut store, block).unwrap();
+    }
+}
+
+#[test]
+fn a_block_that_was_prepared_before_a_collection_began_keeps_its_code() {
+    let (disk, code) = (SimFs::default(), Bytes::from_static(b"new"));
+    let (mut world, mut store) = before_a_collection(&disk, &Bytes::from_static(b"old"));
+    let block = world.set(&[(B256::ZERO, None)], &[]);
+    world.commit(&mut store, block).unwrap();
+    drop(store);
+
+    let mut store = disk.open_store(Options { file_bytes: 60_000, ..options() }).unwrap();
+    let block = world.set(&[(B256::ZERO, contract(&code))], std::slice::from_ref(&code));
+    let prepared = store.prepare(&[block]).unwrap();
+    store.maintain().unwrap();
+    store.commit(prepared, world.header()).unwrap();
+    wait_out(&mut world, &mut store);
+    assert_eq!(store.reader().code(&keccak256(&code)), Ok(Some(code)));
 }
