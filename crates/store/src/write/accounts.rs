@@ -14,7 +14,7 @@ use super::set::StorageRoots;
 use super::top::rehash_top;
 use crate::index::{Slot, pages_under};
 use crate::pages::{Edit, Entry, Page, Piece, RawPage, hash_leaves, pack_leaves};
-use crate::{Debt, DebtChange, Result};
+use crate::{Debt, DebtChange, Error, Result};
 
 /// The storage root and code hash of an account. One that does not exist names nothing.
 type Links = (B256, B256);
@@ -66,7 +66,7 @@ pub(super) fn update_accounts<'a>(
     let (first_page, mut unhashed) = (out.pages.len(), Unhashed::default());
     for (index, account) in touched.iter_mut().enumerate() {
         let draft = &mut drafts[account.draft];
-        let root = account.find_storage(planner, out);
+        let root = account.find_storage(planner, out)?;
         if let Some(inline) =
             account.edit_storage(planner, root, draft, &mut unhashed.paged, out)?
         {
@@ -161,17 +161,26 @@ fn find_touched<'a>(
 
 impl<'a> Touched<'a> {
     /// Looks up its debt and its stored slots, and returns the root of their pages, if they have any.
-    fn find_storage(&mut self, planner: &'a Planner<'_>, out: &mut Changes) -> Slot {
+    fn find_storage(&mut self, planner: &'a Planner<'_>, out: &mut Changes) -> Result<Slot> {
         let is_orphan = planner.orphans.binary_search(&self.key).is_ok();
         if self.old == NO_LINKS && !is_orphan {
-            return Slot::Empty;
+            let tree = Tree::Storage(self.key);
+            if !self.storage.is_empty() && planner.index.root(tree) != Slot::Empty {
+                let account = self.key;
+                return Err(Error::Damaged(format!(
+                    "account {account} has slots that it does not name"
+                )));
+            }
+            return Ok(Slot::Empty);
         }
-        out.adopted.extend(is_orphan.then_some(self.key));
+        if is_orphan {
+            out.adopted.push(self.key);
+        }
         self.debt = planner.debts.get(&self.key);
         let root = planner.index.root(Tree::Storage(self.key));
         let inline_root = self.debt.map_or(self.old.0, |debt| debt.local_root);
         self.local_root = root.node().map_or(inline_root, |node| node.hash());
-        root
+        Ok(root)
     }
 
     /// Wipes or edits its storage, whose pages are under `root`. Inline storage is changed in `draft`
@@ -219,7 +228,7 @@ impl<'a> Touched<'a> {
 
         if root != Slot::Empty {
             let mut dropped = Vec::new();
-            pages_under(planner.index, (tree, Path::ROOT), root, |it| dropped.push(it.stored));
+            pages_under(planner.index, (tree, Path::ROOT), root, |it| dropped.push(it));
             out.added_bytes -= flat_bytes_of_pages(planner.log, &dropped)? as i64;
             out.clear(tree, Path::ROOT);
         }

@@ -84,7 +84,7 @@ impl Planner<'_> {
                     let wanted = |page: &IndexedPage| {
                         let discards = target.discards(&page.path);
                         if discards {
-                            discarded.push(page.stored);
+                            discarded.push(*page);
                         }
                         !discards
                     };
