@@ -84,6 +84,7 @@ Figures are of the code as it was then.
 - [A review of the store, the engine and the driver](review-of-the-core.md)
 - [The tests of the promises were made to fail](planted-bugs.md)
 - [The store, crashed at every call and harmed in every record](crashing-the-store.md)
+- [No block, and no moment of read errors, may cost a store](one-fault-on-every-node.md)
 
 ## The lab
 

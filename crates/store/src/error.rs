@@ -55,17 +55,6 @@ impl Error {
     pub(crate) fn replaced(record: Location) -> Self {
         Self::Damaged(format!("the record at {} is not the one that was written", record.start))
     }
-
-    /// A failed read of a record is damage if the file is too short, or if the device or a
-    /// checksumming file system says that the bytes are lost.
-    pub(crate) fn from_read(error: std::io::Error) -> Self {
-        let is_lost = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
-        if is_lost || error.kind() == std::io::ErrorKind::UnexpectedEof {
-            Self::Damaged(format!("a record cannot be read: {error}"))
-        } else {
-            error.into()
-        }
-    }
 }
 
 impl From<Malformed> for Error {

@@ -16,7 +16,7 @@ use crate::import::Import;
 use crate::index::Version;
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
-use crate::recovery::{self, Audit, Opened, Repair};
+use crate::recovery::{self, Audit, Opened, Repair, Torn};
 use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, Writer, plan};
 use crate::{Debt, DebtChange, Error, FileSystem, Gaps, Options, OsFileSystem, Reader, Result};
 
@@ -55,7 +55,7 @@ pub struct Store {
     reader: Reader,
     /// The size of the writes since the newest held root, and of what it takes to undo them.
     heal_bytes: usize,
-    torn_bytes: u64,
+    torn: Torn,
 }
 
 impl std::fmt::Debug for Store {
@@ -76,13 +76,13 @@ impl Store {
         dir: impl AsRef<Path>,
         options: Options,
     ) -> Result<Self> {
-        let Opened { mut writer, maintenance, heal, torn_bytes } =
+        let Opened { mut writer, maintenance, heal, torn } =
             recovery::open(&Folder::new(fs, dir.as_ref()), options)?;
         if !writer.options().read_only {
             recovery::list_unlisted_debts(&mut writer)?;
         }
         let reader = Reader::new(writer.shared().clone(), writer.view());
-        let mut store = Self { writer, maintenance, reader, heal_bytes: 0, torn_bytes };
+        let mut store = Self { writer, maintenance, reader, heal_bytes: 0, torn };
         if heal.is_empty() {
             match store.drop_orphans_if_whole() {
                 // A full disk must still open, to be cleaned.
@@ -109,6 +109,7 @@ impl Store {
 
     /// Repairs the store in `dir`, which must not be open, so that it opens again with all that
     /// can still be read. It reads the whole store, and writes little more than its index.
+    /// It fails, and drops nothing, while the device reads nothing or if much would be lost.
     /// It gives up with an error as soon as `go_on` returns false, and can then be begun again.
     pub fn repair(
         dir: impl AsRef<Path>,
@@ -195,7 +196,13 @@ impl Store {
     /// How many bytes this opening left out at the end of the log, because they were no complete
     /// write and nothing shows that they were ever synced.
     pub fn torn_bytes(&self) -> u64 {
-        self.torn_bytes
+        self.torn.bytes
+    }
+
+    /// Whether this opening found the mark garbled, as a power cut may leave it. Nothing then shows
+    /// whether the log had more files.
+    pub fn has_lost_mark(&self) -> bool {
+        self.torn.mark
     }
 
     /// Makes the local tree agree with `proven` wherever that speaks.

@@ -46,6 +46,11 @@ impl Folder {
                 store.torn_bytes()
             );
         }
+        if store.has_lost_mark() {
+            warn!(
+                "the store's note of where its log ends is garbled, as after a power cut; if the last files of the log are gone too, the store has gone back to an earlier state"
+            );
+        }
         Ok(store)
     }
 

@@ -3,8 +3,10 @@
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::header::FORMAT;
+use super::retry::FailedReads;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
 
@@ -33,11 +35,12 @@ pub(crate) enum Name {
 pub(crate) struct Folder {
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
+    pub(super) failed_reads: Arc<FailedReads>,
 }
 
 impl Folder {
     pub(crate) fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Self {
-        Self { fs, dir: dir.into() }
+        Self { fs, dir: dir.into(), failed_reads: Arc::default() }
     }
 
     /// Another folder on the same file system.
@@ -118,6 +121,10 @@ impl Folder {
 
     pub(crate) fn free_bytes(&self) -> Option<u64> {
         self.fs.free_bytes(&self.dir)
+    }
+
+    pub(super) fn pause(&self, time: Duration) {
+        self.fs.pause(time);
     }
 
     pub(crate) fn random(&self) -> u64 {

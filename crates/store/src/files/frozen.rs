@@ -72,7 +72,8 @@ fn read_mark(folder: &Folder) -> Result<Option<(Header, Arc<dyn File>)>> {
     let Some(file) = folder.open(Name::Mark)? else { return Ok(None) };
     let mut copy = MarkCopy([0; HEADER_BYTES as usize]);
     file.read_at(&mut copy.0, 0)?;
-    Ok(Header::read(&copy)?.map(|mark| (mark, Arc::new(copy) as Arc<dyn File>)))
+    let copy: Arc<dyn File> = Arc::new(copy);
+    Ok(Header::read(folder, &copy)?.map(|mark| (mark, copy)))
 }
 
 fn read_only<T>() -> io::Result<T> {

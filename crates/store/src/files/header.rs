@@ -1,7 +1,10 @@
 //! The header with which every file starts.
 
+use std::sync::Arc;
+
 use twox_hash::XxHash3_64;
 
+use super::folder::Folder;
 use super::record::Position;
 use super::system::File;
 use crate::error::unless_damaged;
@@ -36,9 +39,9 @@ impl Header {
     }
 
     /// Reads a file's header. It is `None` if it is torn or damaged.
-    pub(crate) fn read(file: &dyn File) -> Result<Option<Self>> {
+    pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Option<Self>> {
         let mut words = [[0; 8]; HEADER_BYTES as usize / 8];
-        let read = file.read_at(words.as_flattened_mut(), 0).map_err(Error::from_read);
+        let read = folder.read(file, words.as_flattened_mut(), 0);
         let Some(()) = unless_damaged(read)? else { return Ok(None) };
         let [magic, format, salt, network, position, checksum] = words.map(u64::from_le_bytes);
         if magic != MAGIC || checksum != XxHash3_64::oneshot(words[..5].as_flattened()) {

@@ -208,7 +208,7 @@ impl Log {
     ) -> Result<Range<usize>> {
         let missing = || Error::Damaged(format!("{:08}.log is missing", location.start.file));
         let file = self.file(location.start.file).ok_or_else(missing)?;
-        file.read_at(buffer, location.start.offset.into()).map_err(Error::from_read)?;
+        self.folder.read(&file, buffer, location.start.offset.into())?;
         match record::open(self.salt, location.start, buffer) {
             Some((found, body)) if found.read_as() == kind => {
                 Ok(buffer.len() - body.len()..buffer.len())

@@ -9,6 +9,7 @@ mod header;
 mod log;
 mod os;
 mod record;
+mod retry;
 mod scan;
 mod system;
 

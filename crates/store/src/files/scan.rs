@@ -1,11 +1,13 @@
 //! Reading a file's records in order, and finding the next one after damage.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use super::folder::Folder;
 use super::record::{self, FRAME_BYTES, Location, Position, RecordKind};
 use super::system::File;
+use crate::Result;
 use crate::error::unless_damaged;
-use crate::{Error, Result};
 
 /// How much is read at a time.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -22,7 +24,8 @@ pub(crate) enum Found<'a> {
 
 /// A place among the records of one file.
 pub(crate) struct Scanner<'a> {
-    file: &'a dyn File,
+    folder: &'a Folder,
+    file: &'a Arc<dyn File>,
     salt: u64,
     at: Position,
     end: u32,
@@ -32,8 +35,14 @@ pub(crate) struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     /// Scans from `start` up to the offset `end`, which must not be past the end of the file.
-    pub(crate) fn new(file: &'a dyn File, salt: u64, start: Position, end: u32) -> Self {
-        Self { file, salt, at: start, end, window: Vec::new(), window_start: start.offset }
+    pub(crate) fn new(
+        folder: &'a Folder,
+        file: &'a Arc<dyn File>,
+        salt: u64,
+        start: Position,
+        end: u32,
+    ) -> Self {
+        Self { folder, file, salt, at: start, end, window: Vec::new(), window_start: start.offset }
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {
@@ -73,14 +82,14 @@ impl<'a> Scanner<'a> {
         self.window_start = self.at.offset;
         self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
         let start = u64::from(self.window_start);
-        if !read_unless_damaged(self.file, &mut self.window, start)? {
+        if unless_damaged(self.folder.read(self.file, &mut self.window, start))?.is_none() {
             // No read crosses the edge of a sector, so that a bad one costs nothing of the next.
             let (mut rest, mut offset) = (&mut self.window[..], start);
             while !rest.is_empty() {
                 let sector;
                 let len = SECTOR_BYTES - offset as usize % SECTOR_BYTES;
                 (sector, rest) = rest.split_at_mut(len.min(rest.len()));
-                if !read_unless_damaged(self.file, sector, offset)? {
+                if unless_damaged(self.folder.read(self.file, sector, offset))?.is_none() {
                     sector.fill(0);
                 }
                 offset += len as u64;
@@ -88,8 +97,4 @@ impl<'a> Scanner<'a> {
         }
         Ok(())
     }
-}
-
-fn read_unless_damaged(file: &dyn File, buffer: &mut [u8], offset: u64) -> Result<bool> {
-    Ok(unless_damaged(file.read_at(buffer, offset).map_err(Error::from_read))?.is_some())
 }

@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// A lock on a folder, which lasts until it is dropped.
 pub type Lock = Box<dyn Any + Send + Sync>;
@@ -49,6 +50,11 @@ pub trait FileSystem: Send + Sync {
 
     /// A number that nobody else can guess. It is here so that a simulation can repeat it.
     fn random(&self) -> u64;
+
+    /// Waits for a device that has failed. It is here so that a simulation need not.
+    fn pause(&self, time: Duration) {
+        std::thread::sleep(time);
+    }
 }
 
 /// An open file.

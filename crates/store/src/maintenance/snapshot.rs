@@ -10,7 +10,7 @@ use larkspur_trie::Malformed;
 
 use crate::codec::{put_location, take_hash, take_location};
 use crate::files::{
-    File, Found, HEADER_BYTES, Header, Name, Position, RecordKind, Records, Scanner,
+    File, Folder, Found, HEADER_BYTES, Header, Name, Position, RecordKind, Records, Scanner,
 };
 use crate::index::{Index, IndexedPage, Slot, Undo, Walk};
 use crate::meta::{AccountDebt, Commit, Meta};
@@ -136,12 +136,18 @@ fn put_codes(index: &Index, records: &mut Records) {
 }
 
 /// Reads the snapshot of the store that has `salt`.
-pub(crate) fn load_snapshot(file: &dyn File, salt: u64) -> Result<(Snapshot, Index, Commit)> {
+pub(crate) fn load_snapshot(
+    folder: &Folder,
+    file: &Arc<dyn File>,
+    salt: u64,
+) -> Result<(Snapshot, Index, Commit)> {
     let damaged = || Error::Damaged("the snapshot of its index cannot be read".into());
-    let header = Header::read(file)?.filter(|header| header.salt == salt).ok_or_else(damaged)?;
+    let header =
+        Header::read(folder, file)?.filter(|header| header.salt == salt).ok_or_else(damaged)?;
     let (bytes, mut index) = (file.size()?, Index::default());
     let start = Position { file: 0, offset: HEADER_BYTES };
-    let mut scanner = Scanner::new(file, salt, start, u32::try_from(bytes).map_err(|_| damaged())?);
+    let mut scanner =
+        Scanner::new(folder, file, salt, start, u32::try_from(bytes).map_err(|_| damaged())?);
     loop {
         match scanner.next()? {
             Some(Found::Record(_, RecordKind::PageLocations, body)) => {

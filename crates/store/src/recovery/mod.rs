@@ -12,4 +12,4 @@ pub(crate) use self::audit::audit;
 pub(crate) use self::debts::list_unlisted_debts;
 pub use self::repair::Repair;
 pub(crate) use self::repair::repair;
-pub(crate) use self::replay::{Opened, open};
+pub(crate) use self::replay::{Opened, Torn, open};

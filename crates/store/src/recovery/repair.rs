@@ -4,27 +4,34 @@
 //! are worked out again, and a new snapshot makes that last. The invariant then holds whatever the
 //! damage was. What was lost is simply what differs from the network's root, and healing finds it.
 
-use std::fmt;
+use std::collections::BTreeSet;
+use std::{fmt, io};
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_trie::{Path, Tree};
 
 use super::audit::check_page;
 use super::debts::{interrupted, list_debts};
-use super::replay::{OnDamage, Replayed, replay};
+use super::replay::{OnDamage, Replayed, renew_mark, replay};
 use crate::debts::Debts;
 use crate::error::unless_damaged;
-use crate::files::Folder;
+use crate::files::{Folder, Location};
 use crate::index::{IndexedPage, Slot, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
 use crate::pages::{Heading, RawPage, Stored};
 use crate::shared::Shared;
 use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
-use crate::{Options, Result};
+use crate::{Error, Options, Result};
 
 /// So many of the lost pages and of the faults in the log are named in a report.
 const NAMED: usize = 4;
+
+/// A repair drops this much in any case, which is two of the smallest files.
+const LITTLE_BYTES: u64 = 8 << 20;
+
+/// Beyond that it drops no more than one part in so many of the log, which is about four files.
+const MUCH_DIVISOR: u64 = 16;
 
 /// What a repair found. Its display is a sentence for the operator.
 #[derive(Clone, Debug, Default)]
@@ -35,13 +42,15 @@ pub struct Repair {
     pub lost_codes: Vec<B256>,
     /// The size of those records.
     pub lost_bytes: u64,
+    /// The size of the leaves and code that are left.
+    pub kept_bytes: u64,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
     pub log_damage: Vec<String>,
 }
 
 impl fmt::Display for Repair {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { lost_pages, lost_codes, lost_bytes, log_damage } = self;
+        let Self { lost_pages, lost_codes, lost_bytes, log_damage, .. } = self;
         write!(
             f,
             "lost {} pages and {} codes, {lost_bytes} bytes in all",
@@ -68,21 +77,10 @@ pub(crate) fn repair(
     options: Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<Repair> {
-    let Replayed { shared, mut meta, last_commit, debts, snapshot, damage, .. } =
-        replay(folder, &options, OnDamage::GoOn)?;
-    let mut repair = Repair { log_damage: damage, ..Repair::default() };
-    meta.stored_bytes = drop_bad_pages(&shared, go_on, &mut repair)?;
-    meta.swept_code_bytes = 0;
-    for hash in shared.code_hashes() {
-        let code = unless_damaged(shared.code(&hash))?.flatten();
-        if let Some(code) = code.filter(|code| keccak256(code) == hash) {
-            meta.stored_bytes += code.len() as u64;
-        } else {
-            repair.lost_bytes +=
-                shared.index.write().set_code(hash, None).map_or(0, |at| at.bytes());
-            repair.lost_codes.push(hash);
-        }
-    }
+    let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
+    refuse_to_drop_much(&replayed)?;
+    let Replayed { shared, meta, last_commit, debts, snapshot, .. } = replayed;
+    renew_mark(&shared.log, &options)?;
     let lone = prune(&mut shared.index.write());
 
     let mut writer = Writer::new(options, shared, meta, last_commit, debts)?;
@@ -103,6 +101,9 @@ pub(crate) fn repair(
     let (root, unlisted) = (index.root_hash(Tree::Accounts), listing.unlisted);
     drop(index);
     let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
+    if root != writer.meta().root || !debts.is_empty() {
+        (meta.stored_bytes, meta.swept_code_bytes) = (repair.kept_bytes, 0);
+    }
     if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
         // The store is whole without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();
@@ -113,10 +114,66 @@ pub(crate) fn repair(
     Ok(repair)
 }
 
+/// Reads the whole store, and leaves out of its index what is damaged. It writes nothing.
+fn drop_damage(
+    folder: &Folder,
+    options: &Options,
+    go_on: &dyn Fn() -> bool,
+) -> Result<(Replayed, Repair)> {
+    let mut replayed = replay(folder, options, OnDamage::GoOn)?;
+    let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
+    let (mut repair, mut lost) =
+        (Repair { log_damage: damage.clone(), ..Repair::default() }, Vec::new());
+    if torn.mark {
+        repair.log_damage.push("its mark cannot be read".into());
+    }
+    repair.kept_bytes = drop_bad_pages(shared, go_on, &mut repair, &mut lost)?;
+    for hash in shared.code_hashes() {
+        let code = unless_damaged(shared.code(&hash))?.flatten();
+        if let Some(code) = code.filter(|code| keccak256(code) == hash) {
+            repair.kept_bytes += code.len() as u64;
+        } else {
+            lost.extend(shared.index.write().set_code(hash, None));
+            repair.lost_codes.push(hash);
+        }
+    }
+    let files = shared.log.files();
+    for record in lost {
+        repair.lost_bytes += record.bytes();
+        let size = files.get(&record.start.file).map_or(Ok(0), |file| file.size())?;
+        if record.end() <= size {
+            unreadable.push((record.start.file, record.bytes()));
+        }
+    }
+    Ok((replayed, repair))
+}
+
+/// When much that is there cannot be read, the fault is more likely in the machine or in this
+/// program than in the files, and dropping it would make the loss real.
+fn refuse_to_drop_much(Replayed { shared, unreadable, .. }: &Replayed) -> Result<()> {
+    let all = shared.log.files().values().map(|file| file.size()).sum::<io::Result<u64>>()?;
+    let bytes: u64 = unreadable.iter().map(|(_, bytes)| bytes).sum();
+    if bytes <= LITTLE_BYTES.max(all / MUCH_DIVISOR) {
+        return Ok(());
+    }
+    let files = BTreeSet::from_iter(unreadable.iter().map(|(file, _)| format!("{file:08}.log")));
+    Err(Error::Io(format!(
+        "{bytes} of the store's {all} bytes cannot be read, which is too much to repair; nothing has \
+         been dropped. Check the disk and the memory, or delete these files to fetch their contents \
+         again: {}",
+        Vec::from_iter(files).join(" ")
+    )))
+}
+
 /// Reads and rehashes every page. One whose delta is bad goes back to its base, and one whose base
 /// is bad is dropped. Checksums are not enough, as a page may have been wrong when it was written.
-/// Returns the size of the leaves that are left.
-fn drop_bad_pages(shared: &Shared, go_on: &dyn Fn() -> bool, repair: &mut Repair) -> Result<u64> {
+/// Adds the records that go to `lost`, and returns the size of the leaves that are left.
+fn drop_bad_pages(
+    shared: &Shared,
+    go_on: &dyn Fn() -> bool,
+    repair: &mut Repair,
+    lost: &mut Vec<Location>,
+) -> Result<u64> {
     let base_alone = |page: &IndexedPage| {
         let stored = Stored::new(page.stored.base(), None);
         let node = Heading::take(&mut RawPage::read_unchecked(&shared.log, &stored)?.base())?.node;
@@ -142,7 +199,7 @@ fn drop_bad_pages(shared: &Shared, go_on: &dyn Fn() -> bool, repair: &mut Repair
             let Some((bad, left)) = damage else { continue };
             let slot = left.map_or(Slot::Empty, |page| page.slot());
             shared.index.write().set(bad.tree, &bad.path, slot, Undo::Replace);
-            repair.lost_bytes += bad.stored.bytes() - left.map_or(0, |page| page.stored.bytes());
+            lost.extend(bad.stored.records().skip(usize::from(left.is_some())));
             repair.lost_pages.push((bad.tree, bad.path));
         }
     }

@@ -6,7 +6,7 @@
 use larkspur_trie::{Malformed, Tree};
 use parking_lot::RwLock;
 
-use super::tail::LogFiles;
+use super::tail::{LogFiles, Mark};
 use super::unfinished::{Logged, UnfinishedHeal};
 use crate::codec::take_hash;
 use crate::debts::Debts;
@@ -39,8 +39,9 @@ pub(super) struct Replayed {
     pub snapshot: Snapshot,
     /// The damage that was met in the log.
     pub damage: Vec<String>,
-    /// The bytes after the last complete write.
-    pub torn_bytes: u64,
+    /// The size of the stretches of the log that are there and cannot be read, by file.
+    pub unreadable: Vec<(u32, u64)>,
+    pub torn: Torn,
     /// The writes that were left out because they are provisional. A repair leaves out none.
     pub heal: UnfinishedHeal,
 }
@@ -50,14 +51,22 @@ pub(crate) struct Opened {
     pub writer: Writer,
     pub maintenance: Maintenance,
     pub heal: UnfinishedHeal,
-    /// The size of the torn write that was left out.
-    pub torn_bytes: u64,
+    pub torn: Torn,
+}
+
+/// What an opening found that a crash may have done.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Torn {
+    /// The bytes after the last complete write.
+    pub bytes: u64,
+    pub mark: bool,
 }
 
 /// Opens the store in `folder`, or makes an empty one.
 pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
-    let Replayed { shared, meta, last_commit, debts, snapshot, torn_bytes, heal, .. } =
-        replay(folder, &options, OnDamage::Fail)?;
+    let Replayed { shared, meta, last_commit, debts, snapshot, torn, heal, .. } =
+        folder.read_until_sure(|| replay(folder, &options, OnDamage::Fail))?;
+    renew_mark(&shared.log, &options)?;
     if meta.repairing {
         return Err(Error::Damaged("its repair was interrupted".into()));
     }
@@ -71,9 +80,22 @@ pub(crate) fn open(folder: &Folder, options: Options) -> Result<Opened> {
         writer.apply(Changes::default(), Meta::default(), Durability::Now)?;
     }
     let maintenance = Maintenance::new(&writer, snapshot)?;
-    Ok(Opened { writer, maintenance, heal, torn_bytes })
+    Ok(Opened { writer, maintenance, heal, torn })
 }
 
+/// What was found after the mark now counts as durable, so its loss would be damage.
+pub(super) fn renew_mark(log: &Log, options: &Options) -> Result<()> {
+    if log.end() == Position::default() || options.read_only {
+        return Ok(());
+    }
+    match log.make_mark() {
+        // A full disk must still open, to be cleaned, and gets its mark with the next write.
+        Err(Error::Full) => Ok(()),
+        made => made,
+    }
+}
+
+/// Reads a store's files, and changes none of them.
 pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) -> Result<Replayed> {
     if !options.read_only {
         folder.make()?;
@@ -93,6 +115,10 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
     let snapshot = replay.load_snapshot(folder, &files)?;
     let (end, torn_bytes) = files.find_end()?;
     replay.read_log(&files, snapshot.position, end)?;
+    if files.mark == Mark::Missing && !files.files.is_empty() {
+        replay.damaged(format!("its mark is missing, and so may be writes after {end}"))?;
+    }
+    let torn = Torn { bytes: torn_bytes, mark: files.mark == Mark::Garbled };
     if on_damage == OnDamage::GoOn {
         replay.apply_pending();
         replay.meta.provisional = false;
@@ -101,15 +127,10 @@ pub(super) fn replay(folder: &Folder, options: &Options, on_damage: OnDamage) ->
     // No position that was ever synced is used again, even if its file is lost.
     let position = end.max(files.synced);
     let log = Log::new(folder.clone(), lock, files.files, Header { position, ..identity });
-    if position != Position::default() && !options.read_only {
-        // What was found after the mark now counts as durable, so its loss would be damage. A full
-        // disk must still open, to be cleaned, and gets its mark with the next write.
-        log.make_mark().or_else(|error| if error == Error::Full { Ok(()) } else { Err(error) })?;
-    }
-    let Replay { index, meta, last_commit, debts, damage, pending, .. } = replay;
+    let Replay { index, meta, last_commit, debts, damage, unreadable, pending, .. } = replay;
     let shared = Shared { log, index: RwLock::new(index) };
     let heal = UnfinishedHeal(pending);
-    Ok(Replayed { shared, meta, last_commit, debts, snapshot, damage, torn_bytes, heal })
+    Ok(Replayed { shared, meta, last_commit, debts, snapshot, damage, unreadable, torn, heal })
 }
 
 #[derive(Default)]
@@ -123,6 +144,7 @@ struct Replay {
     /// Whether the index has to be made from the log alone, which may bring back deleted pages.
     rebuilt: bool,
     damage: Vec<String>,
+    unreadable: Vec<(u32, u64)>,
     /// What has been read since the last commit that is not provisional.
     pending: Vec<Logged>,
 }
@@ -146,7 +168,8 @@ impl Replay {
             }
             return Ok(Snapshot::NONE);
         };
-        let Some((snapshot, index, commit)) = unless_damaged(load_snapshot(&*file, self.salt))?
+        let Some((snapshot, index, commit)) =
+            unless_damaged(load_snapshot(folder, &file, self.salt))?
         else {
             self.rebuilt = true;
             return self
@@ -177,7 +200,7 @@ impl Replay {
                 self.damaged(format!("{number:08}.log has {size} of its {last} bytes"))?;
             }
             let first = start.max(Position { file: number, offset: HEADER_BYTES });
-            self.read_file(Scanner::new(&**file, self.salt, first, size), number)?;
+            self.read_file(Scanner::new(&files.folder, file, self.salt, first, size), number)?;
         }
         if files.synced.file > end.file {
             self.damaged(format!("{:08}.log is missing", files.synced.file))?;
@@ -201,6 +224,7 @@ impl Replay {
                 },
                 Found::Garbage(bytes) => (bytes.start, bytes.end - bytes.start),
             };
+            self.unreadable.push((file, len.into()));
             self.damaged(format!("{len} bytes at {} cannot be read", Position { file, offset }))?;
         }
         Ok(())

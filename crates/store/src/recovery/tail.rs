@@ -14,6 +14,7 @@ use crate::files::{
 
 /// The files of a log that is being opened.
 pub(super) struct LogFiles {
+    pub folder: Folder,
     pub files: BTreeMap<u32, Arc<dyn File>>,
     /// The headers that are intact.
     headers: BTreeMap<u32, Header>,
@@ -21,6 +22,17 @@ pub(super) struct LogFiles {
     pub identity: Option<Header>,
     /// The furthest position that is known to have been synced.
     pub synced: Position,
+    pub mark: Mark,
+}
+
+/// What an opening finds of the mark, which alone shows that no file is missing after the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Mark {
+    Intact,
+    /// A power cut can do that, as the mark is written in place.
+    Garbled,
+    /// No crash does that once there is a log.
+    Missing,
 }
 
 impl LogFiles {
@@ -40,10 +52,11 @@ impl LogFiles {
             last.drop_cache()?;
         }
         for (number, file) in &files {
-            headers.extend(Header::read(&**file)?.map(|header| (*number, header)));
+            headers.extend(Header::read(folder, file)?.map(|header| (*number, header)));
         }
-        let header = |name| folder.open(name)?.map_or(Ok(None), |file| Header::read(&*file));
-        let (mark, snapshot) = (header(Name::Mark)?, header(Name::Snapshot)?);
+        let header = |file: Option<_>| file.map_or(Ok(None), |file| Header::read(folder, &file));
+        let mark_file = folder.open(Name::Mark)?;
+        let (mark, snapshot) = (header(mark_file.clone())?, header(folder.open(Name::Snapshot)?)?);
         let identity = headers.values().next_back().copied().or(snapshot).or(mark);
         let is_ours =
             |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
@@ -51,7 +64,12 @@ impl LogFiles {
         let positions =
             headers.values().chain(&mark).chain(&snapshot).filter(|header| is_ours(header));
         let synced = positions.map(|header| header.position).max().unwrap_or_default();
-        Ok(Self { files, headers, identity, synced })
+        let mark = match mark_file {
+            None => Mark::Missing,
+            Some(_) if mark.as_ref().is_some_and(is_ours) => Mark::Intact,
+            Some(_) => Mark::Garbled,
+        };
+        Ok(Self { folder: folder.clone(), files, headers, identity, synced, mark })
     }
 
     pub(super) fn has_header(&self, number: u32) -> bool {
@@ -86,14 +104,15 @@ impl LogFiles {
 
     /// The end of the last commit of a file that no torn write comes before.
     fn last_commit_end(&self, number: u32) -> Result<u32> {
-        let file = &*self.files[&number];
+        let file = &self.files[&number];
         let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
         if self.synced.file > number {
             return Ok(size);
         }
         let start = self.synced.max(Position { file: number, offset: HEADER_BYTES });
         let salt = self.identity.map_or(0, |identity| identity.salt);
-        let (mut scanner, mut end) = (Scanner::new(file, salt, start, size), start.offset);
+        let (mut scanner, mut end) =
+            (Scanner::new(&self.folder, file, salt, start, size), start.offset);
         while let Some(Found::Record(location, kind, _)) = scanner.next()? {
             if kind == RecordKind::Commit {
                 end = location.end() as u32;

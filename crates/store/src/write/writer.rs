@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 use larkspur_trie::{Path, Tree};
 

@@ -8,6 +8,7 @@ mod harms;
 mod held_roots;
 mod layout;
 mod model;
+mod outages;
 mod recovery;
 mod script;
 mod space;

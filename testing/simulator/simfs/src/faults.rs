@@ -1,6 +1,7 @@
 //! Counting calls, and making chosen ones fail.
 
 use std::io;
+use std::ops::Range;
 
 use rustix::io::Errno;
 
@@ -28,6 +29,9 @@ pub(crate) struct Faults {
     /// The number of the change in which the power goes.
     pub fatal_change: Option<u64>,
     pub is_full: bool,
+    /// All reads of a file's bytes so far, and the numbers of those that fail with `EIO`.
+    pub reads: u64,
+    pub failing_reads: Range<u64>,
 }
 
 /// Whether a call takes effect, and whether it then says so.

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use larkspur_store::{File, FileSystem, Lock, Options, Repair, Result, Store};
 use parking_lot::Mutex;
@@ -115,6 +116,18 @@ impl SimFs {
     pub fn fail_after(&self, calls: u64, errno: Errno) {
         let faults = &mut self.0.lock().faults;
         faults.failing_call = Some((faults.calls + calls + 1, errno));
+    }
+
+    /// Makes these of the next reads of a file's bytes fail with `EIO`, as a device does that is away
+    /// for a moment. They are counted from zero.
+    pub fn fail_reads(&self, reads: Range<u64>) {
+        let faults = &mut self.0.lock().faults;
+        faults.failing_reads = faults.reads + reads.start..faults.reads.saturating_add(reads.end);
+    }
+
+    /// How many reads of a file's bytes it has had.
+    pub fn reads(&self) -> u64 {
+        self.0.lock().faults.reads
     }
 
     /// Lets so many more changes succeed. The power goes during the next, and every call fails until
@@ -261,6 +274,8 @@ impl FileSystem for SimFs {
     fn random(&self) -> u64 {
         (self.calls() + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
+
+    fn pause(&self, _time: Duration) {}
 }
 
 struct SimFile {
@@ -287,7 +302,13 @@ impl File for SimFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.look(|contents| contents.read(offset as usize, buffer))
+        self.fs.call(Call::Read, |State { disk, faults, .. }| {
+            faults.reads += 1;
+            if faults.failing_reads.contains(&(faults.reads - 1)) {
+                return Err(Errno::IO.into());
+            }
+            disk.contents(self.file).read(offset as usize, buffer)
+        })
     }
 
     fn drop_cache(&self) -> io::Result<()> {

@@ -1,0 +1,82 @@
+//! Telling a bad sector from a moment of I/O errors.
+//!
+//! Both fail a read with `EIO`, and the read reports damage. But an opening or a repair acts on that
+//! only if every such read fails again after a pause, while the device reads something else.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use super::folder::{Folder, Name};
+use super::system::File;
+use crate::{Error, Result};
+
+/// Longer outages are not waited for here: they are an error, and the caller tries again.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// A device whose errors have passed this many times in a row is not believed at all.
+const ATTEMPTS: usize = 3;
+
+/// The reads that have failed since [`Folder::read_until_sure`] began an attempt.
+pub(super) type FailedReads = Mutex<Option<Vec<FailedRead>>>;
+
+pub(super) struct FailedRead {
+    file: Arc<dyn File>,
+    offset: u64,
+    len: usize,
+}
+
+impl FailedRead {
+    fn fails_again(&self) -> bool {
+        self.file.read_at(&mut vec![0; self.len], self.offset).is_err()
+    }
+}
+
+impl Folder {
+    /// Fills `buffer` from one of its files. It is damage if the file is too short, or if the device
+    /// or a checksumming file system says that the bytes are lost.
+    pub(crate) fn read(&self, file: &Arc<dyn File>, buffer: &mut [u8], offset: u64) -> Result<()> {
+        let Err(error) = file.read_at(buffer, offset) else { return Ok(()) };
+        if Errno::from_io_error(&error) == Some(Errno::IO) {
+            if let Some(failed) = &mut *self.failed_reads.lock() {
+                failed.push(FailedRead { file: file.clone(), offset, len: buffer.len() });
+            }
+        } else if error.kind() != ErrorKind::UnexpectedEof {
+            return Err(error.into());
+        }
+        Err(Error::Damaged(format!("a record cannot be read: {error}")))
+    }
+
+    /// Runs `look`, which must write nothing, until it has met no read error that passes.
+    pub(crate) fn read_until_sure<T>(&self, mut look: impl FnMut() -> Result<T>) -> Result<T> {
+        for _ in 0..ATTEMPTS {
+            *self.failed_reads.lock() = Some(Vec::new());
+            let found = look();
+            let failed = self.failed_reads.lock().take().unwrap_or_default();
+            if failed.is_empty() {
+                return found;
+            }
+            self.pause(PAUSE);
+            if self.reads_anything()? && failed.iter().all(FailedRead::fails_again) {
+                return found;
+            }
+        }
+        Err(Error::Io("the disk fails reads again and again; nothing has been dropped".into()))
+    }
+
+    /// Whether the device gives the first byte of any file.
+    fn reads_anything(&self) -> Result<bool> {
+        let logs = self.log_numbers()?.into_iter().map(Name::Log);
+        for name in [Name::Mark, Name::Snapshot].into_iter().chain(logs) {
+            if let Some(file) = self.open(name)?
+                && file.drop_cache().and_then(|()| file.read_at(&mut [0], 0)).is_ok()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,83 @@
+//! A device that fails reads for a while, or for good, and files that vanish with the mark.
+
+use std::path::Path;
+
+use alloy_primitives::Bytes;
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Options};
+use larkspur_trie::Proven;
+use rayon::prelude::*;
+
+use crate::crashes::is_log;
+use crate::world::{Summary, World, in_case, open_checked, options};
+
+/// A store with a snapshot and several files after it.
+fn followed() -> (SimFs, Summary) {
+    let (mut world, disk) = (World::sized(0, 60, 100), SimFs::default());
+    let mut store = world.import(&disk, options());
+    (0..6).for_each(|_| world.follow(&mut store).unwrap());
+    (disk.copy(), Summary::of(&store))
+}
+
+#[test]
+fn reads_that_fail_for_a_while_cost_nothing_whenever_that_begins_and_ends() {
+    let (sound, summary) = followed();
+    let counted = sound.copy();
+    counted.repair_store(options()).unwrap();
+    (0..counted.reads()).into_par_iter().for_each(|first| {
+        for len in [1, 2, 10, 100, u64::MAX - first] {
+            in_case(format_args!("{len} reads from read {first}"), || {
+                let disk = sound.copy();
+                disk.fail_reads(first..first + len);
+                drop(disk.open_store(options()));
+                disk.fail_reads(first..first + len);
+                disk.repair_store(options()).ok();
+                disk.fail_reads(0..0);
+                if open_checked(&disk).is_err() {
+                    disk.repair_store(options()).unwrap();
+                }
+                assert!(Summary::of(&open_checked(&disk).unwrap()) == summary);
+            });
+        }
+    });
+}
+
+#[test]
+fn a_repair_that_would_drop_much_stops_and_goes_on_once_those_files_are_deleted() {
+    let (disk, options) = (SimFs::default(), Options::default());
+    let mut store = disk.open_store(options.clone()).unwrap();
+    for byte in 0..20 {
+        store.write(&Proven::from_codes(vec![Bytes::from(vec![byte; 1 << 20])])).unwrap();
+    }
+    store.close().unwrap();
+    let bad = Vec::from_iter(disk.files().into_iter().filter(|path| is_log(path)).take(3));
+    bad.iter().for_each(|path| disk.make_unreadable(path, 48..usize::MAX));
+
+    let refusal = disk.repair_store(options.clone()).unwrap_err().to_string();
+    assert!(refusal.contains("nothing has been dropped") && refusal.contains("00000003.log"));
+    let mended = disk.copy();
+    bad.iter().for_each(|path| mended.make_unreadable(path, 0..0));
+    assert_eq!(mended.open_store(options.clone()).unwrap().stored_bytes(), 20 << 20);
+
+    bad.iter().for_each(|path| disk.replace(path, None));
+    assert_eq!(disk.repair_store(options).unwrap().lost_codes.len(), 12);
+}
+
+#[test]
+fn the_loss_of_the_last_file_together_with_the_mark_is_not_silent() {
+    let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
+    drop(world.import(&disk, options()));
+    world.follow(&mut disk.open_store(options()).unwrap()).unwrap();
+    disk.replace(&disk.files().into_iter().rfind(|path| is_log(path)).unwrap(), None);
+    let (mark, garbled) = (Path::new("/state/mark"), disk.copy());
+
+    disk.replace(mark, None);
+    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+    assert!(disk.repair_store(options()).unwrap().to_string().contains("mark"));
+    assert_eq!(disk.open_store(options()).unwrap().head().unwrap().number, 0);
+
+    // A power cut can garble the mark, so that is no damage.
+    garbled.replace(mark, Some(vec![0; 48]));
+    assert!(garbled.open_store(options()).unwrap().has_lost_mark());
+    assert!(!garbled.open_store(options()).unwrap().has_lost_mark());
+}
