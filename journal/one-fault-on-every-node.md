@@ -27,7 +27,7 @@ The search for siblings found two more:
 
 Stores from one backup share a salt, so each other's records pass the checksum. Comparing a record's tree, path and hash with
 the index was the obvious remedy, and covers two of four cases. A twin's *page* under a *delta* of ours passes, because the index
-has only the delta's hash, so a delta now names its page's hash too. And in the part of the log that is replayed, the index is made
+has only the delta's hash, so a delta now has four bytes of its page's hash too. (All 33 made a store of small pages pass its bound.) And in the part of the log that is replayed, the index is made
 from the twin's records and agrees with them, so each commit now has a digest of the one before it.
 
 ## A moment of read errors

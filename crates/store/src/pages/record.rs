@@ -3,14 +3,15 @@
 //! | record | body |
 //! |---|---|
 //! | base | tree, path, node, no location, and each small subtree's path, node and packed leaves |
-//! | delta | tree, path, node, the base's location and node, the small subtrees that differ, changes |
+//! | delta | tree, path, node, the base's location and tag, the small subtrees that differ, changes |
 //! | clear | tree, path |
 //!
 //! A delta leaves its page with the small subtrees that the base has, none of them empty or large.
 //! So a change decodes and rehashes only the one that it falls into.
 //!
 //! Stores that come from one backup have the same salt, so a checksum does not show whose a record
-//! is. Each record that is read must therefore have the node that the index, or its delta, names.
+//! is. Each record that is read must therefore have the node that the index names, and the
+//! base of a delta the *tag* that the delta names, which is four bytes of its node's hash.
 
 use std::ops::Range;
 
@@ -23,8 +24,8 @@ use super::hashes::Piece;
 use super::page::Page;
 use super::stored::{IndexedPage, Stored};
 use crate::codec::{
-    put_bytes_with, put_location, put_node, put_path, put_tree, require, take_bytes, take_location,
-    take_node, take_path, take_tree,
+    put_bytes_with, put_location, put_node, put_path, put_tree, require, take, take_bytes,
+    take_location, take_node, take_path, take_tree,
 };
 use crate::files::{Location, Log, RecordKind, Records};
 use crate::{Error, Result};
@@ -60,6 +61,13 @@ impl Heading {
     pub(crate) fn take_place(input: &mut &[u8]) -> Result<(Tree, Path), Malformed> {
         Ok((take_tree(input)?, take_path(input, &Path::ROOT)?))
     }
+}
+
+type Tag = [u8; 4];
+
+fn tag(node: &NodeRef) -> Tag {
+    let [a, b, c, d, ..] = node.hash().0;
+    [a, b, c, d]
 }
 
 /// A small subtree of the page that `heading` starts. If it is the whole page, its node is not repeated.
@@ -111,7 +119,7 @@ pub(crate) fn put_delta(
     let mut merged = Ok(());
     let record = records.push(RecordKind::Delta, |out| {
         heading.put(out);
-        put_node(&base.node, out);
+        out.extend(tag(&base.node));
         put_bytes_with(out, |out| differing.for_each(|(new, _)| put_subtree(new, heading, out)));
         merged = merge_changes(kind, &changes, unread, out);
     });
@@ -167,14 +175,17 @@ impl RawPage {
     }
 
     /// Reads a page of which the index knows the node, but no longer the place.
-    pub(crate) fn read_by_node(log: &Log, mut node: NodeRef, stored: &Stored) -> Result<Self> {
+    pub(crate) fn read_by_node(log: &Log, node: NodeRef, stored: &Stored) -> Result<Self> {
         let raw = Self::read_unchecked(log, stored)?;
         let base = Heading::take(&mut raw.base())?;
-        if let Some((body, at)) = raw.delta.clone().zip(stored.delta()) {
-            let page = IndexedPage { tree: base.tree, path: base.path, node, stored: *stored };
-            node = check_delta(&page, at, &raw.buffer[body])?;
-        }
-        if base.node == node { Ok(raw) } else { Err(Error::replaced(stored.base())) }
+        let is_ours = match raw.delta().zip(stored.delta()) {
+            Some((body, at)) => {
+                let page = IndexedPage { tree: base.tree, path: base.path, node, stored: *stored };
+                check_delta(&page, at, body)? == tag(&base.node)
+            }
+            None => base.node == node,
+        };
+        if is_ours { Ok(raw) } else { Err(Error::replaced(stored.base())) }
     }
 
     /// Reads whichever page is there.
@@ -255,7 +266,7 @@ impl RawPage {
         if let Some(body) = delta {
             let mut rest = &buffer[body.clone()];
             heading = Heading::take(&mut rest)?;
-            take_node(&mut rest)?;
+            take(&mut rest, size_of::<Tag>())?;
             replace_nodes(&mut known, &heading, take_bytes(&mut rest)?)?;
             changes = body.end - rest.len()..body.end;
         }
@@ -285,13 +296,13 @@ pub(crate) fn read_delta(log: &Log, page: &IndexedPage, at: Location) -> Result<
     check_delta(page, at, &buffer).map(|_| buffer)
 }
 
-/// Checks that `body` is of the delta of `page`, and returns the node that its base must have.
-fn check_delta(page: &IndexedPage, at: Location, mut body: &[u8]) -> Result<NodeRef> {
+/// Checks that `body` is of the delta of `page`, and returns the tag that its base must have.
+fn check_delta(page: &IndexedPage, at: Location, mut body: &[u8]) -> Result<Tag> {
     let Heading { tree, path, node, .. } = Heading::take(&mut body)?;
     if (tree, path, node) != (page.tree, page.path, page.node) {
         return Err(Error::replaced(at));
     }
-    Ok(take_node(&mut body)?)
+    Ok(*body.first_chunk().ok_or(Malformed)?)
 }
 
 /// Gives `subtrees` the nodes that a delta has for them.
