@@ -95,7 +95,7 @@ impl Store {
         }
         if !store.writer.options().read_only {
             store.heal_bytes = heal.resume(&mut store.writer)?;
-            store.reader.publish(store.writer.view());
+            store.publish();
         }
         Ok(store)
     }
@@ -318,6 +318,11 @@ impl Store {
         Ok(())
     }
 
+    fn publish(&self) {
+        self.reader.publish(self.writer.view());
+        self.reader.publish_base(self.writer.meta().base.as_ref().map(|base| base.number));
+    }
+
     fn hold(&mut self, header: TrustedHeader) {
         self.reader.publish(self.writer.view());
         self.reader.hold(header, self.writer.options().retained_roots);
@@ -332,7 +337,7 @@ impl Store {
     /// Does a step of cleaning, of collecting code and of writing the index, as every write does.
     /// Call it while there is nothing to write, for as long as it returns true.
     pub fn maintain(&mut self) -> Result<bool> {
-        self.reader.publish(self.writer.view());
+        self.publish();
         let history_bytes = self.writer.options().history_bytes;
         let oldest = self.writer.shared().index.read().oldest_within(history_bytes);
         self.reader.drop_roots_before(oldest);

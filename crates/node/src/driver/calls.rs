@@ -19,7 +19,8 @@ impl Backend for Node {
     fn status(&self) -> Status {
         let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
         let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
-        let mut held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        let reader = self.reader().filter(|reader| !reader.has_passed_held_roots());
+        let mut held = reader.map(|reader| reader.held()).unwrap_or_default();
         while held.pop_if(|header| chain.is_abandoned(header, now_ms)).is_some() {}
         let conflicts = chain.conflicts();
         let liars = self.shared.offenders.lock().liars();

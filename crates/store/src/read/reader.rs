@@ -35,6 +35,8 @@ struct Published {
     given_up: VecDeque<u64>,
     /// The local tree as it is, whole or not.
     working: View,
+    /// The number of the store's [base](crate::Store::base).
+    base: Option<u64>,
     disk_use: Option<DiskUse>,
 }
 
@@ -63,8 +65,13 @@ impl std::fmt::Debug for Reader {
 
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>, working: View) -> Self {
-        let published =
-            Published { held: VecDeque::new(), given_up: VecDeque::new(), disk_use: None, working };
+        let published = Published {
+            base: None,
+            held: VecDeque::new(),
+            given_up: VecDeque::new(),
+            disk_use: None,
+            working,
+        };
         Self { shared, published: Arc::new(RwLock::new(published)) }
     }
 
@@ -72,9 +79,20 @@ impl Reader {
         self.published.write().working = working;
     }
 
+    pub(crate) fn publish_base(&self, number: Option<u64>) {
+        self.published.write().base = number;
+    }
+
+    /// Whether blocks after its newest held root have been applied, over a heal that is unfinished.
+    /// Peers may still be served the held roots, but none of those is the state that it has reached.
+    pub fn has_passed_held_roots(&self) -> bool {
+        let Published { held, base, .. } = &*self.published.read();
+        held.back().is_some_and(|(newest, _)| Some(newest.number) < *base)
+    }
+
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
-        let Published { held, given_up, working, .. } = &mut *self.published.write();
+        let Published { held, given_up, working, base, .. } = &mut *self.published.write();
         // Signed headers are final. A root source's may be reorganised away, so the roots before
         // one of those are kept only if it is seen to build on them.
         let follows = held.back().is_some_and(|(last, _)| last.hash() == header.parent);
@@ -83,6 +101,7 @@ impl Reader {
             (header.is_signed() || follows) && (oldest..header.number).contains(&old.number)
         });
         given_up.retain(|number| (oldest..header.number).contains(number));
+        *base = Some(header.number);
         held.push_back((header, working.clone()));
     }
 

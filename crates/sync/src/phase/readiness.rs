@@ -29,6 +29,10 @@ impl Ready {
     /// Call this for each read, with the time of that read. A process that has just woken from a
     /// pause is stale before its engine has had a step in which to notice.
     pub fn synced(&self, reader: &Reader, unix_ms: u64) -> Option<(TrustedHeader, View)> {
+        // Those blocks have been confirmed to whoever submitted them, and a read must not miss them.
+        if reader.has_passed_held_roots() {
+            return None;
+        }
         let is_current = |header: &TrustedHeader| !self.chain.is_abandoned(header, unix_ms);
         let newest = reader.latest().filter(|(header, _)| is_current(header)).or_else(|| {
             let header = reader.held().into_iter().rfind(is_current)?;

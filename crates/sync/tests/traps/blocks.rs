@@ -75,6 +75,22 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 }
 
 #[test]
+fn a_half_healed_node_is_never_synced_at_a_root_before_a_block_that_it_has_confirmed() {
+    let mut kept_its_root = 0;
+    for (mut joiner, chain) in (1..).map_while(half_healed) {
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+        assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
+        joiner.crash();
+        let reader = joiner.store().reader();
+        if reader.latest().is_some_and(|(header, _)| header.number == 0) {
+            assert!(reader.has_passed_held_roots());
+            kept_its_root += 1;
+        }
+    }
+    assert!(kept_its_root > 0);
+}
+
+#[test]
 fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
     let (mut joiner, chain) = half_healed(2).unwrap();
     joiner.connect_quietly(5);
