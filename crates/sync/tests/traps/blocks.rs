@@ -76,18 +76,22 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 
 #[test]
 fn a_half_healed_node_is_never_synced_at_a_root_before_a_block_that_it_has_confirmed() {
-    let mut kept_its_root = 0;
-    for (mut joiner, chain) in (1..).map_while(half_healed) {
-        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-        assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
-        joiner.crash();
-        let reader = joiner.store().reader();
-        if reader.latest().is_some_and(|(header, _)| header.number == 0) {
-            assert!(reader.has_passed_held_roots());
-            kept_its_root += 1;
-        }
-    }
-    assert!(kept_its_root > 0);
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    // Few enough changes for the heal to keep its root.
+    chain.change_every(40);
+    chain.change_every(17);
+    joiner.answers_per_turn = 1;
+    let before = joiner.store().root();
+    joiner.run(&chain, |_| true, |joiner| joiner.store().root() != before);
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    assert_eq!(joiner.synced_at().unwrap().root, before);
+
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
+    joiner.crash();
+    let reader = joiner.store().reader();
+    assert!(reader.at(&before).is_some() && reader.has_passed_held_roots());
 }
 
 #[test]
