@@ -54,6 +54,7 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
     let (status, progress) = (&report.status, &report.status.progress);
     let flag = |flag: bool| Some(f64::from(flag));
     let count = |count: u64| Some(count as f64);
+    let room_bytes = report.disk_room_bytes.map(|bytes| bytes as f64);
     [
         ("synced", "1 if the node answers reads.", flag(report.state == State::Synced)),
         ("stuck", "1 if the node cannot go on as things are.", flag(report.advice.is_some())),
@@ -83,6 +84,9 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("heal_pending_nodes", "Nodes that healing knows it needs.", count(progress.heal_pending)),
         ("heal_gaining", "1 if healing outruns the chain.", report.heal_gaining.and_then(flag)),
         ("disk_free_bytes", "Room on the disk.", report.disk_free_bytes.and_then(count)),
+        ("disk_room_bytes", "Room left with the store at its bound.", room_bytes),
+        ("store_bytes", "The size of the store's files.", report.store_bytes.and_then(count)),
+        ("store_limit_bytes", "The bound on that size.", report.store_limit_bytes.and_then(count)),
     ]
     .map(|(name, help, value)| (named(name, help), value))
     .into()

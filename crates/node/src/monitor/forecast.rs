@@ -41,6 +41,9 @@ pub(crate) struct Pace {
     done: f64,
 }
 
+/// The most that a node shows as done while it is not synced.
+const ALMOST: f64 = 0.999;
+
 /// A heal pass. It must repair what changed during the stage before it, so healing converges
 /// when each takes less time than the last.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +98,7 @@ impl Forecast {
         let fetched = |status: &Status| status.progress.verified_bytes + status.progress.heal_bytes;
         let working = now.reason.advice().is_none() || fetched(now) > fetched(before);
         if now.synced() {
-            *self = Self::default();
+            *self = Self::resume(Pace { done: ALMOST, ..Pace::default() });
         } else if working && is_open(now) {
             match now.progress.phase {
                 Phase::Download => self.download(&before.progress, &now.progress, seconds),
@@ -151,7 +154,6 @@ impl Forecast {
 
     /// How much of the join is done, from 0 to 1. It is 1 only when the node is synced.
     pub(crate) fn done(&self, status: &Status) -> f64 {
-        const ALMOST: f64 = 0.999;
         let progress = &status.progress;
         match progress.phase {
             _ if status.synced() => 1.0,
@@ -303,6 +305,14 @@ mod tests {
         join.run(3, Reason::Downloading, |_| {});
         assert_eq!(join.forecast.done(&join.status), done);
         join.assert_left(52.0);
+    }
+
+    #[test]
+    fn a_node_that_was_synced_does_not_say_that_nothing_is_done_while_its_store_is_closed() {
+        let mut join = Join::default();
+        join.run(1, Reason::Following, |_| {});
+        let closed = Status { reason: Reason::DiskFull, ..Status::default() };
+        assert_eq!(join.forecast.done(&closed), ALMOST);
     }
 
     #[test]

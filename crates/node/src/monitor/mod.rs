@@ -2,6 +2,7 @@
 //!
 //! A [`Report`] never waits for the disk: what needs the disk is done by a thread of its own.
 
+mod disk;
 mod forecast;
 mod history;
 mod limit;
@@ -16,18 +17,16 @@ use std::{fs, io, thread};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
+use self::disk::Disk;
 use self::forecast::{Forecast, Pace};
 use self::history::{History, Point};
 pub use self::limit::Limit;
 use self::limit::{Gauge, Sample};
 pub use self::report::{Report, State};
-use crate::{Backend, DataDir, Phase, Reason, Settings, Status, units};
+use crate::{Backend, DataDir, Reason, Settings, Status};
 
 /// How often the counters are read: as often as a person looks.
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Disk taken by each byte of leaves and code, with the hashes above them and room to compact.
-const DISK_PER_BYTE: f64 = 1.25;
 
 /// Watches one node until it is dropped.
 pub struct Monitor {
@@ -40,7 +39,7 @@ struct Watch {
     forecast: Forecast,
     gauge: Gauge,
     history: History,
-    disk_free_bytes: Option<u64>,
+    disk: Disk,
 }
 
 impl Monitor {
@@ -54,7 +53,7 @@ impl Monitor {
             forecast: Forecast::resume(load_pace(&datadir.pace()).unwrap_or_default()),
             gauge: Gauge::new(settings.download_rate),
             history: History::new(),
-            disk_free_bytes: None,
+            disk: Disk::default(),
         };
         let monitor = Arc::new(Self { node, started: Instant::now(), watch: Mutex::new(watch) });
 
@@ -78,14 +77,17 @@ impl Monitor {
             reason: status.reason.to_string(),
             reason_code: status.reason.code().to_owned(),
             advice: status.reason.advice().map(str::to_owned),
-            warnings: warnings(&status, watch.disk_free_bytes, heal_gaining),
+            warnings: warnings(&status, &watch.disk, heal_gaining),
             progress: watch.forecast.done(&status),
             seconds_left: watch.forecast.seconds_left(&status),
             seconds_left_range: watch.forecast.seconds_left_range(&status),
             rate: watch.gauge.rate(|sample| sample.status.progress.verified_bytes as f64),
             limit: watch.gauge.limit().filter(|_| working),
             heal_gaining,
-            disk_free_bytes: watch.disk_free_bytes,
+            disk_free_bytes: watch.disk.free_bytes,
+            disk_room_bytes: watch.disk.room_bytes(&status.progress),
+            store_bytes: watch.disk.store.map(|store| store.bytes),
+            store_limit_bytes: watch.disk.store.map(|store| store.limit_bytes),
             uptime_seconds: self.started.elapsed().as_secs_f64(),
             status,
         }
@@ -114,10 +116,11 @@ impl Monitor {
     }
 
     fn visit_disk(&self, datadir: &DataDir, saved: &mut Pace) {
-        let free = datadir.free_bytes();
+        let free_bytes = datadir.free_bytes();
+        let store = self.node.reader().and_then(|reader| reader.disk_use());
         let pace = {
             let mut watch = self.watch.lock();
-            watch.disk_free_bytes = free;
+            watch.disk = Disk { free_bytes, store: store.or(watch.disk.store) };
             watch.forecast.pace()
         };
         // The pace is a convenience: if it is lost, it is measured again within seconds.
@@ -150,7 +153,7 @@ fn save_pace(path: &Path, pace: Pace) -> io::Result<()> {
     fs::write(path, serde_json::to_vec(&pace)?)
 }
 
-fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>) -> Vec<String> {
+fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<String> {
     let mut warnings = Vec::new();
     if let Some(headers) = status.last_equivocation {
         warnings.push(format!(
@@ -158,18 +161,7 @@ fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>
              be the network's. Tell whoever runs the network; the log has both signed headers."
         ));
     }
-    let remaining = status.progress.remaining_bytes.unwrap_or(0);
-    let needed = (remaining as f64 * DISK_PER_BYTE) as u64;
-    if let Some(free) = free_bytes.filter(|free| *free < needed)
-        && status.progress.phase == Phase::Download
-    {
-        warnings.push(format!(
-            "The state will not fit the disk: it needs about {} more, and {} is free. Make room; \
-             the node need not be stopped.",
-            units::size(needed),
-            units::size(free),
-        ));
-    }
+    warnings.extend(disk.warning(&status.progress));
     if status.roots_given_up > 0 {
         warnings.push(
             "Recent blocks are too large for this node to hold the whole window of roots. It refuses \
@@ -193,19 +185,4 @@ fn warnings(status: &Status, free_bytes: Option<u64>, heal_gaining: Option<bool>
         ));
     }
     warnings
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_state_that_will_not_fit_is_warned_of_as_soon_as_its_size_is_known() {
-        let mut status = Status::default();
-        assert!(warnings(&status, Some(0), None).is_empty());
-        status.progress.remaining_bytes = Some(8_000_000_000);
-        assert!(warnings(&status, Some(11_000_000_000), None).is_empty());
-        let warned = warnings(&status, Some(9_000_000_000), None);
-        assert!(warned[0].contains("needs about 10.0 GB more, and 9.0 GB is free"));
-    }
 }

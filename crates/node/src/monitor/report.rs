@@ -45,6 +45,13 @@ pub struct Report {
     pub heal_gaining: Option<bool>,
     /// Room on the data folder's disk.
     pub disk_free_bytes: Option<u64>,
+    /// What would be left of that if the whole state were here and took all that it may. Below
+    /// zero, the disk is too small.
+    pub disk_room_bytes: Option<i64>,
+    /// The size of the store's files.
+    pub store_bytes: Option<u64>,
+    /// The size that the node keeps them under.
+    pub store_limit_bytes: Option<u64>,
     /// The age of this process.
     pub uptime_seconds: f64,
     /// The facts that all this rests on.

@@ -56,6 +56,7 @@ impl Maintenance {
 
     /// Does a step of all that is due. Returns whether more is left that need not wait for anything.
     pub(crate) fn step(&mut self, writer: &mut Writer) -> Result<bool> {
+        self.recent_flat.observe(writer.meta());
         // What looks like garbage is still the held root's, and a snapshot would skip over that root.
         if writer.meta().provisional {
             return Ok(false);
@@ -68,7 +69,6 @@ impl Maintenance {
             writer.look_for_clones()?;
             self.keep_reserve(writer)?;
         }
-        self.recent_flat.observe(writer.meta());
         let mut more = self.collect_code(writer, bytes)?;
         // When room has all but run out, the step goes on until it has freed what the write took.
         let most_written_bytes = writer.written_bytes() + URGENT_COST * written_bytes;

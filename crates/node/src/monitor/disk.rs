@@ -1,0 +1,100 @@
+//! Whether the data folder's disk is large enough, long before it is full.
+
+use larkspur_store::{DiskUse, Options};
+
+use crate::{Phase, Progress, units};
+
+/// What a disk needs beyond the store's bound. After a full disk the node waits for this much.
+const SPARE_BYTES: u64 = 128 << 20;
+
+/// What a join takes on disk for each byte of leaves and code, before any garbage.
+const JOINED_PER_BYTE: f64 = 1.2;
+
+/// The disk and the store as they were last seen.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Disk {
+    pub free_bytes: Option<u64>,
+    /// It is remembered while the store is closed, which is when the disk is full.
+    pub store: Option<DiskUse>,
+}
+
+impl Disk {
+    /// What would be left of the disk if the whole state were here, and took all that it may.
+    pub(super) fn room_bytes(&self, progress: &Progress) -> Option<i64> {
+        let (free_bytes, store) = self.free_bytes.zip(self.store)?;
+        let flat_bytes = progress.stored_bytes.saturating_add(to_come_bytes(progress));
+        let limit_bytes = store.limit_bytes.max(Options::default().disk_limit_bytes(flat_bytes));
+        let needed_bytes = limit_bytes.saturating_sub(store.bytes).saturating_add(SPARE_BYTES);
+        free_bytes.checked_signed_diff(needed_bytes)
+    }
+
+    pub(super) fn warning(&self, progress: &Progress) -> Option<String> {
+        let free_bytes = self.free_bytes?;
+        let join_bytes = (to_come_bytes(progress) as f64 * JOINED_PER_BYTE) as u64;
+        if free_bytes < join_bytes {
+            return Some(format!(
+                "The state will not fit the disk: it needs about {} more, and {} is free. Make \
+                 room; the node need not be stopped.",
+                units::size(join_bytes),
+                units::size(free_bytes),
+            ));
+        }
+        if let Some(room_bytes) = self.room_bytes(progress).filter(|bytes| *bytes < 0) {
+            return Some(format!(
+                "The disk is {} too small for this state, and has {} free. The node cleans harder, \
+                 which wears the disk, and stops if that is not enough. Make room; the node need \
+                 not be stopped.",
+                units::size(room_bytes.unsigned_abs()),
+                units::size(free_bytes),
+            ));
+        }
+        let store = self.store.filter(|store| store.bytes > store.limit_bytes)?;
+        Some(format!(
+            "The store takes {}, and its bound is {}. The node is cleaning it. If this lasts, \
+             `larkspur db stats` shows what takes the room.",
+            units::size(store.bytes),
+            units::size(store.limit_bytes),
+        ))
+    }
+}
+
+fn to_come_bytes(progress: &Progress) -> u64 {
+    if progress.phase == Phase::Download { progress.remaining_bytes.unwrap_or(0) } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GB: u64 = 1_000_000_000;
+
+    fn disk(free_bytes: u64, bytes: u64, progress: &Progress) -> Disk {
+        let limit_bytes = Options::default().disk_limit_bytes(progress.stored_bytes);
+        Disk { free_bytes: Some(free_bytes), store: Some(DiskUse { bytes, limit_bytes }) }
+    }
+
+    #[test]
+    fn a_state_that_will_not_fit_is_warned_of_as_soon_as_its_size_is_known() {
+        let mut progress = Progress::default();
+        assert_eq!(disk(GB, 0, &progress).warning(&progress), None);
+        progress.remaining_bytes = Some(8 * GB);
+        let warning = |free_bytes| disk(free_bytes, 0, &progress).warning(&progress);
+        assert!(warning(9 * GB).unwrap().contains("needs about 9.6 GB more, and 9.0 GB is free"));
+        assert!(warning(11 * GB).unwrap().contains("1.3 GB too small"));
+        assert_eq!(warning(13 * GB), None);
+    }
+
+    #[test]
+    fn a_disk_of_the_advised_size_has_no_room_to_spare_however_much_of_it_is_garbage() {
+        let progress =
+            Progress { phase: Phase::Follow, stored_bytes: 10 * GB, ..Progress::default() };
+        let advised_bytes = 15 * GB + (256 << 20);
+        for bytes in [12 * GB, 15 * GB] {
+            let disk = |all_bytes| disk(all_bytes - bytes, bytes, &progress);
+            assert_eq!(disk(advised_bytes).room_bytes(&progress), Some(0));
+            assert_eq!(disk(advised_bytes).warning(&progress), None);
+            assert!(disk(advised_bytes - 1).warning(&progress).unwrap().contains("too small"));
+        }
+        assert!(disk(GB, 16 * GB, &progress).warning(&progress).unwrap().contains("its bound"));
+    }
+}
