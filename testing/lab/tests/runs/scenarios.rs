@@ -68,6 +68,17 @@ fn a_joiner_downloads_nothing_while_its_disk_refuses_writes() {
 }
 
 #[test]
+fn a_server_that_is_backed_up_while_the_state_grows_and_shrinks_keeps_its_disk_within_the_bound() {
+    let report = pass("aged");
+    assert!(number(&report["peak_disk_ratio"]) <= 1.5, "{}", report["peak_disk_ratio"]);
+    let backups = report["faults"][0]["strikes"].as_array().unwrap();
+    assert!(backups.iter().any(|backup| backup["effect"] == "verified"), "{backups:?}");
+    // Had it cleaned nothing, it would have been over the bound.
+    let bound = f64::from(128 << 20) + 2.0 * number(&report["flat_bytes"]);
+    assert!(number(&report["peers"][0]["disk"]["written_bytes"]) > bound, "{}", report["peers"][0]);
+}
+
+#[test]
 fn without_a_fresh_root_a_joiner_stays_syncing_and_says_why() {
     let joiner = &pass("no-fresh-root")["joiners"][0];
     assert_eq!(joiner["synced"], false);
