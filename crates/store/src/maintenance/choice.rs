@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use crate::write::{FileUse, Writer};
 
-/// Routine cleaning starts when garbage is a seventh of the live records. Less would cost more writes.
-const GARBAGE_DIVISOR: u64 = 7;
+/// Routine cleaning starts when garbage is a quarter of the live records, unless the bound is
+/// reached first. A seventh costs a fifth more writes.
+const GARBAGE_DIVISOR: u64 = 4;
 
 /// It then takes files that are a fourteenth garbage, so it moves at most 14 bytes to free one.
 pub(super) const ROUTINE_COST: u64 = 14;
