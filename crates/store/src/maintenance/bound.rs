@@ -63,19 +63,31 @@ pub(super) enum Pressure {
     Critical,
 }
 
-impl Pressure {
-    /// For a store that can still grow by `room_bytes`, and whose largest file has `file_bytes`.
+/// What a store will take before cleaning can give anything back.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Needs {
+    /// The largest of the recent writes.
+    pub write_bytes: u64,
+    /// The live records of the files that are being cleaned, or of the largest file.
+    pub cleaning_bytes: u64,
+    /// The rest of the next snapshot.
+    pub snapshot_bytes: u64,
+}
+
+impl Needs {
+    /// For a store that can still grow by `room_bytes`.
     ///
-    /// Half of the slack is kept for the next write, which may be a large one. Cleaning takes up
-    /// to a file's room before it gives any back, so it starts when little more than that is left.
-    pub(super) fn of(room_bytes: u64, file_bytes: u64, options: &Options) -> Self {
-        let for_write_bytes = options.slack_bytes / 2;
-        if room_bytes < for_write_bytes + file_bytes / 4 {
-            Self::Critical
-        } else if room_bytes < for_write_bytes + file_bytes * 3 / 2 + options.slack_bytes / 16 {
-            Self::High
+    /// Half of the slack is kept for the next write, which may be far larger than any before it.
+    /// Cleaning starts well before that is reached, so that no write need wait for it.
+    pub(super) fn pressure(&self, room_bytes: u64, options: &Options) -> Pressure {
+        let write_bytes = (2 * self.write_bytes).max(options.slack_bytes / 2);
+        let needed_bytes = write_bytes + self.cleaning_bytes + self.snapshot_bytes;
+        if room_bytes < needed_bytes {
+            Pressure::Critical
+        } else if room_bytes < needed_bytes + self.cleaning_bytes / 4 + options.slack_bytes / 16 {
+            Pressure::High
         } else {
-            Self::None
+            Pressure::None
         }
     }
 }

@@ -14,7 +14,7 @@ use crate::files::{Location, RecordKind};
 use crate::index::{HeldPage, IndexedPage, Slot, Walk};
 use crate::pages::{RawPage, read_delta};
 use crate::shared::READ_TOGETHER;
-use crate::write::{Changes, Content, Draft, Durability, Writer, write_drafts};
+use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
 
 /// The emptying of some files.
 #[derive(Debug)]
@@ -44,6 +44,12 @@ impl Cleaning {
 
     pub(super) fn is_done(&self) -> bool {
         self.codes.is_empty() && self.held.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// The size of the records that it has still to move.
+    pub(super) fn bytes_left(&self, space: &Space) -> u64 {
+        let files = space.files().filter(|(number, _)| self.files.contains(number));
+        files.map(|(_, file)| file.live_bytes).sum()
     }
 
     /// Moves about `bytes` of records, durably.

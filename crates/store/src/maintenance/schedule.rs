@@ -1,6 +1,6 @@
 //! Which maintenance is due, and how much of it is done at a time.
 
-use super::bound::{DiskUse, Pressure, RecentFlat};
+use super::bound::{DiskUse, Needs, Pressure, RecentFlat};
 use super::choice::{CleaningMode, ROUTINE_COST, URGENT_COST, choose_files};
 use super::clean::Cleaning;
 use super::collect::Collection;
@@ -37,6 +37,8 @@ pub(crate) struct Maintenance {
     /// What the writer had written at the end of the last step, and the head then.
     written_bytes: u64,
     head: u32,
+    /// The largest recent write. It fades by a 64th with each.
+    large_write_bytes: u64,
 }
 
 impl Maintenance {
@@ -51,6 +53,7 @@ impl Maintenance {
             recent_flat: RecentFlat::default(),
             written_bytes: 0,
             head: log.end().file,
+            large_write_bytes: 0,
         })
     }
 
@@ -63,6 +66,10 @@ impl Maintenance {
         }
         let least = writer.options().file_bytes;
         let written_bytes = writer.written_bytes() - self.written_bytes;
+        if written_bytes > 0 {
+            self.large_write_bytes =
+                writer.last_write_bytes().max(self.large_write_bytes * 63 / 64);
+        }
         // This keeps up with any writes while files are left that are worth routine cleaning.
         let bytes = (ROUTINE_COST * written_bytes).clamp(least / 2, least * MAX_STEP_FILES);
         if std::mem::replace(&mut self.head, writer.shared().log.end().file) != self.head {
@@ -100,11 +107,16 @@ impl Maintenance {
     /// How short of room the store is, under its bound or on its disk, and how that is cleaned.
     fn pressure(&self, writer: &Writer) -> (Pressure, CleaningMode) {
         let draft_bytes = self.next_snapshot.as_ref().map_or(0, SnapshotDraft::bytes);
-        let for_snapshot_bytes = self.snapshot.bytes.saturating_sub(draft_bytes);
-        let largest = writer.space().files().map(|(_, file)| file.bytes).max().unwrap_or(0);
-        let pressure_at = |room_bytes: u64| {
-            Pressure::of(room_bytes.saturating_sub(for_snapshot_bytes), largest, writer.options())
+        let largest = || writer.space().files().map(|(_, file)| file.live_bytes).max().unwrap_or(0);
+        let needs = Needs {
+            write_bytes: self.large_write_bytes,
+            cleaning_bytes: match &self.cleaning {
+                Some(cleaning) => cleaning.bytes_left(writer.space()),
+                None => largest().max(writer.space().file_bytes(writer.options())),
+            },
+            snapshot_bytes: self.snapshot.bytes.saturating_sub(draft_bytes),
         };
+        let pressure_at = |room_bytes| needs.pressure(room_bytes, writer.options());
         if let Some(free_bytes) = writer.shared().log.folder().free_bytes()
             && pressure_at(free_bytes) > Pressure::None
         {

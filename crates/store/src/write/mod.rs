@@ -23,5 +23,5 @@ pub(crate) use self::changes::{Changes, Content, PageChange};
 pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::plan::plan;
 pub(crate) use self::set::{Batch, StorageRoots, WriteSet};
-pub(crate) use self::space::FileUse;
+pub(crate) use self::space::{FileUse, Space};
 pub(crate) use self::writer::{Durability, Writer};

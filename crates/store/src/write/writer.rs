@@ -46,8 +46,9 @@ pub(crate) struct Writer {
     versions: VecDeque<Arc<Version>>,
     /// While code is being collected, the code that accounts have been seen to name.
     named_codes: Option<B256Set>,
-    /// The size of all writes since the store was opened.
+    /// The size of all writes since the store was opened, and of the last.
     written_bytes: u64,
+    last_write_bytes: u64,
 }
 
 impl Writer {
@@ -72,6 +73,7 @@ impl Writer {
             versions,
             named_codes: None,
             written_bytes: 0,
+            last_write_bytes: 0,
         })
     }
 
@@ -101,6 +103,10 @@ impl Writer {
 
     pub(crate) fn written_bytes(&self) -> u64 {
         self.written_bytes
+    }
+
+    pub(crate) fn last_write_bytes(&self) -> u64 {
+        self.last_write_bytes
     }
 
     pub(crate) fn version(&self) -> Version {
@@ -162,7 +168,8 @@ impl Writer {
             meta,
         };
         let digest = commit.put(&mut records);
-        self.written_bytes += records.len() as u64;
+        self.last_write_bytes = records.len() as u64;
+        self.written_bytes += self.last_write_bytes;
         let start = log.append(records, self.space.file_bytes(&self.options))?;
         if durability == Durability::Now {
             log.sync()?;

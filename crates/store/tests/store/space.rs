@@ -154,7 +154,7 @@ fn a_store_that_is_backed_up_again_and_again_stays_within_its_bound_at_every_mom
             .filter(|it| it.starts_with(&before))
             .for_each(|it| disk.replace(it, None));
 
-        let block = world.large_block(50, 100, 0);
+        let block = world.large_block(50, 50 + 2 * number as usize, 0);
         let ((), moments) = disk.record(|| world.commit(&mut store, block).unwrap());
         let limit_bytes = options.disk_limit_bytes(world.state.leaf_bytes());
         let most_bytes = moments.iter().map(folder_bytes).max().unwrap();
