@@ -4,6 +4,7 @@ mod audit;
 mod crashes;
 mod folder;
 mod forgeries;
+mod fuzz;
 mod harms;
 mod held_roots;
 mod layout;

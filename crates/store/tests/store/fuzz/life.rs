@@ -1,0 +1,161 @@
+//! One seed: a store that is opened again and again, and what each opening must find.
+
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::thread::{self, Thread};
+
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Reader, Result, Store};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::chain::Chain;
+use super::checks::read_along;
+use super::features::Features;
+use super::steps::Session;
+use crate::world;
+
+pub(super) struct Life {
+    pub features: Features,
+    pub rng: ChaCha8Rng,
+    pub chain: Chain,
+    pub disk: SimFs,
+    pub steps_left: usize,
+    /// The newest base that the store has called durable.
+    pub confirmed: Option<u64>,
+    /// The newest root that it held when it stopped.
+    pub held: Option<u64>,
+    /// Whether its files may have damage that no repair has dropped.
+    pub is_harmed: bool,
+    /// Whether only heals have changed it since its base, so that blocks must make it whole.
+    pub is_replayable: bool,
+    /// The folder of the last backup that was finished.
+    pub backup: Option<String>,
+}
+
+pub(super) fn live(seed: u64) {
+    let features = Features::draw(seed);
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    rng.set_stream(2);
+    let mut life = Life {
+        chain: Chain::new(seed, &features),
+        steps_left: features.steps,
+        features,
+        rng,
+        disk: SimFs::default(),
+        confirmed: None,
+        held: None,
+        is_harmed: false,
+        is_replayable: false,
+        backup: None,
+    };
+    // It follows from the empty state, or has something to join.
+    (0..life.rng.random_range(0..2) * 20).for_each(|_| life.chain.grow());
+    let mut found_damage = false;
+    while life.steps_left > 0 {
+        let store = life.open(found_damage);
+        found_damage = life.run(store);
+        life.suffer_while_closed();
+    }
+    life.features.skip_scrub = Default::default();
+    let store = life.open(found_damage);
+    Session::new(&mut life, store).finish().unwrap();
+}
+
+impl Life {
+    /// Opens the store as a node does, and checks that it has lost nothing, or has said so.
+    fn open(&mut self, found_damage: bool) -> Store {
+        let options = self.features.options.clone();
+        let scrubs = !self.features.skip_scrub.hits(&mut self.rng);
+        let open = |disk: &SimFs| {
+            let store = disk.open_store(options.clone())?;
+            store.reader().scrub(|| scrubs).map(|_| store)
+        };
+        let mut has_warned = self
+            .meet_outage(|disk| disk.open_store(options.clone()).map(|it| it.has_lost_mark()))
+            == Some(true);
+        let mut opened = open(&self.disk);
+        if let Err(error) = &opened {
+            assert!(self.is_harmed && matches!(error, Error::Damaged(_)), "{error}");
+        }
+        has_warned |= opened.as_ref().is_ok_and(Store::has_lost_mark);
+        let is_repaired = found_damage || opened.is_err();
+        if is_repaired {
+            drop(opened);
+            self.meet_outage(|disk| disk.repair_store(options.clone()));
+            self.disk.repair_store(options.clone()).unwrap();
+            opened = open(&self.disk);
+        }
+        let store = opened.unwrap();
+
+        let base = store.base().map(|base| base.number);
+        let may_have_lost = self.is_harmed && (has_warned || is_repaired || base.is_none());
+        if may_have_lost {
+            self.is_replayable = false;
+        } else {
+            assert!(base >= self.confirmed, "it is back at {base:?} from {:?}", self.confirmed);
+            let held = store.reader().latest().map(|(header, _)| header.number);
+            // A repair takes the writes of an unfinished heal for final.
+            assert!(
+                held >= self.held || is_repaired,
+                "it holds {held:?}, and held {:?}",
+                self.held
+            );
+        }
+        self.confirmed = base;
+        self.is_harmed &= !(is_repaired || scrubs);
+        if !self.is_harmed {
+            world::assert_consistent(&store);
+        }
+        store
+    }
+
+    /// Takes steps until the store stops or fails. Returns whether it said that it is damaged.
+    fn run(&mut self, store: Store) -> bool {
+        let (reader, is_faulty) = (store.reader(), self.plan_faults());
+        let results = self.beside_readers(&reader, store);
+        self.held = reader.latest().map(|(header, _)| header.number);
+        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
+        for error in &errors {
+            assert!(is_faulty || (self.is_harmed && matches!(error, Error::Damaged(_))), "{error}");
+        }
+        drop(reader);
+        self.stop(errors.contains(&Error::Full));
+        errors.iter().any(|error| matches!(error, Error::Damaged(_)))
+    }
+
+    /// Runs a session, and returns how it and each reader's thread ended.
+    fn beside_readers(&mut self, reader: &Reader, store: Store) -> Vec<Result<()>> {
+        let (truth, is_over) = (&*self.chain.truth.clone(), &AtomicBool::new(false));
+        thread::scope(|scope| {
+            let rngs = (0..self.features.readers).map(|_| ChaCha8Rng::from_rng(&mut self.rng));
+            let spawn = |rng| scope.spawn(move || read_along(reader, truth, is_over, rng));
+            let threads = Vec::from_iter(rngs.map(spawn));
+            let readers = Readers {
+                threads: threads.iter().map(|it| it.thread().clone()).collect(),
+                is_over,
+            };
+            let written = Session::new(self, store).run(|| readers.wake());
+            drop(readers);
+            threads.into_iter().map(|thread| thread.join().unwrap()).chain([written]).collect()
+        })
+    }
+}
+
+/// Ends the readers' threads when it is dropped, so also when the writer panics.
+struct Readers<'a> {
+    threads: Vec<Thread>,
+    is_over: &'a AtomicBool,
+}
+
+impl Readers<'_> {
+    fn wake(&self) {
+        self.threads.iter().for_each(Thread::unpark);
+    }
+}
+
+impl Drop for Readers<'_> {
+    fn drop(&mut self) {
+        self.is_over.store(true, SeqCst);
+        self.wake();
+    }
+}

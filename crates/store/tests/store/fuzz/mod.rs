@@ -1,0 +1,53 @@
+//! A differential fuzzer: the store against plain maps that `alloy-trie` hashes.
+//!
+//! Each seed switches on a random subset of the [features](features), so that every few of them also
+//! run without the others to mask them. The store then lives through a few hundred steps of joining,
+//! following, healing, crashing and being harmed, while other threads read the roots that it holds.
+//!
+//!     LARKSPUR_FUZZ=0..100000 cargo test --release -p larkspur-store fuzz -- --nocapture
+//!
+//! `RAYON_NUM_THREADS` says how many seeds run at once. A seed without readers or backups repeats
+//! exactly, and one with them nearly.
+
+mod chain;
+mod checks;
+mod faults;
+mod features;
+mod life;
+mod state;
+mod steps;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+/// As many as take about half a minute of one core.
+const USUAL_SEEDS: Range<u64> = 0..60;
+
+fn seeds() -> Range<u64> {
+    let Ok(seeds) = std::env::var("LARKSPUR_FUZZ") else { return USUAL_SEEDS };
+    let (first, end) = seeds.split_once("..").expect("a range of seeds, such as 0..1000");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn whatever_features_are_combined_every_held_root_reads_as_the_model_does() {
+    let (left, failed, start) = (Mutex::new(seeds()), Mutex::new(None), Instant::now());
+    let next = || left.lock().next().filter(|_| failed.lock().is_none());
+    std::thread::scope(|scope| {
+        for _ in 0..rayon::current_num_threads() {
+            scope.spawn(|| {
+                while let Some(seed) = next() {
+                    if catch_unwind(|| life::live(seed)).is_err() {
+                        failed.lock().get_or_insert((seed, start.elapsed()));
+                    }
+                }
+            });
+        }
+    });
+    if let Some((seed, time)) = failed.into_inner() {
+        panic!("seed {seed} failed after {time:.1?}, with {:?}", features::Features::draw(seed));
+    }
+}
