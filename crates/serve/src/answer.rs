@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Error, Reader, View};
 use larkspur_trie::{EMPTY_CODE, Fingerprints, Path, Tree};
-use larkspur_wire::{Encoding, LARGE_ITEM_BYTES, Request, Response};
+use larkspur_wire::{DIFF_OVERSHOOT_BYTES, Encoding, LARGE_ITEM_BYTES, Request, Response};
 
 use crate::budget::{Budget, MAX_BLOBS};
 use crate::ranges;
@@ -124,6 +124,10 @@ fn diffs(
             };
             let diff = theirs.answer(&mut cursor, *tree, salt, may_read)?;
             encoded = diff.encode(tree.kind(), theirs.path());
+            if encoded.len() > budget.bytes_left() + DIFF_OVERSHOOT_BYTES {
+                let top_only = theirs.answer(&mut cursor, *tree, salt, || false)?;
+                encoded = top_only.encode(tree.kind(), theirs.path());
+            }
         }
         budget.looked_up();
         budget.add(encoded.len());

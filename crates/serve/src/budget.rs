@@ -55,6 +55,11 @@ impl Budget {
         self.bytes += bytes;
     }
 
+    /// How far the answer is from its limit.
+    pub(crate) fn bytes_left(&self) -> usize {
+        self.limit.saturating_sub(self.bytes)
+    }
+
     /// Whether the answer would still fit one message with an item of `bytes`. The largest code
     /// fits only by itself.
     pub(crate) fn has_room_for(&self, bytes: usize) -> bool {

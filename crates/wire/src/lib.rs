@@ -19,5 +19,5 @@ pub use gossip::{Gossip, MAX_HEADERS};
 pub use larkspur_trie::Malformed;
 pub use peer::{Host, PeerId, Reputation, Subnet, wait_after_lies};
 pub use raw::{Class, Encoding, MAX_MESSAGE_BYTES, Protocol, Raw};
-pub use request::{LARGE_ITEM_BYTES, MAX_ITEMS, Request};
+pub use request::{DIFF_OVERSHOOT_BYTES, LARGE_ITEM_BYTES, MAX_ITEMS, Request};
 pub use response::{Inline, Response};

@@ -19,11 +19,15 @@ pub const MAX_ITEMS: usize = 16_384;
 /// This is the most that go-ethereum asks for at once, and twenty times the EVM's largest code.
 pub const LARGE_ITEM_BYTES: usize = 512 << 10;
 
-/// More than the deepest proof (68 kB) and one account with its storage (17 kB), or one handover.
+/// More than the deepest proof (68 kB) and one account with its storage (17 kB).
 const OVERSHOOT_BYTES: usize = 96 << 10;
 
-/// A diff with as many entries as one may have, each of them a leaf.
-const MAX_DIFF_BYTES: usize = 1 << 20;
+/// How far the diffs in an answer may pass its limit: room for a whole subtree of 64 accounts. A false
+/// diff cannot always be told from chance, so whatever is allowed here can be wasted without a lie.
+pub const DIFF_OVERSHOOT_BYTES: usize = 12 << 10;
+
+/// More than a handover between two of the largest sets of validators (23 kB).
+const MAX_HANDOVER_BYTES: usize = 24 << 10;
 
 /// A question. In each, `bytes` is a soft limit on the answer, which ends soon after passing it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -126,13 +130,19 @@ impl Request {
     /// The size, sent or unpacked, beyond which an answer cannot be honest: twice the soft limit, which
     /// leaves room for the encoding, and the proof or the one item that may pass the limit.
     pub fn max_reply_bytes(&self) -> usize {
-        let last_item = match self {
-            Self::GetByteCodes { .. } | Self::GetBlocks { .. } => LARGE_ITEM_BYTES,
-            Self::GetTrieDiffs { .. } => MAX_DIFF_BYTES,
-            _ => 0,
+        let limit = usize::try_from(self.bytes()).unwrap_or(usize::MAX).min(MAX_MESSAGE_BYTES);
+        let most = match self {
+            Self::GetByteCodes { .. } | Self::GetBlocks { .. } => {
+                2 * limit + OVERSHOOT_BYTES + LARGE_ITEM_BYTES
+            }
+            // Their limit is on the bytes as they are sent, to which only lengths and the id are added.
+            Self::GetTrieDiffs { sketches, .. } => {
+                limit + DIFF_OVERSHOOT_BYTES + 4 * (sketches.len() + 8)
+            }
+            Self::GetHandovers { .. } => 2 * limit + MAX_HANDOVER_BYTES,
+            _ => 2 * limit + OVERSHOOT_BYTES,
         };
-        let twice = usize::try_from(self.bytes()).unwrap_or(usize::MAX).saturating_mul(2);
-        twice.saturating_add(OVERSHOOT_BYTES + last_item).min(MAX_MESSAGE_BYTES)
+        most.min(MAX_MESSAGE_BYTES)
     }
 
     /// Lowers the soft limit on the reply to `most`, if it is higher. A request for one code

@@ -114,7 +114,8 @@ impl Fetcher {
             task: Task::Handovers(first),
             pivot: Pivot::default(),
             expected_bytes: HANDOVER_BYTES,
-            budget_bytes: peer.bytes.min(MAX_HANDOVERS_BYTES),
+            // The search for where two histories part needs only one at each step.
+            budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },
         })
     }
 

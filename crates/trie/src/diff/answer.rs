@@ -11,7 +11,7 @@ const FEW_CHANGED_LEAVES: usize = 2;
 const FEW_NEW_LEAVES: usize = 64;
 
 /// A diff with this many entries opens no more nodes. With the hashes that the open nodes then
-/// add, the largest diff has about 100 KB, which is within what a reply may pass its limit by.
+/// add, the largest diff has about 100 KB.
 const ENOUGH_ENTRIES: usize = 256;
 
 /// One diff in the making.
