@@ -16,8 +16,8 @@ use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
 use crate::task::Task;
 
-/// A complete node looks for more peers after this many root intervals without a new header, or
-/// without its next block.
+/// A complete node looks for more peers when its newest header is this many root intervals old, or
+/// when it has waited as long for its next block.
 const QUIET_ROOTS: u32 = 3;
 
 /// Takes a store from wherever it is to the network's newest root, and keeps it there.
@@ -159,7 +159,7 @@ impl Engine {
 
     fn on_disconnected(&mut self, peer: PeerId) {
         self.requests.on_disconnected(peer);
-        self.peers.remove(peer);
+        self.peers.remove(peer, self.clock.now());
         self.announcer.remove_peer(peer);
         self.chain.remove_peer(peer);
         self.on_offers_changed();
@@ -314,6 +314,7 @@ impl Engine {
     /// Takes the store as far as it can go without another reply.
     fn advance_store(&mut self) {
         let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        self.peers.review_allowances(now);
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
         let unix_ms = self.clock.unix_ms();
@@ -360,7 +361,7 @@ impl Engine {
     /// Tells the caller whether we need peers, and which of them are worth their place.
     fn review_peers(&mut self) {
         let (Some(syncer), now) = (&self.syncer, self.clock.now()) else { return };
-        let waited = syncer.behind_for(now).max(now - self.chain.head_arrived_at());
+        let waited = syncer.behind_for(now).max(self.chain.head_age());
         let complete = syncer.is_complete();
         let needs_peers = !complete || waited > self.config.network.root_interval * QUIET_ROOTS;
         if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
@@ -368,11 +369,12 @@ impl Engine {
         }
         let oldest = self.chain.headers().numbers().map(|window| *window.start());
         let is_recent = |newest| oldest.is_some() && newest >= oldest;
+        let patience = self.peers.patience();
         for (id, peer) in self.peers.iter_mut() {
             let holdings = peer.holdings();
             let has_something = is_recent(holdings.newest_root())
                 || (complete && is_recent(holdings.newest_block()));
-            if let Some(reputation) = peer.review(has_something || !needs_peers, now) {
+            if let Some(reputation) = peer.review(has_something || !needs_peers, patience, now) {
                 self.actions.push(Action::ReportPeer(id, reputation));
             }
         }

@@ -4,6 +4,7 @@
 //! matched to its request before any work is spent on it. Decoding never panics, and takes memory
 //! in proportion to [`Raw::unpacked_bytes`]. It checks form only: what a reply says is still a claim.
 
+mod allowance;
 mod codes;
 pub mod eth;
 mod gossip;
@@ -15,6 +16,7 @@ mod reader;
 mod request;
 mod response;
 
+pub use allowance::{Allowance, Floor};
 pub use gossip::{Gossip, MAX_HEADERS};
 pub use larkspur_trie::Malformed;
 pub use peer::{Host, PeerId, Reputation, Subnet, wait_after_lies};

@@ -76,7 +76,7 @@ pub enum Reputation {
     /// It has not been tried. Every connection starts so.
     #[default]
     Unknown,
-    /// Its answers verify. While we need peers it is preferred to all others, and redialled if lost.
+    /// Its answers verify. It is soon dialled again if it is lost.
     Useful,
     /// It refuses, or is too slow. It keeps its place only until another node wants it.
     Useless,

@@ -62,9 +62,6 @@ pub(crate) struct Chain {
     resumed: Option<TrustedHeader>,
     /// Conflicts that peers have yet to be sent.
     untold: Vec<Conflict>,
-    now: Duration,
-    /// When the newest header arrived.
-    head_arrived_at: Duration,
 }
 
 impl Chain {
@@ -84,8 +81,6 @@ impl Chain {
             claims: Claims::default(),
             resumed: None,
             untold: Vec::new(),
-            now: Duration::ZERO,
-            head_arrived_at: Duration::ZERO,
         }
     }
 
@@ -101,8 +96,10 @@ impl Chain {
         &self.blocks
     }
 
-    pub(crate) fn head_arrived_at(&self) -> Duration {
-        self.head_arrived_at
+    /// How old the newest header is by its own timestamp. When it arrived is up to our peers.
+    pub(crate) fn head_age(&self) -> Duration {
+        let signed_at_ms = self.headers().newest().map_or(0, |head| head.timestamp_ms);
+        Duration::from_millis(self.known.unix_ms.saturating_sub(signed_at_ms))
     }
 
     /// How many peers have sent a header whose validators we do not know.
@@ -131,7 +128,7 @@ impl Chain {
     }
 
     pub(crate) fn set_time(&mut self, clock: &Clock) {
-        (self.now, self.known.unix_ms) = (clock.now(), clock.unix_ms());
+        self.known.unix_ms = clock.unix_ms();
     }
 
     /// Notes the last header that the store was complete at before it was opened.
@@ -193,8 +190,7 @@ impl Chain {
 
     /// Returns whether the header is trusted and its time is possible.
     fn insert_header(&mut self, header: TrustedHeader, source: Source) -> bool {
-        let (head, unix_ms) =
-            (self.headers().newest().map(TrustedHeader::hash), self.known.unix_ms);
+        let unix_ms = self.known.unix_ms;
         let is_sound = !header.is_signed() || self.admit(&header);
         if !header.is_signed() {
             self.known.headers.insert_vouched(header);
@@ -204,9 +200,6 @@ impl Chain {
             }
             self.known.headers.insert_signed(header, unix_ms);
             self.blocks.retain(|header| !self.is_abandoned(header));
-        }
-        if self.headers().newest().map(TrustedHeader::hash) != head {
-            self.head_arrived_at = self.now;
         }
         self.reader.publish(self.known.clone());
         is_sound

@@ -15,9 +15,6 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// A peer that has failed this many times in a row is useless.
 const USELESS_FAILURES: u32 = 2;
 
-/// A lie counts as this many failures more than a refusal does.
-const LIE_FAILURES: u32 = 4;
-
 /// Further failures are forgiven no more slowly.
 const MAX_FAILURES: u32 = 7;
 
@@ -40,9 +37,9 @@ impl Conduct {
         self.failures == 0 && self.late_since.is_none()
     }
 
-    pub(super) fn is_useless(&self, now: Duration) -> bool {
+    pub(super) fn is_useless(&self, patience: Duration, now: Duration) -> bool {
         self.failures >= USELESS_FAILURES
-            || self.late_since.is_some_and(|since| now > since + PATIENCE)
+            || self.late_since.is_some_and(|since| now > since + patience)
     }
 
     pub(super) fn is_resting(&self, now: Duration) -> bool {
@@ -61,13 +58,10 @@ impl Conduct {
     /// together, as when the peer drops our root, and count once.
     pub(crate) fn on_failure(&mut self, sent: Duration, now: Duration) {
         if self.failures == 0 || sent > self.failed_at {
-            self.rest(now);
+            let rest = FIRST_REST.saturating_mul(2u32.saturating_pow(self.failures));
+            (self.failed_at, self.rest_until) = (now, now + rest.min(LONGEST_REST));
+            self.failures = self.failures.saturating_add(1);
         }
-    }
-
-    pub(super) fn on_lie(&mut self, now: Duration) {
-        self.failures = self.failures.saturating_add(LIE_FAILURES);
-        self.rest(now);
     }
 
     /// Notes that we have stopped waiting for a request, whose reply may still come.
@@ -78,12 +72,6 @@ impl Conduct {
     /// Whether a reply that matches no request can be put down to an abandoned one.
     pub(crate) fn excuse_reply(&mut self) -> bool {
         self.abandoned.checked_sub(1).map(|left| self.abandoned = left).is_some()
-    }
-
-    fn rest(&mut self, now: Duration) {
-        let rest = FIRST_REST.saturating_mul(2u32.saturating_pow(self.failures));
-        (self.failed_at, self.rest_until) = (now, now + rest.min(LONGEST_REST));
-        self.failures = self.failures.saturating_add(1);
     }
 }
 
@@ -112,6 +100,6 @@ mod tests {
     fn requests_that_were_on_their_way_together_fail_once() {
         let mut conduct = Conduct::default();
         (0..5).for_each(|_| conduct.on_failure(Duration::ZERO, FIRST_REST));
-        assert!(!conduct.is_good() && !conduct.is_useless(FIRST_REST));
+        assert!(!conduct.is_good() && !conduct.is_useless(PATIENCE, FIRST_REST));
     }
 }

@@ -9,11 +9,20 @@ use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut, RangeInclusive};
 use std::time::Duration;
 
-use larkspur_wire::{PeerId, Subnet};
+use larkspur_wire::{Allowance, Floor, PeerId, Reputation, Subnet};
 
+use self::conduct::PATIENCE;
+use self::pace::MIN_BYTES;
 pub(crate) use self::pace::Timing;
 pub use self::peer::Connection;
 pub(crate) use self::peer::Peer;
+
+/// If even the best peer is slow it may be our own link that is. So a peer may take this many times as
+/// long as the best one would for the smallest request...
+const PATIENCE_FACTOR: f64 = 16.0;
+
+/// ...up to this, which is 2 kB a second. Fifty such peers fill 0.8 Mbit/s.
+const MAX_PATIENCE: Duration = Duration::from_secs(8);
 
 /// Every connected peer.
 #[derive(Debug)]
@@ -21,26 +30,59 @@ pub(crate) struct Peers {
     by_id: BTreeMap<PeerId, Peer>,
     /// How many of them are in each subnet.
     subnets: BTreeMap<Subnet, u32>,
+    /// What peers still owed when they left. The next of the same subnet starts with that debt.
+    debts: BTreeMap<Subnet, Allowance>,
     /// The cap that the settings put on a request.
     request_limit_bytes: usize,
 }
 
 impl Peers {
     pub(crate) fn new(request_limit_bytes: usize) -> Self {
-        Self { by_id: BTreeMap::new(), subnets: BTreeMap::new(), request_limit_bytes }
+        Self {
+            by_id: BTreeMap::new(),
+            subnets: BTreeMap::new(),
+            debts: BTreeMap::new(),
+            request_limit_bytes,
+        }
     }
 
     pub(crate) fn add(&mut self, id: PeerId, connection: Connection, now: Duration) {
-        self.remove(id);
-        self.by_id.insert(id, Peer::new(connection, self.request_limit_bytes, now));
+        self.remove(id, now);
+        let allowance = self.debts.get(&connection.subnet).copied().unwrap_or_default();
+        self.by_id.insert(id, Peer::new(connection, allowance, self.request_limit_bytes, now));
         *self.subnets.entry(connection.subnet).or_default() += 1;
     }
 
-    pub(crate) fn remove(&mut self, id: PeerId) {
-        if let Some(peer) = self.by_id.remove(&id) {
-            self.subnets.entry(peer.connection().subnet).and_modify(|count| *count -= 1);
-            self.subnets.retain(|_, count| *count > 0);
+    pub(crate) fn remove(&mut self, id: PeerId, now: Duration) {
+        let Some(peer) = self.by_id.remove(&id) else { return };
+        let subnet = peer.connection().subnet;
+        self.subnets.entry(subnet).and_modify(|count| *count -= 1);
+        self.subnets.retain(|_, count| *count > 0);
+
+        let owed_bytes = |allowance: &Allowance| allowance.owed_bytes(Floor::LEAST, now);
+        let debt = self.debts.entry(subnet).or_default();
+        if owed_bytes(&peer.allowance()) > owed_bytes(debt) {
+            *debt = peer.allowance();
         }
+        self.debts.retain(|_, debt| owed_bytes(debt) > 0.0);
+    }
+
+    /// Suspends the peers whose answers have overdrawn their allowance, unless no other peer is useful.
+    pub(crate) fn review_allowances(&mut self, now: Duration) {
+        let is_enough =
+            |peer: &Peer| peer.reputation() == Reputation::Useful && !peer.is_overdrawn(now);
+        let has_others = self.all().any(is_enough);
+        for peer in self.by_id.values_mut() {
+            peer.set_suspended(has_others && peer.is_overdrawn(now));
+        }
+    }
+
+    /// How long a peer may keep us waiting before it may as well be replaced.
+    pub(crate) fn patience(&self) -> Duration {
+        let measured = self.all().filter(|peer| peer.pace().measured_rate().is_some());
+        let seconds = measured.map(|peer| MIN_BYTES / peer.pace().rate()).reduce(f64::min);
+        Duration::from_secs_f64(seconds.unwrap_or(0.0) * PATIENCE_FACTOR)
+            .clamp(PATIENCE, MAX_PATIENCE)
     }
 
     pub(crate) fn get_mut(&mut self, id: PeerId) -> Option<&mut Peer> {

@@ -1,6 +1,7 @@
 //! How fast one peer is, and so how much to ask of it and when.
 //!
-//! Only replies that have verified are measured. A refusal, however quick, says nothing here.
+//! Only bytes that have verified count, and all the time that the peer took does. So a refusal earns
+//! nothing however quick it is, and cannot be used to hide the time of the reply after it.
 
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ const LONG_REQUEST: f64 = 2.0;
 const SHORT_REQUEST: f64 = 0.25;
 
 /// The least that is worth a request, and a little under the most that go-ethereum answers.
-const MIN_BYTES: f64 = 16_000.0;
+pub(super) const MIN_BYTES: f64 = 16_000.0;
 const MAX_BYTES: f64 = 1_300_000.0;
 
 /// The next request goes out this long, plus two round trips, before the last is due.
@@ -142,9 +143,21 @@ impl Pace {
     /// Credits it with `bytes` that verified, where `expected_bytes` were expected.
     pub(crate) fn on_verified(&mut self, bytes: usize, expected_bytes: usize, timing: Timing) {
         self.round_trip = Some(self.round_trip.unwrap_or(Duration::MAX).min(timing.elapsed));
-        // A small request says little about the rate: its time is mostly the round trip.
-        let full_size = self.request_bytes(f64::MAX) as f64;
-        let weight = (expected_bytes.max(bytes) as f64 / full_size).min(1.0);
+        self.measure(bytes, expected_bytes, timing);
+    }
+
+    /// Counts the time of a reply that proved nothing.
+    pub(crate) fn on_unproven(&mut self, timing: Timing) {
+        if self.rate.get().is_some() {
+            self.measure(0, 0, timing);
+        }
+    }
+
+    fn measure(&mut self, bytes: usize, expected_bytes: usize, timing: Timing) {
+        // A small request says little about the rate, as long as its time is mostly the round trip.
+        let delay = timing.working.saturating_sub(self.round_trip.unwrap_or(Duration::MAX));
+        let size = (expected_bytes.max(bytes) as f64).max(self.rate() * delay.as_secs_f64());
+        let weight = (size / self.request_bytes(f64::MAX) as f64).min(1.0);
         if self.rate.get().is_some() || weight > FIRST_SAMPLE_SHARE {
             let seconds = timing.working.as_secs_f64().max(MIN_REPLY_SECONDS);
             self.rate.add_weighted(bytes as f64, seconds, weight * weight);
@@ -175,6 +188,24 @@ mod tests {
         assert_eq!(measured(1e6).0.request_bytes(f64::MAX), 512_000);
         assert_eq!(measured(1e8).0.request_bytes(f64::MAX), 1_300_000);
         assert!((90_000..100_000).contains(&measured(5e4).0.request_bytes(f64::MAX)));
+    }
+
+    #[test]
+    fn a_refusal_or_a_small_reply_does_not_hide_the_time_of_the_reply_that_comes_with_it() {
+        for decoy_bytes in [0, 100] {
+            let (mut pace, mut now) = measured(2e5);
+            for _ in 0..20 {
+                let sent = now;
+                now += Duration::from_secs(2);
+                let [decoy, timing] = [(); 2].map(|()| pace.on_reply(sent, now));
+                match decoy_bytes {
+                    0 => pace.on_unproven(decoy),
+                    _ => pace.on_verified(decoy_bytes, decoy_bytes, decoy),
+                }
+                pace.on_verified(400_000, 400_000, timing);
+            }
+            assert!(pace.rate() < 300_000.0, "{}", pace.rate());
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use larkspur_wire::{Reputation, Subnet};
+use larkspur_wire::{Allowance, Floor, Reputation, Subnet};
 
 use super::conduct::{Conduct, PATIENCE};
 use super::holdings::Holdings;
@@ -30,18 +30,32 @@ pub(crate) struct Peer {
     holdings: Holdings,
     pace: Pace,
     conduct: Conduct,
+    /// The size of its answers that have proved something new.
+    delivered_bytes: u64,
+    /// For the rest of them.
+    allowance: Allowance,
+    /// Whether it is asked only for blocks, because it has overdrawn that allowance.
+    is_suspended: bool,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
 
 impl Peer {
-    pub(super) fn new(connection: Connection, request_limit_bytes: usize, now: Duration) -> Self {
+    pub(super) fn new(
+        connection: Connection,
+        allowance: Allowance,
+        request_limit_bytes: usize,
+        now: Duration,
+    ) -> Self {
         Self {
             connection,
             connected_at: now,
             holdings: Holdings::default(),
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
+            delivered_bytes: 0,
+            allowance,
+            is_suspended: false,
             reputation: Reputation::Unknown,
         }
     }
@@ -104,7 +118,30 @@ impl Peer {
 
     pub(crate) fn on_lie(&mut self, now: Duration) {
         self.reputation = Reputation::Liar;
-        self.conduct.on_lie(now);
+        self.conduct.on_failure(now, now);
+    }
+
+    pub(crate) fn delivered_bytes(&self) -> u64 {
+        self.delivered_bytes
+    }
+
+    pub(super) fn allowance(&self) -> Allowance {
+        self.allowance
+    }
+
+    /// Books an answer, of which `useful_bytes` proved something new and `wasted_bytes` did not.
+    pub(crate) fn on_answer(&mut self, useful_bytes: usize, wasted_bytes: usize, now: Duration) {
+        self.delivered_bytes += useful_bytes as u64;
+        self.allowance.earn(useful_bytes, Floor::LEAST, now);
+        self.allowance.spend(wasted_bytes, Floor::LEAST, now);
+    }
+
+    pub(super) fn is_overdrawn(&self, now: Duration) -> bool {
+        self.allowance.is_overdrawn(Floor::LEAST, now)
+    }
+
+    pub(super) fn set_suspended(&mut self, is_suspended: bool) {
+        self.is_suspended = is_suspended;
     }
 
     /// Whether it has sent anything that verified.
@@ -115,7 +152,9 @@ impl Peer {
     /// Whether its word on which roots it holds counts for anything: we chose it or it has
     /// delivered, and it is not failing us now.
     pub(crate) fn is_credible(&self, now: Duration) -> bool {
-        (self.connection.dialled || self.has_delivered()) && !self.conduct.is_useless(now)
+        (self.connection.dialled || self.has_delivered())
+            && !self.conduct.is_useless(PATIENCE, now)
+            && !self.is_suspended
     }
 
     /// Whether it should be sent another request now. One that is late or has failed gets one at a
@@ -130,19 +169,31 @@ impl Peer {
 
     /// What it can take on, with `seconds_left` of the download to go.
     pub(crate) fn capacity(&self, seconds_left: f64) -> Capacity {
+        // A block's size is signed and a false one is a lie, so no peer need be spared those.
+        let (roots, handovers_from) = match self.is_suspended {
+            true => (None, None),
+            false => (self.holdings.roots(), self.holdings.handovers_from()),
+        };
         Capacity {
-            roots: self.holdings.roots(),
+            roots,
             blocks: self.holdings.blocks(),
-            handovers_from: self.holdings.handovers_from(),
+            handovers_from,
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),
         }
     }
 
     /// Its reputation, if that has changed. A liar stays one.
-    pub(crate) fn review(&mut self, has_something: bool, now: Duration) -> Option<Reputation> {
-        let useless = self.conduct.is_useless(now)
-            || self.pace.round_trip().is_some_and(|least| least > PATIENCE)
+    pub(crate) fn review(
+        &mut self,
+        has_something: bool,
+        patience: Duration,
+        now: Duration,
+    ) -> Option<Reputation> {
+        let least_bytes = self.pace.urgent_bytes() as f64;
+        let is_slow = |rate: f64| rate * patience.as_secs_f64() < least_bytes;
+        let useless = self.conduct.is_useless(patience, now)
+            || self.pace.measured_rate().is_some_and(is_slow)
             || (!has_something && now > self.connected_at + PATIENCE);
         let earned = match self.has_delivered() {
             _ if useless => Reputation::Useless,

@@ -167,6 +167,7 @@ impl Recorder {
             id,
             reputation: peer.reputation(),
             rate: peer.pace().measured_rate(),
+            delivered_bytes: peer.delivered_bytes(),
             round_trip: peer.pace().round_trip(),
         });
         Report {

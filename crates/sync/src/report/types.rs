@@ -41,6 +41,8 @@ pub struct PeerReport {
     pub reputation: Reputation,
     /// The bytes a second that its answers have come at.
     pub rate: Option<f64>,
+    /// The size of its answers that have proved something new.
+    pub delivered_bytes: u64,
     /// The least time that it has taken to answer.
     pub round_trip: Option<Duration>,
 }

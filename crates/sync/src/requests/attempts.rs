@@ -173,6 +173,10 @@ impl Attempts {
         self.by_id.iter().filter(|(_, it)| which(it.status(now))).map(|(id, _)| *id).collect()
     }
 
+    pub(super) fn has_ended(&self, id: AttemptId) -> bool {
+        !self.by_id.contains_key(&id)
+    }
+
     pub(super) fn is_late(&self, id: AttemptId, now: Duration) -> bool {
         self.by_id.get(&id).is_some_and(|attempt| attempt.status(now) == Status::Late)
     }

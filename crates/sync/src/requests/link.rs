@@ -13,7 +13,7 @@ const SUSTAINED: Duration = Duration::from_secs(1);
 /// The link counts as full from this share of its best rate.
 const FULL_SHARE: f64 = 0.5;
 
-/// The rate at which replies arrive.
+/// The rate at which useful bytes arrive. Junk must not make the link look full.
 #[derive(Debug, Default)]
 pub(super) struct Link {
     /// Bytes a second, averaged over [`RECENT`] and over [`SUSTAINED`], as of `updated_at`.

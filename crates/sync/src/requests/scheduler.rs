@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
+use alloy_rlp::Encodable;
 use larkspur_wire::{Encoding, PeerId, Raw};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -39,6 +40,10 @@ const FAIR_PART_BYTES: usize = 64 << 10;
 /// A diff's keys share leading bytes, and are larger unpacked by about one part in this many. Other
 /// replies state their unpacked size.
 const UNPACKING_GROWTH: usize = 16;
+
+/// True diffs fail by chance: one in eight where every part differs, which is one for this many that
+/// verify, with a margin.
+const VERIFIED_PER_CHANCE_FAILURE: usize = 6;
 
 /// The requests in flight, and the choice of who gets the next.
 #[derive(Debug)]
@@ -162,12 +167,14 @@ impl Scheduler {
             return Err("a reply far larger than was asked for");
         }
         self.attempts.on_replied(request.attempt, from);
-        self.link.on_reply(raw.payload.len(), now);
-        self.width.on_reply(raw.payload.len());
         if matches!(task, Task::Heal { .. }) {
             bytes += bytes / UNPACKING_GROWTH;
         }
-        self.table.push_waiting(Reply { id, request, bytes, timing }, raw);
+        // By its own pace, since a fast gang can make the attempt's deadline too short for honest peers.
+        let is_duplicate = now > request.late_at && self.attempts.has_ended(request.attempt);
+        let sent_bytes = raw.payload.len();
+        self.table
+            .push_waiting(Reply { id, request, bytes, sent_bytes, is_duplicate, timing }, raw);
         Ok(())
     }
 
@@ -197,7 +204,12 @@ impl Scheduler {
         let ending = ending(verdict, reply.assignment());
         self.attempts.on_ended(reply.request.attempt, reply.peer(), ending);
         self.budget.earn(verdict.bytes());
+        let wasted_bytes = wasted_bytes(&reply, verdict, ending);
+        let useful_bytes = reply.sent_bytes - wasted_bytes;
+        self.link.on_reply(useful_bytes, now);
+        self.width.on_reply(useful_bytes);
         if let Some(peer) = peers.get_mut(reply.peer()) {
+            peer.on_answer(useful_bytes, wasted_bytes, now);
             score(peer, &reply, verdict, ending, now);
         }
         Some(reply)
@@ -243,6 +255,25 @@ fn ending(verdict: &Verdict, assignment: &Assignment) -> Ending {
     }
 }
 
+/// How much of a reply proves nothing new. A copy that we chose to ask for is not its peer's waste.
+fn wasted_bytes(reply: &Reply, verdict: &Verdict, ending: Ending) -> usize {
+    let verified = verdict.bytes();
+    let useful = match verdict {
+        // Honest peers on thin uplinks are late with most blocks, and are needed all the same.
+        Verdict::Blocks(blocks) => {
+            verified + blocks.iter().map(|(it, _)| it.signed().length()).sum::<usize>()
+        }
+        // The search for where two histories part asks for no bytes, and gets a handover that we know.
+        Verdict::Handovers(_) => verified.min(2 * reply.assignment().budget_bytes),
+        _ if reply.is_duplicate => 0,
+        Verdict::Healed(_) => verified + verified / VERIFIED_PER_CHANCE_FAILURE,
+        // The proof is worth its bytes only if the range is.
+        _ if ending == Ending::Failed => verified,
+        _ => reply.sent_bytes,
+    };
+    reply.sent_bytes.saturating_sub(useful)
+}
+
 /// Updates a peer's pace and conduct for a reply. The engine deals with lies.
 fn score(peer: &mut Peer, reply: &Reply, verdict: &Verdict, ending: Ending, now: Duration) {
     let Request { assignment, sent, .. } = &reply.request;
@@ -250,10 +281,13 @@ fn score(peer: &mut Peer, reply: &Reply, verdict: &Verdict, ending: Ending, now:
         Verdict::Lie(_) => return,
         Verdict::Refusal => {
             peer.on_root_refused(assignment.pivot.number);
+            peer.pace_mut().on_unproven(reply.timing);
             return peer.conduct_mut().on_failure(*sent, now);
         }
         // The search for where two histories part takes a dozen such answers from an honest peer.
-        Verdict::Handovers(Handovers::OtherHistory) => return,
+        Verdict::Handovers(Handovers::OtherHistory) => {
+            return peer.pace_mut().on_unproven(reply.timing);
+        }
         _ if ending == Ending::Failed => peer.conduct_mut().on_failure(*sent, now),
         _ => peer.conduct_mut().on_success(),
     }

@@ -37,6 +37,10 @@ pub(crate) struct Reply {
     pub(super) request: Request,
     /// What it counts for in the backlog.
     pub(super) bytes: usize,
+    /// Its size as it was sent.
+    pub(super) sent_bytes: usize,
+    /// Whether it came so late that its task had been given to others.
+    pub(super) is_duplicate: bool,
     pub(super) timing: Timing,
 }
 

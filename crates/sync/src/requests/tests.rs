@@ -115,7 +115,7 @@ fn a_task_that_is_held_refused_or_dropped_goes_to_twice_as_many_new_peers_each_t
         Bench::refuse,
         |bench, (peer, _)| {
             bench.scheduler.on_disconnected(peer);
-            bench.peers.remove(peer);
+            bench.peers.remove(peer, bench.now);
         },
     ];
     for mischief in mischiefs {

@@ -93,6 +93,7 @@ pub(crate) struct Joiner {
     pub unix_ms: u64,
     /// The headers that it has announced, and to whom.
     pub announced: Vec<(PeerId, Header)>,
+    pub needs_peers: bool,
     ready: Option<Ready>,
     pub disk_stalled: bool,
     /// How many answers its link carries in a turn.
@@ -126,6 +127,7 @@ impl Joiner {
             claims: BTreeMap::new(),
             unix_ms: 0,
             announced: Vec::new(),
+            needs_peers: true,
             ready: None,
             disk_stalled: false,
             answers_per_turn: usize::MAX,
@@ -355,7 +357,8 @@ impl Joiner {
                 }
             }
             Action::Ready(ready) => self.ready = Some(ready),
-            Action::Blame(..) | Action::NeedPeers(_) => {}
+            Action::NeedPeers(needs_peers) => self.needs_peers = needs_peers,
+            Action::Blame(..) => {}
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Run(job) => {
                 let event = job.run(self.store.as_mut().unwrap()).unwrap();

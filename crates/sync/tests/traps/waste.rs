@@ -1,0 +1,147 @@
+//! Peers that tell no lie which can be proven, and only waste our link or our time.
+
+use std::time::Duration;
+
+use alloy_primitives::{Address, B256};
+use larkspur_chain::{Header, Signature, SignedHeader};
+use larkspur_sync::Reputation;
+use larkspur_trie::{Diff, Entry, Kind, Leaves, Tree};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
+
+use crate::chain::{Chain, Contents, hashed};
+use crate::joiner::{Exchange, Joiner, REQUEST_BYTES};
+
+/// The floor of a peer's allowance over a minute, and the one answer that overdraws it.
+const MAX_WASTE_BYTES: usize = 90_000;
+
+fn received_from(joiner: &Joiner, peer: u64) -> usize {
+    let answers = joiner.answered.iter().filter(|it| it.peer == peer);
+    answers.map(|it| it.response.encode(it.id, it.encoding).payload.len()).sum()
+}
+
+#[test]
+fn claims_of_unknown_validators_buy_few_answers_however_often_their_sender_comes_back() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    let unknown = B256::repeat_byte(1);
+    let claim = Header { number: 9, epoch: 5, handover: unknown, ..**chain.head() };
+    let answer = |exchange: &mut Exchange| {
+        if let Request::GetHandovers { first, .. } = exchange.request {
+            exchange.response = Response::Handovers(vec![SignedHeader {
+                header: Header { epoch: first, next_validators: unknown, ..claim },
+                signatures: vec![Signature::repeat_byte(1); 100],
+                next_validators: vec![Address::ZERO; 100],
+            }]);
+        }
+        true
+    };
+    for _ in 0..60 {
+        joiner.connect_quietly(2);
+        joiner.gossip(2, &Gossip::Headers(vec![SignedHeader::sign(claim, &[])]));
+        joiner.run_for(&chain, Duration::from_secs(1), answer);
+        joiner.disconnect(2);
+    }
+    assert!((1..MAX_WASTE_BYTES).contains(&received_from(&joiner, 2)));
+    assert!(!joiner.has_judged(Reputation::Liar));
+}
+
+/// Makes each diff of the account tree false, and too long to be kept and judged.
+fn spoil_diffs(exchange: &mut Exchange) {
+    let places = exchange.nodes_asked();
+    let Response::TrieDiffs(diffs) = &mut exchange.response else { return };
+    let account = larkspur_trie::Account {
+        nonce: 1,
+        balance: Default::default(),
+        storage_root: hashed(1),
+        code_hash: hashed(2),
+    };
+    // The first stays true, so that every answer is of some use.
+    for (encoded, (tree, path)) in diffs.iter_mut().zip(places).skip(1).take(1) {
+        let Ok(mut diff) = Diff::decode(tree.kind(), path, encoded) else { continue };
+        let same = diff.0.iter().position(|(_, entry)| *entry == Entry::Same);
+        let Some(same) = same.filter(|_| tree == Tree::Accounts) else { continue };
+        for (_, (path, entry)) in diff.0.iter_mut().enumerate().filter(|(at, _)| *at != same) {
+            let mut leaves = Leaves::default();
+            for last in 0..8 {
+                let mut key = *path.first_key();
+                key[31] = last;
+                leaves.push(key, &account.slim());
+            }
+            *entry = Entry::Leaves(leaves);
+        }
+        let spoilt = diff.encode(Kind::Account, path);
+        if spoilt.len() > 2048 {
+            *encoded = spoilt.into();
+        }
+    }
+}
+
+#[test]
+fn a_peer_whose_diffs_fail_and_cannot_be_judged_is_soon_asked_for_no_more() {
+    let more = (1000..9000).map(|number| (hashed(number), Contents::default()));
+    let mut chain = Chain::with(|state| state.extend(more));
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(20);
+    let mut spoilt = 0;
+    joiner.finish_with(&chain, |exchange| {
+        if exchange.peer == 0 {
+            spoil_diffs(exchange);
+            spoilt += usize::from(exchange.response.bytes() > 2 * REQUEST_BYTES);
+        }
+        true
+    });
+    // Those that it had been asked for by the time that the first was verified: two pipelines.
+    assert!((1..=24).contains(&spoilt), "{spoilt}");
+    assert!(!joiner.has_judged(Reputation::Liar));
+}
+
+#[test]
+fn an_only_peer_is_still_asked_whatever_it_has_wasted() {
+    let more = (1000..9000).map(|number| (hashed(number), Contents::default()));
+    let mut chain = Chain::with(|state| state.extend(more));
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.disconnect(1);
+    chain.change_every(20);
+    let start = joiner.now;
+    joiner.finish_with(&chain, |exchange| {
+        spoil_diffs(exchange);
+        true
+    });
+    assert!(received_from(&joiner, 0) > MAX_WASTE_BYTES);
+    assert!(joiner.now - start < Duration::from_secs(60), "{:?}", joiner.now - start);
+}
+
+#[test]
+fn a_peer_that_trickles_is_useless_but_fifty_that_share_two_megabits_are_not() {
+    // Every answer takes as long as it would at this many bytes a second.
+    for (peers, rate, is_useless) in [(1, 1_000.0, true), (50, 5_000.0, false)] {
+        let more = (1000..9000).map(|number| (hashed(number), Contents::default()));
+        let chain = Chain::with(|state| state.extend(more));
+        let mut joiner = Joiner::with(&chain, peers, |config| config.max_request_bytes = 16_000);
+        let mut due = Vec::new();
+        while joiner.store().head().is_none() && joiner.now < Duration::from_secs(60) {
+            joiner.turn(&chain, |_| false);
+            for exchange in std::mem::take(&mut joiner.withheld) {
+                let time = Duration::from_secs_f64(exchange.response.bytes() as f64 / rate);
+                due.push((joiner.now + time, exchange));
+            }
+            let now = joiner.now;
+            due.extract_if(.., |(at, _)| *at <= now).for_each(|(_, it)| joiner.deliver(it));
+        }
+        assert_eq!(joiner.has_judged(Reputation::Useless), is_useless);
+    }
+}
+
+#[test]
+fn a_synced_node_looks_for_other_peers_while_its_headers_come_steadily_but_old() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    assert!(!joiner.needs_peers);
+
+    joiner.unix_ms = 5 * chain.network.root_interval.as_millis() as u64;
+    chain.change_every(100);
+    joiner.finish(&chain);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    assert!(joiner.needs_peers);
+}
