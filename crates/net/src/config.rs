@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use larkspur_wire::{MAX_MESSAGE_BYTES, eth};
+use larkspur_wire::{Floor, MAX_MESSAGE_BYTES, eth};
 use secp256k1::SecretKey;
 
 /// The settings of a [`Network`](crate::Network).
@@ -43,10 +43,11 @@ pub struct Config {
     pub max_unrequested_bytes: usize,
     /// A lower limit of the same kind, which holds until we have synced.
     pub max_gossip_bytes: usize,
-    /// A cap on the bytes a second that one peer may send us unasked, apart from eth's messages.
-    /// Requests count too until we have synced, since till then we have nothing to serve. A peer that
-    /// sends more is read more slowly, so that it cannot fill our downlink.
-    pub gossip_rate: Option<u64>,
+    /// What one peer may send unasked in any protocol, beyond the headers that
+    /// [exist](crate::Network::report_head) and a share of what it has
+    /// [delivered](crate::Network::report_delivered). Requests count too until we have synced, since
+    /// till then we have nothing to serve. A peer that sends more is dropped, and its address waits.
+    pub unasked: Option<Floor>,
     /// Whether we need peers from the start: see
     /// [`Network::set_needs_peers`](crate::Network::set_needs_peers).
     pub needs_peers: bool,
@@ -76,7 +77,7 @@ impl Config {
             memory_bytes: 256 << 20,
             max_unrequested_bytes: MAX_MESSAGE_BYTES,
             max_gossip_bytes: MAX_MESSAGE_BYTES,
-            gossip_rate: None,
+            unasked: None,
             needs_peers: true,
             lark: true,
             eth: None,

@@ -50,7 +50,8 @@ pub(crate) struct Hub {
 impl Hub {
     pub(crate) fn new(config: Config, on_event: Box<dyn Fn(Event) + Send + Sync>) -> Self {
         let local = node_id(&config.key.public_key());
-        let manager = PeerManager::new(local, config.max_peers, config.needs_peers);
+        let Config { max_peers, needs_peers, unasked, .. } = config;
+        let manager = PeerManager::new(local, max_peers, needs_peers, unasked, rand::random());
         Self {
             eth: Mutex::new(config.eth),
             may_dial: if config.hold_dials { SetOnce::new() } else { SetOnce::from(()) },
@@ -96,7 +97,7 @@ impl Hub {
 
     /// Calls `change` with the peer manager and the time, and then has the peer manager polled.
     pub(crate) fn update<T>(&self, change: impl FnOnce(&mut PeerManager, Duration) -> T) -> T {
-        let result = change(&mut self.manager.lock(), self.started.elapsed());
+        let result = self.note(change);
         self.manager_changed.notify_one();
         result
     }
@@ -105,9 +106,9 @@ impl Hub {
         ask(&self.manager.lock())
     }
 
-    /// Whether `host` would be refused a slot because of its lies.
-    pub(crate) fn is_barred(&self, host: Host) -> bool {
-        self.manager.lock().is_barred(self.started.elapsed(), host)
+    /// Whether `host` would be refused a slot for what it has sent.
+    pub(crate) fn is_banned(&self, host: Host) -> bool {
+        self.manager.lock().is_banned(self.started.elapsed(), host)
     }
 
     /// What the peer manager wants done now.
@@ -131,8 +132,7 @@ impl Hub {
         })
     }
 
-    /// Passes a report on to the peer manager. A liar's address is fined, and its connection is
-    /// closed at once.
+    /// Passes a report on to the peer manager. A liar's connection is closed at once.
     pub(crate) fn report_peer(&self, peer: PeerId, reputation: Reputation) {
         // A report may be repeated with every reply, and then must not cost a round of decisions.
         if self.inspect(|manager| manager.reputation(peer)).is_none_or(|known| known == reputation)
@@ -143,7 +143,6 @@ impl Hub {
         liar.iter().for_each(|link| link.has_lied.store(true, Ordering::SeqCst));
         self.update(|manager, now| manager.report_peer(now, peer, reputation));
         if let Some(link) = liar {
-            link.account.charge_lie();
             link.outbox.close(DisconnectReason::PROTOCOL_BREACH);
         }
     }
@@ -156,15 +155,9 @@ impl Hub {
         max_unrequested_bytes.min(most)
     }
 
-    /// Notes that `peer` is using its slot.
-    pub(crate) fn on_request(&self, peer: PeerId) {
-        self.manager.lock().on_request(self.started.elapsed(), peer);
-    }
-
-    /// Passes peers' rates on to the peer manager, which looks at them in its own time.
-    pub(crate) fn report_rates(&self, rates: impl IntoIterator<Item = (PeerId, u64)>) {
-        let mut manager = self.manager.lock();
-        rates.into_iter().for_each(|(peer, rate)| manager.report_rate(peer, rate));
+    /// The same as [`update`](Self::update), for news that can wait until the next poll.
+    pub(crate) fn note<T>(&self, change: impl FnOnce(&mut PeerManager, Duration) -> T) -> T {
+        change(&mut self.manager.lock(), self.started.elapsed())
     }
 
     pub(crate) fn disconnect(&self, peer: PeerId, reason: DisconnectReason) {

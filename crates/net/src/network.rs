@@ -99,10 +99,17 @@ impl Network {
         self.hub.report_peer(peer, reputation);
     }
 
-    /// Says how many verified bytes peers deliver in a second. While we need peers, the fastest keep
-    /// their slots and the slowest are swapped for others.
-    pub fn report_rates(&self, rates: impl IntoIterator<Item = (PeerId, u64)>) {
-        self.hub.report_rates(rates);
+    /// Says how many verified bytes each peer has delivered in all. They add to what it may send
+    /// unasked, and while we need peers the fastest half keep their slots.
+    pub fn report_delivered(&self, totals: impl IntoIterator<Item = (PeerId, u64)>) {
+        self.hub.note(|manager, now| {
+            totals.into_iter().for_each(|(peer, bytes)| manager.report_delivered(now, peer, bytes));
+        });
+    }
+
+    /// Says which header is the newest and how large it is, so that peers may announce it.
+    pub fn report_head(&self, number: u64, header_bytes: usize) {
+        self.hub.note(|manager, now| manager.report_head(now, number, header_bytes));
     }
 
     /// A node that needs peers, because it is syncing or has fallen behind, fills all its slots and

@@ -23,6 +23,8 @@ pub(super) enum End {
     Timeout,
     #[error("messages took too much memory, and the peer's address held the most")]
     Evicted,
+    #[error("the peer sent too much that we had not asked for")]
+    Overdrawn,
     #[error("we closed the connection")]
     Closed,
 }
@@ -37,7 +39,7 @@ impl End {
             Self::OtherNetwork => Ending::OtherNetwork,
             Self::NoSnap => Ending::NoSnap,
             Self::Timeout => Ending::TimedOut,
-            Self::Refused(_) | Self::Evicted | Self::Closed => Ending::Dropped,
+            Self::Refused(_) | Self::Evicted | Self::Overdrawn | Self::Closed => Ending::Dropped,
         }
     }
 
@@ -58,7 +60,7 @@ impl End {
         match self {
             Self::Breach(_) => DisconnectReason::PROTOCOL_BREACH,
             Self::Refused(reason) => *reason,
-            Self::OtherNetwork | Self::NoSnap => DisconnectReason::USELESS_PEER,
+            Self::OtherNetwork | Self::NoSnap | Self::Overdrawn => DisconnectReason::USELESS_PEER,
             Self::Timeout => DisconnectReason::TIMEOUT,
             Self::Evicted => DisconnectReason::TOO_MANY_PEERS,
             Self::Socket(_) | Self::Left(_) | Self::Closed => DisconnectReason::REQUESTED,

@@ -25,8 +25,8 @@ use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
 /// the same work again.
 const TIMEOUT_SECONDS: u32 = 10;
 
-/// How often a dialler that is left waiting for its lies is looked at again.
-const BARRED_RECHECK: Duration = Duration::from_secs(1);
+/// How often a dialler that is left waiting for its ban is looked at again.
+const BANNED_RECHECK: Duration = Duration::from_secs(1);
 
 /// A connection that is ready for messages.
 pub(super) struct Established {
@@ -54,8 +54,8 @@ pub(super) async fn accept(
     let account = hub.budgets.open(Host::of(addr.ip()));
     within_limits(hub, &account, async {
         // A liar that was answered, or even refused, would be back at once with more junk.
-        while hub.is_barred(account.host()) {
-            tokio::time::sleep(BARRED_RECHECK).await;
+        while hub.is_banned(account.host()) {
+            tokio::time::sleep(BANNED_RECHECK).await;
         }
         let (remote, reader, writer) = socket::accept(hub, &account, stream).await?;
         let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;

@@ -27,16 +27,15 @@ use crate::endings::Ending;
 use crate::event::Event;
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{MessageKind, Throttle};
+use crate::limits::MessageKind;
 use crate::link::{Link, Next, Outbox};
-use crate::peer_manager::PeerManager;
 use crate::rlpx::{Breach, PING, PONG};
 
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// A peer may send this much of its gossip at once, as it does with the newest headers on connecting.
-const GOSSIP_BURST: Duration = Duration::from_secs(10);
+/// What framing adds to a message on the wire.
+const FRAME_BYTES: usize = 48;
 
 /// Dials `contact`, and runs the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
@@ -110,7 +109,6 @@ async fn read(
     link: &Link,
     reader: &mut Reader,
 ) -> Result<Infallible, End> {
-    let gossip_cap = Throttle::with_burst(hub.config.gossip_rate, GOSSIP_BURST);
     loop {
         let (frame, memory) = reader.frame().await?;
         let (payload_bytes, bytes) = (frame.payload.len(), memory.bytes());
@@ -124,14 +122,17 @@ async fn read(
             return Err(Breach::Oversized.into());
         }
         link.account.charge_message(kind, bytes);
-        let is_capped = match kind {
-            MessageKind::AwaitedReply => false,
-            MessageKind::Request => {
-                hub.on_request(peer);
-                !hub.inspect(PeerManager::has_synced)
+        hub.note(|manager, now| {
+            if kind == MessageKind::Request {
+                manager.on_request(now, peer);
             }
-            MessageKind::Gossip => raw.as_ref().is_none_or(|raw| raw.protocol != Protocol::Eth),
-        };
+            match kind {
+                MessageKind::AwaitedReply => Ok(()),
+                MessageKind::Request if manager.has_synced() => Ok(()),
+                _ => manager.on_unasked(now, peer, payload_bytes + FRAME_BYTES),
+            }
+        })
+        .map_err(|_| End::Overdrawn)?;
         match raw {
             Some(raw) if raw.protocol == Protocol::Eth => answer_eth(&raw, link)?,
             Some(raw) => {
@@ -139,9 +140,6 @@ async fn read(
                 hub.emit(Event::Message { peer, raw, permit });
             }
             None => drop(memory),
-        }
-        if is_capped {
-            link.traffic.pause_for(gossip_cap.pay(bytes)).await;
         }
     }
 }

@@ -85,6 +85,12 @@ impl Bootnodes {
         let contact = located.contact;
         let (addr, sequence) = self.moves.entry(located.id()).or_insert((contact.addr, 0));
         *sequence += u64::from(std::mem::replace(addr, contact.addr) != contact.addr);
-        Discovered { record: contact.to_string(), contact, sequence: *sequence, holds_state: true }
+        Discovered {
+            record: contact.to_string(),
+            contact,
+            sequence: *sequence,
+            holds_state: true,
+            relay: None,
+        }
     }
 }

@@ -6,7 +6,8 @@
 //! network is found whole in a few rounds, and with few records that we have already.
 //!
 //! Places in the list and turns to be queried are shared out by subnet, so that many identities on
-//! a few addresses cannot become all that we know.
+//! a few addresses cannot become all that we know. A node that has not answered yet counts for the
+//! subnet that told us of it, since a made-up record can name any.
 
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use alloy_primitives::U256;
 use enr::NodeId;
+use larkspur_wire::Host;
 use rand::seq::IteratorRandom;
 
 use super::record::Queryable;
@@ -54,6 +56,8 @@ pub(super) struct Query {
 
 struct Entry {
     node: Queryable,
+    /// The host that it counts for.
+    sponsor: Host,
     is_bootnode: bool,
     is_queried: bool,
     failures: u32,
@@ -90,6 +94,9 @@ impl Crawl {
     pub(super) fn insert(&mut self, node: Queryable) -> bool {
         let id = node.id();
         if let Some(entry) = self.entries.get_mut(&id) {
+            if node.relay().is_none() {
+                entry.sponsor = node.host();
+            }
             if node.sequence() > entry.node.sequence() {
                 entry.node = node;
             }
@@ -101,10 +108,17 @@ impl Crawl {
         if self.entries.len() >= MAX_NODES {
             self.forget_one();
         }
-        let is_bootnode = self.is_bootnode(id);
+        let (is_bootnode, sponsor) = (self.is_bootnode(id), node.relay().unwrap_or(node.host()));
         self.entries.insert(
             id,
-            Entry { node, is_bootnode, is_queried: false, failures: 0, last_failure: None },
+            Entry {
+                node,
+                sponsor,
+                is_bootnode,
+                is_queried: false,
+                failures: 0,
+                last_failure: None,
+            },
         );
         true
     }
@@ -113,7 +127,7 @@ impl Crawl {
     fn forget_one(&mut self) {
         let census = self.census(|_| true);
         let candidates = self.entries.values().filter(|entry| !entry.is_bootnode);
-        let by_share = |entry: &&Entry| (census.share(entry.node.host()), rand::random::<u32>());
+        let by_share = |entry: &&Entry| (census.share(entry.sponsor), rand::random::<u32>());
         if let Some(id) = candidates.max_by_key(by_share).map(|entry| entry.node.id()) {
             self.entries.remove(&id);
         }
@@ -162,7 +176,7 @@ impl Crawl {
         let queried = self.census(|entry| entry.is_queried);
         let (&id, _) = (self.entries.iter().filter(|(_, entry)| !entry.is_queried)).min_by_key(
             |(id, entry)| {
-                (!entry.is_bootnode, queried.share(entry.node.host()), distance(&self.local, id))
+                (!entry.is_bootnode, queried.share(entry.sponsor), distance(&self.local, id))
             },
         )?;
         self.query(id)
@@ -206,8 +220,8 @@ impl Crawl {
     /// median subnet has, or a few addresses could make every bucket look known.
     fn known_by_distance_from(&self, id: NodeId) -> [usize; FARTHEST + 1] {
         let mut subnets = HashMap::<_, Vec<NodeId>>::new();
-        for node in self.nodes() {
-            subnets.entry(node.host().subnet()).or_default().push(node.id());
+        for (id, entry) in &self.entries {
+            subnets.entry(entry.sponsor.subnet()).or_default().push(*id);
         }
         let mut sizes: Vec<_> = subnets.values().map(Vec::len).collect();
         sizes.sort_unstable();
@@ -221,18 +235,16 @@ impl Crawl {
 
     /// One of the `wanted` nodes, with the same chance for every subnet.
     fn random(&self, wanted: impl Fn(&Entry) -> bool) -> Option<NodeId> {
-        let nodes = || self.entries.values().filter(|entry| wanted(entry)).map(|entry| &entry.node);
-        let subnets: HashSet<_> = nodes().map(|node| node.host().subnet()).collect();
+        let entries = || self.entries.values().filter(|entry| wanted(entry));
+        let subnets: HashSet<_> = entries().map(|entry| entry.sponsor.subnet()).collect();
         let subnet = subnets.into_iter().choose(&mut rand::rng())?;
-        nodes()
-            .filter(|node| node.host().subnet() == subnet)
-            .map(|node| node.id())
-            .choose(&mut rand::rng())
+        let of_subnet = entries().filter(|entry| entry.sponsor.subnet() == subnet);
+        of_subnet.map(|entry| entry.node.id()).choose(&mut rand::rng())
     }
 
     fn census(&self, counts: impl Fn(&Entry) -> bool) -> Census {
         Census::count(
-            self.entries.values().filter(|entry| counts(entry)).map(|entry| entry.node.host()),
+            self.entries.values().filter(|entry| counts(entry)).map(|entry| entry.sponsor),
         )
     }
 }

@@ -107,6 +107,7 @@ pub(super) struct Node {
     /// Where the `discv5` crate would send its requests, if that is allowed.
     udp: Option<SocketAddr>,
     tcp: Option<SocketAddr>,
+    relay: Option<Host>,
 }
 
 impl Node {
@@ -133,7 +134,16 @@ impl Node {
             Some(SocketAddr::new(ip.filter(|&ip| is_complete && allows(ip))?, tcp_port?))
         });
         let udp = families.get_contactable_addr(&record).filter(|addr| allows(addr.ip()));
-        Self { record, udp, tcp }
+        let relay = match source {
+            Source::Relayed(sender) => Some(Host::of(sender)),
+            _ => None,
+        };
+        Self { record, udp, tcp, relay }
+    }
+
+    /// The host that passed the record on, if it did not come from its own node.
+    pub(super) fn relay(&self) -> Option<Host> {
+        self.relay
     }
 
     pub(super) fn id(&self) -> NodeId {
@@ -159,7 +169,13 @@ impl Node {
         let holds_state = self.record.get_decodable(LARK_ENTRY) == Some(Ok(true))
             || self.record.get_raw_rlp(SNAP_ENTRY).is_some();
         let (record, sequence) = (self.record.to_base64(), self.sequence());
-        Some(Discovered { record, contact: self.contact()?, sequence, holds_state })
+        Some(Discovered {
+            record,
+            contact: self.contact()?,
+            sequence,
+            holds_state,
+            relay: self.relay,
+        })
     }
 
     pub(super) fn is_larkspur(&self) -> bool {

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 /// A connection moves this share of a second's bytes at a turn, so that many take turns often.
 const TURNS_A_SECOND: u64 = 200;
 
-/// Unused time is normally saved up to this much, which makes up for timers that fire late.
+/// Unused time is saved up to this much, which makes up for timers that fire late.
 const BURST: Duration = Duration::from_millis(50);
 
 /// Pings, requests and gossip are smaller than this.
@@ -21,20 +21,14 @@ const SMALL_CREDIT: Duration = Duration::from_secs(1);
 pub(crate) struct Throttle {
     /// Zero if there is no cap.
     rate: AtomicU64,
-    burst: Duration,
-    /// When all bytes so far will have been paid for. They may run `burst` ahead of that.
+    /// When all bytes so far will have been paid for. They may run [`BURST`] ahead of that.
     paid_until: Mutex<Instant>,
 }
 
 impl Throttle {
     pub(crate) fn new(rate: Option<u64>) -> Self {
-        Self::with_burst(rate, BURST)
-    }
-
-    /// A throttle that saves up unused time to `burst`, and starts with that much.
-    pub(crate) fn with_burst(rate: Option<u64>, burst: Duration) -> Self {
         let rate = rate.map_or(0, |rate| rate.max(1)).into();
-        Self { rate, burst, paid_until: Mutex::new(Instant::now()) }
+        Self { rate, paid_until: Mutex::new(Instant::now()) }
     }
 
     pub(super) fn rate(&self) -> Option<u64> {
@@ -60,7 +54,7 @@ impl Throttle {
                 (*paid_until).max(now) + Duration::from_secs_f64(bytes as f64 / rate as f64);
             *paid_until
         };
-        let credit = self.burst + if bytes < SMALL_BYTES { SMALL_CREDIT } else { Duration::ZERO };
+        let credit = BURST + if bytes < SMALL_BYTES { SMALL_CREDIT } else { Duration::ZERO };
         if paid_until > now + credit {
             sleep_until(paid_until - credit).await;
         }

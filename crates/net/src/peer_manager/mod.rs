@@ -5,13 +5,16 @@
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
 //! - A subnet that has not had an inbound slot lately gets that of an idle peer (`turns`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
-//! - The wait after a lie belongs to the address, not to the key (`liars`).
+//! - Rank earns work, not tenure. All of a synced node's dialled peers, and half of a joiner's, are
+//!   kept at random, and one is swapped now and then (`lot`).
+//! - A peer that overdraws its allowance for unasked bytes is dropped, unless we cannot do without it.
+//! - The wait after that or after a lie belongs to the address, not to the key (`bans`).
 //! - However many promising strangers are discovered, every node gets its dial (`dialling`).
-//! - While we need peers, the slowest are swapped for others.
 
+mod bans;
 mod demand;
 mod dialling;
-mod liars;
+mod lot;
 mod node;
 mod slots;
 mod table;
@@ -21,14 +24,15 @@ mod turns;
 
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId, Reputation};
+use larkspur_wire::{Floor, Host, PeerId, Reputation};
 
+use self::bans::Bans;
 use self::demand::Demand;
 use self::dialling::{DialScheduler, Round};
-use self::liars::Liars;
+use self::lot::Lot;
 pub(crate) use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
-use self::slots::{Newcomer, Room, Slot, Slots};
+use self::slots::{Newcomer, Room, Slots};
 use self::table::Table;
 use self::turns::Turns;
 use crate::identity::{Contact, NodeId};
@@ -43,12 +47,9 @@ const ROTATION_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that has synced keeps all its dialled peers for this long, in case it falls behind again.
 const SURPLUS_GRACE: Duration = Duration::from_secs(10);
 
-/// How often peers' rates are compared. A new peer has been measured by then.
-const REVIEW_INTERVAL: Duration = Duration::from_secs(5);
-
-/// In one review of this many, the slowest peer is offered for a swap however fast it is. Otherwise
-/// equally slow peers could keep us from ever trying a better one.
-const REVIEWS_PER_SWAP: u32 = 6;
+/// The headers that a peer may send at once: the newest four on connecting, and two more before we
+/// have heard of them.
+const HEADERS_AT_ONCE: usize = 6;
 
 /// What the peer manager wants done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,29 +74,40 @@ pub(crate) struct PeerManager {
     demand: Demand,
     has_synced: bool,
     table: Table,
-    liars: Liars,
+    bans: Bans,
+    lot: Lot,
+    /// What a peer may send unasked apart from headers, if there is a limit.
+    floor: Option<Floor>,
+    /// The number and the size of the newest header.
+    head: (u64, usize),
     turns: Turns,
     scheduler: DialScheduler,
     /// When a peer may next be disconnected only to give another a turn.
     next_rotation: Duration,
-    next_review: Duration,
-    reviews: u32,
     actions: Vec<Action>,
 }
 
 impl PeerManager {
-    pub(crate) fn new(local: NodeId, max_peers: usize, needs_peers: bool) -> Self {
+    /// Its random choices follow from `seed`, which peers must not be able to guess.
+    pub(crate) fn new(
+        local: NodeId,
+        max_peers: usize,
+        needs_peers: bool,
+        floor: Option<Floor>,
+        seed: u64,
+    ) -> Self {
         Self {
             local,
             demand: Demand { max_peers, needs_peers, since: Duration::ZERO },
             has_synced: !needs_peers,
             table: Table::default(),
-            liars: Liars::default(),
+            bans: Bans::default(),
+            lot: Lot::new(seed),
+            floor,
+            head: (0, 0),
             turns: Turns::default(),
-            scheduler: DialScheduler::new(local),
+            scheduler: DialScheduler::default(),
             next_rotation: Duration::ZERO,
-            next_review: Duration::ZERO,
-            reviews: 0,
             actions: Vec::new(),
         }
     }
@@ -140,11 +152,11 @@ impl PeerManager {
         if id == self.local {
             return Err(DisconnectReason::SELF_CONNECTION);
         }
-        let (starving, barred) = (self.is_starving(), self.liars.barred(now, &self.table));
+        let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table));
         let node = self.table.entry(now, id);
         let newcomer = Newcomer::new(node, host);
         let must_wait = (inbound && node.is_liar() && now < node.due(starving))
-            || (newcomer.rank != Rank::Static && barred.contains(host));
+            || (newcomer.rank != Rank::Static && banned.contains(host));
         match node.connection() {
             _ if must_wait => return Err(DisconnectReason::USELESS_PEER),
             Some(old) if outlives(old, now, inbound, id < self.local) => {
@@ -153,6 +165,7 @@ impl PeerManager {
             // It is back before we noticed that it had gone. It keeps its slot, unless that would
             // carry the slot to another address.
             Some(old) if old.host == host => {
+                self.settle(now, old);
                 self.actions
                     .push(Action::Disconnect(old.peer, DisconnectReason::ALREADY_CONNECTED));
             }
@@ -173,26 +186,66 @@ impl PeerManager {
         let Some(node) = self.table.node_of(peer) else { return };
         node.report(reputation);
         if let Some(host) = node.proven_host().filter(|_| reputation == Reputation::Liar) {
-            self.liars.on_lie(now, host);
+            self.bans.on_lie(now, host);
             self.disconnect(now, peer, DisconnectReason::PROTOCOL_BREACH);
         }
     }
 
-    /// Notes how many verified bytes `peer` delivers in a second.
-    pub(crate) fn report_rate(&mut self, peer: PeerId, rate: u64) {
-        if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
-            connection.rate = Some(rate);
+    /// Notes how many verified bytes `peer` has delivered in all.
+    pub(crate) fn report_delivered(&mut self, now: Duration, peer: PeerId, total_bytes: u64) {
+        let floor = self.floor();
+        let Some(connection) = self.table.connection_mut(peer) else { return };
+        let before = std::mem::replace(&mut connection.delivered_bytes, total_bytes);
+        if let Some(floor) = floor {
+            connection.allowance.earn(total_bytes.saturating_sub(before) as usize, floor, now);
         }
     }
 
+    /// Notes the newest header. Every peer may announce each new one, and as much again besides, so
+    /// the allowance follows the size of the validator set and the pace of the chain.
+    pub(crate) fn report_head(&mut self, now: Duration, number: u64, header_bytes: usize) {
+        let (before, _) = std::mem::replace(&mut self.head, (number, header_bytes));
+        let Some(floor) = self.floor().filter(|_| before > 0 && number > before) else { return };
+        // Peers do not announce all the headers that we have missed.
+        let headers = (number - before).min(larkspur_wire::MAX_HEADERS as u64) as usize;
+        for peer in self.table.peers() {
+            if let Some(connection) = self.table.connection_mut(peer) {
+                connection.allowance.grant((2 * headers * header_bytes) as f64, floor, now);
+            }
+        }
+    }
+
+    /// Charges `peer` for bytes that we did not ask for. An error means that it has lost its slot.
+    pub(crate) fn on_unasked(
+        &mut self,
+        now: Duration,
+        peer: PeerId,
+        bytes: usize,
+    ) -> Result<(), DisconnectReason> {
+        let (Some(floor), Some(connection)) = (self.floor(), self.table.connection_mut(peer))
+        else {
+            return Ok(());
+        };
+        connection.allowance.spend(bytes, floor, now);
+        if !connection.allowance.is_overdrawn(floor, now) || self.is_needed(peer) {
+            return Ok(());
+        }
+        self.report_peer(now, peer, Reputation::Useless);
+        self.closed(now, peer);
+        Err(DisconnectReason::USELESS_PEER)
+    }
+
     pub(crate) fn on_request(&mut self, now: Duration, peer: PeerId) {
-        if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
+        if let Some(connection) = self.table.connection_mut(peer) {
             connection.asked_at = Some(now);
             self.turns.on_request(connection.host.subnet());
         }
     }
 
     pub(crate) fn closed(&mut self, now: Duration, peer: PeerId) {
+        if let Some(connection) = self.table.connection(peer) {
+            self.settle(now, connection);
+        }
         self.table.disconnect(now, peer);
     }
 
@@ -205,9 +258,7 @@ impl PeerManager {
 
     /// What to do now.
     pub(crate) fn poll(&mut self, now: Duration) -> Vec<Action> {
-        if self.demand.needs_peers {
-            self.review_rates(now);
-        } else {
+        if !self.demand.needs_peers {
             self.drop_surplus(now);
         }
         let round = Round {
@@ -215,7 +266,8 @@ impl PeerManager {
             demand: self.demand,
             table: &self.table,
             slots: self.slots(now),
-            barred: self.liars.barred(now, &self.table),
+            banned: self.bans.banned(now, &self.table),
+            lot: self.lot,
             starving: self.is_starving(),
             // Otherwise they are mostly joiners, whose own dial ours would only cross.
             wants_strangers: self.wanted_nodes() > 0,
@@ -242,9 +294,9 @@ impl PeerManager {
         self.table.known_peers()
     }
 
-    /// Whether `host` would be refused a slot because of its lies.
-    pub(crate) fn is_barred(&self, now: Duration, host: Host) -> bool {
-        self.liars.barred(now, &self.table).contains(host)
+    /// Whether `host` would be refused a slot for what it has sent.
+    pub(crate) fn is_banned(&self, now: Duration, host: Host) -> bool {
+        self.bans.banned(now, &self.table).contains(host)
     }
 
     pub(crate) fn reputation(&self, peer: PeerId) -> Option<Reputation> {
@@ -262,8 +314,39 @@ impl PeerManager {
         self.demand.needs_peers && !self.table.connections().any(is_useful)
     }
 
+    /// Whether `peer` keeps its slot whatever it sends unasked: it is static, or no other peer is useful
+    /// and we need one. Then it may be our own idea of the chain's gossip that is out of date.
+    fn is_needed(&self, peer: PeerId) -> bool {
+        let (mut is_wanted, mut has_other) = (self.demand.needs_peers, false);
+        for (node, connection) in self.table.connections() {
+            let is_useful = connection.reputation == Reputation::Useful;
+            if connection.peer != peer {
+                has_other |= is_useful;
+            } else if node.expected_rank() == Rank::Static {
+                return true;
+            } else {
+                is_wanted |= is_useful;
+            }
+        }
+        is_wanted && !has_other
+    }
+
+    fn floor(&self) -> Option<Floor> {
+        let (_, header_bytes) = self.head;
+        let floor = self.floor?;
+        Some(Floor { burst_bytes: floor.burst_bytes + HEADERS_AT_ONCE * header_bytes, ..floor })
+    }
+
+    /// Leaves what a connection owes to its address.
+    fn settle(&mut self, now: Duration, connection: Connection) {
+        if let Some(floor) = self.floor() {
+            let owed_bytes = connection.allowance.owed_bytes(floor, now);
+            self.bans.on_closed(now, connection.host, owed_bytes, floor);
+        }
+    }
+
     fn slots(&self, now: Duration) -> Slots {
-        Slots::new(now, self.demand, &self.table, self.is_starving())
+        Slots::new(now, self.demand, &self.table, self.lot, self.is_starving())
     }
 
     fn make_room(
@@ -273,11 +356,8 @@ impl PeerManager {
         inbound: bool,
     ) -> Result<(), DisconnectReason> {
         let slots = self.slots(now);
-        let mut room = if inbound {
-            slots.for_inbound(newcomer)
-        } else {
-            slots.for_dialled(newcomer, |_| true)
-        };
+        let mut room =
+            if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
         if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
             room = slots.for_first_turn(newcomer);
         }
@@ -287,25 +367,16 @@ impl PeerManager {
                 self.next_rotation = now + ROTATION_INTERVAL;
             }
         }
-        if let Room::Displace(slot) = room.ok_or(DisconnectReason::TOO_MANY_PEERS)? {
-            self.displace(now, slot);
-        }
-        Ok(())
-    }
-
-    /// Marks the peers that are slow enough to be swapped. They stay until another has answered.
-    fn review_rates(&mut self, now: Duration) {
-        if now < self.next_review {
-            return;
-        }
-        (self.next_review, self.reviews) = (now + REVIEW_INTERVAL, self.reviews + 1);
-        let slow = self.slots(now).slow(self.reviews.is_multiple_of(REVIEWS_PER_SWAP).into());
-        let peers: Vec<_> = self.table.connections().map(|(_, it)| it.peer).collect();
-        for peer in peers {
-            if let Some(connection) = self.table.node_of(peer).and_then(Node::connection_mut) {
-                connection.is_slow = slow.contains(&peer);
+        let reason = DisconnectReason::TOO_MANY_PEERS;
+        match room.ok_or(reason)? {
+            Room::Free => {}
+            Room::Displace(slot) => self.disconnect(now, slot.connection.peer, reason),
+            Room::Swap(slot) => {
+                self.lot.on_swap(now);
+                self.disconnect(now, slot.connection.peer, reason);
             }
         }
+        Ok(())
     }
 
     /// Drops half of the dialled peers that a synced node has too many of, now and then. When the
@@ -319,21 +390,12 @@ impl PeerManager {
         let surplus = slots.surplus();
         for &slot in &surplus[..surplus.len().div_ceil(2)] {
             self.next_rotation = now + ROTATION_INTERVAL;
-            self.displace(now, slot);
+            self.disconnect(now, slot.connection.peer, DisconnectReason::TOO_MANY_PEERS);
         }
-    }
-
-    fn displace(&mut self, now: Duration, slot: Slot) {
-        let peer = slot.connection.peer;
-        if slot.rank == Rank::Useless {
-            // The engine has not said so of one that is slow, or whose probation ran out.
-            self.report_peer(now, peer, Reputation::Useless);
-        }
-        self.disconnect(now, peer, DisconnectReason::TOO_MANY_PEERS);
     }
 
     fn disconnect(&mut self, now: Duration, peer: PeerId, reason: DisconnectReason) {
-        self.table.disconnect(now, peer);
+        self.closed(now, peer);
         self.actions.push(Action::Disconnect(peer, reason));
     }
 }

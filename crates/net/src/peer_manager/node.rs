@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId, Reputation};
+use larkspur_wire::{Allowance, Host, PeerId, Reputation};
 
 use crate::identity::Contact;
 
 /// The order in which nodes get slots, from last to first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Rank {
-    Liar,
+    /// It was found useless, or caught lying.
     Useless,
     /// A node of which we know nothing.
     Stranger,
     /// A stranger whose record says that it holds state.
     Server,
+    /// Only a connection can have this rank, so that good service earns no place in the queue.
     Useful,
     Static,
 }
@@ -22,9 +23,6 @@ pub(super) enum Rank {
 /// A connection that ends sooner than this counts as a failed dial, so that a node that accepts us
 /// and then disconnects is not dialled in a loop.
 const SHORT_CONNECTION: Duration = Duration::from_secs(1);
-
-/// A stranger that has not answered this many dials ranks as useless.
-const STRANGER_FAILURES: u32 = 3;
 
 /// A useful node that has not answered this many dials, two minutes' worth, is a stranger again.
 const USEFUL_FAILURES: u32 = 60;
@@ -37,14 +35,10 @@ struct Backoff {
 }
 
 impl Backoff {
-    /// The operator asked for this node.
-    const STATIC: Self = Self { first: Duration::from_millis(250), last: Duration::from_secs(1) };
     /// A server that restarts is back in use within two seconds.
     const USEFUL: Self = Self { first: Duration::from_millis(250), last: Duration::from_secs(2) };
-    /// It was down or full. Either can change soon, but many records are of nodes long gone.
-    const UNKNOWN: Self = Self { first: Duration::from_secs(1), last: Duration::from_secs(30) };
-    /// Each return of a bad node costs a few wasted replies.
-    const BAD: Self = Self { first: Duration::from_secs(2), last: Duration::from_secs(120) };
+    /// It was down, full or useless. Each can change soon, but many records are of nodes long gone.
+    const OTHER: Self = Self { first: Duration::from_secs(1), last: Duration::from_secs(30) };
     /// With no useful peer we have nothing to lose, so no back-off is longer than this.
     const STARVING: Duration = Duration::from_secs(4);
 
@@ -62,6 +56,8 @@ pub(crate) struct Discovered {
     pub(crate) contact: Contact,
     pub(crate) sequence: u64,
     pub(crate) holds_state: bool,
+    /// The host that passed the record on, unless it came from its own node or from the operator.
+    pub(crate) relay: Option<Host>,
 }
 
 /// A node's current connection.
@@ -72,10 +68,10 @@ pub(super) struct Connection {
     pub(super) inbound: bool,
     pub(super) since: Duration,
     pub(super) reputation: Reputation,
-    /// The verified bytes that it delivers in a second, once the sync engine has measured them.
-    pub(super) rate: Option<u64>,
-    /// Whether the last review of rates found it slow enough to be swapped.
-    pub(super) is_slow: bool,
+    /// The verified bytes that it has delivered.
+    pub(super) delivered_bytes: u64,
+    /// For what it sends unasked.
+    pub(super) allowance: Allowance,
     /// When it last sent us a request.
     pub(super) asked_at: Option<Duration>,
 }
@@ -83,7 +79,14 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(peer: PeerId, host: Host, inbound: bool, since: Duration) -> Self {
         let reputation = Reputation::Unknown;
-        Self { peer, host, inbound, since, reputation, rate: None, is_slow: false, asked_at: None }
+        let (delivered_bytes, allowance, asked_at) = Default::default();
+        Self { peer, host, inbound, since, reputation, delivered_bytes, allowance, asked_at }
+    }
+
+    /// Its verified bytes a second, over all the time that it has been connected. No timing of its
+    /// replies can raise this.
+    pub(super) fn rate(&self, now: Duration) -> u64 {
+        self.delivered_bytes / now.saturating_sub(self.since).as_secs().max(1)
     }
 }
 
@@ -100,14 +103,14 @@ pub(super) struct Node {
     record: Option<String>,
     sequence: u64,
     holds_state: bool,
+    /// The host whose word is all that we have for it. Anyone can make up records in any subnet.
+    relay: Option<Host>,
     is_static: bool,
     /// Treated as static for one dial and the connection that comes of it.
     is_invited: bool,
     /// The last report on any of its connections.
     reputation: Reputation,
-    /// How many of its connections ended with a bad reputation. A good report halves it.
-    strikes: u32,
-    /// How many dials in a row have failed.
+    /// How many tries in a row have come to nothing: failed dials, and connections that disappointed.
     failures: u32,
     /// When it was first discovered, or last tried.
     idle_since: Duration,
@@ -138,6 +141,15 @@ impl Node {
         self.proven_host
     }
 
+    pub(super) fn relay(&self) -> Option<Host> {
+        self.relay
+    }
+
+    /// The host that it counts for wherever nodes that we might dial are shared out.
+    pub(super) fn sponsor(&self) -> Option<Host> {
+        self.relay.or(self.host())
+    }
+
     pub(super) fn record(&self) -> Option<&str> {
         self.record.as_deref()
     }
@@ -164,11 +176,16 @@ impl Node {
 
     /// Whether its record says that it holds state, or it has served us some.
     pub(super) fn holds_state(&self) -> bool {
-        self.holds_state || self.expected_rank() >= Rank::Useful
+        self.holds_state || self.has_served() || self.is_static || self.is_invited
     }
 
-    pub(super) fn is_untried(&self) -> bool {
-        self.failures == 0 && self.reputation == Reputation::Unknown
+    /// Whether it was useful when it was last connected.
+    pub(super) fn has_served(&self) -> bool {
+        self.reputation == Reputation::Useful
+    }
+
+    pub(super) fn failures(&self) -> u32 {
+        self.failures
     }
 
     /// Whether it was found useless, or caught lying, when it was last connected.
@@ -183,9 +200,7 @@ impl Node {
     /// The rank that we expect of a new connection to it.
     pub(super) fn expected_rank(&self) -> Rank {
         match self.reputation {
-            Reputation::Unknown if self.failures >= STRANGER_FAILURES => {
-                self.rank(Reputation::Useless)
-            }
+            Reputation::Useful => self.rank(Reputation::Unknown),
             reputation => self.rank(reputation),
         }
     }
@@ -195,28 +210,28 @@ impl Node {
         match reputation {
             _ if self.is_static || self.is_invited => Rank::Static,
             Reputation::Useful => Rank::Useful,
-            Reputation::Unknown if self.holds_state => Rank::Server,
+            Reputation::Unknown if self.holds_state() => Rank::Server,
             Reputation::Unknown => Rank::Stranger,
-            Reputation::Useless => Rank::Useless,
-            Reputation::Liar => Rank::Liar,
+            Reputation::Useless | Reputation::Liar => Rank::Useless,
         }
     }
 
     /// When its back-off ends. Every back-off does: no node is banned for good.
     pub(super) fn due(&self, starving: bool) -> Duration {
-        let wait = match self.reputation {
-            Reputation::Liar => Backoff::BAD.after(self.strikes + self.failures),
-            _ if self.is_static => Backoff::STATIC.after(self.failures),
-            Reputation::Useless => Backoff::BAD.after(self.strikes + self.failures),
-            Reputation::Useful => Backoff::USEFUL.after(self.failures),
-            Reputation::Unknown => Backoff::UNKNOWN.after(self.failures),
-        };
+        let is_wanted = self.has_served() || (self.is_static && !self.is_liar());
+        let wait = if is_wanted { Backoff::USEFUL } else { Backoff::OTHER }.after(self.failures);
         self.idle_since + if starving { wait.min(Backoff::STARVING) } else { wait }
     }
 
     /// Takes in a record, if it is newer than the one that we have.
     pub(super) fn on_discovered(&mut self, discovered: Discovered) {
-        let Discovered { record, contact, sequence, holds_state } = discovered;
+        let Discovered { record, contact, sequence, holds_state, relay } = discovered;
+        // Once the node itself has vouched for an address, no relay answers for it.
+        if self.contact != Some(contact) && (self.contact.is_none() || sequence > self.sequence) {
+            self.relay = relay;
+        } else if self.contact == Some(contact) && relay.is_none() {
+            self.relay = None;
+        }
         if self.is_static || (self.contact.is_some() && sequence <= self.sequence) {
             return;
         }
@@ -248,29 +263,25 @@ impl Node {
 
     pub(super) fn connect(&mut self, connection: Connection) {
         (self.connection, self.proven_host) = (Some(connection), Some(connection.host));
+        if !connection.inbound {
+            self.relay = None;
+        }
     }
 
     /// Takes in the sync engine's report on its connection.
     pub(super) fn report(&mut self, reputation: Reputation) {
-        let changes = |connection: &&mut Connection| connection.reputation != reputation;
-        let Some(connection) = self.connection_mut().filter(changes) else { return };
+        let Some(connection) = self.connection_mut() else { return };
         connection.reputation = reputation;
-        match reputation {
-            Reputation::Unknown => return,
-            Reputation::Useful => self.strikes /= 2,
-            Reputation::Useless | Reputation::Liar => {}
+        if reputation != Reputation::Unknown {
+            self.reputation = reputation;
         }
-        self.reputation = reputation;
     }
 
     /// Ends its connection, if it has one, and starts its back-off.
     pub(super) fn disconnect(&mut self, now: Duration) {
         let Some(connection) = self.connection.take() else { return };
         (self.idle_since, self.is_invited) = (now, false);
-        if self.has_disappointed() {
-            self.strikes += 1;
-            self.failures = 0;
-        } else if now < connection.since + SHORT_CONNECTION {
+        if self.has_disappointed() || now < connection.since + SHORT_CONNECTION {
             self.fail(now);
         } else {
             self.failures = 0;

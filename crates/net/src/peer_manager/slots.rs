@@ -5,20 +5,21 @@
 //!
 //! - Its subnet has at least two slots more than the newcomer's, or within one subnet its host has.
 //!   So however many identities a subnet has, it keeps only an equal share against others who want
-//!   one. The fastest peers that we dialled are exempt, as some are in Bitcoin Core, or else anyone
+//!   one. While we need peers the fastest half of those that we dialled are exempt, or else anyone
 //!   with enough subnets could displace honest servers that happen to share one.
-//! - It is useless or slow, or the newcomer is more promising than it was when it came. A
-//!   subnet whose servers have nearly all been bad gains no slots from less crowded ones this way.
+//! - It is useless, or the newcomer is more promising than it was when it came.
+//! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
+//!   exempt. That is all that speed earns, and a synced node takes no notice of it.
 //! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
 //!   connected longest stay, since they were there before any attack.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId, Reputation, Subnet};
+use larkspur_wire::{Host, PeerId, Reputation};
 
 use super::demand::Demand;
+use super::lot::Lot;
 use super::node::{Connection, Node, Rank};
 use super::table::Table;
 use crate::census::{Census, Share};
@@ -29,9 +30,6 @@ const MIN_STAY: Duration = Duration::from_secs(5);
 /// The same while no peer is useful: a few round trips, in which a good one can deliver something.
 const STARVING_MIN_STAY: Duration = Duration::from_secs(1);
 
-/// While we need peers, one that has delivered nothing in this time ranks as useless.
-const PROBATION: Duration = Duration::from_secs(20);
-
 /// An inbound peer has had a fair turn after this, when others wait for its slot.
 const INBOUND_TURN: Duration = Duration::from_secs(10);
 
@@ -41,14 +39,6 @@ const IDLE_TIME: Duration = Duration::from_secs(30);
 
 /// One in this many of the inbound slots stays with the peers that have been connected longest.
 const SENIOR_SHARE: usize = 4;
-
-/// The slowest peers that together deliver less than one part in this many are swapped. That is the
-/// most that swapping them can cost, and with 50 equal peers it is hardly ever anyone.
-const SLOW_SHARE: u64 = 50;
-
-/// A peer that delivers fewer bytes a second than this is swapped even if all are so slow. Fifty of
-/// them would not fill 4 Mbit/s.
-const MIN_RATE: u64 = 8_000;
 
 /// A node that wants a slot.
 #[derive(Clone, Copy, Debug)]
@@ -71,19 +61,21 @@ pub(super) struct Slot {
     pub(super) rank: Rank,
     /// Its rank before any report on it. A newcomer that ranks higher need not wait for a report.
     pub(super) initial_rank: Rank,
-    /// Whether it has stayed long enough to be dropped for being useless or slow.
+    /// Whether it has stayed long enough to be dropped for being useless.
     is_settled: bool,
     /// Whether it is static, or one of the fastest peers that we dialled.
     is_protected: bool,
     /// How many slots its subnet and its host have.
     share: Share,
+    /// Its subnet's, so that coming back under another key is no second chance.
+    ticket: u64,
 }
 
 impl Slot {
     fn is_outranked_by(&self, newcomer: Newcomer) -> bool {
         match self.rank {
             Rank::Useful | Rank::Static => false,
-            Rank::Useless | Rank::Liar if self.is_settled => true,
+            Rank::Useless if self.is_settled => true,
             _ => newcomer.rank > self.initial_rank,
         }
     }
@@ -114,6 +106,8 @@ pub(super) enum Room {
     Free,
     /// This peer must be disconnected first.
     Displace(Slot),
+    /// The same, for the swap that is due.
+    Swap(Slot),
 }
 
 /// The slots at one moment. Changing it changes no connection, so dials can be planned on it.
@@ -125,18 +119,21 @@ pub(super) struct Slots {
     /// The hosts of the dials for which a slot has been [reserved](Self::reserve).
     reserved: Vec<Host>,
     census: Census,
-    suspect_subnets: BTreeSet<Subnet>,
+    starving: bool,
+    is_swap_due: bool,
 }
 
 impl Slots {
-    pub(super) fn new(now: Duration, demand: Demand, table: &Table, starving: bool) -> Self {
+    pub(super) fn new(
+        now: Duration,
+        demand: Demand,
+        table: &Table,
+        lot: Lot,
+        starving: bool,
+    ) -> Self {
         let min_stay = if starving { STARVING_MIN_STAY } else { MIN_STAY };
         let slot = |(node, connection): (&Node, Connection)| {
-            let is_overdue = connection.reputation == Reputation::Unknown
-                && now >= connection.since.max(demand.since) + PROBATION;
-            let is_useless = demand.needs_peers && (is_overdue || connection.is_slow);
-            let rank =
-                node.rank(if is_useless { Reputation::Useless } else { connection.reputation });
+            let rank = node.rank(connection.reputation);
             Slot {
                 connection,
                 rank,
@@ -144,17 +141,19 @@ impl Slots {
                 is_settled: now >= connection.since + min_stay,
                 is_protected: rank == Rank::Static,
                 share: Share::default(),
+                ticket: lot.ticket(connection.host.subnet()),
             }
         };
         let occupied = table.connections().map(slot).collect();
         let (reserved, census) = Default::default();
-        let suspect_subnets = table.suspect_subnets();
-        let mut slots = Self { now, demand, occupied, reserved, census, suspect_subnets };
-        slots.protect_the_fastest();
+        let is_swap_due = lot.is_swap_due(now, demand);
+        let mut slots = Self { now, demand, occupied, reserved, census, starving, is_swap_due };
+        if demand.needs_peers {
+            slots.protect_the_fastest();
+        }
         slots.recount();
         slots.occupied.sort_by_key(|slot| {
-            let Connection { rate, since, .. } = slot.connection;
-            (slot.rank, slot.initial_rank, Reverse(slot.share), rate, since)
+            (slot.rank, slot.initial_rank, Reverse(slot.share), slot.connection.since)
         });
         slots
     }
@@ -163,40 +162,60 @@ impl Slots {
         self.occupied.len() + self.reserved.len() >= self.demand.max_peers
     }
 
-    /// Whether the servers that we have tried in the subnet of `host` were nearly all bad.
-    pub(super) fn is_suspect(&self, host: Host) -> bool {
-        self.suspect_subnets.contains(&host.subnet())
-    }
-
     /// How many peers hold state and have not disappointed us.
     pub(super) fn servers(&self) -> usize {
         self.occupied.iter().filter(|slot| slot.rank >= Rank::Server).count()
     }
 
-    /// The room for a node that we dial. Only a peer for which `may_swap` holds is displaced.
-    pub(super) fn for_dialled(
-        &self,
-        newcomer: Newcomer,
-        may_swap: impl Fn(&Slot) -> bool,
-    ) -> Option<Room> {
+    /// The room for a node that we dial.
+    pub(super) fn for_dialled(&self, newcomer: Newcomer) -> Option<Room> {
         let has_all_dials = !self.demand.needs_peers && self.dialled() >= self.demand.dials();
         if newcomer.rank == Rank::Static || !(has_all_dials || self.is_full()) {
             return Some(Room::Free);
         }
-        // A synced node that has dialled enough only replaces a dialled peer, and only a bad one.
-        let eligible = |slot: &Slot| may_swap(slot) && !(has_all_dials && slot.connection.inbound);
-        let (is_suspect, share) =
-            (self.is_suspect(newcomer.host), self.census.share(newcomer.host));
+        // A joiner is not worth a server that was found useless, which in a crowd is often only busy.
+        let eligible = |slot: &Slot| {
+            (self.starving || newcomer.holds_state || slot.initial_rank < Rank::Server)
+                && !(has_all_dials && slot.connection.inbound)
+        };
+        // A new peer is given work before it is found out, so a doubtful one waits for a swap.
+        let is_promising = self.starving || !self.is_doubtful(newcomer);
         let is_outranked = |slot: &Slot| {
-            slot.is_outranked_by(newcomer)
-                && (!has_all_dials || slot.rank <= Rank::Useless)
-                && (!is_suspect || slot.is_as_crowded_as(newcomer.host, share))
+            is_promising
+                && slot.is_outranked_by(newcomer)
+                && (!has_all_dials || slot.rank == Rank::Useless)
         };
         let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
         let is_excess = |slot: &Slot| has_excess && slot.connection.inbound && !slot.is_protected;
         (self.first(|slot| eligible(slot) && is_outranked(slot)))
             .or_else(|| self.most_crowded(newcomer, eligible))
             .or_else(|| self.first(|slot| eligible(slot) && is_excess(slot)))
+            .or_else(|| self.for_swap(newcomer, eligible))
+    }
+
+    /// Whether it has disappointed us, or more servers of its subnet are useless now than useful.
+    fn is_doubtful(&self, newcomer: Newcomer) -> bool {
+        let servers = self.occupied.iter().filter(|slot| {
+            slot.connection.host.subnet() == newcomer.host.subnet() && slot.holds_state()
+        });
+        let count = |rank| servers.clone().filter(|slot| slot.rank == rank).count();
+        newcomer.rank == Rank::Useless || count(Rank::Useless) > count(Rank::Useful)
+    }
+
+    /// The peer that is swapped for `newcomer`, if a swap is due or no peer is useful. It leaves the
+    /// subnets' shares no less even, and only a server takes the place of a peer that is not useless.
+    fn for_swap(&self, newcomer: Newcomer, eligible: impl Fn(&Slot) -> bool) -> Option<Room> {
+        let share = self.census.share(newcomer.host);
+        let may_go = |slot: &&Slot| {
+            (self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY))
+                && eligible(slot)
+                && slot.is_settled
+                && !(slot.is_protected || slot.connection.inbound)
+                && slot.is_as_crowded_as(newcomer.host, share)
+                && (slot.rank == Rank::Useless || newcomer.rank == Rank::Server)
+        };
+        let order = |slot: &&Slot| (slot.rank > Rank::Useless, slot.ticket, slot.connection.since);
+        self.occupied.iter().filter(may_go).min_by_key(order).copied().map(Room::Swap)
     }
 
     /// The room that a node which dialled us is entitled to at once.
@@ -223,15 +242,16 @@ impl Slots {
 
     /// Counts `room` as taken by a dial to `host`.
     pub(super) fn reserve(&mut self, host: Host, room: Room) {
-        if let Room::Displace(displaced) = room {
+        self.is_swap_due &= !matches!(room, Room::Swap(_));
+        if let Room::Displace(displaced) | Room::Swap(displaced) = room {
             self.occupied.retain(|slot| slot.connection.peer != displaced.connection.peer);
         }
         self.reserved.push(host);
         self.recount();
     }
 
-    /// The dialled peers that we have too many of, the first to be dropped first. Bad peers go
-    /// first, then those that share a subnet with a better one.
+    /// The dialled peers that we have too many of, the first to be dropped first. Useless peers go
+    /// first, then those that share a subnet with another, and then the lowest tickets.
     pub(super) fn surplus(&self) -> Vec<Slot> {
         let dialled = |slot: &&Slot| !slot.connection.inbound && slot.rank != Rank::Static;
         let mut better = Census::default();
@@ -242,30 +262,9 @@ impl Slots {
             })
             .collect();
         surplus.reverse();
-        surplus.sort_by_key(|&(slot, nth)| {
-            (slot.rank > Rank::Useless, slot.is_protected, Reverse(nth))
-        });
+        surplus.sort_by_key(|&(slot, nth)| (slot.rank > Rank::Useless, Reverse(nth), slot.ticket));
         surplus.truncate(surplus.len().saturating_sub(self.demand.dials()));
         surplus.into_iter().map(|(slot, _)| slot).collect()
-    }
-
-    /// The useful peers that are slow enough to be swapped, and at least the `at_least` slowest.
-    pub(super) fn slow(&self, at_least: usize) -> Vec<PeerId> {
-        let useful = |slot: &&Slot| slot.connection.reputation == Reputation::Useful;
-        let mut measured: Vec<_> = (self.occupied.iter().filter(useful))
-            .filter_map(|slot| Some((slot.connection.rate?, slot)))
-            .collect();
-        let total: u64 = measured.iter().map(|(rate, _)| rate).sum();
-        measured.retain(|(_, slot)| slot.is_settled && !slot.is_protected);
-        measured.sort_by_key(|(rate, _)| *rate);
-        let (mut slow, mut lost) = (Vec::new(), 0);
-        for (rate, slot) in measured {
-            lost += rate;
-            if slow.len() < at_least || rate < MIN_RATE || lost < total / SLOW_SHARE {
-                slow.push(slot.connection.peer);
-            }
-        }
-        slow
     }
 
     /// The peer whose turn is over. It is never of a subnet with no more slots than the newcomer's.
@@ -324,7 +323,7 @@ impl Slots {
             let is_needed = self.demand.needs_peers || !slot.connection.inbound;
             slot.has_more_than(newcomer.host, share, 2)
                 && !slot.is_protected
-                && newcomer.rank > Rank::Liar
+                && newcomer.rank > Rank::Useless
                 && (newcomer.holds_state || !(is_needed && slot.holds_state()))
                 && eligible(slot)
         };
@@ -332,18 +331,15 @@ impl Slots {
         Some(Room::Displace(*slot))
     }
 
-    /// Protects half as many useful peers as we dial. Of peers that only trickle it protects few, but
-    /// some, in case it is our own link that is slow.
+    /// Protects half as many useful peers as we dial.
     fn protect_the_fastest(&mut self) {
         let mut dialled: Vec<_> = (self.occupied.iter_mut())
-            .filter(|slot| !slot.connection.inbound)
-            .filter(|slot| slot.connection.reputation == Reputation::Useful)
+            .filter(|slot| !slot.connection.inbound && slot.rank == Rank::Useful)
             .collect();
-        dialled.sort_by_key(|slot| (Reverse(slot.connection.rate), slot.connection.since));
-        let most = self.demand.dials() / 2;
-        for (nth, slot) in dialled.into_iter().take(most).enumerate() {
-            let trickles = slot.connection.rate.is_some_and(|rate| rate < MIN_RATE);
-            slot.is_protected |= !(trickles && self.demand.needs_peers) || nth < most / 4;
+        dialled
+            .sort_by_key(|slot| (Reverse(slot.connection.rate(self.now)), slot.connection.since));
+        for slot in dialled.into_iter().take(self.demand.dials().div_ceil(2)) {
+            slot.is_protected = true;
         }
     }
 

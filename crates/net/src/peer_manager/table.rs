@@ -4,10 +4,10 @@
 //! so any number of identities on a few addresses push out only each other.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use larkspur_wire::{PeerId, Subnet};
+use larkspur_wire::PeerId;
 
 use super::node::{Connection, Node, Rank};
 use crate::census::Census;
@@ -19,10 +19,6 @@ pub(super) const MAX_NODES: usize = 1024;
 /// How many records are saved for the next run. After a long stop most of those nodes are gone, and
 /// dialling them must not use up all the dials that we make at once.
 const MAX_KNOWN_PEERS: usize = 32;
-
-/// A subnet is suspect when it has had more than this many bad servers for each good one. That is six
-/// times as many as in a network of which a third is bad.
-const SUSPECT_RATIO: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Table {
@@ -74,6 +70,14 @@ impl Table {
         self.connected.insert(connection.peer, id);
     }
 
+    pub(super) fn connection_mut(&mut self, peer: PeerId) -> Option<&mut Connection> {
+        self.node_of(peer)?.connection_mut()
+    }
+
+    pub(super) fn peers(&self) -> Vec<PeerId> {
+        self.connected.keys().copied().collect()
+    }
+
     pub(super) fn disconnect(&mut self, now: Duration, peer: PeerId) {
         if let Some(node) = self.node_of(peer) {
             node.disconnect(now);
@@ -81,32 +85,15 @@ impl Table {
         self.connected.remove(&peer);
     }
 
-    /// The subnets in which the servers that we have tried were nearly all useless or liars.
-    pub(super) fn suspect_subnets(&self) -> BTreeSet<Subnet> {
-        let mut records = BTreeMap::<Subnet, (usize, usize)>::new();
-        for node in self.nodes.values().filter(|node| node.holds_state()) {
-            let (is_bad, is_good) = (node.has_disappointed(), node.expected_rank() == Rank::Useful);
-            if let Some(host) = node.proven_host().filter(|_| is_bad || is_good) {
-                let (bad, good) = records.entry(host.subnet()).or_default();
-                (*bad, *good) = (*bad + usize::from(is_bad), *good + usize::from(is_good));
-            }
-        }
-        records.retain(|_, (bad, good)| *bad > SUSPECT_RATIO * (*good).max(1));
-        records.into_keys().collect()
-    }
-
     /// The records of nodes that have been useful, and of peers that hold state. The best of every
     /// subnet comes before the second best of any, so that one subnet cannot own our next start.
     pub(super) fn known_peers(&self) -> Vec<String> {
         let is_good = |node: &&Node| match node.expected_rank() {
-            Rank::Useful => true,
-            rank => rank == Rank::Server && node.connection().is_some(),
+            Rank::Server => node.has_served() || node.connection().is_some(),
+            _ => false,
         };
         let mut good: Vec<_> = self.nodes.values().filter(is_good).collect();
-        good.sort_by_key(|node| {
-            let rate = node.connection().map(|connection| connection.rate);
-            Reverse((node.expected_rank(), rate))
-        });
+        good.sort_by_key(|node| Reverse((node.has_served(), node.connection().is_some())));
         let mut census = Census::default();
         let mut records: Vec<_> = (good.into_iter())
             .filter_map(|node| {
@@ -125,10 +112,10 @@ impl Table {
         let is_spare =
             |(_, node): &(NodeId, &Node)| node.is_idle() && node.expected_rank() != Rank::Static;
         let spare: Vec<_> = self.nodes().filter(is_spare).collect();
-        let census = Census::count(spare.iter().filter_map(|(_, node)| node.host()));
+        let census = Census::count(spare.iter().filter_map(|(_, node)| node.sponsor()));
         let least = spare.into_iter().min_by_key(|(_, node)| {
-            let share = node.host().map(|host| Reverse(census.share(host)));
-            (share, node.expected_rank(), Reverse(node.idle_since()))
+            let share = node.sponsor().map(|host| Reverse(census.share(host)));
+            (share, node.expected_rank(), node.has_served(), Reverse(node.idle_since()))
         });
         if let Some((id, _)) = least {
             self.nodes.remove(&id);

@@ -4,12 +4,12 @@
 use std::io::{Read, Write};
 use std::net::IpAddr;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
-use larkspur_wire::{Encoding, Protocol, Raw, Request, Response};
+use larkspur_wire::{Encoding, Floor, Protocol, Raw, Request, Response};
 
 use crate::support::{Client, Node, config, reply, socket_from, until};
 
@@ -109,18 +109,43 @@ fn an_awaited_reply_is_no_excuse_for_another_large_message() {
     assert_eq!(client.disconnect_reason(), DisconnectReason::PROTOCOL_BREACH);
 }
 
+/// A node with a limit on unasked bytes, and the useful peer without which it would drop nobody.
+fn node_with_allowance(config: Config) -> (Node, Client) {
+    let node = Node::start(Config { unasked: Some(Floor::LEAST), ..config });
+    let useful = Client::in_subnet(1, &node);
+    node.network.report_peer(node.connected().0, Reputation::Useful);
+    (node, useful)
+}
+
 #[test]
-fn junk_and_requests_to_a_node_that_has_nothing_are_read_only_at_the_rate_for_gossip() {
-    let node = Node::start(Config { gossip_rate: Some(10_000), ..config() });
-    for is_request in [false, true] {
-        let (mut client, start) = (Client::snap(&node), Instant::now());
-        let request = request(3700);
+fn junk_and_requests_to_a_node_that_has_nothing_cost_the_slot_and_the_next_handshake() {
+    let (node, _useful) = node_with_allowance(config());
+    for (subnet, is_request) in [(2, false), (3, true)] {
+        let (mut client, request) = (Client::in_subnet(subnet, &node), request(3700));
         let id = if is_request { client.layout.id(&request).unwrap() } else { UNUSED_ID };
         client.send(id, &request.payload).unwrap();
-        client.send(PING, &[0xc0]).unwrap();
-        assert_eq!(client.frame().id, PONG);
-        assert!(start.elapsed() > Duration::from_secs(2));
+        assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
+
+        let mut again = socket_from([127, 0, subnet, 1], &node);
+        again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
+        again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+        assert!(again.read(&mut [0]).is_err());
     }
+}
+
+#[test]
+fn replies_that_we_asked_for_never_cost_a_peer_its_slot() {
+    let (node, _useful) = node_with_allowance(config());
+    let mut client = Client::in_subnet(2, &node);
+    let (peer, _) = node.connected();
+    for _ in 0..10 {
+        node.network.send(peer, request(0));
+        client.raw();
+        client.send_raw(&reply(1, MIB));
+        node.message();
+    }
+    client.send(PING, &[0xc0]).unwrap();
+    assert_eq!(client.frame().id, PONG);
 }
 
 #[test]

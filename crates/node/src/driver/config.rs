@@ -3,6 +3,7 @@
 use larkspur_chain::Network;
 use larkspur_store::Options;
 use larkspur_sync::Config;
+use larkspur_wire::Floor;
 use secp256k1::SecretKey;
 
 use super::root_source;
@@ -23,13 +24,6 @@ const BLOCKS_SHARE: u64 = 10;
 /// so this is mostly the room that the backlog had.
 const HISTORY_SHARE: u64 = 3;
 
-/// A header with the most signatures that one can have, and what a peer says that it holds.
-const GOSSIP_BYTES_A_ROOT: f64 = 18_000.0;
-
-/// A large set of validators gets more: three times its signatures and, for a handover, its addresses.
-/// A new peer sends four headers at once, and without room to spare its replies stay behind them.
-const GOSSIP_BYTES_A_VALIDATOR: f64 = 3.0 * (67.0 + 21.0);
-
 /// Four of the largest handovers are 90 kB. Every bad peer can waste this much of a joiner's link
 /// before it is caught, so it is no more than that needs.
 const MAX_GOSSIP_BYTES: usize = 96 << 10;
@@ -37,8 +31,9 @@ const MAX_GOSSIP_BYTES: usize = 96 << 10;
 /// go-ethereum announces transactions in up to 230 kB.
 const MAX_ETH_GOSSIP_BYTES: usize = 256 << 10;
 
-/// However seldom roots come, a peer may send this many bytes a second unasked.
-const MIN_GOSSIP_RATE: f64 = 4_000.0;
+/// What go-ethereum may send unasked. It announces its whole pool on connecting, and
+/// then about 100 bytes for each new transaction: this is several times Ethereum's 15 a second.
+const ETH_GOSSIP: Floor = Floor { burst_bytes: 2 * MAX_ETH_GOSSIP_BYTES, bytes_per_second: 6_000 };
 
 pub(super) fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
@@ -75,17 +70,11 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         memory_bytes: (settings.memory_bytes / MESSAGES_SHARE) as usize,
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
         max_gossip_bytes: network.eth.map_or(MAX_GOSSIP_BYTES, |_| MAX_ETH_GOSSIP_BYTES),
-        gossip_rate: Some(gossip_rate(network)),
+        unasked: Some(network.eth.map_or(Floor::LEAST, |_| ETH_GOSSIP)),
         eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its
         // address for 30 s. The root source tells us what the Status should be.
         hold_dials: settings.root_source.is_some(),
         ..larkspur_net::Config::new(key, network.id, settings.listen)
     }
-}
-
-/// Enough for a peer to announce every root.
-fn gossip_rate(network: &Network) -> u64 {
-    let bytes = GOSSIP_BYTES_A_ROOT.max(GOSSIP_BYTES_A_VALIDATOR * network.validators.len() as f64);
-    (bytes / network.root_interval.as_secs_f64()).max(MIN_GOSSIP_RATE) as u64
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use alloy_rlp::Encodable;
 use larkspur_net::{Network, PeerId};
 use larkspur_store::{Reader, Result};
 use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
@@ -52,9 +53,10 @@ impl SyncLoop<'_> {
     fn report(&mut self) {
         *self.shared.reported_at.lock() = Instant::now();
         let report = self.engine.report();
-        self.net.report_rates(report.peers.iter().filter_map(|it| Some((it.id, it.rate? as u64))));
+        self.net.report_delivered(report.peers.iter().map(|it| (it.id, it.delivered_bytes)));
         *self.shared.report.lock() = report;
         if let Some(head) = self.engine.head() {
+            self.net.report_head(head.number, head.signed().length());
             self.shared.clock.lock().observe(self.shared.now(), head.timestamp_ms);
         }
     }

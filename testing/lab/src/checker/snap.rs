@@ -88,18 +88,26 @@ pub(super) struct Call<'a> {
 }
 
 impl Call<'_> {
-    /// Sends each request after the last one's answer, until one gets none.
+    /// Sends each request after the last one's answer, until one gets none. Unless it is to be
+    /// thorough, it also stops if the first is refused.
     pub(super) fn ask(
         &mut self,
         requests: Vec<Request>,
         encoding: Encoding,
+        is_thorough: bool,
     ) -> Vec<(Request, Response)> {
-        let exchange = |request: Request| {
+        let mut exchanges = Vec::new();
+        for request in requests {
             self.next_id += 1;
             self.network.send(self.peer, request.encode(self.next_id, encoding));
-            Some((request, self.answer()?))
-        };
-        requests.into_iter().map_while(exchange).collect()
+            let Some(response) = self.answer() else { break };
+            let is_refused = exchanges.is_empty() && response.is_refusal();
+            exchanges.push((request, response));
+            if is_refused && !is_thorough {
+                break;
+            }
+        }
+        exchanges
     }
 
     fn answer(&self) -> Option<Response> {

@@ -38,6 +38,10 @@ const EAGER_VISITS: u32 = 60;
 /// One visit in so many also calls as a peer, which costs a handshake.
 const PROBE_EVERY: u32 = 4;
 
+/// A node that has not synced bans an address that asks it too much. So when it refuses a root, only
+/// one probe in so many goes on to the other kinds of request.
+const THOROUGH_EVERY: u32 = 16;
+
 /// Why the checker cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -244,10 +248,11 @@ impl Shared {
         }
         let Some(mut call) = self.prober.call(contact) else { return Vec::new() };
         let encoding = if rng.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
+        let is_thorough = status.state == State::Synced || rng.below(THOROUGH_EVERY) == 0;
         let probe = |(number, root, requests)| Probe {
             number,
             root,
-            exchanges: call.ask(requests, encoding),
+            exchanges: call.ask(requests, encoding, is_thorough),
         };
         plans.into_iter().map(probe).collect()
     }

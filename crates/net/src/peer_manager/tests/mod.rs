@@ -1,6 +1,8 @@
 //! The peer manager's promises, in virtual time. Here all nodes but a few share one subnet.
 
+mod allowance;
 mod subnets;
+mod tenure;
 mod world;
 
 use std::collections::BTreeSet;
@@ -18,18 +20,6 @@ fn a_joiner_dials_for_every_slot_at_once() {
     world.discover(0..80, true);
     assert_eq!(world.manager.poll(world.now).len(), 50);
     assert_eq!(world.manager.poll(world.now), []);
-}
-
-#[test]
-fn the_nodes_nearest_to_us_are_dialled_and_not_those_that_we_heard_of_first() {
-    let mut world = World::new(10, true);
-    world.discover(0..100, true);
-    world.now += STEP;
-    world.discover(100..200, true);
-    world.run(1, |_| Some(Useful));
-    let mut all: Vec<u32> = (0..200).collect();
-    all.sort_by_cached_key(|n| contact(*n).id() ^ world.manager.local);
-    assert_eq!(world.dials, all[..10]);
 }
 
 #[test]
@@ -152,7 +142,7 @@ fn a_useful_peer_that_was_lost_is_back_within_two_seconds_of_its_return() {
     let mut world = World::new(3, true);
     world.discover(0..3, true);
     world.run(2, |_| Some(Useful));
-    world.discover(3..20, true);
+    world.discover(3..20, false);
     let behaviour = |n| Some(if n < 3 { Useful } else { Unknown });
     world.run(40, |n| behaviour(n).filter(|_| n != 0));
     world.run(2, behaviour);
@@ -189,18 +179,6 @@ fn a_full_node_makes_room_for_a_newcomer_now_and_then() {
 }
 
 #[test]
-fn a_node_that_has_synced_keeps_its_best_dozen_and_stops_looking() {
-    let mut world = World::new(50, true);
-    world.discover(0..50, true);
-    let behaviour = |n| Some(if n < 12 { Useful } else { Unknown });
-    world.run(1, behaviour);
-    world.manager.set_needs_peers(world.now, false);
-    world.run(100, behaviour);
-    assert_eq!(world.connected(), (0..12).collect());
-    assert_eq!((world.dials.len(), world.manager.wanted_nodes()), (50, 0));
-}
-
-#[test]
 fn a_synced_node_with_peers_enough_dials_only_nodes_that_hold_state() {
     let mut world = World::new(50, false);
     assert!((100..120).all(|n| world.inbound(n).is_ok()));
@@ -227,7 +205,7 @@ fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
     for (first_at_0, first_at_1) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         // Each connection is named by the node that dialled it.
         let kept = |local: u32, first: u64| {
-            let mut manager = PeerManager::new(contact(local).id(), 10, true);
+            let mut manager = PeerManager::new(contact(local).id(), 10, true, None, 0);
             let remote = contact(1 - local);
             for peer in [first, 1 - first] {
                 let (node, host, inbound) =
@@ -273,7 +251,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn whatever_happens_the_slots_are_not_exceeded_and_a_joiner_keeps_its_useful_peers(
+    fn whatever_happens_the_slots_are_not_exceeded_and_a_joiner_keeps_half_as_many_useful_peers(
         max_peers in 1..8usize,
         steps in prop::collection::vec((0..5u8, 0..16u32, any::<u64>()), 0..60),
     ) {
@@ -294,7 +272,7 @@ proptest! {
             }
             prop_assert!(world.connected().len() <= max_peers);
             prop_assert_eq!(world.connected().len(), world.manager.table.nodes().filter_map(|(_, it)| it.connection()).count());
-            prop_assert!(!world.manager.demand.needs_peers || useful.iter().all(|n| world.connected().contains(n)));
+            prop_assert!(!world.manager.demand.needs_peers || world.connected().range(..4).count() >= useful.len().min(max_peers.div_ceil(2)));
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
+use larkspur_wire::Host;
 use larkspur_wire::Reputation::{Liar, Unknown, Useful, Useless};
-use larkspur_wire::Subnet;
 
 use super::world::{World, contact};
 use crate::peer_manager::Action;
@@ -91,16 +91,18 @@ fn a_subnet_of_useless_servers_is_seldom_tried_and_cannot_displace_a_busy_honest
 }
 
 #[test]
-fn bad_peers_whose_records_name_another_subnet_do_not_make_that_one_suspect() {
+fn bad_peers_whose_records_name_another_subnet_do_not_get_that_one_banned() {
     let mut world = world(50, true, honest_on_one_address);
     world.discover(0..10, true);
     for n in 0..10 {
         let peer = world.arrive(n, 7 << 8, true).unwrap();
-        world.manager.report_peer(world.now, peer, Useless);
+        world.manager.report_peer(world.now, peer, Liar);
         world.manager.closed(world.now, peer);
     }
-    let suspects: Vec<_> = world.manager.table.suspect_subnets().into_iter().collect();
-    assert_eq!(suspects, [Subnet::of([0, 0, 7, 0].into())]);
+    let (named, real) = (Host::of([0, 0, 0, 1].into()), Host::of([0, 0, 7, 0].into()));
+    world.discover([1000], true);
+    world.run(1, |n| Some(Useful).filter(|_| n == 1000));
+    assert!(!world.manager.is_banned(world.now, named) && world.manager.is_banned(world.now, real));
 }
 
 #[test]
@@ -150,13 +152,13 @@ fn the_first_dials_go_to_as_many_subnets_as_there_are() {
 }
 
 #[test]
-fn a_synced_node_that_has_dialled_only_sybils_replaces_half_of_them() {
+fn a_synced_node_that_has_dialled_only_sybils_replaces_all_but_one() {
     let mut world = world(150, false, sybils_in::<1>);
     world.discover(SYBILS, true);
     world.run(20, |_| Some(Useful));
     world.discover(0..12, true);
     world.run(20, |_| Some(Useful));
-    assert_eq!((world.connected().len(), honest_peers(&world)), (12, 6));
+    assert_eq!((world.connected().len(), honest_peers(&world)), (12, 11));
 }
 
 #[test]
@@ -171,13 +173,13 @@ fn a_node_that_falls_behind_takes_back_half_of_its_slots_from_useful_inbound_pee
 }
 
 #[test]
-fn peers_that_trickle_are_swapped_for_fast_ones_even_if_each_has_a_subnet() {
+fn peers_that_turn_useless_are_swapped_for_good_ones_even_if_each_has_a_subnet() {
     let mut world = world(50, true, sybils_in::<400>);
     world.rate = |n| Some(if HONEST.contains(&n) { 500_000 } else { 1000 });
     world.discover(SYBILS, true);
     world.run(1, |_| Some(Useful));
     world.discover(0..12, true);
-    world.run(180, |_| Some(Useful));
+    world.run(180, |n| Some(if HONEST.contains(&n) { Useful } else { Useless }));
     assert_eq!(honest_peers(&world), 12);
 }
 
@@ -187,15 +189,15 @@ fn of_equally_good_peers_one_is_swapped_now_and_then() {
     world.rate = |n| Some(500_000 + u64::from(n));
     world.discover(HONEST, true);
     world.run(300, |_| Some(Useful));
-    assert_eq!(world.dials.len(), 10 + 10);
+    assert_eq!(world.dials.len(), 10 + 9);
 }
 
 #[test]
-fn a_network_on_one_address_fills_every_slot_and_stays_connected() {
+fn a_network_on_one_address_fills_every_slot_and_loses_peers_only_to_swaps() {
     let mut world = world(50, true, honest_on_one_address);
     world.discover(HONEST, true);
     world.run(60, |_| Some(Useful));
-    assert_eq!((world.connected().len(), world.dials.len()), (50, 50));
+    assert_eq!((world.connected().len(), world.dials.len()), (50, 50 + 9));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use larkspur_wire::{Host, PeerId, Reputation};
+use larkspur_wire::{Floor, Host, PeerId, Reputation};
 use secp256k1::SecretKey;
 
 use crate::identity::Contact;
@@ -20,7 +20,13 @@ pub(super) fn contact(n: u32) -> Contact {
 }
 
 pub(super) fn discovered(n: u32) -> Discovered {
-    Discovered { record: n.to_string(), contact: contact(n), sequence: 1, holds_state: true }
+    Discovered {
+        record: n.to_string(),
+        contact: contact(n),
+        sequence: 1,
+        holds_state: true,
+        relay: None,
+    }
 }
 
 pub(super) struct World {
@@ -32,15 +38,25 @@ pub(super) struct World {
     pub(super) dials: Vec<u32>,
     /// The address of each node, as a number.
     pub(super) address: fn(u32) -> u32,
-    /// The rate that is measured of each node.
+    /// The bytes that each node delivers in a second.
     pub(super) rate: fn(u32) -> Option<u64>,
     next_peer: PeerId,
 }
 
 impl World {
     pub(super) fn new(max_peers: usize, needs_peers: bool) -> Self {
+        Self::with_seed(max_peers, needs_peers, 0)
+    }
+
+    pub(super) fn with_seed(max_peers: usize, needs_peers: bool, seed: u64) -> Self {
         Self {
-            manager: PeerManager::new(contact(u32::MAX).id(), max_peers, needs_peers),
+            manager: PeerManager::new(
+                contact(u32::MAX).id(),
+                max_peers,
+                needs_peers,
+                Some(Floor::LEAST),
+                seed,
+            ),
             now: Duration::ZERO,
             peers: BTreeMap::new(),
             dials: Vec::new(),
@@ -85,8 +101,11 @@ impl World {
                     Some(reputation) => self.manager.report_peer(self.now, peer, reputation),
                     None => self.manager.closed(self.now, peer),
                 }
-                if let Some(rate) = (self.rate)(n) {
-                    self.manager.report_rate(peer, rate);
+                if let (Some(rate), Some(connection)) =
+                    ((self.rate)(n), self.manager.table.connection(peer))
+                {
+                    let bytes = rate * (self.now - connection.since).as_secs();
+                    self.manager.report_delivered(self.now, peer, bytes);
                 }
             }
             for action in self.manager.poll(self.now) {

@@ -1,0 +1,96 @@
+//! The addresses that must wait for another slot, for a lie or for bytes that nobody asked for.
+//!
+//! A new key costs nothing, so the wait belongs to the host, and to its subnet once several hosts
+//! there are waiting. It is waived for an address that at least half of our useful peers are at. So it
+//! never shuts out a network that lives on one address, nor anyone at all while no peer is useful.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use larkspur_wire::{Allowance, Floor, Host, Reputation, Subnet, wait_after_lies};
+
+use super::table::Table;
+use crate::census::Census;
+
+/// A subnet waits when this many of its hosts do. In IPv6 it has 65,536.
+const HOSTS_THAT_BAN_A_SUBNET: u64 = 4;
+
+/// A host's lies are forgotten when its wait has been over for this long.
+const MEMORY: Duration = Duration::from_secs(3600);
+
+/// Beyond this many hosts, the one whose wait ends first is forgotten.
+const MAX_HOSTS: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Bans(BTreeMap<Host, Record>);
+
+#[derive(Clone, Copy, Default)]
+struct Record {
+    lies: u32,
+    /// What its connections still owed when they ended.
+    unasked: Allowance,
+    waits_until: Duration,
+}
+
+/// The addresses that get no slot at one moment.
+pub(super) struct Banned {
+    hosts: BTreeSet<Host>,
+    subnets: BTreeSet<Subnet>,
+}
+
+impl Banned {
+    pub(super) fn contains(&self, host: Host) -> bool {
+        self.hosts.contains(&host) || self.subnets.contains(&host.subnet())
+    }
+}
+
+impl Bans {
+    pub(super) fn on_lie(&mut self, now: Duration, host: Host) {
+        let record = self.record(now, host);
+        // Connections that were open together count once.
+        if now >= record.waits_until {
+            record.lies += 1;
+            record.waits_until = now + wait_after_lies(record.lies);
+        }
+    }
+
+    /// Takes over the debt of a connection that has ended, so that a new one gains nothing. The host
+    /// waits for as long as it is overdrawn.
+    pub(super) fn on_closed(&mut self, now: Duration, host: Host, owed_bytes: f64, floor: Floor) {
+        if owed_bytes <= 0.0 {
+            return;
+        }
+        let record = self.record(now, host);
+        record.unasked.spend(owed_bytes as usize, floor, now);
+        let overdraft = record.unasked.owed_bytes(floor, now) - floor.burst_bytes as f64;
+        record.waits_until = record.waits_until.max(now + floor.time_for(overdraft));
+    }
+
+    pub(super) fn banned(&self, now: Duration, table: &Table) -> Banned {
+        let useful = table.connections().filter(|(_, it)| it.reputation == Reputation::Useful);
+        let useful: Vec<Host> = useful.map(|(_, it)| it.host).collect();
+        let (total, useful) = (useful.len() as u64, Census::count(useful));
+        let waiting = self.0.iter().filter(|(_, record)| now < record.waits_until);
+        let waiting: Vec<Host> = waiting.map(|(host, _)| *host).collect();
+        let census = Census::count(waiting.iter().copied());
+        let bans_subnet = |host: &&Host| {
+            census.share(**host).subnet >= HOSTS_THAT_BAN_A_SUBNET
+                && 2 * useful.share(**host).subnet < total
+        };
+        Banned {
+            subnets: waiting.iter().filter(bans_subnet).map(|host| host.subnet()).collect(),
+            hosts: waiting.into_iter().filter(|&it| 2 * useful.share(it).host < total).collect(),
+        }
+    }
+
+    fn record(&mut self, now: Duration, host: Host) -> &mut Record {
+        self.0.retain(|_, record| now < record.waits_until + MEMORY);
+        if self.0.len() >= MAX_HOSTS
+            && !self.0.contains_key(&host)
+            && let Some((&first, _)) = self.0.iter().min_by_key(|(_, record)| record.waits_until)
+        {
+            self.0.remove(&first);
+        }
+        self.0.entry(host).or_default()
+    }
+}

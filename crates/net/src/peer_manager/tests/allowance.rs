@@ -1,0 +1,89 @@
+//! What a peer may send unasked, and what becomes of one that sends more.
+
+use larkspur_wire::Reputation::{Unknown, Useful};
+use larkspur_wire::{Floor, PeerId};
+
+use super::world::{World, contact};
+
+/// A synced node with one useful peer, which is node 0. Each node has a subnet of its own.
+fn world() -> World {
+    let mut world = World::new(50, false);
+    world.address = |n| n << 8;
+    world.inbound(0).unwrap();
+    pass(&mut world, 1);
+    world
+}
+
+fn pass(world: &mut World, seconds: u32) {
+    world.run(seconds, |n| Some(if n == 0 { Useful } else { Unknown }));
+}
+
+/// Returns whether the peer has kept its slot.
+fn send(world: &mut World, peer: PeerId, bytes: usize) -> bool {
+    world.manager.on_unasked(world.now, peer, bytes).is_ok()
+}
+
+#[test]
+fn an_address_gains_nothing_by_leaving_before_it_is_dropped_or_by_new_keys() {
+    for message_bytes in [30_000, 40_000] {
+        let (mut world, mut sent) = (world(), 0);
+        for key in 1..1000 {
+            if let Ok(peer) = world.arrive(key, 7 << 8, true) {
+                send(&mut world, peer, message_bytes);
+                world.manager.closed(world.now, peer);
+                sent += message_bytes;
+            }
+            pass(&mut world, 1);
+        }
+        let Floor { burst_bytes, bytes_per_second } = Floor::LEAST;
+        let allowed = burst_bytes + message_bytes + 1000 * bytes_per_second;
+        assert!((allowed / 2..=allowed).contains(&sent), "{sent}");
+    }
+}
+
+#[test]
+fn a_peer_is_dropped_only_for_what_it_has_sent_itself() {
+    let mut world = world();
+    let [honest, neighbour] = [1, 2].map(|n| world.arrive(n, 7 << 8, true).unwrap());
+    let others: Vec<_> = (10..26).map(|n| world.inbound(n).unwrap()).collect();
+    for peer in others.into_iter().chain([neighbour]) {
+        assert!(!send(&mut world, peer, 90_000));
+    }
+    assert!(send(&mut world, honest, 30_000));
+}
+
+#[test]
+fn every_header_may_be_announced_however_large_and_frequent_they_are() {
+    let (mut world, header_bytes) = (world(), 23_000);
+    world.manager.report_head(world.now, 1, header_bytes);
+    let peer = world.inbound(1).unwrap();
+    assert!(send(&mut world, peer, 4 * header_bytes));
+    for number in 2..1000 {
+        assert!(send(&mut world, peer, header_bytes + 200));
+        world.manager.report_head(world.now, number, header_bytes);
+    }
+    assert!((0..1000).any(|_| !send(&mut world, peer, header_bytes)));
+}
+
+#[test]
+fn a_peer_that_delivers_may_gossip_in_proportion() {
+    let mut world = world();
+    let peer = world.inbound(1).unwrap();
+    for second in 1..100 {
+        world.manager.report_delivered(world.now, peer, second * 1_000_000);
+        assert!(send(&mut world, peer, 30_000));
+        pass(&mut world, 1);
+    }
+    assert!((0..10).any(|_| !send(&mut world, peer, 30_000)));
+}
+
+#[test]
+fn the_only_useful_peer_and_a_static_one_stay_whatever_they_send() {
+    let mut world = world();
+    world.manager.add_static(contact(1));
+    pass(&mut world, 1);
+    for peer in world.peers.keys().copied().collect::<Vec<_>>() {
+        assert!((0..100).all(|_| send(&mut world, peer, 90_000)));
+    }
+    assert_eq!(world.connected(), [0, 1].into());
+}

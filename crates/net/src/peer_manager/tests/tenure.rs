@@ -1,0 +1,90 @@
+//! What serving well does not earn: a slot for good, or an earlier dial.
+
+use std::collections::BTreeSet;
+
+use larkspur_wire::Host;
+use larkspur_wire::Reputation::Useful;
+
+use super::world::{STEP, World, discovered};
+use crate::peer_manager::Discovered;
+
+/// Every third node. Each is a hundred times as fast as any other.
+fn is_gang(n: u32) -> bool {
+    n.is_multiple_of(3)
+}
+
+/// A joiner that knows of `nodes` servers, each in a subnet of its own.
+fn joiner(nodes: u32, seed: u64) -> World {
+    let mut world = World::with_seed(50, true, seed);
+    world.address = |n| n << 8;
+    world.rate = |n| Some(if is_gang(n) { 10_000_000 } else { 100_000 });
+    world.discover(0..nodes, true);
+    world
+}
+
+fn gang_peers(world: &World) -> usize {
+    world.connected().into_iter().filter(|n| is_gang(*n)).count()
+}
+
+#[test]
+fn a_node_that_has_synced_keeps_a_dozen_peers_whatever_their_speed_and_stops_looking() {
+    let mut kept = 0;
+    for seed in 0..20 {
+        let mut world = joiner(48, seed);
+        world.run(5, |_| Some(Useful));
+        world.manager.set_needs_peers(world.now, false);
+        world.run(23, |_| Some(Useful));
+        assert_eq!((world.connected().len(), world.manager.wanted_nodes()), (12, 0));
+        assert!(gang_peers(&world) < 12);
+        kept += gang_peers(&world);
+    }
+    assert!((60..100).contains(&kept), "a third is 80, not {kept}");
+}
+
+#[test]
+fn however_long_a_join_the_fastest_third_wins_only_half_of_the_slots_and_its_share_of_the_rest() {
+    let mut world = joiner(300, 0);
+    world.run(1200, |_| Some(Useful));
+    assert!((25..42).contains(&gang_peers(&world)), "{}", gang_peers(&world));
+}
+
+#[test]
+fn a_synced_node_whose_peers_are_all_of_a_gang_soon_has_others() {
+    let mut world = World::new(50, false);
+    world.address = |n| n << 8;
+    world.discover((0..36).filter(|n| is_gang(*n)), true);
+    world.run(1, |_| Some(Useful));
+    world.discover(0..36, true);
+    world.run(300, |_| Some(Useful));
+    assert_eq!((world.connected().len(), world.dials.len()), (12, 12 + 12));
+    assert!(gang_peers(&world) <= 8, "{}", gang_peers(&world));
+}
+
+#[test]
+fn joiners_that_heard_of_the_same_nodes_in_the_same_order_spread_evenly_over_them() {
+    let mut load = [0; 200];
+    for seed in 0..60 {
+        let mut world = joiner(100, seed);
+        world.now += STEP;
+        world.discover(100..200, true);
+        world.run(1, |_| Some(Useful));
+        world.connected().into_iter().for_each(|n| load[n as usize] += 1);
+    }
+    load.sort_unstable();
+    let busiest_tenth: u32 = load[180..].iter().sum();
+    assert!(busiest_tenth <= 60 * 50 / 6, "{busiest_tenth}");
+}
+
+#[test]
+fn records_that_one_subnet_has_made_up_take_one_turn_however_many_subnets_they_name() {
+    let mut world = joiner(40, 0);
+    for n in 1000..1400 {
+        let relay = Some(Host::of([10, 0, 0, 1].into()));
+        let mut phantom = Discovered { relay, ..discovered(n) };
+        phantom.contact.addr.set_ip(std::net::Ipv4Addr::from(n << 8).into());
+        world.manager.on_discovered(world.now, phantom);
+    }
+    world.run(1, |n| Some(Useful).filter(|_| n < 40));
+    let first: BTreeSet<_> = world.dials[..41].iter().copied().collect();
+    assert!((0..40).all(|n| first.contains(&n)));
+}
