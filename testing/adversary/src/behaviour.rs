@@ -48,6 +48,10 @@ pub enum Behaviour {
     Noisy,
     /// Sends every node forged headers and the largest messages, under ever new identities.
     Flood,
+    /// Serves a join as well as it can so as to be kept, and then passes each root on as late as it can.
+    Laggard,
+    /// Never earns a ban, and sends all the useless bytes that it can.
+    Waster,
 }
 
 impl fmt::Display for Behaviour {

@@ -65,7 +65,11 @@ impl Table {
         }
     }
 
+    /// The nodes that we were told to recommend stay, whether or not they answer.
     pub(super) fn remove(&mut self, discv5: &Discv5, id: NodeId) {
+        if self.allowed.as_ref().is_some_and(|allowed| allowed.contains(&id)) {
+            return;
+        }
         self.entries.remove(&id);
         discv5.remove_node(&id);
     }

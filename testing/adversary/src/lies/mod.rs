@@ -9,10 +9,12 @@ mod draft;
 mod forger;
 mod gappy;
 mod garbage;
+mod laggard;
 mod leech;
 mod replica;
 #[cfg(test)]
 mod tests;
+mod waster;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,8 +26,10 @@ use rand::{Rng, SeedableRng};
 
 use crate::Behaviour;
 use crate::SeededRng;
+pub use laggard::Lag;
 pub use leech::Arsenal;
 pub use replica::Replica;
+pub use waster::{Chatter, unknown_header};
 
 /// A `slow` peer's delay: from one that is merely annoying to one that outlasts a timeout.
 const SLOW_MILLIS: std::ops::Range<u64> = 1_500..9_000;
@@ -265,6 +269,9 @@ impl Liar {
         Some(match guise {
             // What a gang does is decided for all its members together, in `gang`.
             Behaviour::Honest | Behaviour::Sly | Behaviour::Gang => return None,
+            // Its harm is in what it announces, which is kept for each victim in a `Lag`.
+            Behaviour::Laggard => return None,
+            Behaviour::Waster => at_once(waster::answer(asked, replica)?),
             Behaviour::Slow => {
                 ("slow answers", late(Duration::from_millis(rng.random_range(SLOW_MILLIS))))
             }

@@ -195,3 +195,52 @@ fn the_same_seed_tells_the_same_lies() {
     let plans = || interview(Behaviour::Sly, FAR_FROM_DONE).0.into_iter().map(|it| it.plan);
     assert!(plans().eq(plans()));
 }
+
+#[test]
+fn a_laggard_is_never_behind_its_victim_and_tells_a_joiner_the_newest() {
+    let chain = chain();
+    let told = |victim_at: Option<u64>| {
+        let mut lag = Lag::default();
+        let roots = victim_at.map(|number| 0..=number);
+        lag.on_gossip(&Gossip::Holding { roots, blocks: None, state_bytes: None });
+        let [Gossip::Headers(headers), Gossip::Holding { blocks, .. }] =
+            &lag.announce(chain.replica(Behaviour::Laggard))[..]
+        else {
+            panic!()
+        };
+        assert_eq!(blocks.as_ref().map(|it| *it.end()), Some(headers[0].header.number));
+        headers[0].header.number
+    };
+    assert_eq!([None, Some(3), Some(5)].map(told), [5, 3, 5]);
+    all(Behaviour::Laggard, Exchange::is_right);
+}
+
+#[test]
+fn a_waster_fills_its_answers_up_to_the_limit_and_no_further() {
+    let (chain, mut liar) = (chain(), Liar::new(Behaviour::Waster, 1, 0));
+    let request = Request::GetHandovers { first: 3, bytes: 50_000 };
+    let mut questions = questions(&chain);
+    questions.push(Asked { id: 1, encoding: Encoding::Packed, request });
+    for asked in questions {
+        let plan = liar.answer(&asked, FAR_FROM_DONE, chain.replica(Behaviour::Waster));
+        let [Act::Send(raw)] = &plan.acts[..] else { panic!() };
+        assert!(raw.payload.len() <= asked.request.max_reply_bytes());
+        assert!(plan.truthful || raw.payload.len() > asked.request.bytes() as usize);
+    }
+    assert!(liar.tally().keys().eq(&["honest answers", "other histories", "unjudged diffs"]));
+}
+
+#[test]
+fn a_wary_waster_gossips_most_of_what_a_node_allows_and_never_more() {
+    use larkspur_wire::{Allowance, Floor};
+    let (chain, rng) = (chain(), &mut SeededRng::seed_from_u64(0));
+    let (mut chatter, mut allowance, mut sent) = (Chatter::default(), Allowance::default(), 0);
+    for now in (0..5000).map(|tick| Duration::from_millis(tick * 200)) {
+        if let Some(raw) = chatter.claim(&chain.headers[5], true, now, rng) {
+            allowance.spend(raw.payload.len() + 48, Floor::LEAST, now);
+            sent += raw.payload.len() + 48;
+        }
+        assert!(!allowance.is_overdrawn(Floor::LEAST, now));
+    }
+    assert!(sent > 700 * Floor::LEAST.bytes_per_second, "{sent}");
+}

@@ -8,10 +8,12 @@
 //! honest peers treat it, and after any fault it is soon as dangerous as before.
 
 mod acts;
+mod boast;
 mod connection;
 mod flood;
 mod follower;
 mod gang;
+mod phantoms;
 mod records;
 mod rogue;
 mod sybil;
@@ -33,7 +35,7 @@ use tokio::runtime::{self, Runtime};
 
 use crate::actor::{Actor, Error, contact, lines};
 use crate::chain::Validators;
-use crate::scenario::Behaviour;
+use crate::scenario::{Behaviour, Peers, Rate, Scenario};
 use flood::Flood;
 use follower::Follower;
 use gang::GangMember;
@@ -127,7 +129,7 @@ fn run(args: &Args) -> Result<(), Error> {
     let records = Records::open(args.tally.clone(), args.progress.clone(), log);
 
     let Some(identities) = &args.identities else {
-        return run_rogue(args, chain, scenario.seed, follower, records);
+        return run_rogue(args, chain, &scenario, follower, records);
     };
     let group = sybil::Group {
         identities: lines(identities)?.iter().map(|line| line.parse()).collect::<Result<_, _>>()?,
@@ -144,45 +146,60 @@ fn run(args: &Args) -> Result<(), Error> {
 fn run_rogue(
     args: &Args,
     chain: larkspur_chain::Network,
-    scenario_seed: u64,
+    scenario: &Scenario,
     follower: Follower,
     records: Records,
 ) -> Result<(), Error> {
     let mut config = args.actor.config(&chain, args.max_peers)?;
     let own =
         u64::from_be_bytes(*node_id(&config.key.public_key()).first_chunk().unwrap_or(&[0; 8]));
-    let seed = scenario_seed ^ own;
+    let seed = scenario.seed ^ own;
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
     let character = Character {
         behaviour: args.behaviour,
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
         honest: honest.iter().map(|url| Ok(contact(url)?.id())).collect::<Result<_, Error>>()?,
+        victims: read_records(&args.victims)?.iter().filter_map(connection::contact).collect(),
+        is_outrun: is_outrun(args.behaviour, scenario),
     };
 
     config.bootnodes.clone_from(&chain.bootnodes);
-    config.recommend_only = Some(allies);
     let sources = if args.behaviour == Behaviour::Leech { honest.len() } else { SOURCES };
     let rng = &mut SeededRng::seed_from_u64(seed);
     config.static_peers = honest.choose_multiple(rng, sources).cloned().collect();
+    // What it recommends is fixed when it starts, so one that turns later makes up nothing.
+    let is_haunting = args.behaviour == Behaviour::Waster && args.turns_after_ms == 0;
+    let own_id = node_id(&config.key.public_key());
+    let phantoms = if is_haunting { phantoms::make(own_id, rng) } else { Vec::new() };
+    let made_up = phantoms.iter().map(|(record, _port)| record.clone());
+    config.recommend_only = Some(allies.into_iter().chain(made_up).collect());
     // Only plain snap/1 is compressed, so only there can a message be a compression bomb.
     let plain = args.behaviour == Behaviour::Garbage && args.turns_after_ms == 0;
     config.lark = !(plain && seed.is_multiple_of(3));
 
     let flood = (args.behaviour == Behaviour::Flood).then(|| {
         // All flooders draw the same order, so that they bear down on the same node together.
-        let mut victims: Vec<_> =
-            read_records(&args.victims)?.iter().filter_map(connection::contact).collect();
-        victims.shuffle(&mut SeededRng::seed_from_u64(scenario_seed));
+        let mut victims = character.victims.clone();
+        victims.shuffle(&mut SeededRng::seed_from_u64(scenario.seed));
         Ok::<_, Error>(Flood::new(config.listen.ip(), chain, victims)?)
     });
     let flood = flood.transpose()?;
-    let gang = join_gang(args, node_id(&config.key.public_key()), &character)?;
+    let gang = join_gang(args, own_id, &character)?;
     let (events, heard) = channel();
     let network = Network::start(config, move |event| {
         events.send(event).ok();
     })?;
     Rogue::new(character, network, follower, records, flood, gang).run(&heard)
+}
+
+/// Whether some honest peers have a faster uplink than some with this behaviour.
+fn is_outrun(behaviour: Behaviour, scenario: &Scenario) -> bool {
+    let uplinks = |behaviour| {
+        let groups = scenario.peers.iter().filter(move |group| group.behaviour == behaviour);
+        groups.map(|group: &Peers| group.uplink.map_or(u64::MAX, Rate::bytes_per_second))
+    };
+    uplinks(behaviour).min() < uplinks(Behaviour::Honest).max()
 }
 
 /// Its part in its gang, if it has one.
@@ -192,9 +209,8 @@ fn join_gang(args: &Args, own: NodeId, character: &Character) -> Result<Option<G
     let contacts = |file| {
         Ok::<Vec<_>, Error>(read_records(file)?.iter().filter_map(connection::contact).collect())
     };
-    let (honest, joiners): (Vec<_>, Vec<_>) = contacts(&args.victims)?
-        .into_iter()
-        .partition(|node| character.honest.contains(&node.id()));
+    let (honest, joiners): (Vec<_>, Vec<_>) =
+        character.victims.iter().copied().partition(|node| character.honest.contains(&node.id()));
     Ok(GangMember::new(strategy, &contacts(members)?, own, [&joiners, &honest], character.seed))
 }
 

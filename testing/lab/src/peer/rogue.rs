@@ -5,15 +5,19 @@ use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use larkspur_adversary::lies::{Arsenal, Asked, Liar, Plan, Victim};
+use larkspur_adversary::SeededRng;
+use larkspur_adversary::lies::{Arsenal, Asked, Chatter, Lag, Liar, Plan, Victim};
 use larkspur_chain::SignedHeader;
-use larkspur_net::{Event, Network, NodeId, PeerId, PeerInfo};
+use larkspur_net::rlpx::DisconnectReason;
+use larkspur_net::{Contact, Ending, Event, Network, NodeId, PeerId, PeerInfo};
 use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Class, Gossip, Host, MAX_ITEMS, Raw, Request};
+use rand::SeedableRng;
 
 use super::TICK;
 use super::acts::perform;
+use super::boast::Boast;
 use super::flood::Flood;
 use super::follower::Follower;
 use super::gang::GangMember;
@@ -38,12 +42,21 @@ const NEARLY_DONE: f64 = 0.85;
 /// overruns any queue in the end.
 const LEECH_REQUESTS: usize = 32;
 
+/// A laggard dials a joiner only once that has this share of the state, since a synced node keeps
+/// peers that it dialled. It dials this many of the nodes at most.
+const LAGGARD_WAITS_UNTIL: f64 = 0.1;
+const LAGGARD_VICTIMS: usize = 96;
+
 /// Who a bad peer is, and whom it knows.
 pub(super) struct Character {
     pub(super) behaviour: Behaviour,
     pub(super) seed: u64,
     pub(super) allies: HashSet<NodeId>,
     pub(super) honest: HashSet<NodeId>,
+    /// The honest peers, and then the joiners.
+    pub(super) victims: Vec<Contact>,
+    /// Whether it cannot be the fastest by fair means.
+    pub(super) is_outrun: bool,
 }
 
 struct Peer {
@@ -53,6 +66,10 @@ struct Peer {
     heals: bool,
     /// How many of a leech's requests it has not answered.
     owes: usize,
+    /// A laggard's and a waster's dealings with it.
+    lag: Lag,
+    boast: Boast,
+    chatter: Chatter,
 }
 
 /// A plan that waits for its time.
@@ -74,6 +91,10 @@ pub(super) struct Rogue {
     peers: BTreeMap<PeerId, Peer>,
     waiting: Queue<Asked>,
     pending: Vec<(Instant, Pending)>,
+    /// Whether a node has dropped it for its gossip. All nodes run the same code, so it then stops.
+    is_wary: bool,
+    started: Instant,
+    rng: SeededRng,
 }
 
 impl Rogue {
@@ -89,6 +110,9 @@ impl Rogue {
             .then(|| Arsenal::gather(follower.replica(), MAX_ITEMS / 4, character.seed));
         Self {
             liar: Liar::new(Behaviour::Honest, character.seed, BULK_BYTES),
+            rng: SeededRng::seed_from_u64(character.seed),
+            is_wary: false,
+            started: Instant::now(),
             character,
             network,
             follower,
@@ -113,6 +137,7 @@ impl Rogue {
             while Instant::now() < next_tick {
                 let wait = if self.serve_one() { Duration::ZERO } else { POLL };
                 self.poll_gang();
+                self.poll_boasts();
                 self.act_due()?;
                 match events.recv_timeout(wait) {
                     Ok(event) => self.hear(event)?,
@@ -130,12 +155,18 @@ impl Rogue {
                 let is_ally = self.character.allies.contains(&info.node);
                 self.waiting.add(peer, Host::of(info.addr.ip()));
                 self.gang.iter_mut().for_each(|gang| gang.on_connected(peer, info.node, is_ally));
-                self.peers.insert(peer, Peer { info, is_ally, heals: false, owes: 0 });
+                let (lag, boast, chatter) = Default::default();
+                self.peers.insert(
+                    peer,
+                    Peer { info, is_ally, heals: false, owes: 0, lag, boast, chatter },
+                );
                 self.announce(peer);
             }
             Event::Message { peer, raw, .. } => self.read(peer, &raw)?,
             Event::Disconnected { peer } => {
                 self.peers.remove(&peer);
+                let dropped = Ending::Left(DisconnectReason::USELESS_PEER);
+                self.is_wary |= self.network.endings().iter().any(|(ending, _)| *ending == dropped);
                 self.gang.iter_mut().for_each(|gang| gang.on_disconnected(peer));
                 self.waiting.remove(peer);
                 self.pending.retain(|(_, pending)| pending.peer != peer);
@@ -147,7 +178,11 @@ impl Rogue {
     /// Takes in a message. What makes no sense is ignored.
     fn read(&mut self, id: PeerId, raw: &Raw) -> Result<(), Error> {
         let Some(peer) = self.peers.get_mut(&id) else { return Ok(()) };
-        if let Ok(Gossip::Headers(mut headers)) = Gossip::decode(raw) {
+        let gossip = Gossip::decode(raw);
+        if let Ok(gossip) = &gossip {
+            peer.lag.on_gossip(gossip);
+        }
+        if let Ok(Gossip::Headers(mut headers)) = gossip {
             headers.sort_by_key(|signed| signed.header.number);
             return headers.into_iter().try_for_each(|signed| self.follow(signed));
         }
@@ -158,8 +193,15 @@ impl Rogue {
         } else if let Ok((number, encoding, request)) = Request::decode(raw) {
             peer.heals |=
                 matches!(request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
-            let _ =
-                self.waiting.push(id, raw.payload.len(), Asked { id: number, encoding, request });
+            let asked = Asked { id: number, encoding, request };
+            let boasts = self.liar.behaviour() == Behaviour::Laggard
+                && self.character.is_outrun
+                && !self.is_wary;
+            if boasts && peer.lag.is_joining() && asked.request.root().is_some() {
+                peer.boast.hold(asked);
+            } else {
+                let _ = self.waiting.push(id, raw.payload.len(), asked);
+            }
         } else if peer.owes > 0 && matches!(raw.class(), Ok(Class::Response { .. })) {
             peer.owes -= 1;
             self.liar.count("flood requests answered");
@@ -187,9 +229,62 @@ impl Rogue {
         let gossip = match self.peers[&peer].is_ally {
             true => vec![Gossip::Headers(newest.into_iter().collect())],
             false if self.liar.behaviour() == Behaviour::Gang => Vec::new(),
+            false if self.liar.behaviour() == Behaviour::Laggard => self.late_news(peer),
             false => self.liar.announce(self.follower.replica()),
         };
         gossip.iter().for_each(|gossip| self.network.send(peer, gossip.encode()));
+    }
+
+    fn late_news(&mut self, id: PeerId) -> Vec<Gossip> {
+        let Some(peer) = self.peers.get_mut(&id) else { return Vec::new() };
+        let mut news = peer.lag.announce(self.follower.replica());
+        if let Some(Gossip::Holding { roots, .. }) = news.last_mut()
+            && peer.boast.is_done()
+        {
+            *roots = Some(0..=0);
+        }
+        if !peer.lag.is_joining() {
+            self.liar.count("late announcements");
+        }
+        news
+    }
+
+    fn poll_boasts(&mut self) {
+        for (id, peer) in &mut self.peers {
+            for act in peer.boast.poll(self.follower.replica()) {
+                self.liar.count("messages timed to look fast");
+                perform(&self.network, *id, act);
+            }
+        }
+    }
+
+    /// If it is a laggard, dials the nodes that it is not connected to.
+    fn dial_victims(&self) {
+        if self.liar.behaviour() != Behaviour::Laggard {
+            return;
+        }
+        let connected: HashSet<_> = self.peers.values().map(|peer| peer.info.node).collect();
+        for victim in self.character.victims.iter().rev().take(LAGGARD_VICTIMS) {
+            let progress = self.records.progress(victim.id());
+            let is_time = self.character.honest.contains(&victim.id())
+                || progress.is_some_and(|share| share >= LAGGARD_WAITS_UNTIL);
+            if is_time && !connected.contains(&victim.id()) {
+                self.network.dial(*victim);
+            }
+        }
+    }
+
+    /// If it is a waster, sends every node what gossip it can afford.
+    fn chatter(&mut self) {
+        let is_waster = self.liar.behaviour() == Behaviour::Waster;
+        let Some(newest) = self.follower.replica().newest().filter(|_| is_waster) else { return };
+        let now = self.started.elapsed();
+        for (id, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.is_ally) {
+            if let Some(claim) = peer.chatter.claim(newest, self.is_wary, now, &mut self.rng) {
+                self.liar.count("claims of unknown validators");
+                self.network.send(*id, claim);
+            }
+        }
     }
 
     /// Plays its part in its gang, once that has turned bad.
@@ -208,6 +303,10 @@ impl Rogue {
             && self.liar.behaviour() == Behaviour::Flood
         {
             flood.sustain(newest.signed(), &mut self.liar);
+        }
+        self.chatter();
+        if pester {
+            self.dial_victims();
         }
         let strangers = self.peers.iter().filter(|(_, peer)| !peer.is_ally);
         for peer in strangers.map(|(peer, _)| *peer).collect::<Vec<_>>() {

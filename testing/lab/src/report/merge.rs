@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
+use super::following::{Following, lag};
 use super::{Audit, Blow, CopyFigures, Fault, Joiner, Part, Peer, Record, Report, Spread, Strike};
 use crate::chain::Entry;
 use crate::checker::{self, Findings, Outage, Refetch, Violation};
 use crate::runner::topology::{Member, Role, topology, wire_rate};
-use crate::scenario::{Action, Expect, Scenario};
+use crate::scenario::{Action, CHAIN, Expect, Scenario};
 
 /// A data folder is held against this much, plus a multiple of the largest flat size of so many roots.
 const DISK_SLACK_BYTES: f64 = (128 << 20) as f64;
@@ -174,6 +175,7 @@ impl<'a> Run<'a> {
             seconds,
             wire_seconds,
             wire_ratio: seconds.zip(wire_seconds).map(|(seconds, wire)| seconds / wire),
+            max_lag_roots: self.following(member).max_lag_roots(self.chain),
             figures: joined.map_or(record.figures, |joined| joined.figures),
             disk_bytes: joined.map_or(record.disk_bytes, |joined| joined.disk_bytes),
             refetched_bytes: refetch
@@ -192,6 +194,13 @@ impl<'a> Run<'a> {
             reason: record.reason,
             disk: record.disk,
         }
+    }
+
+    fn following(&self, joiner: &Member) -> Following {
+        let strikes = self.parts.iter().flat_map(|part| &part.strikes);
+        let is_excuse = |strike: &&Strike| strike.node == joiner.name || strike.node == CHAIN;
+        let stretches = self.record(joiner).map_or(&[][..], |record| &record.following);
+        Following::new(stretches, &strikes.filter(is_excuse).collect::<Vec<_>>())
     }
 
     /// One for each joiner, or none if there are no logs.
@@ -269,7 +278,16 @@ impl<'a> Run<'a> {
         let joiners = self.joiners().filter_map(|member| {
             Some(format!("{} {}", member.name, self.letdown(self.record(member)?)?))
         });
-        missing.chain(short).chain(crashes).chain(joiners).collect()
+        let peer_was_ready: Vec<_> =
+            self.parts.iter().flat_map(|part| &part.peer_was_ready).copied().collect();
+        let unready = self.joiners().filter_map(|member| {
+            let at = self.seconds(self.following(member).unready_at(&peer_was_ready)?);
+            Some(format!(
+                "{} was unready for 30 s from {at:.1} s on, while an honest peer was ready",
+                member.name
+            ))
+        });
+        missing.chain(short).chain(crashes).chain(joiners).chain(unready).collect()
     }
 
     /// How a joiner fell short of the scenario's expectation.
@@ -337,10 +355,8 @@ impl<'a> Run<'a> {
     /// For each machine and block, how many newer blocks there were when a peer was last seen at
     /// it.
     fn lags(&self) -> impl Iterator<Item = u64> {
-        self.parts.iter().flat_map(|part| &part.last_seen_at).map(|(number, at_ms)| {
-            let made = self.chain.partition_point(|entry| entry.timestamp_ms <= *at_ms) as u64;
-            made.saturating_sub(number + 1)
-        })
+        let seen = self.parts.iter().flat_map(|part| &part.last_seen_at);
+        seen.map(|(number, at_ms)| lag(self.chain, *number, *at_ms))
     }
 
     /// The share of those in which the slowest peer had the next block before the one after was

@@ -4,6 +4,7 @@
 //! thousand. A run is `ok` only on evidence: a part that is missing, or a joiner that was not
 //! audited, fails it. `docs/lab.md` describes each field.
 
+pub(crate) mod following;
 mod html;
 mod merge;
 mod part;
@@ -98,6 +99,7 @@ struct Joiner {
     seconds: Option<f64>,
     wire_seconds: Option<f64>,
     wire_ratio: Option<f64>,
+    max_lag_roots: u64,
     #[serde(flatten)]
     figures: Figures,
     disk_bytes: u64,

@@ -8,6 +8,7 @@ use alloy_primitives::B256;
 use larkspur_state::Base;
 use serde::{Deserialize, Serialize};
 
+use super::following::{Standing, Stretch};
 use crate::chain::Entry;
 use crate::checker::Findings;
 use crate::link::PlainCopy;
@@ -63,6 +64,8 @@ pub(crate) struct Part {
     /// For each block, the last time that an honest peer which no fault had touched was still
     /// there.
     pub(crate) last_seen_at: BTreeMap<u64, u64>,
+    /// When any of those peers was ready.
+    pub(crate) peer_was_ready: Vec<Stretch<bool>>,
     /// The chain's log, on the machine that has the chain.
     pub(crate) chain: Vec<Entry>,
     /// What the checker saw, for each time that the lab was started.
@@ -87,6 +90,7 @@ impl Part {
             serving_cpu: Vec::new(),
             largest_folder: Vec::new(),
             last_seen_at: BTreeMap::new(),
+            peer_was_ready: Vec::new(),
             chain: Vec::new(),
             findings: Vec::new(),
             failures: Vec::new(),
@@ -145,6 +149,8 @@ pub(crate) struct Record {
     pub(crate) disk_bytes: u64,
     /// The course of its join.
     pub(crate) samples: Vec<Sample>,
+    /// How a joiner stood after that.
+    pub(crate) following: Vec<Stretch<Standing>>,
     /// What a bad peer did, and how often.
     pub(crate) misbehaviours: BTreeMap<String, u64>,
     /// What its disk did, if it had one of the lab's.

@@ -1,6 +1,7 @@
 use alloy_primitives::B256;
 use larkspur_state::Base;
 
+use super::following::{Standing, Stretch};
 use super::*;
 use crate::chain::Entry;
 
@@ -121,6 +122,46 @@ fn a_joiner_passes_only_with_an_audit_of_a_root_of_the_chain() {
         assert!(!report.ok && !report.joiners[0].audited);
         assert_eq!(report.violations.iter().map(|v| v.promise).collect::<Vec<_>>(), promises);
     }
+}
+
+/// The run with a joiner that stays at block 6, and is unready from second 20 until `until`. A peer
+/// is ready until `peer_until`. `fault` is on whom, from when and until when.
+fn stuck(until: u64, peer_until: u64, fault: Option<(&str, u64, u64)>) -> Report {
+    let ms = |second: u64| CLOCK_MS + second * 1_000;
+    let stretch = |from, until, is_ready| Stretch {
+        from_ms: ms(from),
+        until_ms: ms(until),
+        seen: Standing { is_ready, number: Some(6) },
+    };
+    merged(|[serving, joining]| {
+        serving.peer_was_ready = vec![Stretch { from_ms: 0, until_ms: ms(peer_until), seen: true }];
+        joining.nodes[0].following = vec![stretch(13, 19, true), stretch(20, until, false)];
+        joining.strikes.extend(fault.map(|(node, from, until)| Strike {
+            struck_ms: Some(ms(from)),
+            lifted_ms: Some(ms(until)),
+            ..Strike::new(None, node.into(), Action::Pause)
+        }));
+    })
+}
+
+#[test]
+fn a_joiner_that_is_unready_for_thirty_seconds_beside_a_ready_peer_fails_unless_a_fault_excuses_it()
+{
+    assert!(!stuck(50, 99, None).ok);
+    assert!(stuck(49, 99, None).ok && stuck(99, 49, None).ok);
+    for node in ["new-0", "chain"] {
+        assert!(stuck(99, 99, Some((node, 17, 21))).ok, "it has not synced since");
+        assert!(stuck(99, 99, Some((node, 40, 41))).ok);
+        assert!(!stuck(99, 99, Some((node, 15, 16))).ok, "it has synced since");
+        assert!(!stuck(99, 99, Some((node, 60, 61))).ok, "it had failed before");
+    }
+    assert!(!stuck(99, 99, Some(("good-1", 17, 21))).ok);
+}
+
+#[test]
+fn a_joiners_lag_counts_from_when_it_was_synced_and_not_under_a_fault() {
+    assert_eq!(stuck(21, 99, None).joiners[0].max_lag_roots, 3);
+    assert_eq!(stuck(21, 99, Some(("new-0", 15, 20))).joiners[0].max_lag_roots, 1);
 }
 
 #[test]

@@ -160,6 +160,11 @@ impl fmt::Display for Report {
             f,
             "Honest peers: {cpu:.1} s of CPU, {memory} at most; their greatest lag in roots was {lag}"
         )?;
+        if let Some(lag) =
+            self.joiners.iter().filter(|it| it.synced).map(|it| it.max_lag_roots).max()
+        {
+            writeln!(f, "Joiners: once synced, their greatest lag in roots was {lag}")?;
+        }
         if let Some(ratio) = self.peak_disk_ratio.filter(|ratio| *ratio > 0.0) {
             writeln!(f, "Largest data folder: 128 MiB and {ratio:.3} times the flat size")?;
         }

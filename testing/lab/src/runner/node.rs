@@ -21,12 +21,15 @@ use super::{Result, Trying, base, folder, now_ms};
 use crate::checker::{Checker, Client, Note};
 use crate::disk::{self, Disk};
 use crate::link::Links;
+use crate::report::following::{self, Standing};
 use crate::report::{Audit, Figures, Joined, Record, Sample};
 use crate::scenario::{Action, Rate};
 
 /// A process that has not answered by now counts as up all the same, for a fault that waits its
 /// turn.
 const STARTUP_MS: u64 = 5_000;
+/// A node whose last status is older than this does not answer. It is long enough for a crowded machine.
+const SILENCE_MS: u64 = 15_000;
 /// Enough of a log to show why its process ended.
 const LAST_LINES: usize = 4;
 
@@ -147,6 +150,26 @@ impl Node {
     /// The last status of its present life.
     pub(super) fn sight(&self) -> Option<Sight> {
         self.running.as_ref()?.watch.as_ref()?.latest()
+    }
+
+    /// Whether it says that it is synced, and still answers.
+    pub(super) fn is_ready(&self, now_ms: u64) -> bool {
+        self.sight().is_some_and(|sight| sight.synced() && now_ms < sight.at_ms + SILENCE_MS)
+    }
+
+    /// Notes how a joiner that has arrived stands.
+    pub(super) fn note_standing(&mut self, now_ms: u64) {
+        if self.record.joined.is_none() {
+            return;
+        }
+        let (at_ms, standing) = match self.sight().filter(|sight| now_ms < sight.at_ms + SILENCE_MS)
+        {
+            Some(sight) => {
+                (sight.at_ms, Standing { is_ready: sight.synced(), number: sight.number })
+            }
+            None => (now_ms, Standing { is_ready: false, number: None }),
+        };
+        following::extend(&mut self.record.following, at_ms, standing);
     }
 
     /// Brings its figures up to date.

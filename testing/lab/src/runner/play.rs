@@ -9,6 +9,7 @@ use super::stage::Stage;
 use super::topology::{Role, wire_rate};
 use super::{Error, Result, Trying, audit, now_ms, strikes};
 use crate::report::count;
+use crate::report::following;
 use crate::scenario::Expect;
 
 /// How long the peers get to come up, and again to follow the chain. Hundreds may share two cores.
@@ -261,23 +262,27 @@ fn measure(stage: &mut Stage) -> Result<()> {
     let Stage { nodes, part, crew, flat_bytes, .. } = stage;
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
     let (minute, mut disk_bytes) = (now_ms.saturating_sub(part.clock_ms) / 60_000, 0);
+    let mut peer_is_ready = false;
     for node in nodes.iter_mut().filter(|node| node.member.is_larkspur()) {
         node.measure(crew);
         node.sample_memory(minute as usize);
         disk_bytes = node.disk_bytes().max(disk_bytes);
         node.sample(now_ms);
         if node.member.is_joiner() {
+            node.note_standing(now_ms);
             let id = larkspur_net::node_id(&node.member.key.public_key()).to_string();
             progress.insert(id, node.progress(crew, *flat_bytes).min(1.0).into());
             continue;
         }
         cpu_seconds += node.record.figures.cpu_seconds;
         let untouched = !part.strikes.iter().any(|strike| strike.node == node.member.name);
+        peer_is_ready |= untouched && node.is_ready(now_ms);
         if let Some(sight) = node.sight().filter(|_| untouched) {
             let last_ms = part.last_seen_at.entry(sight.number.unwrap_or_default()).or_default();
             *last_ms = sight.at_ms.max(*last_ms);
         }
     }
+    following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
     part.serving_cpu.push((now_ms, cpu_seconds));
     part.largest_folder.push((now_ms, disk_bytes));
     if !progress.is_empty() {

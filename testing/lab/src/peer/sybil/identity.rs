@@ -28,7 +28,7 @@ impl Identity {
     }
 
     /// Its record, which promises state.
-    pub(super) fn record(&self) -> Enr {
+    pub(crate) fn record(&self) -> Enr {
         let mut record = larkspur_net::record(&self.key, self.door);
         record.insert(HOLDS_STATE, &true, &self.signing_key()).expect("the record has room");
         record
