@@ -16,7 +16,7 @@ pub struct Config {
     /// Where we listen, for TCP and UDP. Port 0 picks a free one. We dial from this IP address.
     pub listen: SocketAddr,
     /// Where others reach us, if that is not `listen`. If neither has an IP address, it is learned from
-    /// the network interfaces and from what other nodes report.
+    /// the network interfaces and from what other nodes report. Port 0 stands for that of `listen`.
     pub advertise: Option<SocketAddr>,
     /// How many peers we keep at most. Static peers are kept even beyond it.
     pub max_peers: usize,

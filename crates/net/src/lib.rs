@@ -40,4 +40,4 @@ pub use identity::{Contact, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};
 pub use limits::Permit;
 pub use network::Network;
-pub use node_url::{Enode, NodeUrl};
+pub use node_url::{Enode, NodeUrl, is_host_name};

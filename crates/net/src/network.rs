@@ -55,6 +55,9 @@ impl Network {
         let addr = config.listen;
         let (tcp, udp) = bind::listen(addr).map_err(|source| Error::Listen { addr, source })?;
         config.listen = tcp.local_addr()?;
+        if let Some(advertise) = config.advertise.as_mut().filter(|addr| addr.port() == 0) {
+            advertise.set_port(config.listen.port());
+        }
         let hub = Arc::new(Hub::new(config, Box::new(on_event)));
         let discovery = Discovery::start(&hub, udp)?;
         tokio::spawn(listener::run(hub.clone(), tcp));

@@ -122,8 +122,8 @@ impl Enode {
     }
 }
 
-/// A mistyped IP address is not taken for a name.
-fn is_host_name(name: &str) -> bool {
+/// Whether `name` could be a host's. A mistyped IP address is not taken for one.
+pub fn is_host_name(name: &str) -> bool {
     name.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
         && name.chars().any(|it| it.is_ascii_alphabetic())
 }

@@ -7,6 +7,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
+use larkspur_store::{Options, Store};
+use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
 use tracing::warn;
 
@@ -57,6 +59,25 @@ impl DataDir {
         self.0.join("validators.rlp")
     }
 
+    /// Removes the store if it is not in use and nothing was ever put in it, as after a start with the
+    /// wrong network file. Returns whether it did.
+    pub(crate) fn discard_empty_state(&self) -> bool {
+        let options = Options { read_only: true, ..Options::default() };
+        let Ok(store) = Store::open(self.state(), options) else { return false };
+        if store.base().is_some() || store.root() != EMPTY_ROOT || store.stored_bytes() > 0 {
+            return false;
+        }
+        // The open store keeps a node out meanwhile. Moving it first leaves no half store in a crash.
+        let discarded = self.0.join("state.discarded");
+        fs::remove_dir_all(&discarded).ok();
+        if fs::rename(self.state(), &discarded).is_err() {
+            return false;
+        }
+        fs::remove_dir_all(discarded).ok();
+        fs::remove_file(self.peers()).ok();
+        true
+    }
+
     /// The room on its disk, if the system says.
     pub(crate) fn free_bytes(&self) -> Option<u64> {
         let disk = rustix::fs::statvfs(&self.0).ok()?;
@@ -97,7 +118,7 @@ impl DataDir {
 }
 
 /// Gives the file at `path` new contents. After a power cut it has either those or its old ones.
-pub(crate) fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
     fs::write(&draft, bytes)?;
     File::open(&draft)?.sync_all()?;

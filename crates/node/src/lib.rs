@@ -1,5 +1,6 @@
 //! The Larkspur node: joins a network, follows it, serves other nodes and answers reads.
 
+mod advertised;
 mod backend;
 pub mod changes;
 mod datadir;
@@ -14,8 +15,9 @@ mod settings;
 mod status;
 pub mod units;
 
+pub use advertised::Advertised;
 pub use backend::Backend;
-pub use datadir::{DataDir, DataDirError};
+pub use datadir::{DataDir, DataDirError, replace_durably};
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde::de::IntoDeserializer;
 use ureq::http::Uri;
 
-use crate::units;
+use crate::{Advertised, units};
 
 /// How a node behaves. [`Settings::default`] has the same defaults as the command line.
 #[derive(Clone, Debug, Parser)]
@@ -25,9 +25,10 @@ pub struct Settings {
     #[arg(value_parser = units::parse_address)]
     pub listen: SocketAddr,
 
-    /// The address that peers are told [default: learned from the machine and from other nodes]
-    #[arg(long, value_name = "IP:PORT", value_parser = units::parse_address)]
-    pub advertise: Option<SocketAddr>,
+    /// The address that peers are told: an IP address, or a name that is looked up at the start.
+    /// Without a port it has that of --listen [default: learned from the machine and from other nodes]
+    #[arg(long, value_name = "HOST[:PORT]")]
+    pub advertise: Option<Advertised>,
 
     /// A node to stay connected to, besides those that discovery finds: enode://KEY@HOST:PORT or
     /// a record; may be repeated

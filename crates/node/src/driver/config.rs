@@ -61,7 +61,6 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
 
 pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> larkspur_net::Config {
     larkspur_net::Config {
-        advertise: settings.advertise,
         max_peers: settings.max_peers.into(),
         bootnodes: network.bootnodes.clone(),
         static_peers: [&network.static_peers[..], &settings.peers].concat(),

@@ -31,6 +31,7 @@ use std::thread::{self, JoinHandle};
 
 use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
+use larkspur_store::Error;
 use larkspur_sync::{Engine, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
@@ -50,7 +51,7 @@ pub enum StartError {
     DataDir(#[from] DataDirError),
     /// The store is locked, or not this network's or this version's.
     #[error("cannot use {0}: {1}")]
-    Store(std::path::PathBuf, larkspur_store::Error),
+    Store(std::path::PathBuf, Error),
     /// The network file names validators, but not the genesis that their signatures are for.
     #[error("the network file names no [genesis]; use the file as `larkspur init` left it")]
     NoGenesis,
@@ -63,6 +64,9 @@ pub enum StartError {
     /// The port is in use, or a peer's address is wrong.
     #[error(transparent)]
     Network(#[from] larkspur_net::Error),
+    /// The name that peers are to be told has no address.
+    #[error("cannot look up --advertise")]
+    Advertise(#[source] io::Error),
     /// The request log cannot be opened.
     #[error("cannot open the request log")]
     RequestLog(#[source] io::Error),
@@ -96,12 +100,17 @@ impl Node {
         if has_validators && network.genesis.is_none() {
             return Err(StartError::NoGenesis);
         }
+        let advertise = settings.advertise.as_ref().map(|host| host.resolve(settings.listen));
+        let advertise = advertise.transpose().map_err(StartError::Advertise)?;
         let key = datadir.key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
         let folder = Folder::new(&datadir, config::store(&network, &settings));
-        let opened =
-            folder.open_at_start().map_err(|error| StartError::Store(datadir.state(), error))?;
+        let mut opened = folder.open_at_start();
+        if matches!(opened, Err(Error::OtherNetwork { .. })) && datadir.discard_empty_state() {
+            opened = folder.open_at_start();
+        }
+        let opened = opened.map_err(|error| StartError::Store(datadir.state(), error))?;
         let base = opened.as_ref().ok().and_then(|store| store.base());
         // A root source's header names no genesis.
         let base = base.filter(|base| !base.is_from_root_source());
@@ -119,6 +128,7 @@ impl Node {
         let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());
         let config = larkspur_net::Config {
             needs_peers,
+            advertise,
             known_peers: known_peers::load(&datadir.peers()),
             ..config::net(&network, &settings, key)
         };

@@ -84,7 +84,7 @@ pub fn load(
 ) -> Result<TrustedHeader, Error> {
     fs::create_dir_all(datadir.path())?;
     let folder = File::open(datadir.path())?;
-    if folder.try_lock().is_err() || datadir.state().exists() {
+    if folder.try_lock().is_err() || (datadir.state().exists() && !datadir.discard_empty_state()) {
         return Err(Error::Occupied);
     }
     // A load that was killed may have left this behind.

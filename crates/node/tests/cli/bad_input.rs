@@ -16,7 +16,7 @@ fn a_wrong_flag_or_value_is_named_with_what_is_allowed() {
         ("--download-rate fast", ["--download-rate", "100Mbit"]),
         ("--memory 1MB", ["--memory", "at least 256"]),
         ("--checkpoint-interval 0s", ["--checkpoint-interval", "250ms"]),
-        ("--advertise example.org", ["--advertise", "IP address and a port"]),
+        ("--listen example.org", ["--listen", "IP address and a port"]),
         ("--peer enode://nonsense", ["--peer", "enode://"]),
         ("--root-source ws://a.test", ["--root-source", "https://"]),
         ("--root-source http://a.test --root-source https://b.test", ["--root-source", "only one"]),
@@ -90,10 +90,42 @@ fn a_data_folder_that_another_node_has_open_is_left_to_it() {
 #[test]
 fn a_data_folder_of_another_network_is_refused_and_still_serves_its_own() {
     let place = Place::new();
-    place.start(RUN).stop();
+    drop(crate::common::genesis(&place.path("data/state")));
     place.write("other.toml", "id = 8\nroot_interval = '2s'\nretained_roots = 8\n");
     place.refuses(&format!("{RUN} --network other.toml"), 1, &["network 7"]);
     place.start(RUN).wait_for("no_peers");
+}
+
+#[test]
+fn a_data_folder_without_state_remembers_no_network() {
+    let place = Place::new();
+    place.write("wrong.toml", "id = 8\nroot_interval = '2s'\nretained_roots = 8\n");
+    place.start(&format!("{RUN} --network wrong.toml")).stop();
+    place.start(RUN).stop();
+    place.write("genesis.json", r#"{ "alloc": {} }"#);
+    let init = "init --network wrong.toml --datadir data genesis.json";
+    place.output(init);
+    // Even an empty genesis is a state.
+    place.refuses(init, 1, &["already has a state"]);
+    place.refuses(RUN, 1, &["network 8"]);
+}
+
+#[test]
+fn the_advertised_address_may_be_a_name_and_may_lack_a_port() {
+    let place = Place::new();
+    for (flag, host, port) in [
+        ("192.0.2.7", "192.0.2.7", None),
+        ("localhost", "127.0.0.1", None),
+        ("localhost:4000", "127.0.0.1", Some("4000")),
+    ] {
+        let node = place.start(&format!("{RUN} --advertise {flag}"));
+        let listen = node.status()["listen"].as_str().unwrap().to_owned();
+        let port = port.unwrap_or(listen.rsplit_once(':').unwrap().1);
+        assert!(node.enode().ends_with(&format!("@{host}:{port}")), "{}", node.enode());
+    }
+    for wrong in ["192.0.2.700", "localhost:port"] {
+        place.refuses(&format!("{RUN} --advertise {wrong}"), 2, &["--advertise", "host name"]);
+    }
 }
 
 #[test]
