@@ -27,6 +27,7 @@ Figures are of the code as it was then.
 - [The largest block is 8 MiB, and nobody is sent one by surprise](largest-block.md)
 - [A header names its genesis, and a fresh header beats a higher one](wrong-headers.md)
 - [A handover is a header, and trust runs out](handovers.md)
+- [A restart begins an epoch, and a new network file begins a new node](restarting-a-network.md)
 
 ## Hashing and the store
 

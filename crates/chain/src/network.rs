@@ -6,6 +6,8 @@ use std::time::Duration;
 use alloy_primitives::{Address, B256, FixedBytes, keccak256};
 use serde::{Deserialize, Serialize};
 
+use crate::Header;
+
 /// The most validators that a network may have. It bounds a header at 23 KB, and its check at a
 /// few milliseconds.
 pub const MAX_VALIDATORS: usize = 256;
@@ -69,7 +71,8 @@ impl Genesis {
 pub struct Epoch {
     /// How many handovers came before it.
     pub number: u64,
-    /// The hash of the last of them, or zero if there was none.
+    /// The hash of the last of them, or zero if there was none. After a restart of the network, that
+    /// of the header which it went on from.
     pub handover: B256,
     /// A time within it, in milliseconds since 1970. The trust period counts from here.
     pub timestamp_ms: u64,
@@ -124,6 +127,25 @@ impl Network {
     /// and there is no trust to expire.
     pub fn without_validators(self) -> Self {
         Self { validators: Vec::new(), trust_period: None, epoch: None, ..self }
+    }
+
+    /// The file of this network after a halt: `validators` take over from the header `last`, at
+    /// `now_ms`. The operator's word stands in for a handover. The epoch is one that `last` does not
+    /// lead to, so nothing that has been signed so far counts under the new file.
+    pub fn restarted(self, last: &Header, validators: Vec<Address>, now_ms: u64) -> Self {
+        let next_epoch = last.epoch.saturating_add(last.is_handover().into());
+        let number = next_epoch.max(self.epoch().number).saturating_add(1);
+        let epoch = Epoch { number, handover: last.hash(), timestamp_ms: now_ms };
+        Self { validators, epoch: Some(epoch), ..self }
+    }
+
+    /// Like [`Header::child`], but in this file's epoch if the network was restarted at `parent`.
+    pub fn child(&self, parent: &Header, timestamp_ms: u64, root: B256, block: &[u8]) -> Header {
+        let (child, epoch) = (parent.child(timestamp_ms, root, block), self.epoch());
+        if epoch.handover == child.parent {
+            return Header { epoch: epoch.number, handover: epoch.handover, ..child };
+        }
+        child
     }
 
     /// The hash that its headers name as their genesis.

@@ -101,6 +101,23 @@ impl Reason {
         }
     }
 
+    /// Whether the node has no peers or trusts no fresh root, which another network file may change.
+    pub fn may_need_network_file(&self) -> bool {
+        matches!(
+            self,
+            Self::NoValidators
+                | Self::TrustExpired(_)
+                | Self::NoTrustPeriod
+                | Self::TwoHistories(_)
+                | Self::UnknownValidators(_)
+                | Self::HeadersRejected(_)
+                | Self::NoPeers(_)
+                | Self::DroppedByPeers(_)
+                | Self::UnsuitablePeers(_)
+                | Self::NoFreshRoot { .. }
+        )
+    }
+
     /// What the operator can do. There is advice exactly when the node is stuck.
     pub fn advice(&self) -> Option<&'static str> {
         Some(match self {
@@ -129,12 +146,12 @@ impl Reason {
             }
             Self::ClockOff { .. } => "Set this machine's clock: timedatectl set-ntp true.",
             Self::TrustExpired(_) | Self::NoTrustPeriod => {
-                "Get a current network file from someone whom you trust, and restart with it. Any \
-                 synced node writes one: larkspur network current. The data folder can stay."
+                "Replace the network file with a current one from someone whom you trust; the node \
+                 takes it by itself. Any synced node writes one: larkspur network current."
             }
             Self::TwoHistories(_) => {
-                "Tell whoever runs the network. If it lasts, restart with a network file from after \
-                 the two histories parted, written by a node that you trust."
+                "Tell whoever runs the network. If it lasts, replace the network file with the one \
+                 that they write (larkspur network restart); the node takes it by itself."
             }
             Self::UnknownValidators(_) => {
                 "The node is asking them for the handovers. If it lasts, they lack those or are \

@@ -1,12 +1,13 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
-use larkspur_sync::{Event, Now, Submission};
+use larkspur_sync::{Event, Now, Submission, TICK};
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
@@ -112,10 +113,20 @@ impl Backend for Node {
         }
         let (submission, answer) = Submission::new(header, block).map_err(|why| why.to_string())?;
         self.shared.tell(Event::Submitted(submission));
-        match answer.recv_timeout(SUBMIT_TIMEOUT) {
-            Ok(outcome) => outcome.map_err(|why| why.to_string())?,
-            Err(_) => return Err("this node's disk has not taken it yet; submit it again".into()),
-        }
+        let deadline = Instant::now() + SUBMIT_TIMEOUT;
+        let outcome = loop {
+            match answer.recv_timeout(TICK) {
+                Ok(outcome) => break outcome,
+                Err(_) if self.shared.is_stopping() => {
+                    return Err("this node is stopping or restarting; submit it again".into());
+                }
+                Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
+                Err(_) => {
+                    return Err("this node's disk has not taken it yet; submit it again".into());
+                }
+            }
+        };
+        outcome.map_err(|why| why.to_string())?;
         // After a crash this node may have no peer to get a handover from, whether that is this
         // header or one before it that a peer has just sent.
         let saved = self.validators.save(&self.shared.chain, Duration::MAX);

@@ -41,6 +41,7 @@ use self::folder::Folder;
 use self::server::Server;
 use self::shared::Shared;
 use self::validators::ValidatorsFile;
+pub use self::validators::read as read_validators;
 use crate::{DataDir, DataDirError, Settings};
 
 /// Why a node did not start. Nothing on disk has been harmed.

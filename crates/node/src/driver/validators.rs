@@ -40,9 +40,7 @@ impl ValidatorsFile {
     pub(super) fn open(path: PathBuf, network: Arc<Network>) -> (Self, ValidatorHistory) {
         let interval = network.trust_period.map(|period| period / SAVES_PER_PERIOD);
         let history = read(&path, network.clone()).unwrap_or_else(|error| {
-            if error.kind() != ErrorKind::NotFound {
-                warn!("cannot read {}: {error}; starting from the network file", path.display());
-            }
+            warn!("cannot read {}: {error}; starting from the network file", path.display());
             ValidatorHistory::new(network)
         });
         (Self { path, interval, saved: Mutex::new(summary(&history)) }, history)
@@ -81,8 +79,14 @@ impl ValidatorsFile {
     }
 }
 
-fn read(path: &Path, network: Arc<Network>) -> io::Result<ValidatorHistory> {
-    let bytes = fs::read(path)?;
+/// The history that is kept at `path`, as far as `network` agrees with it.
+pub fn read(path: &Path, network: Arc<Network>) -> io::Result<ValidatorHistory> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Ok(ValidatorHistory::new(network));
+        }
+        bytes => bytes?,
+    };
     match bytes.split_at_checked(32) {
         Some((sum, record)) if keccak256(record) == *sum => {
             ValidatorHistory::restore(network, record).map_err(io::Error::other)

@@ -22,6 +22,7 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use tokio::runtime::{self, Runtime};
+use tokio::task::JoinHandle;
 use tower_http::timeout::TimeoutLayer;
 
 pub use self::guard::Access;
@@ -40,6 +41,9 @@ const READ_THREADS: usize = 16;
 /// A call that takes longer to answer is ended. This is go-ethereum's value.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How long a server that has been replaced goes on with the calls that it has begun.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+
 /// Request and response bodies may take an eighth of `--memory`. With the least that is allowed, that
 /// is room for the largest.
 const BODIES_DIVISOR: u64 = 8;
@@ -53,6 +57,7 @@ const PROBE_BUFFERED_BYTES: usize = 4 << 20;
 /// Serves HTTP until it is dropped.
 pub struct Server {
     addr: SocketAddr,
+    accepting: JoinHandle<()>,
     runtime: Option<Runtime>,
 }
 
@@ -102,11 +107,27 @@ impl Server {
             .max_blocking_threads(READ_THREADS)
             .enable_all()
             .build()?;
-        let server = Self { addr, runtime: Some(runtime) };
+        let listener = {
+            let _context = runtime.enter();
+            tokio::net::TcpListener::from_std(listener)
+        };
+        match listener {
+            Ok(listener) => {
+                let accepting = runtime.spawn(service.run(listener));
+                Ok(Self { addr, accepting, runtime: Some(runtime) })
+            }
+            Err(error) => {
+                // The caller may be a task, in which a runtime must not be dropped.
+                runtime.shutdown_background();
+                Err(error)
+            }
+        }
+    }
 
-        let _context = server.runtime.as_ref().map(Runtime::enter);
-        tokio::spawn(service.run(tokio::net::TcpListener::from_std(listener)?));
-        Ok(server)
+    /// Leaves new connections to another server on the same port, and ends its own in a moment.
+    pub async fn drain(self) {
+        self.accepting.abort();
+        tokio::time::sleep(DRAIN_TIME).await;
     }
 
     /// Where it listens.

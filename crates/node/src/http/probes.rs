@@ -3,7 +3,7 @@
 //! These can be answered before there is a node. Opening a large store takes a while, and a liveness
 //! probe that failed meanwhile would have the process killed at every start.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -11,6 +11,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::get;
+use parking_lot::RwLock;
 
 use super::metrics;
 use super::rpc::RpcMetrics;
@@ -24,7 +25,7 @@ const MAX_ENGINE_SILENCE: Duration = Duration::from_secs(60);
 #[derive(Clone)]
 pub struct Probes {
     commit: &'static str,
-    site: Arc<OnceLock<Arc<Site>>>,
+    site: Arc<RwLock<Option<Arc<Site>>>>,
     pub(super) calls: RpcMetrics,
 }
 
@@ -34,9 +35,18 @@ impl Probes {
         Self { commit, site: Arc::default(), calls: RpcMetrics::new() }
     }
 
-    /// From now on they answer for `site`, unless they have a node already.
+    /// From now on they answer for `site`.
     pub(super) fn attach(&self, site: Arc<Site>) {
-        self.site.set(site).ok();
+        *self.site.write() = Some(site);
+    }
+
+    /// From now on they answer as they do before a node has started.
+    pub fn detach(&self) {
+        *self.site.write() = None;
+    }
+
+    fn site(&self) -> Option<Arc<Site>> {
+        self.site.read().clone()
     }
 
     pub(super) fn routes(self) -> Router {
@@ -50,7 +60,7 @@ impl Probes {
 
 /// Fails only for what a restart can cure. A long join, a full disk or a lack of peers is not that.
 async fn health(probes: State<Probes>) -> (StatusCode, String) {
-    let silence = probes.site.get().map_or(Duration::ZERO, |site| site.node.engine_silence());
+    let silence = probes.site().map_or(Duration::ZERO, |site| site.node.engine_silence());
     if silence > MAX_ENGINE_SILENCE {
         let why = format!("the sync engine has not run for {} s\n", silence.as_secs());
         return (StatusCode::SERVICE_UNAVAILABLE, why);
@@ -59,13 +69,13 @@ async fn health(probes: State<Probes>) -> (StatusCode, String) {
 }
 
 async fn ready(probes: State<Probes>) -> (StatusCode, String) {
-    match probes.site.get().map_or(Err(Reason::Starting), |site| site.node.readable()) {
+    match probes.site().map_or(Err(Reason::Starting), |site| site.node.readable()) {
         Ok(_) => (StatusCode::OK, "synced\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("syncing: {reason}\n")),
     }
 }
 
 async fn scrape(probes: State<Probes>) -> Response {
-    let report = probes.site.get().map(|site| site.monitor.report());
+    let report = probes.site().map(|site| site.monitor.report());
     metrics::respond(probes.commit, report.as_ref(), &probes.calls)
 }

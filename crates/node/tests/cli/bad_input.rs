@@ -53,7 +53,8 @@ fn a_wrong_key_or_value_in_the_settings_file_is_named_with_what_is_allowed() {
 fn a_broken_network_file_is_refused_before_the_data_folder_is_made() {
     let place = Place::new();
     for (text, word) in [
-        ("", "missing field `id`"),
+        ("", "it is empty"),
+        ("retained_roots = 8", "missing field `id`"),
         ("id = 7\nroot_interval = '2s'\nretained_roots = 0", "retained_roots"),
         ("id = 7\nroot_interval = '2s'\nretained_roots = 8\nbootnode = []", "bootnodes"),
         ("id = 7\nroot_interval = '2s'\nretained_roots = 8\nbootnodes = ['enr:no']", "enr:no"),

@@ -8,11 +8,11 @@ use serde_json::json;
 
 use crate::RUN;
 use crate::harness::{Place, Running};
-use crate::validating::{KEPT, network, set_balance, shorten_root_interval};
+use crate::validating::{KEPT, network, set_balance};
 
 /// Has the node in `datadir` apply a block that `signers` sign, and that hands over to a new key
 /// `heir` if there is one. Keys are named by letters.
-fn extend(place: &Place, datadir: &str, signers: &str, heir: Option<&str>) {
+pub(crate) fn extend(place: &Place, datadir: &str, signers: &str, heir: Option<&str>) {
     let mut flags: String = signers.chars().map(|key| format!(" --key {key}.key")).collect();
     if let Some(heir) = heir {
         flags += &format!(" --next-validator {}", place.output(&format!("key new {heir}.key")));
@@ -30,7 +30,7 @@ fn join(place: &Place, datadir: &str, file: &str, peer: &Running) -> Running {
 }
 
 /// Writes the place's network file as `name`, after an `edit`.
-fn write_edited(place: &Place, name: &str, edit: impl FnOnce(&mut Network)) {
+pub(crate) fn write_edited(place: &Place, name: &str, edit: impl FnOnce(&mut Network)) {
     let text = fs::read_to_string(place.path("network.toml")).unwrap();
     let mut network = Network::parse(&text).unwrap();
     edit(&mut network);
@@ -158,8 +158,11 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
     let lost = loser.call("eth_getBlockByNumber", json!(["0x1", false]))["result"]["hash"].clone();
     loser.stop();
 
-    shorten_root_interval(&place);
-    let line = format!("{RUN} --datadir loser --fresh-intervals 3 --peer {}", first.enode());
+    write_edited(&place, "quick.toml", |network| network.root_interval = Duration::from_secs(1));
+    let line = format!(
+        "{RUN} --datadir loser --network quick.toml --fresh-intervals 3 --peer {}",
+        first.enode()
+    );
     let loser = place.start(&line);
     let read = |block| loser.call("eth_getBalance", json!([KEPT, block]));
     // The chain goes on until the node, which waits out the two headers, has answered in earnest.

@@ -14,6 +14,7 @@ mod mesh;
 mod namespaces;
 mod pinned;
 mod reasons;
+mod restarts;
 mod root_source;
 mod validating;
 mod websockets;

@@ -1,6 +1,7 @@
 //! A root source whose head jumps, and one beside a network file that lists validators.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::{B256, U64};
 use axum::routing::post;
@@ -10,8 +11,9 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+use crate::handovers::write_edited;
 use crate::harness::Place;
-use crate::validating::{KEPT, network, set_balance, shorten_root_interval};
+use crate::validating::{KEPT, network, set_balance};
 use crate::{RUN, common};
 
 /// An endpoint that has some blocks, of which the last is its head.
@@ -96,8 +98,11 @@ fn a_root_source_replaces_the_validators_and_the_data_folder_serves_with_and_wit
     (0..3).for_each(|_| set_balance(&place, "other", KEPT, 666));
 
     // The source is polled ten times in a root interval.
-    shorten_root_interval(&place);
-    let plain = format!("{RUN} --datadir sourced --fresh-intervals 1000 --peer {}", other.enode());
+    write_edited(&place, "quick.toml", |network| network.root_interval = Duration::from_secs(1));
+    let plain = format!(
+        "{RUN} --datadir sourced --network quick.toml --fresh-intervals 1000 --peer {}",
+        other.enode()
+    );
     let sourced = format!("{plain} --root-source http://{} --peer {}", source.http, source.enode());
     for _ in 0..2 {
         let node = place.start(&sourced);

@@ -44,13 +44,6 @@ pub(crate) fn set_balance(place: &Place, datadir: &str, address: Address, wei: u
     place.output(&format!("submit block.json --datadir {datadir}"));
 }
 
-/// Gives the place's network a root interval of a second. Nodes started from now on have it.
-pub(crate) fn shorten_root_interval(place: &Place) {
-    let text = std::fs::read_to_string(place.path("network.toml")).unwrap();
-    place
-        .write("network.toml", &text.replace(r#"root_interval = "1h""#, r#"root_interval = "1s""#));
-}
-
 pub(crate) const SUBMIT: &str = "submit block.json --datadir data";
 
 #[test]

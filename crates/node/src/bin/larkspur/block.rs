@@ -27,6 +27,10 @@ pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
 
+    /// The network file. Only the first block after `larkspur network restart` needs it
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+
     /// A file with a validator's key to sign with; may be repeated
     #[arg(long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
@@ -54,6 +58,7 @@ impl BlockFile {
 
 pub(crate) fn main(args: Args) -> Result<()> {
     let keys = args.keys.iter().map(|path| crate::key::read(path)).collect::<Result<Vec<_>>>()?;
+    let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no whole root")?;
@@ -66,7 +71,10 @@ pub(crate) fn main(args: Args) -> Result<()> {
 
     // The parent's time plays no part, or one wrong clock would misdate all later blocks.
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let header = parent.child(now_ms, root, &block);
+    let header = match network {
+        Some(network) => network.child(&parent, now_ms, root, &block),
+        None => parent.child(now_ms, root, &block),
+    };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
     eprintln!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::print(&signed, block)

@@ -14,6 +14,7 @@ mod key;
 mod network;
 mod pin;
 mod reference;
+mod reload;
 mod run;
 mod sign;
 mod status;

@@ -1,24 +1,73 @@
 //! Network files: reading one, and `larkspur network`, which writes them.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::Address;
-use anyhow::{Context, Result};
-use larkspur::units;
-use larkspur_chain::Network;
+use anyhow::{Context, Result, ensure};
+use larkspur::driver::read_validators;
+use larkspur::{replace_durably, units};
+use larkspur_chain::{Network, TrustedHeader};
 use larkspur_net::NodeUrl;
 use serde_json::json;
 
 use crate::client::Target;
+use crate::store::Source;
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Print the file of a new network. `larkspur init` then adds its genesis
     New(New),
     /// Print a synced node's network file, with the validators now in office and a new trust period
-    Current(Target),
+    Current(Current),
+    /// Print the file with which a halted network goes on from one node's newest block. No node need run
+    Restart(Restart),
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Current {
+    #[command(flatten)]
+    node: Target,
+
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Restart {
+    /// The network file so far
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+
+    #[command(flatten)]
+    source: Source,
+
+    /// A validator from now on; may be repeated [default: those in office after that block]
+    #[arg(long = "validator", value_name = "ADDRESS", value_delimiter = ',')]
+    validators: Vec<Address>,
+
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+struct Output {
+    /// Replace this file in one step, and only on success [default: standard output]
+    #[arg(long, value_name = "FILE")]
+    to: Option<PathBuf>,
+}
+
+impl Output {
+    fn write(&self, text: &str) -> Result<()> {
+        let Some(path) = &self.to else { return crate::print(text) };
+        // A link stays a link, and a device stays a device.
+        let file = path.canonicalize().unwrap_or_else(|_| path.clone());
+        ensure!(!file.exists() || file.is_file(), "{} is not a file", path.display());
+        replace_durably(&file, text.as_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
 }
 
 #[derive(clap::Args)]
@@ -52,7 +101,8 @@ pub(crate) struct New {
 pub(crate) fn main(command: Command) -> Result<()> {
     match command {
         Command::New(args) => new(args),
-        Command::Current(node) => current(&node),
+        Command::Current(args) => current(&args),
+        Command::Restart(args) => restart(args),
     }
 }
 
@@ -75,7 +125,7 @@ fn new(args: New) -> Result<()> {
     crate::print(text)
 }
 
-fn current(node: &Target) -> Result<()> {
+fn current(Current { node, output }: &Current) -> Result<()> {
     let answer = node.client()?.call("larkspur_networkFile", json!([]))?;
     let text =
         answer.as_str().context("the node follows a root source, and knows no validators")?;
@@ -85,7 +135,48 @@ fn current(node: &Target) -> Result<()> {
         let left = end.unwrap_or(Duration::MAX).saturating_sub(UNIX_EPOCH.elapsed()?);
         eprintln!("a node can start from this file for the next {}", units::time(left));
     }
-    crate::print(text)
+    output.write(text)
+}
+
+fn restart(Restart { network, source, mut validators, output }: Restart) -> Result<()> {
+    let network = read(&network)?;
+    let last = source.with(|store| store.head().context("the node holds no complete root"))?;
+    network.check_chain(&last).context("the node's newest block is not this network's")?;
+    if validators.is_empty() {
+        validators = in_office_after(&last, &network, &source)
+            .context("cannot tell who is in office; name them with --validator")?;
+    }
+    let network = network.restarted(&last, validators, UNIX_EPOCH.elapsed()?.as_millis() as u64);
+    let text = network.to_toml();
+    parse(&text)?;
+    output.write(&text)?;
+    eprintln!(
+        "the network goes on from block {} ({}), with root {}; any later block is given up",
+        last.number,
+        last.hash(),
+        last.root
+    );
+    eprintln!("epoch {} has these validators: {:?}", network.epoch().number, network.validators);
+    Ok(())
+}
+
+/// The validators who would sign the header after `last`.
+fn in_office_after(
+    last: &TrustedHeader,
+    network: &Network,
+    source: &Source,
+) -> Result<Vec<Address>> {
+    let history = read_validators(&source.datadir().validators(), Arc::new(network.clone()))?;
+    let newest = history.current_network();
+    if newest.epoch().handover == last.hash() {
+        return Ok(newest.validators);
+    }
+    if last.is_handover() {
+        return Ok(last.signed().next_validators.clone());
+    }
+    let is_by_newest = newest.epoch().handover == last.handover;
+    ensure!(is_by_newest, "block {} is not by the newest known validators", last.number);
+    Ok(newest.validators)
 }
 
 /// Reads and checks the network file at `path`.
@@ -95,6 +186,7 @@ pub(crate) fn read(path: &Path) -> Result<Network> {
 }
 
 fn parse(text: &str) -> Result<Network> {
+    ensure!(!text.trim().is_empty(), "it is empty");
     let network = Network::parse(text)?;
     for url in &network.bootnodes {
         url.parse::<NodeUrl>().context("`bootnodes`")?;

@@ -1,20 +1,29 @@
 //! `larkspur run`: starts a node and its HTTP interface, shows progress, and stops on a signal.
+//!
+//! A new network file is taken by stopping the node cleanly and starting another in the same process.
+//! All that follows from the file is then made anew, so nothing that the old one vouched for is left.
+//! HTTP is answered throughout.
 
+use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use std::{mem, thread};
 
-use anyhow::{Context, Result};
-use larkspur::driver::Node;
+use anyhow::{Context, Result, anyhow};
+use larkspur::driver::{Node, StartError};
 use larkspur::http::{Access, Probes, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
+use larkspur_chain::Network;
+use larkspur_store::Error;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::{task, time};
 use tracing::{info, warn};
 
 use crate::client::{AddressFile, DEFAULT_HTTP};
 use crate::display::{Display, Logging};
+use crate::reload::NetworkFile;
 
 /// Service managers are promised a stop within 5 s. The store survives being cut off at any
 /// point, so a disk that does not finish in time costs one checkpoint and nothing else.
@@ -23,13 +32,20 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Often enough for the bars to look alive.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How often a node that is stuck looks at its network file.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Reads that were under way keep a closed store locked for a moment, and no longer than a call lasts.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// Eight cores check several gigabits a second, more than the one writer takes. Each further thread
 /// would only keep a heap of its own.
 const MAX_CHECKERS: usize = 8;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The network file: its id, validators and bootnodes
+    /// The network file: its id, validators and bootnodes. It is read again on SIGHUP, and while the
+    /// node has no peers or trusts no fresh root
     #[arg(long, value_name = "FILE")]
     network: PathBuf,
 
@@ -57,7 +73,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn main(args: Args) -> Result<()> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
     let checkers = rayon::ThreadPoolBuilder::new().num_threads(cores.min(MAX_CHECKERS));
     checkers.thread_name(|_| "checker".into()).build_global()?;
     // It only waits for signals: the node and its HTTP interface have threads of their own.
@@ -70,9 +86,11 @@ pub(crate) fn main(args: Args) -> Result<()> {
 async fn run(args: Args) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let had_terminal = io::stderr().is_terminal();
 
     // What can be found wrong without touching the data folder comes first.
-    let network = crate::network::read(&args.network)?;
+    let mut network = crate::network::read(&args.network)?;
     let listener = listen(args.http, "--http")?;
     let probes = Probes::new(crate::COMMIT);
     let probe_server = match args.metrics {
@@ -81,24 +99,12 @@ async fn run(args: Args) -> Result<()> {
     };
 
     let mut display = Display::start(&args.logging);
-    let (id, datadir) = (network.id, DataDir::from(args.datadir));
-    let node = Arc::new(Node::start(network, datadir.clone(), args.settings.clone())?);
-    let address_file = AddressFile::write(datadir.path(), listener.local_addr()?)
+    let Args { settings, access, .. } = args;
+    let mut host = Host { datadir: args.datadir.into(), settings, access, listener, probes };
+    let node = host.start_node(&network)?;
+    let address_file = AddressFile::write(host.datadir.path(), host.listener.local_addr()?)
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
-    let monitor = Monitor::start(node.clone(), &datadir, &args.settings)?;
-    let root_source = args.settings.root_source.map(RpcClient::new);
-    let site = Site {
-        node: node.clone(),
-        monitor: monitor.clone(),
-        network: id,
-        memory_bytes: args.settings.memory_bytes,
-        root_source,
-    };
-    let server = Server::start(listener, args.access, site, &probes)?;
-    let status = node.status();
-    info!("{} (commit {}) on network {id} as {}", status.version, crate::COMMIT, status.enode);
-    info!("node record: {}", status.enr);
-    info!("status and JSON-RPC: http://{}/", server.addr());
+    let mut running = host.serve(node, network.id)?;
     if let Some(server) = &probe_server {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
@@ -107,23 +113,119 @@ async fn run(args: Args) -> Result<()> {
         warn!("the variable {name} is not a setting, and is ignored");
     }
 
-    let mut redraw = time::interval(REDRAW_INTERVAL);
-    redraw.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
+    let mut file = NetworkFile::new(args.network);
+    let [mut redraw, mut poll] = [REDRAW_INTERVAL, POLL_INTERVAL].map(|period| {
+        let mut interval = time::interval(period);
+        interval.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
+        interval
+    });
     loop {
-        tokio::select! {
-            _ = redraw.tick() => display.show(&monitor.report()),
+        let new_network = tokio::select! {
+            _ = redraw.tick() => {
+                display.show(&running.monitor.report());
+                continue;
+            }
+            _ = poll.tick() => file.poll(&running.node.status().reason, &network),
+            _ = hangup.recv() => {
+                // The signal also comes when the terminal is closed, and nobody could stop us then.
+                if had_terminal && !io::stderr().is_terminal() {
+                    break;
+                }
+                file.on_request(&network)
+            }
             _ = terminate.recv() => break,
             _ = interrupt.recv() => break,
+        };
+        let Some(new_network) = new_network else { continue };
+        info!("taking the new network file");
+        host.probes.detach();
+        // A stalled disk holds the stop up for as long as it likes, but not a signal.
+        tokio::select! {
+            stopped = stop(&running.node) => stopped?,
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
         }
+        let node = match host.restart_node(&new_network) {
+            Ok(node) => {
+                network = new_network;
+                node
+            }
+            Err(error) => {
+                warn!("{:#}; the node keeps the network file that it had", anyhow!(error));
+                host.restart_node(&network)?
+            }
+        };
+        let old = mem::replace(&mut running, host.serve(node, network.id)?);
+        tokio::spawn(old.server.drain());
     }
-    drop((display, server, probe_server, address_file));
-    match time::timeout(STOP_TIMEOUT, task::spawn_blocking(move || node.stop())).await {
+    drop((display, running.server, probe_server, address_file, host));
+    match time::timeout(STOP_TIMEOUT, stop(&running.node)).await {
         Ok(_) => info!("stopped"),
         Err(_) => {
             warn!("stopped without waiting for the disk; the next start will check the files")
         }
     }
     Ok(())
+}
+
+/// What stays the same from one network file to the next.
+struct Host {
+    datadir: DataDir,
+    settings: Settings,
+    access: Access,
+    listener: TcpListener,
+    probes: Probes,
+}
+
+/// A node, with what watches and serves it.
+struct Running {
+    node: Arc<Node>,
+    monitor: Arc<Monitor>,
+    server: Server,
+}
+
+impl Host {
+    fn start_node(&self, network: &Network) -> Result<Node, StartError> {
+        Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
+    }
+
+    fn restart_node(&self, network: &Network) -> Result<Node, StartError> {
+        let deadline = Instant::now() + UNLOCK_TIMEOUT;
+        loop {
+            match self.start_node(network) {
+                Err(StartError::Store(_, Error::Locked)) if Instant::now() < deadline => {
+                    thread::sleep(REDRAW_INTERVAL)
+                }
+                started => return started,
+            }
+        }
+    }
+
+    fn serve(&mut self, node: Node, network: u64) -> Result<Running> {
+        let (status, node) = (node.status(), Arc::new(node));
+        // If the system chose the port, the next node must have the one that peers know.
+        self.settings.listen = status.listen.unwrap_or(self.settings.listen);
+        let monitor = Monitor::start(node.clone(), &self.datadir, &self.settings)?;
+        let site = Site {
+            node: node.clone(),
+            monitor: monitor.clone(),
+            network,
+            memory_bytes: self.settings.memory_bytes,
+            root_source: self.settings.root_source.clone().map(RpcClient::new),
+        };
+        let server =
+            Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?;
+        let (version, commit) = (status.version, crate::COMMIT);
+        info!("{version} (commit {commit}) on network {network} as {}", status.enode);
+        info!("node record: {}", status.enr);
+        info!("status and JSON-RPC: http://{}/", server.addr());
+        Ok(Running { node, monitor, server })
+    }
+}
+
+fn stop(node: &Arc<Node>) -> task::JoinHandle<()> {
+    let node = node.clone();
+    task::spawn_blocking(move || node.stop())
 }
 
 fn listen(addr: SocketAddr, flag: &str) -> Result<TcpListener> {

@@ -1,0 +1,172 @@
+//! Getting a halted network going again, and giving a running node a new network file.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{Epoch, Header, SignedHeader};
+use larkspur_sync::Now;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::RUN;
+use crate::handovers::{extend, write_edited};
+use crate::harness::{Place, Running};
+use crate::validating::{KEPT, make_block, network, set_balance};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+/// Runs the commands that the manual gives for a halted network.
+fn follow_the_manual(place: &Place) {
+    let manual = include_str!("../../../../docs/operating.md");
+    let section = manual.split_once("### Restarting a halted network").unwrap().1;
+    let section = section.split_once("\n#").unwrap().0;
+    let blocks = section.split("```sh").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    let bin = Path::new(env!("CARGO_BIN_EXE_larkspur")).parent().unwrap();
+    let output = Command::new("timeout")
+        .args(["120", "bash", "-e", "-o", "pipefail", "-c", &blocks.collect::<String>()])
+        .current_dir(place.path(""))
+        .env_clear()
+        .env("PATH", format!("{}:/usr/bin:/bin", bin.display()))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Has `node` apply a block, dated `ago`, in which the first validators hand over to Alice and Bob.
+fn hand_over(place: &Place, node: &Running, ago: Duration) {
+    let [alice, bob] = ["alice", "bob"].map(|name| place.output(&format!("key new {name}.key")));
+    make_block(place, &json!([]), &format!("--next-validator {alice} --next-validator {bob}"));
+    let file: Value = serde_json::from_slice(&fs::read(place.path("block.json")).unwrap()).unwrap();
+    let [header, block] = ["header", "block"]
+        .map(|name| serde_json::from_value::<Bytes>(file[name].clone()).unwrap());
+    let SignedHeader { header, next_validators, .. } = alloy_rlp::decode_exact(header).unwrap();
+    let header = Header { timestamp_ms: Now::unix_ms() - ago.as_millis() as u64, ..header };
+    let keys = ["a.key", "b.key"]
+        .map(|name| fs::read_to_string(place.path(name)).unwrap().trim().parse().unwrap());
+    let reply = node.submit(&SignedHeader::sign_handover(header, next_validators, &keys), &block);
+    assert!(reply["error"].is_null(), "{reply}");
+}
+
+/// Makes an ordinary block by Alice and Bob, without the network file.
+fn go_on(place: &Place) {
+    make_block(place, &json!([]), "--key alice.key --key bob.key");
+    place.output("submit block.json --datadir data");
+}
+
+fn start_beside(place: &Place, datadir: &str, peer: &Running) -> Running {
+    place.start(&format!("{RUN} --datadir {datadir} --peer {}", peer.enode()))
+}
+
+#[test]
+fn the_manual_restarts_a_network_that_stood_still_for_longer_than_its_trust_period() {
+    let (place, first) = network();
+    drop(first);
+    write_edited(&place, "network.toml", |network| {
+        let timestamp_ms = Now::unix_ms() - (3 * DAY).as_millis() as u64;
+        network.epoch = Some(Epoch { timestamp_ms, ..Epoch::default() });
+        network.trust_period = Some(10 * DAY);
+    });
+    let first = place.start(RUN);
+    first.wait_for("no_peers");
+    hand_over(&place, &first, 2 * DAY);
+    first.stop();
+
+    write_edited(&place, "network.toml", |network| network.trust_period = Some(DAY));
+    let first = place.start(RUN);
+    let nodes = [start_beside(&place, "empty", &first), first];
+    nodes.iter().for_each(|node| drop(node.wait_for("trust_expired")));
+    let file = fs::read(place.path("network.toml")).unwrap();
+    place.refuses("network current --datadir data --to network.toml", 1, &["trust period"]);
+    assert_eq!(fs::read(place.path("network.toml")).unwrap(), file);
+
+    follow_the_manual(&place);
+    go_on(&place);
+    nodes.iter().for_each(|node| drop(node.wait_for_block(3)));
+}
+
+#[test]
+fn the_manual_restarts_a_network_with_two_histories_and_the_proof_does_not_halt_it_again() {
+    let (place, first) = network();
+    place.output("backup --datadir data --to thief");
+    hand_over(&place, &first, Duration::ZERO);
+    go_on(&place);
+    let second = start_beside(&place, "second", &first);
+    second.wait_for_block(2);
+
+    // The retired keys sign a longer history.
+    let thief = place.start(&format!("{RUN} --datadir thief"));
+    (0..5).for_each(|_| set_balance(&place, "thief", KEPT, 666));
+    thief.stop();
+    let thief = start_beside(&place, "thief", &first);
+    fs::copy(place.path("block.json"), place.path("stolen.json")).unwrap();
+    [&first, &second, &thief].iter().for_each(|node| drop(node.wait_for("two_histories")));
+
+    follow_the_manual(&place);
+    place.refuses("submit stolen.json --datadir data", 1, &["no longer trusted"]);
+    go_on(&place);
+    for node in [&first, &second, &thief] {
+        assert_eq!(node.wait_for_block(4)["lies"], 0);
+        assert_eq!(node.call("eth_getBalance", json!([KEPT]))["result"], "0x5");
+    }
+}
+
+#[test]
+fn a_stopped_network_is_restarted_with_other_validators() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", None);
+    first.stop();
+    let heir = place.output("key new c.key");
+    let restart = "network restart --network network.toml --datadir data";
+    place.output(&format!("{restart} --validator {heir} --to network.toml"));
+    // A second restart from the same block keeps the validators of the first.
+    place.output(&format!("{restart} --to network.toml"));
+
+    let node = place.start(RUN);
+    make_block(&place, &json!([]), "--key a.key --key b.key");
+    place.refuses("submit block.json --datadir data", 1, &["no longer trusted"]);
+    make_block(&place, &json!([]), "--network network.toml --key c.key");
+    place.output("submit block.json --datadir data");
+    assert_eq!(node.wait_for_block(2)["epoch"], 2);
+}
+
+#[test]
+fn a_node_that_trusts_nobody_takes_the_right_file_when_it_comes() {
+    let (place, first) = network();
+    extend(&place, "data", "ab", None);
+    place.write("own.toml", "id = 8\nroot_interval = '2s'\nretained_roots = 8\n");
+    let node =
+        place.start(&format!("{RUN} --datadir own --network own.toml --peer {}", first.enode()));
+    let enode = node.wait_for("no_validators")["enode"].clone();
+    place.write("own.toml", "");
+    node.wait_for_log("it is empty; the node keeps");
+    place.output("network current --datadir data --to own.toml");
+    assert_eq!(node.wait_for_block(1)["enode"], enode);
+    assert_eq!(node.call("eth_chainId", json!([]))["result"], "0x9");
+    assert_eq!(node.get("/ready"), 200);
+}
+
+#[test]
+fn sighup_has_the_network_file_read_again_and_a_wrong_one_stops_nothing() {
+    let (place, node) = network();
+    extend(&place, "data", "ab", None);
+    node.wait_for_block(1);
+    node.signal(Signal::HUP);
+    node.wait_for_log("the network file has not changed");
+
+    write_edited(&place, "network.toml", |network| network.id = 10);
+    node.signal(Signal::HUP);
+    node.wait_for_log("keeps the network file that it had");
+    assert_eq!(node.wait_until("its root", |status| status["number"] == 1)["network"], 9);
+
+    write_edited(&place, "network.toml", |network| {
+        (network.id, network.trust_period) = (9, Some(2 * DAY));
+    });
+    node.signal(Signal::HUP);
+    node.wait_until("the new period", |status| status["trust_period_seconds"] == 172_800.0);
+    extend(&place, "data", "ab", None);
+    node.stop();
+    assert!(!place.path("data/state/RUNNING").exists());
+}
