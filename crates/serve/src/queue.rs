@@ -128,8 +128,7 @@ impl<T> Queue<T> {
     /// Adds a message that takes `bytes` of memory. It is given back if its peer is not connected,
     /// or has too much waiting.
     pub fn push(&mut self, peer: PeerId, bytes: usize, message: T) -> Result<(), T> {
-        let lane = self.lanes.get(&peer);
-        let (count, so_far) = lane.map_or((0, 0), |lane| (lane.waiting.len(), lane.waiting_bytes));
+        let (count, so_far) = self.waiting(peer);
         let is_too_much = count >= MAX_WAITING || so_far + bytes > MAX_REQUEST_BYTES;
         if !self.hosts.contains_key(&peer) || (self.is_bounded && is_too_much) {
             return Err(message);
@@ -171,6 +170,11 @@ impl<T> Queue<T> {
                 account.charged = account.charged.saturating_add(cost);
             }
         }
+    }
+
+    /// How many messages of `peer` wait, and their bytes.
+    pub fn waiting(&self, peer: PeerId) -> (usize, usize) {
+        self.lanes.get(&peer).map_or((0, 0), |lane| (lane.waiting.len(), lane.waiting_bytes))
     }
 
     /// Whether no message waits, not even of a peer that is not ready.

@@ -4,9 +4,10 @@
 //! is charged the time that its messages took to handle, signature checks included. So a header or a
 //! block waits for at most one message of each subnet that floods us. That time is also charged to
 //! the network's budget for the sender's address, which then stops reading from it. When a peer
-//! disconnects, what it had waiting is dropped.
+//! disconnects, what it had waiting is dropped, unless that is little: its last message may be the
+//! only proof that we get of two histories.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,11 @@ use parking_lot::{Condvar, Mutex};
 
 /// The engine acts only between batches, so a batch ends after this long however much waits.
 const BATCH_TIME: Duration = Duration::from_millis(5);
+
+/// The most that is still handled of a peer that has disconnected. It is room for two of the largest
+/// headers and the gossip around them, and too little for a flood to gain by reconnecting.
+const LAST_MESSAGES: usize = 4;
+const LAST_BYTES: usize = 64 << 10;
 
 /// Something for the engine's thread.
 pub(super) enum Input {
@@ -43,11 +49,24 @@ struct Waiting {
     own: VecDeque<Input>,
     /// Bounded by their permits.
     messages: Queue<(Raw, Permit)>,
+    /// Peers that have disconnected, and whose last messages wait.
+    leaving: BTreeSet<PeerId>,
+}
+
+impl Waiting {
+    fn remove(&mut self, peer: PeerId) {
+        self.messages.remove(peer);
+        self.own.push_back(Input::Event(Event::Disconnected(peer)));
+    }
 }
 
 impl Inbox {
     pub(super) fn new() -> Self {
-        let waiting = Waiting { own: VecDeque::new(), messages: Queue::unbounded() };
+        let waiting = Waiting {
+            own: VecDeque::new(),
+            messages: Queue::unbounded(),
+            leaving: BTreeSet::new(),
+        };
         Self { waiting: Mutex::new(waiting), filled: Condvar::new() }
     }
 
@@ -65,8 +84,14 @@ impl Inbox {
     }
 
     pub(super) fn on_disconnected(&self, peer: PeerId) {
-        self.waiting.lock().messages.remove(peer);
-        self.send(Input::Event(Event::Disconnected(peer)));
+        let mut waiting = self.waiting.lock();
+        let (count, bytes) = waiting.messages.waiting(peer);
+        if (1..=LAST_MESSAGES).contains(&count) && bytes <= LAST_BYTES {
+            waiting.leaving.insert(peer);
+        } else {
+            waiting.remove(peer);
+        }
+        self.filled.notify_one();
     }
 
     pub(super) fn on_message(&self, peer: PeerId, raw: Raw, permit: Permit) {
@@ -118,7 +143,11 @@ impl Iterator for Batch<'_> {
             return Some(input);
         }
         let (turn, (raw, permit)) = waiting.messages.pop(|_| true)?;
-        let event = Event::Message(turn.peer(), raw);
+        let peer = turn.peer();
+        if waiting.messages.waiting(peer).0 == 0 && waiting.leaving.remove(&peer) {
+            waiting.remove(peer);
+        }
+        let event = Event::Message(peer, raw);
         self.in_hand = Some((turn, permit, Instant::now()));
         Some(Input::Event(event))
     }
@@ -127,5 +156,50 @@ impl Iterator for Batch<'_> {
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
         self.charge_message_in_hand();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use larkspur_net::{Config, Event as NetEvent, Network, random_key};
+    use larkspur_wire::Gossip;
+
+    use super::*;
+
+    /// How many messages the engine gets of a peer that sent `count` and left while it was busy.
+    fn handled_of(count: usize) -> usize {
+        let start = |static_peers| {
+            let (sender, events) = crossbeam_channel::unbounded();
+            let config = Config::new(random_key(), 1, ([127, 0, 0, 1], 0).into());
+            let on_event = move |event| _ = sender.send(event);
+            (Network::start(Config { static_peers, ..config }, on_event).unwrap(), events)
+        };
+        let (ours, events) = start(Vec::new());
+        let (theirs, their_events) = start(vec![ours.enode()]);
+        let Ok(NetEvent::Connected { peer: us, .. }) = their_events.recv() else { panic!() };
+        let holding = Gossip::Holding { roots: None, blocks: None, state_bytes: None };
+        (0..count).for_each(|_| theirs.send(us, holding.encode()));
+
+        let inbox = Inbox::new();
+        let Ok(NetEvent::Connected { peer, info }) = events.recv() else { panic!() };
+        inbox.on_connected(peer, &info);
+        for event in events.iter().take(count) {
+            let NetEvent::Message { raw, permit, .. } = event else { panic!() };
+            inbox.on_message(peer, raw, permit);
+        }
+        inbox.on_disconnected(peer);
+
+        let inputs = std::iter::repeat_with(|| inbox.batch(BATCH_TIME)).flatten();
+        let before_end = |input: &Input| !matches!(input, Input::Event(Event::Disconnected(_)));
+        let is_message = |input: &Input| matches!(input, Input::Event(Event::Message(..)));
+        inputs.take_while(before_end).filter(is_message).count()
+    }
+
+    #[test]
+    fn the_last_messages_of_a_peer_that_hangs_up_are_handled_unless_they_are_a_flood() {
+        assert_eq!(
+            [0, 1, LAST_MESSAGES, LAST_MESSAGES + 1].map(handled_of),
+            [0, 1, LAST_MESSAGES, 0]
+        );
     }
 }

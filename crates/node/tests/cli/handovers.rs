@@ -140,7 +140,7 @@ fn two_headers_for_one_number_are_in_the_log_status_and_metrics_of_every_node() 
 
     place.write("rival.json", &rival);
     place.refuses("submit rival.json --datadir data", 1, &["already signed another header"]);
-    for node in [first, second] {
+    for node in [&first, &second] {
         node.wait_for_log("signed two histories: header 1 (0x");
         let status = node.wait_for("two_histories");
         assert!(status["warnings"].to_string().contains("two histories"));
