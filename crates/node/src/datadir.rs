@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use larkspur_store::{Options, Store};
+use larkspur_store::{FileSystem, Options, Store};
 use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
 use tracing::warn;
@@ -118,12 +118,15 @@ impl DataDir {
 }
 
 /// Gives the file at `path` new contents. After a power cut it has either those or its old ones.
-pub fn replace_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn replace_durably(fs: &dyn FileSystem, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
-    fs::write(&draft, bytes)?;
-    File::open(&draft)?.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(path.with_file_name("."))?.sync_all()
+    // A crash may have left one.
+    fs.remove(&draft).ok();
+    let file = fs.create(&draft)?;
+    file.write_at(bytes, 0)?;
+    file.sync()?;
+    fs.rename(&draft, path)?;
+    fs.sync_dir(&path.with_file_name("."))
 }
 
 #[cfg(test)]

@@ -13,6 +13,7 @@ mod reason;
 mod rpc_client;
 mod settings;
 mod status;
+pub mod supervisor;
 pub mod units;
 
 pub use advertised::Advertised;

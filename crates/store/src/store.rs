@@ -103,7 +103,12 @@ impl Store {
     /// Opens, for reading only, a store that another process has open. It is as that process had last
     /// synced it, and stays so. Files that the other removes keep their room until this is dropped.
     pub fn open_while_in_use(dir: impl AsRef<Path>) -> Result<Self> {
-        let frozen = Frozen::capture(Arc::new(OsFileSystem), dir.as_ref())?;
+        Self::open_while_in_use_on(Arc::new(OsFileSystem), dir)
+    }
+
+    /// Like [`Self::open_while_in_use`], on any file system.
+    pub fn open_while_in_use_on(fs: Arc<dyn FileSystem>, dir: impl AsRef<Path>) -> Result<Self> {
+        let frozen = Frozen::capture(fs, dir.as_ref())?;
         Self::open_on(Arc::new(frozen), dir, Options { read_only: true, ..Options::default() })
     }
 

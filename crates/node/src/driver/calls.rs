@@ -7,7 +7,7 @@ use alloy_primitives::Bytes;
 use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
-use larkspur_sync::{Event, Now, Submission, TICK};
+use larkspur_sync::{Event, Now, TICK};
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
@@ -87,11 +87,14 @@ impl Backend for Node {
     }
 
     fn reader(&self) -> Option<Reader> {
-        self.shared.reader()
+        self.shared.store.reader()
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        self.shared.synced().ok_or_else(|| readiness::not_synced(&self.shared, &self.net))
+        self.shared
+            .store
+            .synced(Now::unix_ms())
+            .ok_or_else(|| readiness::not_synced(&self.shared, &self.net))
     }
 
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {
@@ -100,18 +103,8 @@ impl Backend for Node {
     }
 
     fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
-        if self.network.validators.is_empty() {
-            return Err(
-                "this node trusts no validators: it has a root source, or its file names none"
-                    .into(),
-            );
-        }
-        let header = self.shared.chain.validators().verify(header, Now::unix_ms());
-        let header = header.map_err(|untrusted| untrusted.to_string())?;
-        if header.is_handover() && self.network.trust_period.is_none() {
-            return Err("it is a handover, and no node follows one without a trust_period".into());
-        }
-        let (submission, answer) = Submission::new(header, block).map_err(|why| why.to_string())?;
+        let (submission, answer) =
+            self.trust.submission(&self.shared.chain, header, block, Now::unix_ms())?;
         self.shared.tell(Event::Submitted(submission));
         let deadline = Instant::now() + SUBMIT_TIMEOUT;
         let outcome = loop {
@@ -129,7 +122,7 @@ impl Backend for Node {
         outcome.map_err(|why| why.to_string())?;
         // After a crash this node may have no peer to get a handover from, whether that is this
         // header or one before it that a peer has just sent.
-        let saved = self.validators.save(&self.shared.chain, Duration::MAX);
+        let saved = self.trust.save(&self.shared.chain, Duration::MAX);
         saved.map_err(|error| format!("its validators cannot be saved: {error}"))
     }
 
@@ -139,6 +132,6 @@ impl Backend for Node {
     }
 
     fn read_failed(&self, error: &larkspur_store::Error) {
-        self.shared.read_failed(error);
+        self.shared.store.read_failed(error);
     }
 }

@@ -1,13 +1,16 @@
 //! From the operator's settings to each part's own, and how they share the memory.
 
+use std::sync::Arc;
+
 use larkspur_chain::Network;
-use larkspur_store::Options;
+use larkspur_store::{Options, OsFileSystem};
 use larkspur_sync::Config;
 use larkspur_wire::Floor;
 use secp256k1::SecretKey;
 
 use super::root_source;
-use crate::Settings;
+use crate::supervisor::Folder;
+use crate::{DataDir, Settings};
 
 /// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
 /// three times over: as a reply, as leaves, and as the store's pages.
@@ -35,7 +38,15 @@ const MAX_ETH_GOSSIP_BYTES: usize = 256 << 10;
 /// then about 100 bytes for each new transaction: this is several times Ethereum's 15 a second.
 const ETH_GOSSIP: Floor = Floor { burst_bytes: 2 * MAX_ETH_GOSSIP_BYTES, bytes_per_second: 6_000 };
 
-pub(super) fn store(network: &Network, settings: &Settings) -> Options {
+/// After the disk was full, the node goes on once it has room for a whole checkpoint.
+const ROOM_BYTES: u64 = 128 << 20;
+
+pub(super) fn folder(datadir: &DataDir, network: &Network, settings: &Settings) -> Folder {
+    let (fs, options) = (Arc::new(OsFileSystem), store(network, settings));
+    Folder { fs, path: datadir.state(), options, room_bytes: ROOM_BYTES }
+}
+
+fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
     Options {
         network: network.id,

@@ -29,11 +29,11 @@ const LAST_BYTES: usize = 64 << 10;
 /// Something for the engine's thread.
 pub(super) enum Input {
     Event(Event),
-    Opened(Resume, Lines),
+    Opened(Resume, StoreChannels),
 }
 
 /// The way to one opening of the store. What is sent after it has failed goes nowhere.
-pub(super) struct Lines {
+pub(super) struct StoreChannels {
     pub writes: Sender<Write>,
     pub checkpoints: Sender<Checkpoint>,
     pub ready: Arc<OnceLock<Ready>>,

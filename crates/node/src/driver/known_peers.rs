@@ -8,6 +8,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use larkspur_net::Network;
+use larkspur_store::OsFileSystem;
 
 use super::shared::Shared;
 use crate::datadir::replace_durably;
@@ -37,7 +38,7 @@ pub(super) fn keep(path: &Path, shared: &Shared, net: &Network) {
         // A node that is cut off keeps the list that it had.
         if !records.is_empty()
             && records != saved
-            && replace_durably(path, (records.join("\n") + "\n").as_bytes()).is_ok()
+            && replace_durably(&OsFileSystem, path, (records.join("\n") + "\n").as_bytes()).is_ok()
         {
             saved = records;
         }

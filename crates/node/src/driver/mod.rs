@@ -7,13 +7,12 @@
 //! ```
 //!
 //! Only the store writer ever writes to the store, so a stalled disk holds up neither peers nor
-//! `/status`.
+//! `/status`. What is done about the store is decided in [`supervisor`](crate::supervisor).
 
 mod abort_on_panic;
 mod calls;
 mod clock;
 mod config;
-mod folder;
 mod inbox;
 mod known_peers;
 mod offenders;
@@ -31,17 +30,15 @@ use std::thread::{self, JoinHandle};
 
 use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
-use larkspur_store::Error;
+use larkspur_store::{Error, OsFileSystem};
 use larkspur_sync::{Engine, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
 use self::abort_on_panic::AbortOnPanic;
-use self::folder::Folder;
 use self::server::Server;
 use self::shared::Shared;
-use self::validators::ValidatorsFile;
-pub use self::validators::read as read_validators;
+use crate::supervisor::{Supervisor, Trust};
 use crate::{DataDir, DataDirError, Settings};
 
 /// Why a node did not start. Nothing on disk has been harmed.
@@ -82,7 +79,7 @@ pub struct Node {
     net: larkspur_net::Network,
     shared: Arc<Shared>,
     server: Arc<Server>,
-    validators: Arc<ValidatorsFile>,
+    trust: Arc<Trust>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -93,12 +90,11 @@ impl Node {
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
-        let network = match settings.root_source {
-            Some(_) => network.without_validators(),
-            None => network,
-        };
-        let has_validators = !network.validators.is_empty();
-        if has_validators && network.genesis.is_none() {
+        let has_root_source = settings.root_source.is_some();
+        let (trust, history) =
+            Trust::open(Arc::new(OsFileSystem), datadir.validators(), network, has_root_source);
+        let network = trust.network().clone();
+        if !network.validators.is_empty() && network.genesis.is_none() {
             return Err(StartError::NoGenesis);
         }
         let advertise = settings.advertise.as_ref().map(|host| host.resolve(settings.listen));
@@ -106,27 +102,24 @@ impl Node {
         let key = datadir.key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
-        let folder = Folder::new(&datadir, config::store(&network, &settings));
-        let mut opened = folder.open_at_start();
-        if matches!(opened, Err(Error::OtherNetwork { .. })) && datadir.discard_empty_state() {
-            opened = folder.open_at_start();
-        }
-        let opened = opened.map_err(|error| StartError::Store(datadir.state(), error))?;
-        let base = opened.as_ref().ok().and_then(|store| store.base());
-        // A root source's header names no genesis.
-        let base = base.filter(|base| !base.is_from_root_source());
-        if has_validators && base.is_some_and(|base| network.check_chain(&base).is_err()) {
-            return Err(StartError::OtherGenesis(datadir.state()));
-        }
-
         let config = config::engine(&network, &settings);
-        let (validators, history) =
-            ValidatorsFile::open(datadir.validators(), config.network.clone());
         let (freshness, engine) =
             (Freshness(config.max_age()), Engine::with_validators(history, config));
         let shared = Arc::new(Shared::new(engine.chain().clone(), freshness, &network, &settings));
+        let start = || {
+            Supervisor::start(config::folder(&datadir, &network, &settings), shared.store.clone())
+        };
+        let supervisor = match start() {
+            Err(Error::OtherNetwork { .. }) if datadir.discard_empty_state() => start(),
+            started => started,
+        };
+        let supervisor = supervisor.map_err(|error| StartError::Store(datadir.state(), error))?;
+        if supervisor.store().is_some_and(|store| trust.is_of_other_genesis(store)) {
+            return Err(StartError::OtherGenesis(datadir.state()));
+        }
+
         let server = Arc::new(Server::new(shared.clone(), log));
-        let needs_peers = !opened.as_ref().is_ok_and(|store| store.head().is_some());
+        let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         let config = larkspur_net::Config {
             needs_peers,
             advertise,
@@ -136,19 +129,19 @@ impl Node {
         let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
 
         let node = Self {
-            network: Arc::new(network),
+            network,
             net,
             shared,
             server,
-            validators: Arc::new(validators),
+            trust: Arc::new(trust),
             threads: Mutex::default(),
         };
-        node.spawn("store-writer", move |shared, _| store_writer::run(&shared, &folder, opened))?;
+        node.spawn("store-writer", move |shared, _| store_writer::run(&shared, supervisor))?;
         node.spawn("sync-loop", move |shared, net| sync_loop::run(&shared, &net, engine))?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| known_peers::keep(&peers, &shared, &net))?;
-        let validators = node.validators.clone();
-        node.spawn("validators", move |shared, _| validators.keep(&shared))?;
+        let trust = node.trust.clone();
+        node.spawn("validators", move |shared, _| validators::keep(&trust, &shared))?;
         for service in server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(service, &net))?;

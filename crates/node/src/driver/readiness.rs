@@ -7,7 +7,7 @@ use larkspur_net::{Ending, Network};
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};
 
-use super::shared::{DiskState, Shared};
+use super::shared::Shared;
 use crate::Reason;
 
 /// A checkpoint that takes this long is stalled: it only writes.
@@ -20,14 +20,7 @@ const STALLED_WRITE: Duration = Duration::from_secs(30);
 const UNSERVED: Duration = Duration::from_secs(5);
 
 pub(super) fn not_synced(shared: &Shared, net: &Network) -> Reason {
-    let checked = {
-        let disk = shared.disk.read();
-        if let Some(reason) = disk_trouble(&disk) {
-            return reason;
-        }
-        disk.checked
-    };
-    if let Some(reason) = trust_trouble(shared) {
+    if let Some(reason) = disk_trouble(shared).or_else(|| trust_trouble(shared)) {
         return reason;
     }
     let report = shared.report.lock();
@@ -50,7 +43,7 @@ pub(super) fn not_synced(shared: &Shared, net: &Network) -> Reason {
         return Reason::NoFreshRoot { age: Some(age) };
     }
     match report.progress.phase {
-        Phase::Follow if !checked => Reason::CheckingFiles,
+        Phase::Follow if !shared.store.is_checked() => Reason::CheckingFiles,
         _ if report.served_ago > UNSERVED && report.undurable_bytes == 0 => Reason::NotServed,
         Phase::Download => Reason::Downloading,
         Phase::Heal => Reason::Healing,
@@ -101,20 +94,20 @@ fn without_peers(endings: Vec<(Ending, usize)>, rejected_header: Option<Untruste
     }
 }
 
-fn disk_trouble(disk: &DiskState) -> Option<Reason> {
-    match &disk.failure {
+fn disk_trouble(shared: &Shared) -> Option<Reason> {
+    match shared.store.failure() {
         Some(Error::Full) => Some(Reason::DiskFull),
         Some(Error::Damaged(_)) => Some(Reason::Repairing),
         Some(error) => Some(Reason::DiskFailed(error.to_string())),
-        None if disk.reader.is_none() => Some(Reason::Starting),
-        None if is_stalled(disk) => Some(Reason::DiskStalled),
+        None if !shared.store.is_open() => Some(Reason::Starting),
+        None if is_stalled(shared) => Some(Reason::DiskStalled),
         None => None,
     }
 }
 
-fn is_stalled(disk: &DiskState) -> bool {
+fn is_stalled(shared: &Shared) -> bool {
     // Once caught up, a write is of one block.
-    let patience = if disk.ready.get().is_some() { STALLED_CHECKPOINT } else { STALLED_WRITE };
-    disk.checkpointing_since.is_some_and(|since| since.elapsed() > STALLED_CHECKPOINT)
-        || disk.writing_since.is_some_and(|since| since.elapsed() > patience)
+    let patience = if shared.store.is_ready() { STALLED_CHECKPOINT } else { STALLED_WRITE };
+    shared.checkpointing_since.lock().is_some_and(|since| since.elapsed() > STALLED_CHECKPOINT)
+        || shared.writing_since.lock().is_some_and(|since| since.elapsed() > patience)
 }

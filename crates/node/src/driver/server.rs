@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
-use larkspur_serve::{Queue, RequestLog, Turn, answer_within, cost};
-use larkspur_wire::{Encoding, Host, Raw, Request, Response};
+use larkspur_serve::{Queue, RequestLog, Turn, cost};
+use larkspur_wire::{Host, Raw, Request, Response};
 use parking_lot::{Condvar, Mutex};
 
 use super::shared::Shared;
@@ -117,7 +117,8 @@ impl Server {
             match Request::decode(&raw) {
                 Ok((id, encoding, mut request)) => {
                     request.limit(net.max_answer_bytes());
-                    let response = self.answer(&request, encoding);
+                    let Shared { store, chain, .. } = &*self.shared;
+                    let response = store.answer(chain, &request, encoding, ANSWER_TIME);
                     charge = cost(&request, &response);
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
@@ -140,17 +141,6 @@ impl Server {
             }
         }
         None
-    }
-
-    fn answer(&self, request: &Request, encoding: Encoding) -> Response {
-        if let Some(answer) = self.shared.chain.answer(request) {
-            return answer;
-        }
-        let answer = self.shared.serving().and_then(|reader| {
-            let answer = answer_within(&reader, request, encoding, ANSWER_TIME);
-            answer.inspect_err(|error| self.shared.read_failed(error)).ok()
-        });
-        answer.unwrap_or_else(|| Response::refusal(request))
     }
 
     fn record(&self, peer: PeerId, request: &Request, response: &Response) {

@@ -1,22 +1,20 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
-use std::sync::Arc;
 use std::time::Instant;
 
 use alloy_rlp::Encodable;
 use larkspur_net::{Network, PeerId};
-use larkspur_store::{Reader, Result};
 use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
 
-use super::inbox::{Input, Lines};
+use super::inbox::{Input, StoreChannels};
 use super::shared::Shared;
 
 /// Runs the engine until the node stops.
-pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine) {
-    let mut sync_loop = SyncLoop { shared, net, engine, lines: None };
+pub(super) fn run(shared: &Shared, net: &Network, engine: Engine) {
+    let mut sync_loop = SyncLoop { shared, net, engine, store: None };
     while !shared.is_stopping() {
         let events =
-            shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut sync_loop.lines));
+            shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut sync_loop.store));
         for action in sync_loop.engine.step(shared.now(), events) {
             sync_loop.act(action);
         }
@@ -27,23 +25,23 @@ pub(super) fn run(shared: &Arc<Shared>, net: &Network, engine: Engine) {
 }
 
 struct SyncLoop<'a> {
-    shared: &'a Arc<Shared>,
+    shared: &'a Shared,
     net: &'a Network,
     engine: Engine,
     /// Present while the store is open.
-    lines: Option<Lines>,
+    store: Option<StoreChannels>,
 }
 
 /// The engine's event for `input`. Notes on the way whether the store is open.
-fn to_event(input: Input, lines: &mut Option<Lines>) -> Event {
+fn to_event(input: Input, store: &mut Option<StoreChannels>) -> Event {
     match input {
         Input::Event(Event::Closed) => {
-            *lines = None;
+            *store = None;
             Event::Closed
         }
         Input::Event(event) => event,
         Input::Opened(resume, opened) => {
-            *lines = Some(opened);
+            *store = Some(opened);
             Event::Opened(resume)
         }
     }
@@ -62,27 +60,29 @@ impl SyncLoop<'_> {
     }
 
     fn act(&self, action: Action) {
-        match (action, &self.lines) {
+        match (action, &self.store) {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
             (Action::Run(Job::Verify(verify)), _) => {
-                spawn_job(self.shared.clone(), |_| Ok(Event::Verified(verify.run())));
+                let access = self.shared.store.clone();
+                rayon::spawn_fifo(move || access.verify(verify));
             }
             (Action::Run(Job::Sketch(sketch)), _) => {
-                spawn_job(self.shared.clone(), |reader| sketch.run(reader).map(Event::Sketched));
+                let access = self.shared.store.clone();
+                rayon::spawn_fifo(move || access.sketch(sketch));
             }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
             (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),
             (Action::Blame(peer, offence), _) => self.blame(peer, offence),
-            (Action::Run(Job::Write(write)), Some(lines)) => {
-                lines.writes.send(write).ok();
+            (Action::Run(Job::Write(write)), Some(store)) => {
+                store.writes.send(write).ok();
             }
-            (Action::Run(Job::Checkpoint(checkpoint)), Some(lines)) => {
-                lines.checkpoints.send(checkpoint).ok();
+            (Action::Run(Job::Checkpoint(checkpoint)), Some(store)) => {
+                store.checkpoints.send(checkpoint).ok();
             }
-            (Action::Ready(ready), Some(lines)) => {
+            (Action::Ready(ready), Some(store)) => {
                 // The first report that says synced must have the final figures.
                 *self.shared.report.lock() = self.engine.report();
-                lines.ready.set(ready).ok();
+                store.ready.set(ready).ok();
             }
             (Action::Run(_) | Action::Ready(_), None) => {}
         }
@@ -93,15 +93,4 @@ impl SyncLoop<'_> {
             self.shared.offenders.lock().record(info, offence, Instant::now());
         }
     }
-}
-
-/// Runs a job on any thread, unless the store has been closed by then.
-fn spawn_job(shared: Arc<Shared>, job: impl FnOnce(&Reader) -> Result<Event> + Send + 'static) {
-    rayon::spawn_fifo(move || {
-        let Some(reader) = shared.reader() else { return };
-        match job(&reader) {
-            Ok(event) => shared.tell(event),
-            Err(error) => shared.fail(error),
-        }
-    });
 }

@@ -7,10 +7,11 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use alloy_primitives::Address;
 use anyhow::{Context, Result, ensure};
-use larkspur::driver::read_validators;
+use larkspur::supervisor::read_validators;
 use larkspur::{replace_durably, units};
 use larkspur_chain::{Network, TrustedHeader};
 use larkspur_net::NodeUrl;
+use larkspur_store::OsFileSystem;
 use serde_json::json;
 
 use crate::client::Target;
@@ -65,7 +66,7 @@ impl Output {
         // A link stays a link, and a device stays a device.
         let file = path.canonicalize().unwrap_or_else(|_| path.clone());
         ensure!(!file.exists() || file.is_file(), "{} is not a file", path.display());
-        replace_durably(&file, text.as_bytes())
+        replace_durably(&OsFileSystem, &file, text.as_bytes())
             .with_context(|| format!("cannot write {}", path.display()))
     }
 }
@@ -166,7 +167,8 @@ fn in_office_after(
     network: &Network,
     source: &Source,
 ) -> Result<Vec<Address>> {
-    let history = read_validators(&source.datadir().validators(), Arc::new(network.clone()))?;
+    let history =
+        read_validators(&OsFileSystem, &source.datadir().validators(), Arc::new(network.clone()))?;
     let newest = history.current_network();
     if newest.epoch().handover == last.hash() {
         return Ok(newest.validators);

@@ -1,13 +1,11 @@
 //! The store's folder: opening and repairing the store, and knowing whether its last stop was clean.
 
-use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use larkspur_store::{Error, Options, Result, Store};
-use rustix::fs::{FallocateFlags, fallocate};
+use larkspur_store::{Error, FileSystem, Options, Repair, Result, Store};
 use tracing::{info, warn};
-
-use crate::DataDir;
 
 /// In the store's folder from before its first write until it has been closed cleanly.
 const RUNNING: &str = "RUNNING";
@@ -15,31 +13,22 @@ const RUNNING: &str = "RUNNING";
 /// In the store's folder for a moment, while a full disk is tested for room.
 const PROBE: &str = "PROBE";
 
-/// Room for a whole checkpoint. With less, the same data would be downloaded and lost over and
-/// over.
-const ROOM_BYTES: u64 = 128 << 20;
-
-pub(super) struct Folder {
-    parent: DataDir,
-    state: PathBuf,
-    options: Options,
+/// Where a store is, and how it is opened.
+pub struct Folder {
+    /// The file system that it is on.
+    pub fs: Arc<dyn FileSystem>,
+    /// Its folder there.
+    pub path: PathBuf,
+    /// Its settings.
+    pub options: Options,
+    /// The room that a full disk must have again: that of a whole checkpoint. With less, the same
+    /// data would be downloaded and lost over and over.
+    pub room_bytes: u64,
 }
 
 impl Folder {
-    pub(super) fn new(datadir: &DataDir, options: Options) -> Self {
-        Self { parent: datadir.clone(), state: datadir.state(), options }
-    }
-
-    /// The outer error is the operator's to put right. The inner one the node can get over.
-    pub(super) fn open_at_start(&self) -> Result<Result<Store>> {
-        match self.open() {
-            Err(error @ (Error::Damaged(_) | Error::Full)) => Ok(Err(error)),
-            opened => opened.map(Ok),
-        }
-    }
-
     pub(super) fn open(&self) -> Result<Store> {
-        let store = Store::open(&self.state, self.options.clone())?;
+        let store = Store::open_on(self.fs.clone(), &self.path, self.options.clone())?;
         if store.torn_bytes() > 0 {
             warn!(
                 "the last {} bytes of the store's log are no complete write, as after a crash, and are left out",
@@ -57,39 +46,42 @@ impl Folder {
     /// Whether there is room for a checkpoint. The room is taken to find out, since under a quota a
     /// disk reports free space and still refuses writes.
     pub(super) fn has_room(&self) -> bool {
-        if self.parent.free_bytes().is_some_and(|free| free < ROOM_BYTES) {
+        let probe = self.path.join(PROBE);
+        self.fs.remove(&probe).ok();
+        if self.fs.free_bytes(&self.path).is_some_and(|free| free < self.room_bytes) {
             return false;
         }
-        let probe = self.state.join(PROBE);
-        let taken = File::create(&probe)
-            .and_then(|file| Ok(fallocate(file, FallocateFlags::empty(), 0, ROOM_BYTES)?));
-        let _ = fs::remove_file(probe);
+        let taken = self.fs.create(&probe).and_then(|file| file.allocate(self.room_bytes));
+        self.fs.remove(&probe).ok();
         // Any other failure is for the store to meet and to report.
         !taken.is_err_and(|error| Error::from(error) == Error::Full)
     }
 
     /// Cleans the store, which must be closed, as far as it can be.
     pub(super) fn reclaim(&self) -> Result<()> {
-        Store::open(&self.state, self.options.clone())?.reclaim()
+        Store::open_on(self.fs.clone(), &self.path, self.options.clone())?.reclaim()
     }
 
     /// Returns whether the last stop was clean.
     pub(super) fn mark_running(&self) -> Result<bool> {
-        let clean = !self.state.join(RUNNING).exists();
-        File::create(self.state.join(RUNNING))?.sync_all()?;
-        File::open(&self.state)?.sync_all()?;
-        Ok(clean)
+        let was_clean = match self.fs.create(&self.path.join(RUNNING)) {
+            Ok(file) => file.sync().map(|()| true)?,
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => false,
+            Err(error) => return Err(error.into()),
+        };
+        self.fs.sync_dir(&self.path)?;
+        Ok(was_clean)
     }
 
     pub(super) fn mark_stopped(&self) -> Result<()> {
-        Ok(fs::remove_file(self.state.join(RUNNING))?)
+        Ok(self.fs.remove(&self.path.join(RUNNING))?)
     }
 
     /// Repairs the store, which must be closed, and says what was lost.
-    pub(super) fn repair(&self, go_on: impl Fn() -> bool) -> Result<()> {
+    pub(super) fn repair(&self, go_on: impl Fn() -> bool) -> Result<Repair> {
         info!("reading the whole store, to drop what is damaged");
-        let repair = Store::repair(&self.state, self.options.clone(), go_on)?;
+        let repair = Store::repair_on(self.fs.clone(), &self.path, self.options.clone(), go_on)?;
         warn!("the store is repaired, and will fetch again what it lost: {repair}");
-        Ok(())
+        Ok(repair)
     }
 }

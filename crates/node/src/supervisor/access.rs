@@ -1,0 +1,179 @@
+//! The store as all but its writer may know it. No lock here is ever held across a read or a write.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use larkspur_chain::TrustedHeader;
+use larkspur_serve::answer_within;
+use larkspur_store::{Error, Reader, Result, View};
+use larkspur_sync::{ChainReader, Checkpoint, Event, ReadSketches, Ready, Verify};
+use larkspur_wire::{Encoding, Request, Response};
+use parking_lot::RwLock;
+use tracing::{info, warn};
+
+/// The way to the store for jobs, reads and peers' requests, on any thread.
+pub struct Access {
+    state: RwLock<State>,
+    tell: Box<dyn Fn(Event) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Present from when the store is open until it fails.
+    reader: Option<Reader>,
+    /// Why it is not open, or is about to be closed.
+    failure: Option<Error>,
+    /// Whether its files are known to be sound.
+    is_checked: bool,
+    /// The engine's permission to answer from this opening of it.
+    ready: Arc<OnceLock<Ready>>,
+}
+
+impl Access {
+    /// `tell` passes an event on to the engine, in order.
+    pub fn new(tell: impl Fn(Event) + Send + Sync + 'static) -> Self {
+        Self { state: RwLock::default(), tell: Box::new(tell) }
+    }
+
+    /// Whether the store is open and has not failed.
+    pub fn is_open(&self) -> bool {
+        self.state.read().reader.is_some()
+    }
+
+    /// Why it is not, unless it has yet to be opened.
+    pub fn failure(&self) -> Option<Error> {
+        self.state.read().failure.clone()
+    }
+
+    /// Whether its files are known to be sound.
+    pub fn is_checked(&self) -> bool {
+        self.state.read().is_checked
+    }
+
+    /// Whether others may be given what it holds.
+    pub fn is_ready(&self) -> bool {
+        self.state.read().ready.get().is_some()
+    }
+
+    /// The store, whether or not it is ready.
+    pub fn reader(&self) -> Option<Reader> {
+        self.state.read().reader.clone()
+    }
+
+    /// The root at which the node is synced at `unix_ms`, if it is.
+    pub fn synced(&self, unix_ms: u64) -> Option<(TrustedHeader, View)> {
+        let state = self.state.read();
+        state.ready.get()?.synced(state.reader.as_ref()?, unix_ms)
+    }
+
+    /// The answer to a peer's request. It stops looking for more after `time`.
+    pub fn answer(
+        &self,
+        chain: &ChainReader,
+        request: &Request,
+        encoding: Encoding,
+        time: Duration,
+    ) -> Response {
+        if let Some(answer) = chain.answer(request) {
+            return answer;
+        }
+        let reader = {
+            let state = self.state.read();
+            state.reader.clone().filter(|_| state.ready.get().is_some())
+        };
+        let Some(reader) = reader else { return Response::refusal(request) };
+        answer_within(&reader, request, encoding, time).unwrap_or_else(|error| {
+            self.read_failed(&error);
+            Response::refusal(request)
+        })
+    }
+
+    /// A read that fails for another reason than damage costs only its own answer.
+    pub fn read_failed(&self, error: &Error) {
+        match error {
+            Error::Damaged(_) => self.fail(error.clone()),
+            _ => warn!("a read failed: {error}"),
+        }
+    }
+
+    /// Verifies a reply.
+    pub fn verify(&self, verify: Verify) {
+        self.run(|_| Ok(Some(Event::Verified(verify.run()))));
+    }
+
+    /// Reads the store for a heal.
+    pub fn sketch(&self, sketches: ReadSketches) {
+        self.run(|reader| Ok(Some(Event::Sketched(sketches.run(reader)?))));
+    }
+
+    /// Makes the finished writes durable.
+    pub fn checkpoint(&self, checkpoint: Checkpoint) {
+        self.run(|reader| checkpoint.run(reader).map(|()| Some(Event::Checkpointed)));
+    }
+
+    /// Hashes cannot show damage below one that still matches, so after an unclean stop every file is
+    /// read before anything is answered from them. It gives up when `go_on` returns false.
+    pub fn check_files(&self, go_on: impl Fn() -> bool) {
+        self.run(|reader| {
+            if !self.is_checked() {
+                if !reader.scrub(go_on)? {
+                    return Ok(None);
+                }
+                info!("the last stop was unclean; the files have been checked, and are sound");
+                self.state.write().is_checked = true;
+            }
+            Ok(Some(Event::FilesChecked))
+        });
+    }
+
+    /// Reads every file, to find rot in data that nobody asks for. `go_on` may wait.
+    pub fn scrub(&self, go_on: impl Fn() -> bool) {
+        self.run(|reader| reader.scrub(go_on).map(|_| None));
+    }
+
+    /// Runs a job, unless the store has been closed by now. Its reader keeps the store from being
+    /// opened again until its event has been passed on.
+    fn run(&self, job: impl FnOnce(&Reader) -> Result<Option<Event>>) {
+        let Some(reader) = self.reader() else { return };
+        match job(&reader) {
+            Ok(Some(event)) => self.tell(event),
+            Ok(None) => {}
+            Err(error) => self.fail(error),
+        }
+    }
+
+    pub(super) fn tell(&self, event: Event) {
+        (self.tell)(event);
+    }
+
+    pub(super) fn open(&self, reader: Reader, is_checked: bool) -> Arc<OnceLock<Ready>> {
+        let state = State { reader: Some(reader), is_checked, ..State::default() };
+        let ready = state.ready.clone();
+        *self.state.write() = state;
+        ready
+    }
+
+    /// Takes the store away from everyone at once.
+    pub(super) fn fail(&self, error: Error) {
+        let mut state = self.state.write();
+        if let Some(reader) = state.reader.take() {
+            state.failure = Some(error);
+            // Closing the last handle can wait for the disk, so the lock goes first.
+            drop(state);
+            drop(reader);
+        }
+    }
+
+    /// Ends an opening. Returns its failure, or else whether its files were checked.
+    pub(super) fn close(&self) -> Result<bool> {
+        let mut state = self.state.write();
+        let next = State { failure: state.failure.clone(), ..State::default() };
+        let last = std::mem::replace(&mut *state, next);
+        drop(state);
+        last.failure.map_or(Ok(last.is_checked), Err)
+    }
+
+    pub(super) fn set_failure(&self, failure: Error) {
+        self.state.write().failure = Some(failure);
+    }
+}

@@ -1,0 +1,181 @@
+//! When the store is opened, cleaned, repaired, checked and closed, and who may read it meanwhile.
+//!
+//! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the
+//! last checkpoint. On a full disk the store is cleaned, and reopened when there is room. A damaged
+//! one is repaired first.
+//!
+//! There are no threads or clocks here, and all files are behind a
+//! [`FileSystem`](larkspur_store::FileSystem). The [driver](crate::driver) gives each call a
+//! thread, and the simulator makes the same calls in virtual time:
+//!
+//! 1. [`Supervisor::open`], every [`RETRY`] until it succeeds.
+//! 2. Side by side, for as long as [`Access::is_open`]: [`Supervisor::write`] or
+//!    [`Supervisor::maintain`]; [`Access::checkpoint`]; [`Access::check_files`] and then
+//!    [`Access::scrub`]; and any number of reads.
+//! 3. When all of those have returned, [`Supervisor::close`].
+//!
+//! [`Trust`] is the same for the other thing that a node keeps on disk: whose headers it believes.
+
+mod access;
+mod folder;
+mod trust;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use larkspur_store::{Error, Repair, Result, Store};
+use larkspur_sync::{Event, Ready, Resume, Write};
+use tracing::warn;
+
+pub use self::access::Access;
+pub use self::folder::Folder;
+pub use self::trust::{Trust, read as read_validators};
+
+/// How often a disk that has failed is tried again.
+pub const RETRY: Duration = Duration::from_millis(500);
+
+/// The owner of a node's store, from one opening to the next.
+pub struct Supervisor {
+    folder: Folder,
+    access: Arc<Access>,
+    store: Option<Store>,
+    remedy: Remedy,
+    /// The failure that was last logged.
+    logged: Option<Error>,
+    last_repair: Option<Repair>,
+}
+
+/// What has to be done before the store is opened again.
+#[derive(Default)]
+struct Remedy {
+    clean: bool,
+    wait_for_room: bool,
+    repair: bool,
+}
+
+/// One opening of the store.
+pub struct Opened {
+    /// For [`Event::Opened`].
+    pub resume: Resume,
+    /// Where the engine's permission goes. One that comes after this opening has failed has no effect.
+    pub ready: Arc<OnceLock<Ready>>,
+}
+
+impl Supervisor {
+    /// Opens the store for the first time. An error is the operator's to put right: from any other
+    /// the node recovers by itself.
+    pub fn start(folder: Folder, access: Arc<Access>) -> Result<Self> {
+        let (store, remedy, logged, last_repair) = Default::default();
+        let mut supervisor = Self { folder, access, store, remedy, logged, last_repair };
+        match supervisor.folder.open() {
+            Ok(store) => supervisor.store = Some(store),
+            Err(error @ (Error::Damaged(_) | Error::Full)) => supervisor.on_failure(error),
+            Err(error) => return Err(error),
+        }
+        Ok(supervisor)
+    }
+
+    /// The store, unless it is closed.
+    pub fn store(&self) -> Option<&Store> {
+        self.store.as_ref()
+    }
+
+    /// What a repair has dropped since this was last called, if there has been one.
+    pub fn take_repair(&mut self) -> Option<Repair> {
+        self.last_repair.take()
+    }
+
+    /// Tries once to make the store usable. A repair gives up when `go_on` returns false.
+    pub fn open(&mut self, go_on: impl Fn() -> bool) -> Option<Opened> {
+        self.try_open(go_on).unwrap_or_else(|error| {
+            self.on_failure(error);
+            None
+        })
+    }
+
+    /// Makes one of the engine's writes.
+    pub fn write(&mut self, write: Write) {
+        if let Some(written) = self.with_store(|store| write.run(store)) {
+            self.access.tell(Event::Written(written));
+        }
+    }
+
+    /// Does a step of the store's own work. Call it while there is nothing to write, at once again
+    /// if it returns true.
+    pub fn maintain(&mut self) -> bool {
+        self.with_store(Store::maintain).unwrap_or(false)
+    }
+
+    /// Ends an opening, because the store has failed or the node is stopping.
+    pub fn close(&mut self) {
+        self.access.tell(Event::Closed);
+        let store = self.store.take();
+        let closed = self.access.close().and_then(|is_checked| {
+            store.map_or(Ok(()), Store::close)?;
+            // Files that have not been read since an unclean stop are still to be at the next start.
+            if is_checked { self.folder.mark_stopped() } else { Ok(()) }
+        });
+        if let Err(error) = closed {
+            self.on_failure(error);
+        }
+    }
+
+    fn with_store<T>(&mut self, work: impl FnOnce(&mut Store) -> Result<T>) -> Option<T> {
+        let store = self.store.as_mut().filter(|_| self.access.is_open())?;
+        work(store).map_err(|error| self.access.fail(error)).ok()
+    }
+
+    fn try_open(&mut self, go_on: impl Fn() -> bool) -> Result<Option<Opened>> {
+        let store = match self.store.take() {
+            Some(store) => store,
+            None if !self.make_room() => return Ok(None),
+            None => {
+                self.repair(go_on)?;
+                self.folder.open()?
+            }
+        };
+        let was_clean = self.folder.mark_running()?;
+        let ready = self.access.open(store.reader(), was_clean);
+        let resume = Resume::of(&store);
+        self.store = Some(store);
+        Ok(Some(Opened { resume, ready }))
+    }
+
+    /// After the disk was full, cleans the store once. Returns whether there is room to go on.
+    fn make_room(&mut self) -> bool {
+        if self.remedy.wait_for_room && !self.folder.has_room() {
+            if self.remedy.clean {
+                self.remedy.clean = self.folder.reclaim() == Err(Error::Locked);
+            }
+            return false;
+        }
+        self.remedy.wait_for_room = false;
+        true
+    }
+
+    fn repair(&mut self, go_on: impl Fn() -> bool) -> Result<()> {
+        if self.remedy.repair {
+            self.access.set_failure(Error::Damaged("it is being repaired".into()));
+            self.last_repair = Some(self.folder.repair(go_on)?);
+            self.remedy.repair = false;
+        }
+        Ok(())
+    }
+
+    fn on_failure(&mut self, failure: Error) {
+        match failure {
+            // Reads that were under way keep the files locked for a moment.
+            Error::Locked => return,
+            Error::Damaged(_) => self.remedy.repair = true,
+            Error::Full => (self.remedy.clean, self.remedy.wait_for_room) = (true, true),
+            _ => {}
+        }
+        if self.logged.as_ref() != Some(&failure) {
+            let remedy =
+                if self.remedy.repair { "repaired" } else { "reopened at its last checkpoint" };
+            warn!("{failure}; the store will be {remedy}");
+            self.logged = Some(failure.clone());
+        }
+        self.access.set_failure(failure);
+    }
+}
