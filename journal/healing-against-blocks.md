@@ -13,7 +13,7 @@ whatever it leaves wrong. That is why the second design is 150 lines and not a s
 
 **Measured** on ideal machines, where only links cost time, at commit `1de58400`:
 
-    cargo run --release --example ideal_join -- SCENARIO --roll-forward never|outrun|always
+    larkspur-lab ideal SCENARIO --roll-forward never|outrun|always
 
 Wire ratios. The lower rows are `churn.toml` (uniform changes, 16 roots of 2 s) with its downlink and
 `changes_per_root` altered, at `--scale 0.25` for 20 Mbit/s.

@@ -18,7 +18,7 @@ A subtree of up to 16 leaves is sketched leaf by leaf, so it takes one round tri
 
 ## Measured
 
-    cargo run --release --example ideal_join -- testing/scenarios/returning.toml --scale 0.25 --changed 0.01
+    larkspur-lab ideal testing/scenarios/returning.toml --scale 0.25 --changed 0.01
 
 Five million leaves and eight peers. Seconds are those of the links alone, and include half a second of connecting on the slow one.
 Processor time is real, on a shared 32-core Xeon under heavy other load, in single runs that differ by a tenth. "Before" is commit

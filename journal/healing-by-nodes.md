@@ -5,7 +5,7 @@ one leaf. Fetching the small subtree as a range would take one.
 
 **Both were built.** Commit `5e7ba36b` fetches a differing branch as a range when we have at most 16 leaves
 under it (whole small storage trees go in batches, without proofs). On ideal machines
-(`cargo run --release --example ideal_join -- SCENARIO --roll-forward never`):
+(`larkspur-lab ideal SCENARIO --roll-forward never`):
 
 | | | wire ratio | bytes received, of flat | healing |
 |---|---|---|---|---|

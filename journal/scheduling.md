@@ -17,7 +17,7 @@ A window over all peers, as in TCP, was thought through and not built. It would 
 thin link of our own, but cannot tell that link from fifty thin peers, and would then leave most of them idle.
 
 **Measuring it.** On a shared machine a scheduler's waste is lost in the noise: `churn.toml` gave 2.77 at a load
-of 500 and 1.21 at 30. So `examples/ideal_join.rs` runs the real engine, store and liars in virtual time.
+of 500 and 1.21 at 30. So `ideal_join` (now `larkspur-lab ideal`) runs the real engine, store and liars in virtual time.
 
 | `standard.toml --scale 0.1` (8.1 s on the wire) | lark/1 ranges | snap/1 ranges |
 |---|---|---|

@@ -15,7 +15,7 @@ for the state of `standard.toml`.
 
 **Measured** on a shared 32-core Xeon, under other load. `cargo run --release --example serving_cost -- STORE`, on
 the state of `unlimited.toml`, went from 47.60 bytes a leaf to **43.37**, proofs included. Whole joins in virtual
-time, by `cargo run --release --example ideal_join -- SCENARIO`, one run each:
+time, by `larkspur-lab ideal SCENARIO`, one run each:
 
 | scenario | received, over `flat_bytes` | wire ratio |
 |---|---|---|

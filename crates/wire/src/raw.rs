@@ -10,7 +10,7 @@ use crate::reader::Reader;
 pub const MAX_MESSAGE_BYTES: usize = 10 << 20;
 
 /// A devp2p capability.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Protocol {
     /// Ethereum's own, without which its clients do not keep a snap/1 peer.
     Eth,

@@ -28,6 +28,8 @@ pub enum Behaviour {
     Corrupt,
     /// Leaves out, adds, repeats or reorders leaves under real proofs, or ends a range early.
     Gappy,
+    /// Gives the true bytes in another structure: split, merged, nested, or as another kind of node.
+    Reshaper,
     /// Answers from a different real root than the one asked for.
     WrongRoot,
     /// Announces headers and blocks that were never signed, and serves a state that fits them.

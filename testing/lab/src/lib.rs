@@ -5,6 +5,7 @@ pub mod chain;
 pub mod checker;
 pub mod disk;
 pub mod dump;
+pub mod ideal;
 pub mod link;
 pub mod peer;
 pub mod projection;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use larkspur_lab::{chain, dump, link, peer, projection, runner, scenario};
+use larkspur_lab::{chain, dump, ideal, link, peer, projection, runner, scenario};
 use larkspur_simulator as simulator;
 
 /// The node's own, since the chain and the bad peers are nodes too.
@@ -25,12 +25,14 @@ enum Command {
     Prepare(runner::Prepare),
     /// Make one report of the parts that the machines of a run wrote
     Merge(runner::Merge),
-    /// Run the sync engine against random states, peers and faults, in virtual time
+    /// Run whole nodes against random states, peers and faults, in virtual time
     Simulate(simulator::Args),
     /// Search for the gang of peers that holds a node up for longest, in virtual time
     Search(simulator::search::Search),
     /// Time a gang's strategy again; exit 0 if the harm that it does is within bounds
     Replay(simulator::search::Replay),
+    /// Time a scenario's first join in virtual time, with only the links costing any
+    Ideal(ideal::Args),
     /// Work out, by a model, the joins of a network that is too large to run
     Project(projection::Args),
     /// Write a scenario's state and blocks as a stream, for other clients to load
@@ -68,6 +70,7 @@ fn execute(command: Command) -> anyhow::Result<bool> {
         Command::Replay(args) => return Ok(simulator::search::replay(&args)?),
         Command::Up(setting) => runner::up(&setting)?,
         Command::Prepare(options) => runner::prepare(&options)?,
+        Command::Ideal(args) => ideal::main(&args)?,
         Command::Project(args) => projection::main(&args)?,
         Command::Dump(args) => dump::main(args)?,
         Command::Links => link::gauge()?,

@@ -3,19 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_adversary::Behaviour;
 use larkspur_adversary::lies::Replica;
 use larkspur_chain::{Block, Epoch, Header, Network, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_state::Validators;
-use larkspur_state::spec;
-use larkspur_store::Options;
+use larkspur_state::{Model, Validators, spec};
+use larkspur_store::{Options, Store};
 use rand::{Rng, SeedableRng};
 
 use super::SeededRng;
 use super::setup::Setup;
-use super::state::{Shape, State};
+use super::signers::{Signers, far_ahead};
+use super::state::{Shape, State, Tide};
 
 /// Peers that hear of a block late hold their oldest root for that much longer.
 const LAG_ROOTS: u32 = 2;
@@ -26,6 +26,14 @@ pub(crate) struct Chain {
     pub(crate) network: Network,
     pub(crate) states: Vec<State>,
     pub(crate) headers: Vec<TrustedHeader>,
+    /// The block of the newest header.
+    pub(crate) head_block: Bytes,
+    /// The headers whose places others have taken.
+    replaced: Vec<(TrustedHeader, State)>,
+    /// When each header was really made.
+    made_ms: BTreeMap<B256, u64>,
+    signers: Signers,
+    tides: [Tide; 2],
     /// Every account that has ever been deleted.
     pub(crate) departed: BTreeSet<B256>,
     /// The code that no account names any more, with the number of the first such state. Nothing is
@@ -36,8 +44,12 @@ pub(crate) struct Chain {
     pub(crate) vouched: TrustedHeader,
     /// The size of the first state, as a store counts it.
     pub(crate) first_bytes: u64,
+    /// The largest flat size of any state so far, if the stores' bound is near enough to matter.
+    pub(crate) peak_flat_bytes: Option<usize>,
     /// The headers still to come, if their blocks were made beforehand.
     recorded: VecDeque<TrustedHeader>,
+    /// Where the blocks come from if they are a scenario's, and the last that is not empty.
+    model: Option<(Model, u64)>,
     reorganises: bool,
     /// The first header of the branch that the root source is on, by its real number.
     branch_start: usize,
@@ -71,24 +83,34 @@ impl Chain {
             import(&state, &first, &setup.store).expect("a state can be imported");
         let replica = || {
             let retained_roots = network.retained_roots + LAG_ROOTS;
-            let options = Options { retained_roots, ..setup.store.clone() };
+            let Options { history_bytes, slack_bytes, .. } = Options::default();
+            let options =
+                Options { retained_roots, history_bytes, slack_bytes, ..setup.store.clone() };
             let store = disk.copy().open_store(options).expect("it opens");
             Arc::new(Replica::new(store, retained_roots, validators.clone()))
         };
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
         Self {
+            peak_flat_bytes: (setup.store.slack_bytes < Options::default().slack_bytes)
+                .then(|| state.flat_bytes()),
             current_file: network.clone(),
             branch_start: 0,
             network,
             states: vec![state],
             headers: vec![first.clone()],
+            head_block: Bytes::new(),
+            replaced: Vec::new(),
+            made_ms: BTreeMap::new(),
+            signers: setup.signers,
+            tides: Default::default(),
             departed: BTreeSet::new(),
             dropped_code: BTreeMap::new(),
             forgets_code: setup.peers_forget_code,
             vouched: first,
             first_bytes,
             recorded: VecDeque::new(),
+            model: None,
             reorganises: setup.reorganises,
             shape: setup.shape,
             rng,
@@ -113,6 +135,27 @@ impl Chain {
         chain
     }
 
+    /// A scenario's chain, with no states to check a joiner against. `store` holds it at `first`.
+    pub(crate) fn of_model(
+        setup: &Setup,
+        model: Model,
+        last_change: u64,
+        first: TrustedHeader,
+        store: Store,
+    ) -> Self {
+        let empty = Self::new(setup);
+        let (first_bytes, validators) = (store.stored_bytes(), empty.validators.clone());
+        let honest =
+            Replica::new(store, empty.network.retained_roots + LAG_ROOTS, validators).into();
+        Self {
+            headers: vec![first],
+            first_bytes,
+            honest,
+            model: Some((model, last_change)),
+            ..empty
+        }
+    }
+
     /// A recorded chain at its start, with `setup`'s window.
     pub(crate) fn replay(&self, setup: &Setup) -> Self {
         let mut chain = self.clone();
@@ -123,7 +166,31 @@ impl Chain {
     /// The state that `header` stands for, if the chain or its root source made that header.
     pub(crate) fn state_of(&self, header: &TrustedHeader) -> Option<&State> {
         let same = |real: &TrustedHeader| (real.hash(), real.root) == (header.hash(), header.root);
-        self.headers.iter().rposition(same).map(|number| &self.states[number])
+        match self.headers.iter().rposition(same) {
+            Some(number) => Some(&self.states[number]),
+            None => self.replaced.iter().find(|(real, _)| same(real)).map(|(_, state)| state),
+        }
+    }
+
+    pub(crate) fn is_replaced(&self, header: &TrustedHeader) -> bool {
+        self.replaced.iter().any(|(real, _)| real.hash() == header.hash())
+    }
+
+    /// When a header of the chain was made, whatever time it names.
+    pub(crate) fn made_ms(&self, header: &TrustedHeader) -> u64 {
+        self.made_ms.get(&header.hash()).copied().unwrap_or(0)
+    }
+
+    /// Every state that a header has stood for, mostly the newest first.
+    pub(crate) fn all_states(&self) -> impl Iterator<Item = &State> {
+        self.states.iter().rev().chain(self.replaced.iter().map(|(_, state)| state))
+    }
+
+    /// Whether `later` builds on `header`, however many blocks on. Nothing builds on a replaced one.
+    pub(crate) fn is_ancestor(&self, header: &TrustedHeader, later: &TrustedHeader) -> bool {
+        let mut newest_first = self.headers.iter().rev();
+        let real = newest_first.find(|real| real.hash() == header.hash());
+        real.is_some_and(|real| real.number == 0 || self.made_ms(real) < self.made_ms(later))
     }
 
     pub(crate) fn head(&self) -> &TrustedHeader {
@@ -134,9 +201,10 @@ impl Chain {
         &self.validators
     }
 
-    /// Whether the root source has left the branch of `header`.
-    pub(super) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
-        self.headers[..self.branch_start].iter().any(|old| old.hash() == header.hash())
+    /// Whether `header` came from the root source, and is on the branch that that is on.
+    pub(crate) fn is_vouched_for(&self, header: &TrustedHeader) -> bool {
+        let mut branch = self.headers[self.branch_start..].iter().rev();
+        !header.is_signed() && branch.any(|real| real.hash() == header.hash())
     }
 
     /// What a peer that behaves so has to answer from.
@@ -153,32 +221,72 @@ impl Chain {
         if let Some(header) = self.recorded.pop_front() {
             return self.headers.push(header);
         }
-        let state = self.shape.next(&self.states, calm, &mut self.rng);
+        if let Some((model, last_change)) = &mut self.model {
+            let block =
+                if model.number() < *last_change { model.advance() } else { Block::default() };
+            let root = self.honest.root_after(&block).expect("a block can be prepared");
+            let header = self.validators.next(self.head(), timestamp_ms, root, &block.encode());
+            own(&mut self.honest)
+                .follow(vec![block], &header, false)
+                .expect("a block can be applied");
+            return self.headers.push(header);
+        }
+        let old = self.states[self.states.len() - 1].clone();
+        let is_rival = !calm && self.drop_head();
+        let mut state = self.shape.next(&self.states, calm, &mut self.rng);
+        if self.shape.tide_leaves > 0 && !calm {
+            self.shape.flow(&mut self.tides, &mut state, &mut self.rng);
+        }
         let block = state.since(&self.states[self.states.len() - 1], &mut self.rng);
-        let deleted = block.accounts.iter().filter(|change| change.state.is_none());
+        // The peers' stores are at the header that was dropped, if one was.
+        let step = if is_rival { state.since(&old, &mut self.rng) } else { block.clone() };
+        let deleted = step.accounts.iter().filter(|change| change.state.is_none());
         self.departed.extend(deleted.map(|change| change.key));
-        self.note_dropped_code(&block, &state);
-        let root = self.honest.root_after(&block).expect("a block can be prepared");
-        let header = self.validators.next(self.head(), timestamp_ms, root, &block.encode());
-        own(&mut self.honest)
-            .follow(vec![block.clone()], &header, false)
-            .expect("a block can be applied");
+        self.note_dropped_code(&step, &old, &state);
+        let root = self.honest.root_after(&step).expect("a block can be prepared");
+        self.head_block = block.encode();
+        let mut header = self.validators.next(self.head(), timestamp_ms, root, &self.head_block);
+        if self.signers.misdate && header.is_handover() && !calm && self.rng.random_ratio(1, 4) {
+            let timestamp_ms = far_ahead(timestamp_ms, &mut self.rng);
+            header = self.validators.sign(Header { timestamp_ms, ..*header });
+        }
+        self.made_ms.insert(header.hash(), timestamp_ms);
+        let honest = own(&mut self.honest);
+        if is_rival {
+            honest.replace_head(step.clone(), &header, self.head_block.clone())
+        } else {
+            honest.follow(vec![block], &header, false)
+        }
+        .expect("a block can be applied");
         if let Some(forged) = &mut self.forged {
-            own(forged).follow(vec![block], &header, true).expect("a forged block can be applied");
+            own(forged).follow(vec![step], &header, true).expect("a forged block can be applied");
         }
         own(&mut self.stale).hear(&header);
-        self.current_file = file_after(&header, &self.current_file);
-        self.vouch(&header, calm);
+        self.current_file = file_after(&header, timestamp_ms, &self.current_file);
+        self.vouch(&header, calm, is_rival);
+        self.peak_flat_bytes = self.peak_flat_bytes.map(|peak| peak.max(state.flat_bytes()));
         self.states.push(state);
         self.headers.push(header);
     }
 
-    /// Notes the code that `block`, which leads to `state`, drops or brings back.
-    fn note_dropped_code(&mut self, block: &Block, state: &State) {
+    /// Now and then drops the newest header, so that the next has its number. Two handovers would
+    /// be two histories, on which a node rightly halts.
+    fn drop_head(&mut self) -> bool {
+        let may_drop = self.signers.equivocations > 0.0
+            && self.headers.len() > 1
+            && !self.head().is_handover();
+        let drops = may_drop && self.rng.random_bool(self.signers.equivocations);
+        if drops {
+            self.replaced.extend(self.headers.pop().zip(self.states.pop()));
+        }
+        drops
+    }
+
+    /// Notes the code that `block`, which leads from `before` to `state`, drops or brings back.
+    fn note_dropped_code(&mut self, block: &Block, before: &State, state: &State) {
         for code in &block.codes {
             self.dropped_code.remove(&keccak256(code));
         }
-        let before = &self.states[self.states.len() - 1];
         let changed = block.accounts.iter().filter_map(|change| before.0.get(&change.key));
         for old in changed.filter(|_| self.forgets_code) {
             if state.0.values().all(|holder| holder.code != old.code) {
@@ -194,9 +302,16 @@ impl Chain {
 
     /// A source that reorganises now and then steps back, aside or ahead, to a block whose parent
     /// it has never named.
-    fn vouch(&mut self, real: &TrustedHeader, calm: bool) {
-        let number = self.vouched.number + 1;
-        let mut header = Header { number, block_hash: B256::ZERO, ..**real };
+    fn vouch(&mut self, real: &TrustedHeader, calm: bool, is_rival: bool) {
+        let number = self.vouched.number + u64::from(!is_rival);
+        let parent = if is_rival { self.vouched.parent } else { real.parent };
+        let mut header = Header {
+            number,
+            parent,
+            timestamp_ms: self.made_ms(real),
+            block_hash: B256::ZERO,
+            ..**real
+        };
         if self.reorganises && !calm && self.rng.random_ratio(1, 4) {
             header.number = number.saturating_add_signed(self.rng.random_range(-3..3));
             header.parent = B256::ZERO;
@@ -207,10 +322,10 @@ impl Chain {
 }
 
 /// The network file as of `header`, given the one as of its parent.
-fn file_after(header: &TrustedHeader, before: &Network) -> Network {
+fn file_after(header: &TrustedHeader, timestamp_ms: u64, before: &Network) -> Network {
     let (Header { epoch: number, handover, .. }, mut file) =
         (header.child(0, B256::ZERO, &[]), before.clone());
-    file.epoch = Some(Epoch { number, handover, timestamp_ms: header.timestamp_ms });
+    file.epoch = Some(Epoch { number, handover, timestamp_ms });
     if header.is_handover() {
         file.validators.clone_from(&header.signed().next_validators);
     }

@@ -1,4 +1,4 @@
-//! `larkspur-lab simulate`: the real engine, verifier, store and server in virtual time.
+//! `larkspur-lab simulate`: the real engine, verifier, store, server and supervisor in virtual time.
 //!
 //! A seed decides everything: the state and its changes, the peers and their lies, the faults, and
 //! the order in which a node's threads run. So a seed replays exactly. The promises are checked
@@ -7,13 +7,12 @@
 //! Sockets, discovery and the driver's threads are not here; scenarios test those.
 
 mod chain;
-mod disk;
-mod downlink;
-mod faults;
-mod gang;
+mod convergence;
+mod features;
+pub mod ideal;
 mod joiner;
 mod links;
-mod peer;
+mod peers;
 mod promises;
 pub mod search;
 mod setup;
@@ -21,10 +20,10 @@ mod signers;
 mod state;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod world;
 
 use std::collections::BTreeMap;
-use std::hash::Hasher;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -34,7 +33,7 @@ use std::time::{Duration, Instant};
 use larkspur_adversary::{SeededRng, spread};
 use parking_lot::Mutex;
 
-use joiner::Joiner;
+use features::Feature;
 use setup::Setup;
 use world::World;
 
@@ -47,6 +46,12 @@ pub struct Args {
     /// How many run at once. By default, one for each core.
     #[arg(long)]
     jobs: Option<usize>,
+    /// Leave these features out of every seed that draws them.
+    #[arg(long, value_name = "FEATURE", value_delimiter = ',')]
+    without: Vec<Feature>,
+    /// Stop at the first seed that fails.
+    #[arg(long)]
+    fail_fast: bool,
     /// Print each seed's setup and all that happens.
     #[arg(long)]
     trace: bool,
@@ -67,22 +72,6 @@ impl Tally {
     fn add(&mut self, what: &'static str, count: u64) {
         *self.0.entry(what).or_default() += count;
     }
-
-    fn count_process(&mut self, joiner: &Joiner) {
-        if let Some(report) = joiner.process.as_ref().map(|process| process.engine.report()) {
-            self.add("pivots", report.progress.pivots);
-            self.add("heal passes", report.progress.heal_passes);
-            self.add("checkpoints", report.checkpoints);
-        }
-    }
-
-    fn count_joiner(&mut self, joiner: &Joiner) {
-        self.count_process(joiner);
-        self.add("writes", joiner.disk.changes());
-        self.add("repairs", joiner.repairs);
-        self.add("roots reached by ranges and healing", joiner.declarations);
-        self.add("roots reached by blocks", joiner.roots_held - joiner.declarations);
-    }
 }
 
 /// A run that kept every promise.
@@ -99,12 +88,12 @@ struct Passed {
 fn simulate(setup: Setup, tracing: bool) -> Result<Passed, String> {
     let run = || {
         let mut world = World::new(setup, tracing);
-        world.trace(format_args!("{:#?}", world.setup));
-        world.run().map_err(|violation| format!("at {:.3?}: {violation}", world.now))?;
-        let settling = world.now - world.setup.calm;
-        Ok(Passed { digest: world.digest.finish(), settling, tally: world.tally })
+        world.run().map_err(|violation| format!("at {:.3?}: {violation}", world.now()))
     };
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err("it panicked".into()))
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        Err(format!("it panicked: {}", text.or(panic.downcast_ref().copied()).unwrap_or_default()))
+    })
 }
 
 /// What many runs came to.
@@ -152,7 +141,15 @@ fn sweep(
 pub fn main(args: &Args) -> bool {
     let start = Instant::now();
     let summary = sweep(args.seeds.clone(), args.jobs, |seed| {
-        simulate(Setup::draw(seed), args.trace).inspect_err(|why| println!("seed {seed}: {why}"))
+        let setup = Setup::draw(seed, &args.without);
+        let features = setup.features.clone();
+        simulate(setup, args.trace).inspect_err(|why| {
+            println!("seed {seed}: {why}\n    with {features:?}");
+            if args.fail_fast {
+                println!("found in {:.1?}", start.elapsed());
+                std::process::exit(1);
+            }
+        })
     });
     summary.tally.0.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
     let (settling, seed) = summary.slowest;

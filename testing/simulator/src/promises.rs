@@ -12,7 +12,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::SeededRng;
 use super::chain::Chain;
-use super::disk::synced_copy;
+use super::joiner::synced_copy;
 use super::state::State;
 
 /// Why a run has failed.
@@ -24,6 +24,10 @@ pub(crate) enum Violation {
     Invariant(String),
     #[error("an honest peer was called a liar")]
     Slander,
+    #[error("a follower has not kept up: {0}")]
+    Lag(String),
+    #[error("a bound is broken: {0}")]
+    Bound(String),
     #[error("no convergence: {0}")]
     Stuck(String),
     /// It is no violation while a fault explains it.
@@ -35,6 +39,11 @@ pub(crate) type Verdict = Result<(), Violation>;
 
 pub(super) fn promise(number: u8, kept: bool, what: impl FnOnce() -> String) -> Verdict {
     if kept { Ok(()) } else { Err(Violation::Promise(number, what())) }
+}
+
+/// A header, in few words.
+pub(super) fn name(header: &TrustedHeader) -> String {
+    format!("header {} ({:#}, of {} ms)", header.number, header.hash(), header.timestamp_ms)
 }
 
 fn leaves(view: &View, tree: Tree) -> Result<Leaves, Violation> {
@@ -51,7 +60,9 @@ pub(super) fn is_real<'a>(
     header: &TrustedHeader,
     chain: &'a Chain,
 ) -> Result<&'a State, Violation> {
-    chain.state_of(header).ok_or_else(|| Violation::Promise(2, format!("it holds {header:?}")))
+    chain
+        .state_of(header)
+        .ok_or_else(|| Violation::Promise(2, format!("it holds {}", name(header))))
 }
 
 /// Promise 1: a held root reads exactly as the chain's state of that number, and has nothing more.
@@ -76,12 +87,24 @@ pub(super) fn reads_truly(reader: &Reader, header: &TrustedHeader, chain: &Chain
 
 /// Promise 1: what is declared can be had from the disk alone after a power cut, hashes and all.
 pub(super) fn is_stored(disk: &SimFs, options: &Options, root: B256, chain: &Chain) -> Verdict {
-    let store = synced_copy(disk).open_store(Options { read_only: true, ..options.clone() })?;
-    let header = store.audit(|_| {})?.header;
-    promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))?;
+    let options = Options { read_only: true, ..options.clone() };
+    let header = verifies(synced_copy(disk).open_store(options), chain)?;
+    promise(1, header.root == root, || format!("a power cut would go back to {}", header.number))
+}
+
+/// Promise 1: a copy of a store passes `larkspur verify`, at a root of the chain. No fault of the
+/// original's disk excuses a failure.
+pub(super) fn verifies(
+    copy: larkspur_store::Result<Store>,
+    chain: &Chain,
+) -> Result<TrustedHeader, Violation> {
+    let audited = copy.and_then(|store| Ok((store.audit(|_| {})?.header, store)));
+    let (header, store) = audited
+        .map_err(|error| Violation::Promise(1, format!("its files do not verify: {error}")))?;
     reads_truly(&store.reader(), &header, chain)?;
     let oracle = is_real(&header, chain)?.root();
-    promise(1, oracle == root, || format!("root {} is not alloy-trie's", header.number))
+    promise(1, oracle == header.root, || format!("root {} is not alloy-trie's", header.number))?;
+    Ok(header)
 }
 
 /// The one invariant: the root and the debts are what the stored leaves make them.
@@ -117,7 +140,7 @@ pub(super) fn is_consistent(store: &Store, chain: &Chain) -> Verdict {
 fn were_true(key: &B256, slim: &[u8], slots: &Leaves, chain: &Chain) -> Verdict {
     let Account { nonce, balance, code_hash, .. } =
         Account::from_slim(slim).map_err(larkspur_store::Error::from)?;
-    let history = || chain.states.iter().rev().filter_map(|state| state.0.get(key));
+    let history = || chain.all_states().filter_map(|state| state.0.get(key));
     let had = |(slot, value): (&B256, &[u8])| {
         history().any(|holder| holder.slots.get(slot).is_some_and(|was| was == value))
     };

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
 use larkspur_adversary::gang::Strategy;
+use larkspur_chain::Network;
 use larkspur_simfs::Survives;
 use larkspur_state::NETWORK_ID;
 use larkspur_store::Options;
-use larkspur_sync::RollForward;
+use larkspur_sync::{Config, RollForward};
 use rand::{Rng, SeedableRng};
 
+use super::features::Feature;
 use super::signers::Signers;
 use super::state::Shape;
 use super::{SeededRng, millis, spread};
@@ -47,6 +49,8 @@ pub(crate) const FIRST_SEED_WITH_GANGS: u64 = 1_000_000;
 #[derive(Clone, Debug)]
 pub(crate) struct Setup {
     pub(crate) seed: u64,
+    /// Those that have been added to a plain network. The other fields say all that they do.
+    pub(crate) features: Vec<Feature>,
     pub(crate) shape: Shape,
     pub(crate) root_interval: Duration,
     /// Whether joiners get unsigned headers from a root source, and so must heal to every root.
@@ -55,7 +59,10 @@ pub(crate) struct Setup {
     /// numbers.
     pub(crate) reorganises: bool,
     pub(crate) signers: Signers,
+    /// Whether the first joiner is handed each block.
+    pub(crate) submits: bool,
     pub(crate) store: Options,
+    pub(crate) block_cache_bytes: usize,
     pub(crate) checkpoint_bytes: usize,
     pub(crate) checkpoint_interval: Duration,
     pub(crate) max_request_bytes: usize,
@@ -83,6 +90,8 @@ pub(crate) struct Setup {
 pub(crate) struct Timed {
     /// The first joiner's downlink, in bytes a second.
     pub(crate) downlink: u32,
+    /// Its uplink. Without one it sends to each peer as fast as that sends.
+    pub(crate) uplink: Option<u32>,
     pub(crate) roll_forward: RollForward,
     /// How long after the joiner's start those of the gang who dial it first do so.
     pub(crate) gang_dials_after: Duration,
@@ -129,6 +138,45 @@ pub(crate) enum Kind {
     ChainPause,
     /// Every honest peer is out of reach.
     HonestDown,
+    /// Its process ends, and what it wrote stays in the machine's memory.
+    Kill,
+    /// It is stopped cleanly.
+    Restart,
+    /// It is stopped cleanly, and then its files rot.
+    RotAtRest,
+    /// After this many more calls to its disk, one fails.
+    IoError(u64),
+    /// After the first number of reads from its disk, the second number of them fail.
+    ReadErrors(u64, u64),
+    Backup,
+    /// Its clock is ahead by so many milliseconds.
+    WrongClock(i64),
+}
+
+impl Kind {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            Self::PowerLoss => "faults: power-loss",
+            Self::CrashInWrite(..) => "faults: crash in a write",
+            Self::Pause => "faults: pause",
+            Self::Cut => "faults: cut",
+            Self::Wipe => "faults: wipe",
+            Self::Rollback => "faults: rollback",
+            Self::DiskStall => "faults: disk-stall",
+            Self::FlushStall => "faults: checkpoints stalled",
+            Self::DiskFull => "faults: disk-full",
+            Self::BitRot => "faults: bit-rot",
+            Self::ChainPause => "faults: chain paused",
+            Self::HonestDown => "faults: honest peers down",
+            Self::Kill => "faults: kill",
+            Self::Restart => "faults: restart",
+            Self::RotAtRest => "faults: rot at rest",
+            Self::IoError(_) => "faults: I/O error",
+            Self::ReadErrors(..) => "faults: read errors",
+            Self::Backup => "faults: backup",
+            Self::WrongClock(_) => "faults: wrong clock",
+        }
+    }
 }
 
 impl Setup {
@@ -138,7 +186,60 @@ impl Setup {
         self.timed.map_or(ways[self.checkpoint_bytes % 3], |timed| timed.roll_forward)
     }
 
-    pub(crate) fn draw(seed: u64) -> Self {
+    /// The settings of a joiner's engine.
+    pub(crate) fn engine(&self, network: &Network) -> Config {
+        Config {
+            checkpoint_bytes: self.checkpoint_bytes,
+            checkpoint_interval: self.checkpoint_interval,
+            block_cache_bytes: self.block_cache_bytes,
+            max_request_bytes: self.max_request_bytes,
+            packed: self.packed,
+            roll_forward: self.roll_forward(),
+            seed: self.seed,
+            ..Config::new(network.clone())
+        }
+    }
+
+    /// The most that a joiner's clock is ever wrong by.
+    pub(crate) fn clock_error(&self) -> Duration {
+        let error_ms = |fault: &Fault| match fault.kind {
+            Kind::WrongClock(ahead_ms) => ahead_ms.unsigned_abs(),
+            _ => 0,
+        };
+        Duration::from_millis(self.faults.iter().map(error_ms).max().unwrap_or(0))
+    }
+
+    /// A run that is timed, with a real node's settings. It has yet to be given peers and a joiner.
+    pub(crate) fn timed(seed: u64, timed: Timed) -> Self {
+        Self {
+            seed,
+            features: Vec::new(),
+            shape: Shape::EMPTY,
+            root_interval: Duration::from_secs(2),
+            root_source: false,
+            reorganises: false,
+            signers: Signers::ONE,
+            submits: false,
+            store: Options { network: NETWORK_ID, ..Options::default() },
+            block_cache_bytes: 96 << 20,
+            checkpoint_bytes: 128 << 20,
+            checkpoint_interval: Duration::from_secs(2),
+            max_request_bytes: usize::MAX,
+            packed: true,
+            job_time: Duration::from_millis(4),
+            peers: Vec::new(),
+            peers_forget_code: false,
+            gang: Strategy::default(),
+            joiners: Vec::new(),
+            faults: Vec::new(),
+            calm: Duration::ZERO,
+            timed: Some(timed),
+        }
+    }
+
+    /// A network to which no [`Feature`] has been added. Tests name some by their seeds, so what this
+    /// draws must never change.
+    pub(crate) fn plain(seed: u64) -> Self {
         let rng = &mut SeededRng::seed_from_u64(seed);
         let retained_roots = spread(4..24, rng);
         let calm = millis(2_000..40_000, rng);
@@ -148,6 +249,9 @@ impl Setup {
         let max_request_bytes = spread(400..40_000, rng) as usize;
         let mut setup = Self {
             seed,
+            features: Vec::new(),
+            submits: false,
+            block_cache_bytes: 96 << 20,
             shape: Shape::draw(rng),
             root_interval: millis(500..2_000, rng),
             root_source: rng.random_ratio(1, 10),
@@ -193,7 +297,7 @@ impl Setup {
         setup
     }
 
-    fn add_gang(&mut self, rng: &mut SeededRng) {
+    pub(crate) fn add_gang(&mut self, rng: &mut SeededRng) {
         self.gang = Strategy::draw(rng);
         for _ in 0..rng.random_range(0..4) {
             self.gang.mutate(&Strategy::of_the_lab(), rng);
@@ -204,7 +308,7 @@ impl Setup {
     }
 }
 
-fn own_rng(seed: u64, stream: u64) -> SeededRng {
+pub(crate) fn own_rng(seed: u64, stream: u64) -> SeededRng {
     let mut rng = SeededRng::seed_from_u64(seed);
     rng.set_stream(stream);
     rng
@@ -215,7 +319,7 @@ impl PeerSetup {
         self.behaviour == Behaviour::Gang
     }
 
-    fn draw(first: bool, retained_roots: u32, rng: &mut SeededRng) -> Self {
+    pub(crate) fn draw(first: bool, retained_roots: u32, rng: &mut SeededRng) -> Self {
         let honest = first || rng.random_ratio(1, 4);
         Self {
             behaviour: if honest { Behaviour::Honest } else { BAD[rng.random_range(0..BAD.len())] },

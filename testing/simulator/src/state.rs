@@ -3,7 +3,7 @@
 //! A scenario's state is large and realistic. These are neither: keys sit on the ends of the key
 //! space and share long prefixes in every tree, giants vanish, and old roots come back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
@@ -45,6 +45,21 @@ pub(crate) struct Shape {
     pub(crate) changes: u32,
     /// The share of the changes that strike a whole tree, or bring back an old one.
     pub(crate) upheavals: f64,
+    /// The most leaves that a tide brings a tree to, or zero if there are no tides.
+    pub(crate) tide_leaves: u32,
+    /// The lengths that most values have, if any are favoured.
+    pub(crate) value_bytes: Option<[u32; 2]>,
+    /// No code is as long as this.
+    pub(crate) code_bytes: u32,
+}
+
+/// Where one tree is heading. It stays there until the tide turns, at random.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Tide {
+    /// Whose storage it is, unless it is the tree of accounts.
+    contract: Option<B256>,
+    leaves: usize,
+    leaves_per_block: u32,
 }
 
 impl Holder {
@@ -62,6 +77,16 @@ impl State {
             let slots = holder.slots.iter().map(|(key, value)| (*key, U256::from_be_slice(value)));
             (*key, TrieAccount { nonce, balance, storage_root: storage_root(slots), code_hash })
         }))
+    }
+
+    /// About the size of its keys, values and distinct codes, and no less.
+    pub(crate) fn flat_bytes(&self) -> usize {
+        const ACCOUNT_BYTES: usize = 32 + 112;
+        let slots = self.0.values().flat_map(|holder| holder.slots.values());
+        let codes = BTreeSet::from_iter(self.0.values().map(|holder| &holder.code));
+        self.0.len() * ACCOUNT_BYTES
+            + slots.map(|value| 32 + value.len()).sum::<usize>()
+            + codes.iter().map(|code| code.len()).sum::<usize>()
     }
 
     /// The block that turns `old` into this state.
@@ -90,6 +115,19 @@ impl State {
 }
 
 impl Shape {
+    pub(crate) const EMPTY: Self = Self {
+        accounts: 0,
+        giants: 0,
+        giant_slots: 0,
+        contracts: 0.0,
+        clustered: 0.0,
+        changes: 0,
+        upheavals: 0.0,
+        tide_leaves: 0,
+        value_bytes: None,
+        code_bytes: 600,
+    };
+
     pub(crate) fn draw(rng: &mut SeededRng) -> Self {
         Self {
             accounts: spread(1..600, rng) - 1,
@@ -99,6 +137,7 @@ impl Shape {
             clustered: [0.0, 0.05, 0.5][rng.random_range(0..3)],
             changes: spread(1..16, rng),
             upheavals: [0.0, 0.03, 0.15][rng.random_range(0..3)],
+            ..Self::EMPTY
         }
     }
 
@@ -128,6 +167,45 @@ impl Shape {
         state
     }
 
+    /// Brings each of two trees nearer to the size that its tide is heading for.
+    pub(crate) fn flow(&self, tides: &mut [Tide; 2], state: &mut State, rng: &mut SeededRng) {
+        for tide in tides {
+            if tide.leaves_per_block == 0 || rng.random_ratio(1, 12) {
+                if tide.leaves_per_block == 0 || rng.random_ratio(1, 4) {
+                    tide.contract = any_key(&state.0, rng).filter(|_| rng.random_ratio(3, 4));
+                }
+                let most =
+                    if tide.contract.is_some() { self.tide_leaves } else { self.tide_leaves / 4 };
+                tide.leaves = spread(1..most + 2, rng) as usize - 1;
+                tide.leaves_per_block = spread(1..most + 2, rng);
+            }
+            match tide.contract.map(|key| Arc::make_mut(state.0.entry(key).or_default())) {
+                Some(holder) => {
+                    self.resize(Arc::make_mut(&mut holder.slots), tide, rng, |rng| self.value(rng))
+                }
+                None => self.resize(&mut state.0, tide, rng, |rng| {
+                    self.holder(&State::default(), rng).into()
+                }),
+            }
+        }
+    }
+
+    fn resize<T>(
+        &self,
+        tree: &mut BTreeMap<B256, T>,
+        tide: &Tide,
+        rng: &mut SeededRng,
+        leaf: impl Fn(&mut SeededRng) -> T,
+    ) {
+        for _ in 0..tree.len().abs_diff(tide.leaves).min(tide.leaves_per_block as usize) {
+            if tree.len() < tide.leaves {
+                tree.insert(self.key(tree, rng), leaf(rng));
+            } else if let Some(key) = any_key(tree, rng) {
+                tree.remove(&key);
+            }
+        }
+    }
+
     fn touch(&self, state: &mut State, rng: &mut SeededRng) {
         let Some(key) = victim(state, rng).filter(|_| rng.random_ratio(7, 8)) else {
             let holder = self.holder(state, rng).into();
@@ -139,16 +217,16 @@ impl Shape {
             (0, _) if holder.slots.len() < 20 => {
                 state.0.remove(&key);
             }
-            (1, _) => holder.code = code(rng),
+            (1, _) => holder.code = self.code(rng),
             (2 | 3, Some(slot)) => {
                 Arc::make_mut(&mut holder.slots).remove(&slot);
             }
             (4..7, Some(slot)) => {
-                Arc::make_mut(&mut holder.slots).insert(slot, value(rng));
+                Arc::make_mut(&mut holder.slots).insert(slot, self.value(rng));
             }
             (7 | 8, _) => {
                 let slot = self.key(&holder.slots, rng);
-                Arc::make_mut(&mut holder.slots).insert(slot, value(rng));
+                Arc::make_mut(&mut holder.slots).insert(slot, self.value(rng));
             }
             _ => holder.nonce += 1,
         }
@@ -175,7 +253,7 @@ impl Shape {
     }
 
     fn holder(&self, state: &State, rng: &mut SeededRng) -> Holder {
-        let balance = U256::from_be_slice(&value(rng));
+        let balance = U256::from_be_slice(&self.value(rng));
         let mut holder = Holder { nonce: rng.random_range(0..3), balance, ..Holder::default() };
         if rng.random_bool(self.contracts) {
             let twin = any_key(&state.0, rng).map(|key| &state.0[&key].slots);
@@ -183,7 +261,7 @@ impl Shape {
                 Some(twin) => twin.clone(),
                 None => self.slots(spread(1..40, rng), rng),
             };
-            holder.code = code(rng);
+            holder.code = self.code(rng);
         }
         holder
     }
@@ -191,9 +269,32 @@ impl Shape {
     fn slots(&self, count: u32, rng: &mut SeededRng) -> Arc<Slots> {
         let mut slots = Slots::new();
         for _ in 0..count {
-            slots.insert(self.key(&slots, rng), value(rng));
+            slots.insert(self.key(&slots, rng), self.value(rng));
         }
         slots.into()
+    }
+
+    /// Half of all values have one byte, so that leaves are embedded and old values come back.
+    fn value(&self, rng: &mut SeededRng) -> Vec<u8> {
+        if let Some(lengths) = self.value_bytes.filter(|_| rng.random_ratio(3, 4)) {
+            return (0..lengths[rng.random_range(0..2)])
+                .map(|_| rng.random_range(1..=u8::MAX))
+                .collect();
+        }
+        let mut value = vec![rng.random_range(1..4u8) * 0x40];
+        if rng.random() {
+            value.extend((0..rng.random_range(0..32)).map(|_| rng.random::<u8>()));
+        }
+        value
+    }
+
+    /// No code, one of a few that many share, or a new one.
+    fn code(&self, rng: &mut SeededRng) -> Bytes {
+        match rng.random_range(0..8) {
+            0 => Bytes::new(),
+            1 | 2 => (0..spread(1..self.code_bytes, rng)).map(|_| rng.random::<u8>()).collect(),
+            shared => vec![shared; usize::from(shared) * 20].into(),
+        }
     }
 
     /// A key for `tree`: at random, next to one that it has, or at an end of a span.
@@ -229,22 +330,4 @@ fn victim(state: &State, rng: &mut SeededRng) -> Option<B256> {
         return state.0.iter().max_by_key(|(_, holder)| holder.slots.len()).map(|(key, _)| *key);
     }
     any_key(&state.0, rng)
-}
-
-/// Half of all values have one byte, so that leaves are embedded and old values come back.
-fn value(rng: &mut SeededRng) -> Vec<u8> {
-    let mut value = vec![rng.random_range(1..4u8) * 0x40];
-    if rng.random() {
-        value.extend((0..rng.random_range(0..32)).map(|_| rng.random::<u8>()));
-    }
-    value
-}
-
-/// No code, one of a few that many share, or a new one.
-fn code(rng: &mut SeededRng) -> Bytes {
-    match rng.random_range(0..8) {
-        0 => Bytes::new(),
-        1 | 2 => (0..spread(1..600, rng)).map(|_| rng.random::<u8>()).collect(),
-        shared => vec![shared; usize::from(shared) * 20].into(),
-    }
 }

@@ -12,7 +12,7 @@ fn assert_passed(summary: &Summary) {
 }
 
 fn run_seed(seed: u64) -> Result<Passed, String> {
-    simulate(Setup::draw(seed), false)
+    simulate(Setup::plain(seed), false)
 }
 
 #[test]
@@ -40,9 +40,21 @@ fn random_networks_keep_every_promise_and_converge() {
 }
 
 #[test]
+fn networks_with_random_features_keep_every_promise_and_converge() {
+    let seeds = if std::env::var_os("CI").is_some() { 0..1_000 } else { 0..400 };
+    let summary = sweep(seeds, None, |seed| simulate(Setup::draw(seed, &[]), false));
+    assert_passed(&summary);
+    for what in
+        ["leaves passed off as hashes", "faults: backup", "roots at which a follower kept up"]
+    {
+        assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
+    }
+}
+
+#[test]
 fn random_networks_with_gangs_keep_every_promise_and_converge() {
     let count = if std::env::var_os("CI").is_some() { 1_000 } else { 100 };
-    let has_gang = |seed: &u64| Setup::draw(*seed).peers.iter().any(PeerSetup::is_in_gang);
+    let has_gang = |seed: &u64| Setup::plain(*seed).peers.iter().any(PeerSetup::is_in_gang);
     let seeds: Vec<_> = (FIRST_SEED_WITH_GANGS..).filter(has_gang).take(count).collect();
     let summary = sweep(0..seeds.len() as u64, None, |index| {
         let seed = seeds[index as usize];
@@ -55,16 +67,18 @@ fn random_networks_with_gangs_keep_every_promise_and_converge() {
 fn a_seed_replays_exactly() {
     let mut digests = std::collections::BTreeSet::new();
     for seed in 0..20 {
-        let first = run_seed(seed).unwrap();
-        assert_eq!(first, run_seed(seed).unwrap(), "seed {seed}");
-        assert!(digests.insert(first.digest));
+        for setup in [Setup::plain(seed), Setup::draw(seed + 20, &[])] {
+            let first = simulate(setup.clone(), false).unwrap();
+            assert_eq!(first, simulate(setup, false).unwrap(), "seed {seed}");
+            assert!(digests.insert(first.digest));
+        }
     }
 }
 
 /// One joiner and one honest peer. The joiner is cut off during its download and paused while it
 /// follows, each time for longer than the window, so that it heals a part and then a whole.
 fn small_sync() -> Setup {
-    let mut setup = Setup::draw(0);
+    let mut setup = Setup::plain(0);
     let fault = |kind, at_ms| Fault {
         at: Duration::from_millis(at_ms),
         lasts: Duration::from_secs(7),
@@ -79,6 +93,7 @@ fn small_sync() -> Setup {
         clustered: 0.05,
         changes: 8,
         upheavals: 0.05,
+        ..Shape::EMPTY
     };
     setup.root_interval = Duration::from_secs(1);
     (setup.root_source, setup.reorganises, setup.signers) = (false, false, Signers::ONE);
@@ -205,7 +220,7 @@ fn a_resumed_join_does_not_wait_for_code_that_every_peer_has_forgotten() {
 /// snap/1 alone.
 #[test]
 fn a_heal_of_deep_trees_converges_in_a_window_of_two_seconds() {
-    let drawn = Setup::draw(128_407);
+    let drawn = Setup::plain(128_407);
     let Shape { accounts, giant_slots, clustered, .. } = drawn.shape;
     assert_eq!((accounts, giant_slots, clustered), (3076, 2764, 0.5));
     assert_eq!((drawn.root_interval.as_millis(), drawn.store.retained_roots), (507, 4));
@@ -253,7 +268,7 @@ fn the_scrub_finds_rot_that_only_an_earlier_root_would_read() {
 /// download does not end in time.
 #[test]
 fn a_large_state_arrives_in_tiny_ranges_over_a_thin_link() {
-    let setup = Setup::draw(144_391);
+    let setup = Setup::plain(144_391);
     assert_eq!((setup.max_request_bytes, setup.peers[0].bytes_per_second), (492, 32_584));
     run_seed(144_391).unwrap();
 }

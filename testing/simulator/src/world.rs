@@ -1,364 +1,296 @@
-//! One run: a queue of things that will happen, taken in order of virtual time.
-//!
-//! This file moves the chain and the joiners. `links` carries their messages, and `faults` strikes.
+//! One run. The world takes the next event from its timeline, and gives it to the part that owns it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
-use std::hash::{DefaultHasher, Hash};
 use std::time::Duration;
 
-use larkspur_adversary::lies::Act;
-use larkspur_sync::{Action, Event, PeerId, TICK};
-use larkspur_wire::Raw;
-use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use larkspur_adversary::lies::Asked;
+use larkspur_sync::{Connection, PeerId};
+use larkspur_wire::{Class, Gossip, Raw, Request};
 
-use super::chain::Chain;
-use super::downlink::Downlink;
-use super::faults::Troubles;
-use super::gang::Gangs;
-use super::joiner::{Job, Joiner};
-use super::links::{End, Link};
-use super::peer::Peer;
-use super::promises::{self, Verdict, Violation, promise};
-use super::setup::Setup;
-use super::{SeededRng, Tally};
+use crate::Passed;
+use crate::chain::Chain;
+use crate::convergence::Convergence;
+use crate::joiner::Joiner;
+use crate::links::{End, Links};
+use crate::peers::Peers;
+use crate::promises::{Verdict, Violation};
+use crate::setup::{Kind, Setup};
+use crate::signers::abuse_keys;
+use crate::timeline::{Event, Timeline};
 
 /// How long after the calm every joiner must be synced: the largest state on the slowest link takes
 /// two thirds of it.
 const PATIENCE: Duration = Duration::from_secs(600);
 
-/// A run ends when every joiner has been seen synced at this many roots that were made in the calm.
-const CALM_ROOTS: usize = 4;
-
-/// If blocks can be had, all must also have been this near the head at this many new roots in a
-/// row. Without them a node waits four roots before each heal.
-const NEAR_ROOTS: u64 = 3;
-const STEADY_ROOTS: u32 = 3;
-
-/// The engine says when it is synced, so its word is checked against the documented limit.
-const FRESH_ROOTS: u32 = 8;
-
-/// Something that will happen.
-#[derive(Debug)]
-pub(super) enum SimEvent {
-    Block,
-    /// A peer has the block of this number.
-    Heard(usize, u64),
-    /// The bad peers do what nobody asked for.
-    Pester,
-    /// A joiner's engine is polled, and again after every tick if this is one.
-    Think {
-        joiner: usize,
-        tick: bool,
-    },
-    Run(usize, Job),
-    Connect(usize, End),
-    /// A message begins to reach a limited downlink. Without that, it would arrive at this time.
-    Enter(PeerId, Raw, Duration),
-    /// A message may be through that downlink.
-    Drain,
-    Arrive(PeerId, End, Raw),
-    /// A peer's plan comes due.
-    Perform(PeerId, Vec<Act>),
-    Close(PeerId),
-    /// The gang may have something to do to this joiner.
-    Gang(usize),
-    /// The fault of this index begins, or is about to be remembered for a rollback.
-    Strike(usize),
-    Remember(usize),
+/// What a joiner or a peer may touch besides itself.
+pub(crate) struct Env<'a> {
+    pub(crate) setup: &'a Setup,
+    pub(crate) chain: &'a Chain,
+    pub(crate) time: &'a mut Timeline,
+    pub(crate) links: &'a mut Links,
 }
 
-pub(super) struct World {
-    pub(super) setup: Setup,
-    pub(super) rng: SeededRng,
-    pub(super) now: Duration,
-    /// By time, and then in the order in which they were planned.
-    future: BTreeMap<(Duration, u64), SimEvent>,
-    planned: u64,
-    pub(super) chain: Chain,
-    pub(super) peers: Vec<Peer>,
-    pub(super) gangs: Gangs,
-    pub(super) joiners: Vec<Joiner>,
-    /// The first joiner's, if it is limited.
-    pub(super) downlink: Option<Downlink<(Raw, Duration)>>,
-    pub(super) links: BTreeMap<PeerId, Link>,
-    pub(super) links_made: PeerId,
-    pub(super) troubles: Troubles,
-    /// The numbers of those roots, for each joiner.
-    calm_roots: Vec<BTreeSet<u64>>,
-    steady_roots: u32,
-    pub(super) tally: Tally,
-    /// Of all that has happened, to show that a seed replays.
-    pub(super) digest: DefaultHasher,
-    pub(super) tracing: bool,
+/// Whose work an event was.
+pub(crate) enum Side {
+    Joiner,
+    Peers,
+    Neither,
+}
+
+pub(crate) struct World {
+    setup: Setup,
+    time: Timeline,
+    chain: Chain,
+    /// Until then there are no new roots.
+    chain_paused: Duration,
+    links: Links,
+    peers: Peers,
+    joiners: Vec<Joiner>,
+    convergence: Convergence,
 }
 
 impl World {
-    pub(super) fn new(setup: Setup, tracing: bool) -> Self {
+    pub(crate) fn new(setup: Setup, tracing: bool) -> Self {
         Self::on(Chain::new(&setup), setup, tracing)
     }
 
-    pub(super) fn on(chain: Chain, setup: Setup, tracing: bool) -> Self {
-        let mut rng = SeededRng::seed_from_u64(setup.seed);
-        rng.set_stream(1);
-        let peers = setup.peers.iter().map(|peer| Peer::new(peer.clone(), rng.random()));
-        let mut world = Self {
-            now: Duration::ZERO,
-            future: BTreeMap::new(),
-            planned: 0,
+    pub(crate) fn on(chain: Chain, setup: Setup, tracing: bool) -> Self {
+        let mut time = Timeline::new(setup.seed, tracing);
+        let peers = Peers::new(&setup, &mut time);
+        time.at(Duration::ZERO, Event::Block);
+        for (index, fault) in setup.faults.iter().enumerate() {
+            time.at(fault.at, Event::Strike(index));
+        }
+        let joiners = (0..setup.joiners.len()).map(|index| Joiner::new(index, &setup, &mut time));
+        Self {
+            joiners: joiners.collect(),
+            time,
             chain,
-            peers: peers.collect(),
-            joiners: setup.joiners.iter().map(|_| Joiner::new()).collect(),
-            gangs: Gangs::new(&setup),
-            downlink: setup.timed.map(|timed| Downlink::new(timed.downlink)),
-            links: BTreeMap::new(),
-            links_made: 0,
-            troubles: Troubles::new(&setup),
-            calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
-            steady_roots: 0,
-            tally: Tally::default(),
-            digest: DefaultHasher::new(),
-            tracing,
-            rng,
+            chain_paused: Duration::ZERO,
+            links: Links::new(&setup),
+            peers,
+            convergence: Convergence::new(&setup),
             setup,
-        };
-        world.after(Duration::ZERO, SimEvent::Pester);
-        world.after(Duration::ZERO, SimEvent::Block);
-        for (index, fault) in world.setup.faults.clone().into_iter().enumerate() {
-            world.after(fault.at / 2, SimEvent::Remember(index));
-            world.after(fault.at, SimEvent::Strike(index));
         }
-        for (joiner, start) in world.setup.joiners.clone().into_iter().enumerate() {
-            world.after(start, SimEvent::Think { joiner, tick: true });
-        }
-        world
     }
 
-    pub(super) fn after(&mut self, delay: Duration, event: SimEvent) {
-        self.planned += 1;
-        self.future.insert((self.now + delay, self.planned), event);
+    pub(crate) fn now(&self) -> Duration {
+        self.time.now()
     }
 
-    pub(super) fn trace(&self, what: fmt::Arguments<'_>) {
-        if self.tracing {
-            println!("{:9.4} {what}", self.now.as_secs_f64());
-        }
+    pub(crate) fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub(crate) fn links(&self) -> &Links {
+        &self.links
+    }
+
+    pub(crate) fn joiner(&self, index: usize) -> &Joiner {
+        &self.joiners[index]
     }
 
     /// Runs until every joiner follows the chain, with all faults lifted.
-    pub(super) fn run(&mut self) -> Verdict {
-        while self.steady_roots < STEADY_ROOTS
-            || self.calm_roots.iter().any(|roots| roots.len() < CALM_ROOTS)
-        {
+    pub(crate) fn run(&mut self) -> Result<Passed, Violation> {
+        self.time.trace(format_args!("{:#?}", self.setup));
+        while !self.convergence.is_reached() {
             self.step()?;
-            if self.now > self.setup.calm + PATIENCE {
-                return Err(Violation::Stuck(self.describe()));
+            if self.now() > self.setup.calm + PATIENCE {
+                let joiners = Vec::from_iter(self.joiners.iter().map(Joiner::describe)).join("; ");
+                let head = self.chain.head().number;
+                return Err(Violation::Stuck(format!("the head is {head}; {joiners}")));
             }
         }
-        self.finish()
+        let (mut env, peers, joiners) = self.parts();
+        joiners.iter_mut().try_for_each(|joiner| joiner.finish(&mut env))?;
+        peers.count_misbehaviour(env.time);
+        let (digest, tally) = self.time.record();
+        Ok(Passed { digest, settling: self.now() - self.setup.calm, tally })
     }
 
     /// Lets the next thing happen, or puts it off if a fault holds it up.
-    pub(super) fn step(&mut self) -> Verdict {
-        let ((at, _), event) = self.future.pop_first().expect("a next block is always planned");
-        self.now = at;
-        (at, std::mem::discriminant(&event)).hash(&mut self.digest);
-        match self.troubles.holds_up(&event).checked_sub(at).filter(|it| !it.is_zero()) {
-            Some(delay) => self.after(delay, event),
-            None => self.happen(event)?,
+    pub(crate) fn step(&mut self) -> Result<Side, Violation> {
+        let event = self.time.advance();
+        let possible_from = self.possible_from(&event);
+        if possible_from > self.now() {
+            self.time.at(possible_from, event);
+            return Ok(Side::Neither);
         }
-        Ok(())
-    }
-
-    pub(super) fn is_synced(&self, joiner: usize) -> bool {
-        let process = self.joiners[joiner].process.as_ref();
-        process.is_some_and(|process| process.synced(self.now).is_some())
-    }
-
-    fn happen(&mut self, event: SimEvent) -> Verdict {
+        let side = match event {
+            Event::Joiner(..) => Side::Joiner,
+            Event::Arrive(_, End::Peer(_), _) => Side::Peers,
+            _ => Side::Neither,
+        };
+        let (mut env, peers, joiners) = self.parts();
         match event {
-            SimEvent::Block => self.make_block()?,
-            SimEvent::Heard(peer, number) => self.hear(peer, number),
-            SimEvent::Pester => self.pester(),
-            SimEvent::Think { joiner, tick } => {
-                if tick {
-                    self.after(TICK, SimEvent::Think { joiner, tick });
-                    self.tend(joiner)?;
-                    self.tend_trust(joiner)?;
-                }
-                self.think(joiner)?;
+            Event::Block => self.make_block()?,
+            Event::Strike(fault) => self.strike(fault)?,
+            Event::Started(joiner) => self.dial_all(joiner),
+            Event::Connect(joiner, other) => self.connect(joiner, other),
+            Event::Closed(link, joiner, other) => self.on_closed(link, joiner, other),
+            Event::Arrive(link, at, raw) => self.arrive(link, at, raw)?,
+            Event::Gang(joiner) => {
+                peers.let_gang_act(joiner, joiners[joiner].stored_bytes(), &mut env)
             }
-            SimEvent::Run(joiner, job) => {
-                self.trace(format_args!("joiner {joiner} runs a {job:?}"));
-                let Self { now, setup, chain, rng, .. } = self;
-                let ran = self.joiners[joiner].run(job, *now, setup, chain, rng);
-                self.excuse(joiner, ran)?;
-                self.wake(joiner);
-            }
-            SimEvent::Connect(joiner, end) => self.connect(joiner, end),
-            SimEvent::Enter(link, raw, arrival) => self.enter(link, raw, arrival),
-            SimEvent::Drain => self.drain(),
-            SimEvent::Arrive(link, end, raw) => self.arrive(link, end, raw)?,
-            SimEvent::Perform(link, acts) => self.perform(link, acts),
-            SimEvent::Close(link) => self.close(link),
-            SimEvent::Gang(joiner) => self.gang_acts(joiner),
-            SimEvent::Strike(fault) => self.strike(fault),
-            SimEvent::Remember(fault) => self.remember(fault),
+            Event::Joiner(joiner, event) => joiners[joiner].handle(event, &mut env)?,
+            Event::Peers(event) => peers.handle(event, &mut env),
+            Event::Links(event) => env.links.handle(event, env.time),
         }
-        Ok(())
+        Ok(side)
+    }
+
+    fn parts(&mut self) -> (Env<'_>, &mut Peers, &mut [Joiner]) {
+        let Self { setup, chain, time, links, peers, joiners, .. } = self;
+        (Env { setup, chain, time, links }, peers, joiners)
+    }
+
+    /// The earliest time at which the faults let `event` happen.
+    fn possible_from(&self, event: &Event) -> Duration {
+        let reachable_from = |end| match end {
+            End::Joiner(joiner) => self.joiners[joiner].reachable_from(),
+            End::Peer(peer) => self.peers.reachable_from(peer),
+        };
+        match *event {
+            Event::Block => self.chain_paused,
+            Event::Joiner(joiner, event) => self.joiners[joiner].possible_from(event),
+            Event::Connect(joiner, other) => {
+                reachable_from(End::Joiner(joiner)).max(reachable_from(other))
+            }
+            Event::Arrive(_, at, _) => reachable_from(at),
+            _ => Duration::ZERO,
+        }
     }
 
     fn make_block(&mut self) -> Verdict {
-        self.after(self.setup.root_interval, SimEvent::Block);
-        let (calm, head) = (self.now >= self.setup.calm, self.chain.head().number);
-        for (joiner, roots) in self.joiners.iter().zip(&mut self.calm_roots) {
-            let synced = joiner.process.as_ref().and_then(|it| it.synced(self.now));
-            let calm_ms = self.setup.calm.as_millis() as u64;
-            let counts = synced.filter(|header| !joiner.rotten && header.timestamp_ms >= calm_ms);
-            roots.extend(counts.map(|header| header.number));
+        self.time.after(self.setup.root_interval, Event::Block);
+        self.convergence.observe(&self.joiners, &self.chain, self.time.now());
+        let Self { setup, chain, time, links, joiners, convergence, .. } = self;
+        if setup.timed.is_none() {
+            convergence.check_followers(joiners, &mut Env { setup, chain, time, links })?;
         }
-        let near = |joiner: &Joiner| {
-            let latest = joiner.store().and_then(|store| store.reader().latest());
-            !joiner.rotten && latest.is_some_and(|(header, _)| header.number + NEAR_ROOTS > head)
-        };
-        let by_blocks = !self.setup.root_source && self.setup.peers[0].has_blocks;
-        let steady = calm && (!by_blocks || self.joiners.iter().all(near));
-        self.steady_roots = if steady { self.steady_roots + 1 } else { 0 };
+        let number = chain.head().number;
+        chain.advance(time.now_ms(), time.now() >= setup.calm);
+        let sending =
+            Duration::from_secs(chain.head_block.len() as u64) / setup.peers[0].bytes_per_second;
+        let is_unserved = self.peers.reachable_from(0) + setup.root_interval >= time.now();
+        let is_odd = chain.head().number == number || chain.head().timestamp_ms != time.now_ms();
+        if is_odd || sending > setup.root_interval / 4 || is_unserved {
+            convergence.on_disturbance();
+        }
+        let (mut env, peers, joiners) = self.parts();
+        let head = env.chain.head();
+        env.time.trace(format_args!("block {}: {:#}", head.number, head.root));
+        peers.on_block(&mut env);
+        if let Some((misbehaviour, header)) = abuse_keys(env.setup, env.chain, env.time)
+            && peers.spread(&Gossip::Headers(vec![header.signed().clone()]), &mut env)
+        {
+            env.time.count(misbehaviour, 1);
+        }
+        joiners.iter_mut().try_for_each(|joiner| joiner.on_block(&mut env))
+    }
 
-        self.chain.advance(self.now.as_millis() as u64, calm);
-        self.trace(format_args!("block {}: {:#}", head + 1, self.chain.head().root));
-        for peer in 0..self.peers.len() {
-            let lag = self.peers[peer].setup.lag * self.peers[peer].is_honest().into();
-            self.after(lag, SimEvent::Heard(peer, head + 1));
+    fn strike(&mut self, index: usize) -> Verdict {
+        let fault = self.setup.faults[index];
+        self.time.trace(format_args!("{fault:?}"));
+        self.time.count(fault.kind.name(), 1);
+        let until = self.now() + fault.lasts;
+        let (mut env, peers, joiners) = self.parts();
+        match fault.kind {
+            Kind::ChainPause => self.chain_paused = self.chain_paused.max(until),
+            Kind::HonestDown => peers.take_honest_down(until, &mut env),
+            _ => return joiners[fault.joiner].strike(index, &mut env),
         }
-        self.abuse_keys();
-        for joiner in 0..self.joiners.len() {
-            self.vouch(joiner);
-            let probed = self.probe(joiner);
-            self.excuse(joiner, probed)?;
-        }
+        self.convergence.on_disturbance();
         Ok(())
     }
 
-    /// Has the root source, if there is one, tell a joiner of the newest header.
-    fn vouch(&mut self, joiner: usize) {
-        if self.setup.root_source {
-            self.tell(joiner, Event::Header(self.chain.vouched.clone()));
+    /// Has a joiner that has started look for every peer, and every other joiner.
+    fn dial_all(&mut self, joiner: usize) {
+        let others = (0..self.joiners.len()).filter(|other| *other != joiner).map(End::Joiner);
+        for other in (0..self.setup.peers.len()).map(End::Peer).chain(others) {
+            self.plan_dial(joiner, other, 1..1_500);
         }
     }
 
-    /// Reads from a joiner as a client or a peer might.
-    fn probe(&mut self, joiner: usize) -> Verdict {
-        let store = self.joiners[joiner].store().filter(|_| self.setup.timed.is_none());
-        let Some(store) = store else { return Ok(()) };
-        let reader = store.reader();
-        promises::serves_truly(&reader, &self.chain, &mut self.rng)?;
-        match (self.rng.random_range(0..24), reader.held().choose(&mut self.rng)) {
-            (0, _) => promises::is_consistent(store, &self.chain),
-            (1, Some(held)) => promises::reads_truly(&reader, held, &self.chain),
-            _ => Ok(()),
+    fn plan_dial(&mut self, joiner: usize, other: End, millis: std::ops::Range<u32>) {
+        let (env, peers, _) = self.parts();
+        let delay = env.time.some_millis(millis);
+        let delay = peers.dials_in(joiner, other, &env).unwrap_or(delay);
+        env.time.after(delay, Event::Connect(joiner, other));
+    }
+
+    fn connect(&mut self, joiner: usize, other: End) {
+        let (mut env, peers, joiners) = self.parts();
+        let is_up = |end| !matches!(end, End::Joiner(joiner) if !joiners[joiner].is_running());
+        if !is_up(End::Joiner(joiner)) || !is_up(other) {
+            return;
+        }
+        let Some((link, lark)) = env.links.connect(joiner, other, env.setup, env.time) else {
+            return;
+        };
+        let dialled = peers.dials_in(joiner, other, &env).is_none();
+        let connection = Connection { lark, subnet: other.subnet(), dialled };
+        joiners[joiner].on_connected(link, connection, &mut env);
+        match other {
+            End::Joiner(other) => {
+                let subnet = End::Joiner(joiner).subnet();
+                joiners[other].on_connected(
+                    link,
+                    Connection { lark, subnet, dialled: false },
+                    &mut env,
+                );
+            }
+            End::Peer(peer) => peers.on_connected(peer, link, &mut env),
         }
     }
 
-    /// What a joiner does by the clock: it starts, opens its store, and checks its disk.
-    fn tend(&mut self, index: usize) -> Verdict {
-        if self.joiners[index].process.is_none() {
-            self.trace(format_args!("joiner {index} starts"));
-            self.joiners[index].start(&self.setup, &self.chain);
-            self.vouch(index);
-            self.dial_all(index);
+    /// Whoever is left tries again after a while.
+    fn on_closed(&mut self, link: PeerId, joiner: usize, other: End) {
+        let (mut env, peers, joiners) = self.parts();
+        joiners[joiner].on_closed(link, &mut env);
+        match other {
+            End::Joiner(other) => joiners[other].on_closed(link, &mut env),
+            End::Peer(peer) => peers.on_closed(peer, link, joiner),
         }
-        self.arm(index);
-        let joiner = &mut self.joiners[index];
-        let mut tended = joiner.open(&self.setup, &self.chain);
-        if tended.is_ok() && joiner.rotten && self.rng.random_ratio(1, 20) {
-            tended = joiner.scrub();
-        }
-        self.excuse(index, tended)?;
+        self.plan_dial(joiner, other, 200..4_000);
+    }
 
-        let process = self.joiners[index].process.as_ref();
-        let Some(since) = process.and_then(|process| process.undurable_since) else {
+    fn arrive(&mut self, link: PeerId, at: End, raw: Raw) -> Verdict {
+        let (mut env, peers, joiners) = self.parts();
+        if env.links.opposite(link, at).is_none() {
             return Ok(());
-        };
-        let waited = self.now.saturating_sub(since.max(self.troubles.healthy_since(index)));
-        promise(3, waited <= self.setup.checkpoint_interval, || {
-            format!("a write waited {waited:?}")
-        })
-    }
-
-    /// Gives a joiner's engine an event, as soon as it next runs.
-    pub(super) fn tell(&mut self, joiner: usize, event: Event) {
-        if let Some(process) = &mut self.joiners[joiner].process {
-            process.inbox.push_back(event);
-            self.wake(joiner);
         }
-    }
-
-    fn wake(&mut self, joiner: usize) {
-        let delay = self.job_time() / 4;
-        self.after(delay, SimEvent::Think { joiner, tick: false });
-    }
-
-    /// Most jobs are quick, and some are overtaken by many others.
-    fn job_time(&mut self) -> Duration {
-        self.setup.job_time.mul_f64(self.rng.random::<f64>().powi(3))
-    }
-
-    fn think(&mut self, joiner: usize) -> Verdict {
-        let Some(process) = &mut self.joiners[joiner].process else { return Ok(()) };
-        let (jobs, actions) = process.think(self.now);
-        let synced = process.synced(self.now);
-        let age_ms =
-            synced.as_ref().map(|it| it.timestamp_ms.abs_diff(self.now.as_millis() as u64));
-        let fresh_ms = (self.setup.root_interval * FRESH_ROOTS).as_millis() as u64;
-        promise(4, age_ms <= Some(fresh_ms), || format!("it is synced at the stale {synced:?}"))?;
-        let abandoned = synced.filter(|it| self.setup.reorganises && self.chain.is_abandoned(it));
-        promise(1, abandoned.is_none(), || format!("it is synced at the abandoned {abandoned:?}"))?;
-        for job in jobs {
-            let delay = self.job_time();
-            self.after(delay, SimEvent::Run(joiner, job));
-        }
-        for action in actions {
-            match action {
-                Action::Send(link, raw) => self.send(link, End::Joiner(joiner), raw),
-                Action::ReportPeer(link, reputation) => self.judge(link, joiner, reputation)?,
-                _ => {}
+        env.time.note((link, raw.code, raw.payload.len(), raw.payload.get(..64)));
+        if raw.class() == Ok(Class::Request)
+            && let Ok((id, encoding, request)) = Request::decode(&raw)
+        {
+            env.time.trace(format_args!("link {link} asks {at:?} for {id}: {request:?}"));
+            let asked = Asked { id, encoding, request };
+            match at {
+                End::Joiner(joiner) => joiners[joiner].on_request(link, &asked, &mut env)?,
+                End::Peer(peer) => peers.on_request(peer, link, &asked, &mut env),
             }
+            return Ok(());
+        }
+        match at {
+            End::Joiner(joiner) => {
+                if env.time.is_tracing() {
+                    env.time.trace(format_args!("link {link} brings {}", describe(&raw)));
+                }
+                joiners[joiner].on_message(link, raw, &mut env);
+            }
+            End::Peer(peer) => peers.on_message(peer, link, &raw, &env),
         }
         Ok(())
     }
+}
 
-    /// The last, full checks, and the count of what happened.
-    fn finish(&mut self) -> Verdict {
-        for joiner in &self.joiners {
-            if let Some(store) = joiner.store() {
-                promises::is_consistent(store, &self.chain)?;
-                let (reader, held) = (store.reader(), store.reader().held());
-                for header in held.first().into_iter().chain(held.last()) {
-                    promises::reads_truly(&reader, header, &self.chain)?;
-                }
-                if let Some(head) = store.head() {
-                    promises::is_stored(&joiner.disk, &self.setup.store, head.root, &self.chain)?;
-                }
-            }
-            self.tally.count_joiner(joiner);
+/// A message in a line of the trace.
+fn describe(raw: &Raw) -> String {
+    match Gossip::decode(raw) {
+        Ok(holding @ Gossip::Holding { .. }) => format!("{holding:?}"),
+        Ok(Gossip::Headers(headers)) => {
+            format!("headers {:?}", Vec::from_iter(headers.iter().map(|it| it.header.number)))
         }
-        for (misbehaviour, count) in self.peers.iter().flat_map(|peer| peer.liar.tally()) {
-            self.tally.add(misbehaviour, *count);
-        }
-        Ok(())
-    }
-
-    fn describe(&self) -> String {
-        let describe = |joiner: &Joiner| {
-            let report = joiner.process.as_ref().map(|process| process.engine.report());
-            let progress =
-                report.map(|report| larkspur_sync::Progress { map: Vec::new(), ..report.progress });
-            let held = joiner.store().map(|store| store.reader().held_numbers());
-            format!("holds {held:?}, {progress:?}")
-        };
-        let joiners: Vec<_> = self.joiners.iter().map(describe).collect();
-        format!("the head is {}; {}", self.chain.head().number, joiners.join("; "))
+        _ => format!("{:?} in {} bytes", raw.class(), raw.payload.len()),
     }
 }

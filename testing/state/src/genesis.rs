@@ -47,7 +47,7 @@ impl Deref for Value {
 }
 
 impl Genesis {
-    /// The state that `seed` gives. `state` must pass [`spec::State::check`].
+    /// The state that `seed` gives. `state` must be possible, as that of a loaded scenario is.
     pub fn new(seed: u64, state: &spec::State) -> Self {
         Self {
             seed,

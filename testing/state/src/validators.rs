@@ -100,11 +100,16 @@ impl Validators {
         let every = self.handover_every.unwrap_or(u64::MAX);
         let epoch = header.number.saturating_sub(1) / every;
         let hands_over = header.number > 0 && header.number.is_multiple_of(every);
+        self.sign_in_epoch(Header { epoch, ..header }, hands_over)
+    }
+
+    /// Signs by the validators of the epoch that `header` names, whatever its number.
+    pub fn sign_in_epoch(&self, header: Header, hands_over: bool) -> TrustedHeader {
+        let epoch = header.epoch;
         let next = if hands_over { self.addresses(epoch + 1) } else { Vec::new() };
         let signers = self.indexes(epoch).cycle().skip((header.number % self.count) as usize);
         let signers = signers.take(self.count as usize * 2 / 3 + 1).map(|index| self.key(index));
-        let signed =
-            SignedHeader::sign_handover(Header { epoch, ..header }, next, &Vec::from_iter(signers));
+        let signed = SignedHeader::sign_handover(header, next, &Vec::from_iter(signers));
         self.trust(signed).expect("more than two thirds have signed")
     }
 

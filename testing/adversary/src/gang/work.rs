@@ -36,7 +36,7 @@ pub(super) fn start(request: &Request) -> Option<u32> {
     Some(u32::from(account[0]) * 100 / 256)
 }
 
-/// A request that is short, and still asks for the [`same_work`].
+/// A request that is short, and still asks for the same work.
 pub fn first_item(request: &Request) -> Request {
     let mut short = request.clone();
     match &mut short {

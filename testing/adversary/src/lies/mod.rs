@@ -12,6 +12,7 @@ mod garbage;
 mod laggard;
 mod leech;
 mod replica;
+mod reshaper;
 #[cfg(test)]
 mod tests;
 mod waster;
@@ -297,6 +298,10 @@ impl Liar {
             }
             Behaviour::Corrupt => at_once(corrupt::alter(truth(), rng)?),
             Behaviour::Gappy => at_once(gappy::rearrange(asked, replica, rng)?),
+            Behaviour::Reshaper => {
+                let (misbehaviour, raw) = reshaper::reshape(asked, truth(), rng)?;
+                (misbehaviour, vec![Act::Send(raw)].into())
+            }
             Behaviour::WrongRoot => at_once(from_other_root(asked, replica, rng)?),
             Behaviour::Forger => {
                 let gossip = forger::announce(replica, rng).into_iter().filter(|_| once);

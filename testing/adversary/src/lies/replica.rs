@@ -114,6 +114,22 @@ impl Replica {
         Ok(())
     }
 
+    /// Takes `header`, whose block is `bytes`, in the place of its newest. `step` leads from its own
+    /// state to that header's.
+    pub fn replace_head(
+        &mut self,
+        step: Block,
+        header: &TrustedHeader,
+        bytes: Bytes,
+    ) -> Result<()> {
+        let prepared = self.store.prepare(&[step])?;
+        self.store.commit(prepared, header.clone())?;
+        self.newest = Some(header.clone());
+        self.recent.pop_back();
+        self.recent.push_back((header.signed().clone(), bytes));
+        Ok(())
+    }
+
     /// The honest answer. What it cannot read, it refuses.
     pub fn answer(&self, request: &Request, encoding: Encoding) -> Response {
         if let Request::GetHandovers { first, bytes } = *request {

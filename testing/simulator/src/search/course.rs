@@ -13,13 +13,12 @@ use larkspur_store::Options;
 use larkspur_sync::RollForward;
 use rand::{Rng, SeedableRng};
 
-use super::super::chain::Chain;
-use super::super::promises::Violation;
-use super::super::setup::{PeerSetup, Setup, Timed};
-use super::super::signers::Signers;
-use super::super::state::Shape;
-use super::super::world::World;
 use crate::SeededRng;
+use crate::chain::Chain;
+use crate::promises::Violation;
+use crate::setup::{PeerSetup, Setup, Timed};
+use crate::state::Shape;
+use crate::world::World;
 
 const ROOT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -182,12 +181,12 @@ impl Course {
         let (start, chain) = (setup.joiners[0], chain.replay(&setup));
         let mut world = World::on(chain, setup, tracing);
         let deadline = start + self.network.limit;
-        while !world.is_synced(0) && world.now < deadline {
+        while world.joiner(0).synced(world.now()).is_none() && world.now() < deadline {
             world.step()?;
         }
         match self.goal {
-            Goal::Follow if world.now < deadline => longest_lag(&mut world),
-            _ => Ok(world.now.min(deadline) - start),
+            Goal::Follow if world.now() < deadline => longest_lag(&mut world),
+            _ => Ok(world.now().min(deadline) - start),
         }
     }
 
@@ -205,6 +204,7 @@ impl Course {
         let (mut window, mut uplink) = (RETAINED_ROOTS, fast);
         let mut timed = Timed {
             downlink: fast,
+            uplink: None,
             roll_forward: RollForward::Always,
             gang_dials_after: ROOT_INTERVAL * CATCH_UP_ROOTS as u32,
         };
@@ -235,26 +235,14 @@ impl Course {
         let members = strategy.map_or(0, |_| gang as usize);
         peers.extend(vec![peer(Behaviour::Gang, GANG_ROUND_TRIP_MS, fast, 0); members]);
         Setup {
-            peers_forget_code: false,
-            seed,
             shape: self.shape(),
             root_interval: ROOT_INTERVAL,
-            root_source: false,
-            reorganises: false,
-            signers: Signers::ONE,
             store: Options { network: NETWORK_ID, retained_roots: window, ..Options::default() },
-            checkpoint_bytes: 128 << 20,
-            checkpoint_interval: Duration::from_secs(2),
-            max_request_bytes: usize::MAX,
-            packed: true,
-            job_time: Duration::from_millis(4),
             peers,
             gang: strategy.cloned().unwrap_or_default(),
             // The window is full by then, so that its old end moves.
             joiners: vec![ROOT_INTERVAL.mul_f64(f64::from(window + 1) + rng.random::<f64>())],
-            faults: Vec::new(),
-            calm: Duration::ZERO,
-            timed: Some(timed),
+            ..Setup::timed(seed, timed)
         }
     }
 
@@ -271,20 +259,21 @@ impl Course {
             clustered: 0.0,
             changes: self.network.changes,
             upheavals: 0.0,
+            ..Shape::EMPTY
         }
     }
 }
 
 /// Runs a world whose joiner is synced, and returns the longest that it went without a new root.
 fn longest_lag(world: &mut World) -> Result<Duration, Violation> {
-    let first = world.chain.head().number + CATCH_UP_ROOTS;
+    let first = world.chain().head().number + CATCH_UP_ROOTS;
     let mut longest = Duration::ZERO;
     let mut held = 0;
-    while world.chain.head().number < first + FOLLOWED_ROOTS {
+    while world.chain().head().number < first + FOLLOWED_ROOTS {
         world.step()?;
-        if let Some(lacked) = world.chain.headers.get(first.max(held + 1) as usize) {
-            longest = longest.max(world.now - Duration::from_millis(lacked.timestamp_ms));
-            let numbers = world.joiners[0].store().and_then(|store| store.reader().held_numbers());
+        if let Some(lacked) = world.chain().headers.get(first.max(held + 1) as usize) {
+            longest = longest.max(world.now() - Duration::from_millis(lacked.timestamp_ms));
+            let numbers = world.joiner(0).store().and_then(|store| store.reader().held_numbers());
             held = numbers.map_or(held, |numbers| *numbers.end());
         }
     }

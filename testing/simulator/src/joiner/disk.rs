@@ -1,27 +1,37 @@
 //! What the simulator asks of a joiner's simulated file system, and does to it.
 
+use std::path::{Path, PathBuf};
+
+use larkspur_adversary::SeededRng;
 use larkspur_simfs::{SimFs, Survives};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::SeededRng;
+/// Where a joiner keeps its history of validators.
+pub(super) const VALIDATORS: &str = "/validators";
 
 /// A copy of `disk` that has only what was synced.
-pub(super) fn synced_copy(disk: &SimFs) -> SimFs {
+pub(crate) fn synced_copy(disk: &SimFs) -> SimFs {
     let copy = disk.copy();
     copy.cut_power(Survives::None, &mut SeededRng::seed_from_u64(0));
     copy
 }
 
+pub(super) fn files_in(disk: &SimFs, folder: impl AsRef<Path>) -> Vec<PathBuf> {
+    let mut files = disk.files();
+    files.retain(|path| path.starts_with(&folder));
+    files
+}
+
 /// Whether a power cut would lose no write of the store.
 pub(super) fn is_durable(disk: &SimFs) -> bool {
-    let is_log = |path: &&std::path::PathBuf| path.extension().is_some_and(|kind| kind == "log");
-    disk.files().iter().filter(is_log).all(|path| disk.is_synced(path))
+    let is_log = |path: &&PathBuf| path.extension().is_some_and(|kind| kind == "log");
+    files_in(disk, SimFs::STORE).iter().filter(is_log).all(|path| disk.is_synced(path))
 }
 
 /// Harms one file: mostly by a flipped byte, and now and then by cutting it short or removing it.
 pub(super) fn rot(disk: &SimFs, rng: &mut SeededRng) {
-    let mut files = disk.files();
+    let mut files = [files_in(disk, SimFs::STORE), files_in(disk, VALIDATORS)].concat();
     files.retain(|path| !path.ends_with("reserve") && !disk.read(path).is_empty());
     let Some(path) = files.choose(rng) else { return };
     let mut bytes = disk.read(path);

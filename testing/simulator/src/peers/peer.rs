@@ -1,24 +1,25 @@
 //! A simulated peer that holds the state from the start. It may be honest, or any liar.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
-use larkspur_adversary::lies::{Asked, Liar, Plan, Victim};
+use larkspur_adversary::lies::{Act, Asked, Liar, Misbehaviour, Plan, Victim};
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Gossip, Request, Response};
 
-use super::chain::Chain;
-use super::setup::PeerSetup;
+use crate::chain::Chain;
+use crate::setup::PeerSetup;
 
 /// Bulky garbage is large beside the simulator's requests, and still quick to make.
 const BULK_BYTES: usize = 20_000;
 
 pub(super) struct Peer {
-    pub(super) setup: PeerSetup,
-    pub(super) liar: Liar,
+    setup: PeerSetup,
+    liar: Liar,
     /// The newest block that it has. Liars have every block at once.
-    pub(super) head: u64,
+    head: u64,
 }
 
 impl Peer {
@@ -28,6 +29,24 @@ impl Peer {
 
     pub(super) fn is_honest(&self) -> bool {
         self.setup.behaviour == Behaviour::Honest
+    }
+
+    /// How long after a block it has that block.
+    pub(super) fn lag(&self) -> Duration {
+        if self.is_honest() { self.setup.lag } else { Duration::ZERO }
+    }
+
+    pub(super) fn hear(&mut self, number: u64) {
+        self.head = number;
+    }
+
+    /// What it does to a joiner unasked.
+    pub(super) fn pester(&mut self) -> Vec<Act> {
+        self.liar.pester().acts
+    }
+
+    pub(super) fn tally(&self) -> &BTreeMap<Misbehaviour, u64> {
+        self.liar.tally()
     }
 
     /// Stops being honest, if its time has come.

@@ -1,0 +1,165 @@
+//! The `reshaper` peer: the true bytes in another structure.
+//!
+//! A flipped bit never survives a hash. What can is a second way of saying the same bytes, which
+//! hashes alike and means something else. So this peer invents nothing: it splits, moves and nests what
+//! is true, and passes one kind of thing off as another.
+
+use alloy_primitives::B256;
+use alloy_rlp::Header;
+use larkspur_trie::{Diff, Entry, Fingerprints, Kind, Leaves, Path};
+use larkspur_wire::{Raw, Request, Response};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use super::draft::place;
+use super::{Asked, Misbehaviour, SeededRng};
+
+/// It answers all but one in this many requests for ranges honestly, so as to be there for the heal.
+const RANGE_ODDS: u32 = 8;
+
+const KEY_NIBBLES: usize = 64;
+
+pub(super) fn reshape(
+    asked: &Asked,
+    mut truth: Response,
+    rng: &mut SeededRng,
+) -> Option<(Misbehaviour, Raw)> {
+    if let (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) =
+        (&asked.request, &mut truth)
+        && rng.random_ratio(7, 8)
+    {
+        let ((tree, sketch), encoded) = sketches.iter().zip(diffs).choose(rng)?;
+        let top = Fingerprints::decode(sketch).ok()?.path();
+        let mut diff = Diff::decode(tree.kind(), top, encoded).ok()?;
+        let misbehaviour = reshape_diff(&mut diff, tree.kind(), rng)?;
+        *encoded = diff.encode(tree.kind(), top).into();
+        return Some((misbehaviour, truth.encode(asked.id, asked.encoding)));
+    }
+    let is_range = matches!(truth, Response::AccountRange { .. } | Response::StorageRanges { .. });
+    if is_range && !rng.random_ratio(1, RANGE_ODDS) {
+        return None;
+    }
+    let mut raw = truth.encode(asked.id, asked.encoding);
+    let Item::List(mut fields) = Item::decode(&mut &raw.payload[..])? else { return None };
+    // The first field is the request's id, without which the rest would not be looked at.
+    let mut body = fields.split_off(fields.len().min(1));
+    let misbehaviour = reshape_items(&mut body, rng)?;
+    fields.extend(body);
+    raw.payload = Item::List(fields).encode().into();
+    Some((misbehaviour, raw))
+}
+
+/// Says one entry of a diff in another way.
+fn reshape_diff(diff: &mut Diff, kind: Kind, rng: &mut SeededRng) -> Option<Misbehaviour> {
+    let at = (0..diff.0.len()).filter(|at| diff.0[*at].1 != Entry::Same).choose(rng)?;
+    let (path, entry) = diff.0[at].clone();
+    let below = |key: &B256, least: usize, rng: &mut SeededRng| {
+        Path::new(key, least + place(KEY_NIBBLES + 1 - least, rng))
+    };
+    let (misbehaviour, entries) = match entry {
+        Entry::Leaves(leaves) => {
+            let mut parts = split(&leaves, path);
+            let (path, entry) = parts.iter_mut().choose(rng)?;
+            let Entry::Leaves(leaf) = entry else { return None };
+            *path = below(leaf.keys().first()?, path.depth(), rng);
+            if rng.random_ratio(1, 3) {
+                ("leaves split and moved down", parts)
+            } else {
+                let encoded = alloy_rlp::encode(leaf.value(0));
+                *entry = Entry::Hash(B256::left_padding_from(
+                    &encoded[encoded.len().saturating_sub(32)..],
+                ));
+                ("leaves passed off as hashes", parts)
+            }
+        }
+        Entry::Hash(hash) if kind == Kind::Slot && rng.random() => {
+            let leaf = Leaves::from_iter([(*path.first_key(), &hash[rng.random_range(0..2)..])]);
+            ("hashes passed off as leaves", vec![(path, Entry::Leaves(leaf))])
+        }
+        entry => ("hashes moved down", vec![(below(path.first_key(), path.depth(), rng), entry)]),
+    };
+    diff.0.splice(at..=at, entries);
+    Some(misbehaviour)
+}
+
+/// An entry for each of the `leaves` under `path`, where its node starts.
+fn split(leaves: &Leaves, path: Path) -> Vec<(Path, Entry)> {
+    let part = |(key, value): (&B256, &[u8])| {
+        let others = leaves.keys().iter().filter(|other| *other != key);
+        let depth = others.map(|other| larkspur_trie::shared_nibbles(key, other) + 1).max();
+        (
+            Path::new(key, depth.unwrap_or(path.depth())),
+            Entry::Leaves(Leaves::from_iter([(*key, value)])),
+        )
+    };
+    leaves.iter().map(part).collect()
+}
+
+/// RLP as a tree. A string that is itself one list, as a trie node or a block is, is opened too.
+#[derive(Clone)]
+enum Item {
+    String(Vec<u8>),
+    List(Vec<Item>),
+    Wrapped(Vec<Item>),
+}
+
+impl Item {
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        let header = Header::decode(input).ok()?;
+        let mut payload = input.split_off(..header.payload_length)?;
+        if header.list {
+            let mut items = Vec::new();
+            while !payload.is_empty() {
+                items.push(Self::decode(&mut payload)?);
+            }
+            return Some(Self::List(items));
+        }
+        let mut rest = payload;
+        let is_list = payload.first().is_some_and(|first| *first >= alloy_rlp::EMPTY_LIST_CODE);
+        Some(match if is_list { Self::decode(&mut rest) } else { None } {
+            Some(Self::List(items)) if rest.is_empty() => Self::Wrapped(items),
+            _ => Self::String(payload.to_vec()),
+        })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::String(bytes) => alloy_rlp::encode(&bytes[..]),
+            Self::Wrapped(items) => alloy_rlp::encode(&Self::List(items.clone()).encode()[..]),
+            Self::List(items) => {
+                let (payload, mut out) =
+                    (Vec::from_iter(items.iter().flat_map(Self::encode)), Vec::new());
+                Header { list: true, payload_length: payload.len() }.encode(&mut out);
+                [out, payload].concat()
+            }
+        }
+    }
+}
+
+/// Changes the shape of one of `items`, or of something inside one.
+fn reshape_items(items: &mut Vec<Item>, rng: &mut SeededRng) -> Option<Misbehaviour> {
+    if items.is_empty() {
+        return None;
+    }
+    let at = place(items.len(), rng);
+    if let Item::List(inner) | Item::Wrapped(inner) = &mut items[at]
+        && rng.random_ratio(3, 4)
+        && let Some(misbehaviour) = reshape_items(inner, rng)
+    {
+        return Some(misbehaviour);
+    }
+    let item = items[at].clone();
+    let (misbehaviour, replacement) = match (rng.random_range(0..4), item) {
+        (0, item) => ("items nested", vec![Item::List(vec![item])]),
+        (1, item) => ("items encoded twice", vec![Item::String(item.encode())]),
+        (2, Item::List(inner) | Item::Wrapped(inner)) => ("lists flattened", inner),
+        (_, Item::List(inner)) => ("lists as strings", vec![Item::Wrapped(inner)]),
+        (_, Item::Wrapped(inner)) => ("strings as lists", vec![Item::List(inner)]),
+        (_, Item::String(mut bytes)) => {
+            let tail = bytes.split_off(place(bytes.len() + 1, rng));
+            ("strings split", vec![Item::String(bytes), Item::String(tail)])
+        }
+    };
+    items.splice(at..=at, replacement);
+    Some(misbehaviour)
+}

@@ -1,0 +1,99 @@
+//! That a follower keeps up, and when a run may end: once every joiner follows the chain, with all
+//! faults lifted.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_adversary::Behaviour;
+
+use crate::chain::Chain;
+use crate::joiner::Joiner;
+use crate::promises::{Verdict, Violation};
+use crate::setup::Setup;
+use crate::world::Env;
+
+/// Every joiner must have been seen synced at this many roots that were made in the calm.
+const CALM_ROOTS: usize = 4;
+
+/// If blocks can be had, all must also have been this near the head at this many new roots in a
+/// row. Without them a node waits four roots before each heal.
+const NEAR_ROOTS: u64 = 3;
+const STEADY_ROOTS: u32 = 3;
+
+/// A follower is one that has been synced at the head so many times in a row. For as long as nothing
+/// disturbs it, it must then stay synced whatever its peers do, and nearer if at most a third are bad.
+const FOLLOWER_ROOTS: u32 = 4;
+const FOLLOWER_LAG_ROOTS: u64 = 2;
+
+pub(crate) struct Convergence {
+    calm: Duration,
+    by_blocks: bool,
+    /// The numbers of the roots of the calm at which each joiner has been seen synced.
+    calm_roots: Vec<BTreeSet<u64>>,
+    steady_roots: u32,
+    /// For each joiner, at how many of the roots since it was last disturbed it has kept up.
+    followed_roots: Vec<u32>,
+}
+
+impl Convergence {
+    pub(crate) fn new(setup: &Setup) -> Self {
+        Self {
+            calm: setup.calm,
+            by_blocks: !setup.root_source && setup.peers[0].has_blocks,
+            calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
+            steady_roots: 0,
+            followed_roots: vec![0; setup.joiners.len()],
+        }
+    }
+
+    pub(crate) fn is_reached(&self) -> bool {
+        self.steady_roots >= STEADY_ROOTS
+            && self.calm_roots.iter().all(|roots| roots.len() >= CALM_ROOTS)
+    }
+
+    /// Notes that the chain or the honest peers have done something that a follower may fall behind by.
+    pub(crate) fn on_disturbance(&mut self) {
+        self.followed_roots.fill(0);
+    }
+
+    /// Checks that the followers have kept up, just before each block.
+    pub(crate) fn check_followers(&mut self, joiners: &[Joiner], env: &mut Env<'_>) -> Verdict {
+        let (now, setup) = (env.time.now(), env.setup);
+        let bad = setup.peers.iter().filter(|peer| peer.behaviour != Behaviour::Honest).count();
+        let allowed = if bad * 3 <= setup.peers.len() { FOLLOWER_LAG_ROOTS } else { u64::MAX - 1 };
+        for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
+            let lag = joiner.synced(now).map(|header| env.chain.head().number - header.number);
+            if !self.by_blocks || joiner.troubled_until() + setup.root_interval * 2 >= now {
+                *roots = 0;
+            } else if *roots < FOLLOWER_ROOTS {
+                *roots = if lag == Some(0) { *roots + 1 } else { 0 };
+            } else if lag.unwrap_or(u64::MAX) > allowed {
+                let lag = lag.map_or("unready".into(), |lag| format!("{lag} roots behind"));
+                return Err(Violation::Lag(format!("joiner {index} is {lag}")));
+            } else {
+                env.time.count("roots at which a follower kept up", 1);
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks at the joiners, just before each block.
+    pub(crate) fn observe(&mut self, joiners: &[Joiner], chain: &Chain, now: Duration) {
+        for (joiner, roots) in joiners.iter().zip(&mut self.calm_roots) {
+            if let Some(header) = joiner.synced(now)
+                && !joiner.may_be_rotten()
+                && header.timestamp_ms >= self.calm.as_millis() as u64
+            {
+                roots.insert(header.number);
+            }
+        }
+        let is_near = |joiner: &Joiner| {
+            let latest = joiner.store().and_then(|store| store.reader().latest());
+            !joiner.may_be_rotten()
+                && latest
+                    .is_some_and(|(header, _)| header.number + NEAR_ROOTS > chain.head().number)
+        };
+        let is_steady = now >= self.calm && (!self.by_blocks || joiners.iter().all(is_near));
+        self.steady_roots = if is_steady { self.steady_roots + 1 } else { 0 };
+    }
+}

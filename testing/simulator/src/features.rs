@@ -1,0 +1,174 @@
+//! Swarm testing: each seed switches on a random subset of all features, at random strengths.
+//!
+//! Defects lie between features that are only tested apart, and a feature that is always on hides the
+//! states that only its absence reaches. So no feature excludes another, and each draws from a stream
+//! of its own: leaving one out changes nothing else about a seed.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use larkspur_adversary::{Behaviour, SeededRng, spread};
+use larkspur_simfs::Survives;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::millis;
+use crate::setup::{Fault, Kind, PeerSetup, Setup, own_rng};
+use crate::signers::Signers;
+
+/// The streams below this belong to [`Setup::plain`].
+const FIRST_STREAM: u64 = 100;
+
+/// Something that a simulated network may have. New ones go at the end, to keep the others' streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub(crate) enum Feature {
+    /// The run lasts hundreds of roots, so that its stores are cleaned many times
+    Aged,
+    /// Some trees grow and shrink to ever new sizes
+    Tides,
+    /// Most values have one of two lengths
+    ValueLengths,
+    /// Some code is larger than a request
+    LargeCodes,
+    /// Joiners get unsigned headers from a root source, which may reorganise
+    RootSource,
+    /// The validators hand over, and sign second histories once they have retired
+    Handovers,
+    /// The validators sign headers with impossible times
+    WrongTimes,
+    /// The validators sign a second header for a number, and go on from that
+    Equivocation,
+    /// The first joiner is handed each block, as a validator's node is
+    Submissions,
+    /// No honest peer has blocks, so followers heal
+    NoBlocks,
+    /// Some peers play a random strategy together
+    Gang,
+    /// Some peers change the structure of true replies
+    Reshapers,
+    /// There is little memory for held roots and for blocks
+    TightMemory,
+    /// Joiners are killed, or stopped cleanly
+    Restarts,
+    /// Joiners lose power, also in the middle of writes
+    PowerLosses,
+    /// Single calls to the disk fail, or a few reads in a row
+    IoErrors,
+    /// Files rot, after a crash or at rest
+    Rot,
+    /// Joiners are backed up again and again
+    Backups,
+    /// Joiners' clocks are set wrongly for a while
+    WrongClocks,
+    /// The bound on a store's size is as near as it is for a large state
+    TightDisk,
+}
+
+impl Setup {
+    /// A plain network with the features that `seed` draws, except those that are `left_out`.
+    pub(crate) fn draw(seed: u64, left_out: &[Feature]) -> Self {
+        let mut setup = Self::plain(seed);
+        (setup.root_source, setup.reorganises, setup.signers) = (false, false, Signers::ONE);
+        setup.peers.retain(|peer| !peer.is_in_gang());
+        setup.peers[0].lark = true;
+        let rng = &mut own_rng(seed, FIRST_STREAM);
+        let share = *[0.1, 0.25, 0.5].choose(rng).expect("there is a choice");
+        if rng.random() {
+            setup.faults.clear();
+        }
+        for (stream, feature) in (FIRST_STREAM + 1..).zip(Feature::value_variants()) {
+            let rng = &mut own_rng(seed, stream);
+            if rng.random_bool(share) && !left_out.contains(feature) {
+                setup.features.push(*feature);
+                setup.add(*feature, rng);
+            }
+        }
+        // A source that renumbers its blocks needs peers that speak only snap/1, which has no numbers.
+        setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
+        setup
+    }
+
+    fn add(&mut self, feature: Feature, rng: &mut SeededRng) {
+        match feature {
+            Feature::Aged => {
+                self.calm = self.calm.max(self.root_interval * spread(60..400, rng));
+                self.shape.accounts = self.shape.accounts.min(200);
+                self.shape.giant_slots = self.shape.giant_slots.min(400);
+            }
+            Feature::Tides => self.shape.tide_leaves = spread(20..800, rng),
+            Feature::ValueLengths => self.shape.value_bytes = Some([(); 2].map(|()| length(rng))),
+            Feature::LargeCodes => self.shape.code_bytes = spread(1_000..12_000, rng),
+            Feature::RootSource => (self.root_source, self.reorganises) = (true, rng.random()),
+            Feature::Handovers => self.signers.add_handovers(rng),
+            Feature::WrongTimes => self.signers.misdate = true,
+            Feature::Equivocation => {
+                self.signers.equivocations = 1.0 / f64::from(spread(3..30, rng))
+            }
+            Feature::Submissions => self.submits = true,
+            Feature::NoBlocks => self.peers.iter_mut().for_each(|peer| peer.has_blocks = false),
+            Feature::Gang => self.add_gang(rng),
+            Feature::Reshapers => {
+                let quick = PeerSetup::draw(true, self.store.retained_roots, rng);
+                let peer = PeerSetup { behaviour: Behaviour::Reshaper, ..quick };
+                self.peers.extend(vec![peer; spread(1..5, rng) as usize]);
+            }
+            Feature::TightMemory => {
+                self.store.history_bytes = spread(1_000..200_000, rng) as usize;
+                self.block_cache_bytes = spread(100_000..1_000_000, rng) as usize;
+            }
+            Feature::TightDisk => {
+                // Smaller pages are mostly their own headers.
+                self.store.page_bytes = self.store.page_bytes.max(4_000);
+                self.store.heal_bytes = self.store.heal_bytes.min(50_000);
+                self.store.slack_bytes =
+                    self.store.file_bytes * 8 + u64::from(spread(200_000..400_000, rng));
+            }
+            Feature::Restarts => {
+                self.add_faults(12, rng, |rng| either(Kind::Kill, Kind::Restart, rng))
+            }
+            Feature::PowerLosses => self.add_faults(12, rng, |rng| {
+                let survives =
+                    [Survives::None, Survives::Some, Survives::All][rng.random_range(0..3)];
+                either(
+                    Kind::PowerLoss,
+                    Kind::CrashInWrite((spread(1..30, rng) - 1).into(), survives),
+                    rng,
+                )
+            }),
+            Feature::IoErrors => self.add_faults(20, rng, |rng| {
+                let after = (spread(1..300, rng) - 1).into();
+                either(Kind::IoError(after), Kind::ReadErrors(after, spread(1..4, rng).into()), rng)
+            }),
+            Feature::Rot => {
+                self.add_faults(4, rng, |rng| either(Kind::BitRot, Kind::RotAtRest, rng))
+            }
+            Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
+            Feature::WrongClocks => self.add_faults(4, rng, |rng| {
+                Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))
+            }),
+        }
+    }
+
+    /// Adds fewer than `most` faults. Half come soon after another, while the node is recovering.
+    fn add_faults(&mut self, most: u32, rng: &mut SeededRng, kind: fn(&mut SeededRng) -> Kind) {
+        for _ in 0..spread(1..most, rng) {
+            let (joiner, at) = match self.faults.choose(rng).filter(|_| rng.random()) {
+                Some(other) => (other.joiner, other.at + other.lasts + millis(1..3_000, rng)),
+                None => (rng.random_range(0..self.joiners.len()), self.calm.mul_f64(rng.random())),
+            };
+            let at = at.min(self.calm - Duration::from_millis(1));
+            let lasts = millis(10..10_000, rng).min(self.calm - at);
+            self.faults.push(Fault { at, lasts, joiner, kind: kind(rng) });
+        }
+    }
+}
+
+fn either<T>(one: T, other: T, rng: &mut SeededRng) -> T {
+    if rng.random() { one } else { other }
+}
+
+/// The length of a value. Encodings change near the longest and the shortest, so those come up most.
+fn length(rng: &mut SeededRng) -> u32 {
+    let from_an_end = spread(1..33, rng);
+    either(from_an_end, 33 - from_an_end, rng)
+}

@@ -1,0 +1,514 @@
+//! A machine that joins: its disk, the node's process on it, its faults, and the checks of it.
+
+mod disk;
+mod faults;
+mod operator;
+mod process;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use larkspur::supervisor::{Folder, Trust};
+use larkspur_adversary::Behaviour;
+use larkspur_adversary::lies::Asked;
+use larkspur_chain::{Header, TrustedHeader};
+use larkspur_simfs::{Errno, SimFs, Survives};
+use larkspur_store::{FileSystem, Options, Store};
+use larkspur_sync::{Action, Connection, Now, PeerId, Progress, Reputation, TICK};
+use larkspur_wire::Raw;
+use rand::Rng;
+
+pub(crate) use self::disk::synced_copy;
+use self::faults::{Ailments, Rot};
+use self::operator::Operator;
+use self::process::{Process, Thread};
+use self::watch::{Subject, Watch};
+use crate::links::{End, LinkEvent};
+use crate::peers::PeerEvent;
+use crate::promises::{self, Verdict, Violation};
+use crate::setup::{Kind, Setup};
+use crate::signers::far_ahead;
+use crate::timeline::{Event, Timeline};
+use crate::world::Env;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum JoinerEvent {
+    /// It does what it does by the clock, and starts if it is not running.
+    Tick,
+    /// Its engine takes a step.
+    Think,
+    Run(Thread),
+    /// Its disk is copied, for the rollback that is the fault of this index.
+    Remember(usize),
+    Inspect,
+}
+
+pub(crate) struct Joiner {
+    index: usize,
+    disk: SimFs,
+    operator: Operator,
+    process: Option<Process>,
+    ailments: Ailments,
+    watch: Watch,
+    /// When its writer last had work.
+    wrote_at: Duration,
+    /// The disks that rollbacks will bring back.
+    copies: BTreeMap<usize, (SimFs, Rot)>,
+    backups: u32,
+}
+
+/// What the world asks of it, and tells it.
+impl Joiner {
+    pub(crate) fn new(index: usize, setup: &Setup, time: &mut Timeline) -> Self {
+        time.at(setup.joiners[index], Event::Joiner(index, JoinerEvent::Tick));
+        if setup.timed.is_none() {
+            time.at(setup.joiners[index], Event::Joiner(index, JoinerEvent::Inspect));
+        }
+        for (number, fault) in setup.faults.iter().enumerate() {
+            if (fault.joiner, fault.kind) == (index, Kind::Rollback) {
+                time.at(fault.at / 2, Event::Joiner(index, JoinerEvent::Remember(number)));
+            }
+        }
+        let (disk, operator, process, ailments, watch, wrote_at, copies, backups) =
+            Default::default();
+        Self { index, disk, operator, process, ailments, watch, wrote_at, copies, backups }
+    }
+
+    /// Gives it a disk to start from.
+    pub(crate) fn put_files(&self, files: &SimFs) {
+        self.disk.restore(files);
+    }
+
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub(crate) fn may_be_rotten(&self) -> bool {
+        self.ailments.rot() != Rot::None
+    }
+
+    pub(crate) fn store(&self) -> Option<&Store> {
+        self.process.as_ref()?.store()
+    }
+
+    pub(crate) fn stored_bytes(&self) -> u64 {
+        self.store().map_or(0, Store::stored_bytes)
+    }
+
+    /// The root at which it says that it is synced, if it does.
+    pub(crate) fn synced(&self, now: Duration) -> Option<TrustedHeader> {
+        Some(self.process.as_ref()?.access().synced(self.ailments.clock_ms(now))?.0)
+    }
+
+    pub(crate) fn progress(&self) -> Option<Progress> {
+        Some(Progress { map: Vec::new(), ..self.process.as_ref()?.engine().report().progress })
+    }
+
+    pub(crate) fn describe(&self) -> String {
+        let held = self.store().map(|store| store.reader().held_numbers());
+        let failure = self.process.as_ref().and_then(|process| process.access().failure());
+        format!("holds {held:?}, failure {failure:?}, {:?}", self.progress())
+    }
+
+    /// When the last of its faults so far ends.
+    pub(crate) fn troubled_until(&self) -> Duration {
+        self.ailments.until()
+    }
+
+    pub(crate) fn reachable_from(&self) -> Duration {
+        self.ailments.reachable_from()
+    }
+
+    /// The earliest time at which its faults let `event` happen.
+    pub(crate) fn possible_from(&self, event: JoinerEvent) -> Duration {
+        match event {
+            JoinerEvent::Tick | JoinerEvent::Think | JoinerEvent::Inspect => {
+                self.ailments.running_from()
+            }
+            JoinerEvent::Run(thread) => self.ailments.working_from(thread),
+            JoinerEvent::Remember(_) => Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn handle(&mut self, event: JoinerEvent, env: &mut Env<'_>) -> Verdict {
+        match event {
+            JoinerEvent::Tick => {
+                self.plan(TICK, event, env);
+                self.tend(env)?;
+                self.think(env)
+            }
+            JoinerEvent::Think => self.think(env),
+            JoinerEvent::Run(thread) => self.run(thread, env),
+            JoinerEvent::Remember(fault) => {
+                self.copies.insert(fault, (synced_copy(&self.disk), self.ailments.rot()));
+                Ok(())
+            }
+            JoinerEvent::Inspect => {
+                let pause = env.time.some_millis(100..8_000);
+                self.plan(pause, event, env);
+                self.check(env, |_, it, env| Watch::inspect(it, env))
+            }
+        }
+    }
+
+    pub(crate) fn on_block(&mut self, env: &mut Env<'_>) -> Verdict {
+        self.vouch(env);
+        if env.setup.submits && self.index == 0 {
+            let head = env.chain.head();
+            if env.setup.signers.misdate && !head.is_handover() && env.time.rng().random_ratio(1, 8)
+            {
+                let timestamp_ms = far_ahead(env.time.now_ms(), env.time.rng());
+                self.submit(&env.chain.validators().sign(Header { timestamp_ms, ..**head }), env);
+            }
+            self.submit(head, env);
+        }
+        self.check(env, |_, it, env| Watch::inspect(it, env))
+    }
+
+    /// Hands it a header with the newest block, as a validator does.
+    fn submit(&self, header: &TrustedHeader, env: &mut Env<'_>) {
+        let Some(process) = &self.process else { return };
+        let (known, clock_ms) = (process.engine().chain(), self.ailments.clock_ms(env.time.now()));
+        let block = env.chain.head_block.clone();
+        if let Ok((submission, _)) =
+            process.trust().submission(known, header.signed().clone(), block, clock_ms)
+        {
+            self.tell(larkspur_sync::Event::Submitted(submission), env);
+        }
+    }
+
+    pub(crate) fn on_connected(&mut self, link: PeerId, connection: Connection, env: &mut Env<'_>) {
+        self.tell(larkspur_sync::Event::Connected(link, connection), env);
+    }
+
+    pub(crate) fn on_closed(&mut self, link: PeerId, env: &mut Env<'_>) {
+        self.tell(larkspur_sync::Event::Disconnected(link), env);
+    }
+
+    pub(crate) fn on_message(&mut self, link: PeerId, raw: Raw, env: &mut Env<'_>) {
+        self.tell(larkspur_sync::Event::Message(link, raw), env);
+    }
+
+    pub(crate) fn on_request(&mut self, link: PeerId, asked: &Asked, env: &mut Env<'_>) -> Verdict {
+        let Some(process) = &self.process else { return Ok(()) };
+        let raw = process.answer(asked).encode(asked.id, asked.encoding);
+        env.links.send(link, End::Joiner(self.index), raw, env.time);
+        self.after_disk_work(env)
+    }
+
+    /// The last checks, and the count of what it has done.
+    pub(crate) fn finish(&mut self, env: &mut Env<'_>) -> Verdict {
+        self.check(env, |_, it, env| Watch::finish(it, env))?;
+        self.count_work(env);
+        env.time.count("writes", self.disk.changes());
+        Ok(())
+    }
+}
+
+/// What its process does.
+impl Joiner {
+    fn plan(&self, delay: Duration, event: JoinerEvent, env: &mut Env<'_>) {
+        env.time.after(delay, Event::Joiner(self.index, event));
+    }
+
+    /// Gives its engine an event, as soon as that next runs.
+    fn tell(&self, event: larkspur_sync::Event, env: &mut Env<'_>) {
+        if let Some(process) = &self.process {
+            process.tell(event);
+            self.plan(job_time(env) / 4, JoinerEvent::Think, env);
+        }
+    }
+
+    /// Has the root source, if there is one, tell it of the newest header.
+    fn vouch(&self, env: &mut Env<'_>) {
+        if env.setup.root_source {
+            self.tell(larkspur_sync::Event::Header(env.chain.vouched.clone()), env);
+        }
+    }
+
+    fn start(&mut self, env: &mut Env<'_>) -> Verdict {
+        env.time.trace(format_args!("joiner {} starts", self.index));
+        let (fs, network) = (Arc::new(self.disk.clone()), self.operator.network_file(env.chain));
+        let trust =
+            Trust::open(fs.clone(), disk::VALIDATORS.into(), network, env.setup.root_source);
+        let folder = Folder {
+            fs,
+            path: SimFs::STORE.into(),
+            options: env.setup.store.clone(),
+            room_bytes: env.setup.store.file_bytes,
+        };
+        match Process::start(env.setup.engine(trust.0.network()), trust, folder) {
+            Ok(process) if process.disowns_store() => {
+                return Err(Violation::Stuck("it disowns its store".into()));
+            }
+            Ok(process) => self.process = Some(process),
+            // It exits, and is started again.
+            Err(error) if self.disk.is_dead() || self.ailments.explain(&error) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        }
+        self.vouch(env);
+        env.time.after(Duration::ZERO, Event::Started(self.index));
+        Ok(())
+    }
+
+    /// What it does by the clock: it starts, opens its store, reads its files, and cleans.
+    fn tend(&mut self, env: &mut Env<'_>) -> Verdict {
+        let now = env.time.now();
+        self.disk.set_full(self.ailments.is_full(now));
+        if self.process.is_none() {
+            self.start(env)?;
+        }
+        self.open(env)?;
+        if let Some(read) = self.process.as_mut().and_then(|process| process.read_files(now)) {
+            self.ailments.on_files_read(read);
+        }
+        if now >= self.wrote_at + TICK * 2 && self.store().is_some() {
+            self.wrote_at = now.max(self.ailments.working_from(Thread::Writer));
+            self.plan(Duration::ZERO, JoinerEvent::Run(Thread::Writer), env);
+        }
+        let healthy_since = self.ailments.working_from(Thread::Checkpointer);
+        self.check(env, |watch, it, env| watch.on_tick(it, healthy_since, env))?;
+
+        let (synced, clock_ms) = (self.synced(now), self.ailments.clock_ms(now));
+        if let Some(process) = &self.process
+            && self.operator.tend(process, synced, clock_ms, env)?
+        {
+            self.end_process(Duration::ZERO, Some(Survives::All), env);
+        }
+        self.after_disk_work(env)
+    }
+
+    fn open(&mut self, env: &mut Env<'_>) -> Verdict {
+        let had_rot = self.may_be_rotten();
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let is_opened = process.open(env.time.now(), env.time.some_millis(1..4_000));
+        if let Some(repair) = process.take_repair() {
+            env.time.trace(format_args!("joiner {} is repaired: {repair}", self.index));
+            env.time.count("repairs", 1);
+            self.watch.on_repaired(&repair, had_rot)?;
+            self.ailments.set_rot(Rot::None);
+        }
+        if is_opened { self.check(env, |watch, it, env| watch.on_opened(it, env)) } else { Ok(()) }
+    }
+
+    fn run(&mut self, thread: Thread, env: &mut Env<'_>) -> Verdict {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let (changes, writes) =
+            (self.disk.changes(), thread == Thread::Writer && process.has_writes());
+        if process.run(thread, env.time.rng()) {
+            self.plan(job_time(env), JoinerEvent::Run(thread), env);
+        }
+        if thread == Thread::Writer {
+            self.wrote_at = env.time.now();
+        }
+        self.plan(job_time(env) / 4, JoinerEvent::Think, env);
+        if self.disk.changes() == changes && thread != Thread::Checkpointer {
+            return self.after_disk_work(env);
+        }
+        env.time.trace(format_args!("joiner {}'s {thread:?} has used the disk", self.index));
+        self.check(env, |watch, it, env| watch.after_job(writes, it, env))
+    }
+
+    fn think(&mut self, env: &mut Env<'_>) -> Verdict {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let now =
+            Now { monotonic: env.time.now(), unix_ms: self.ailments.clock_ms(env.time.now()) };
+        let (threads, actions) = process.think(now);
+        if let Some(synced) = self.synced(now.monotonic) {
+            Watch::on_synced(&synced, now.unix_ms, env)?;
+        }
+        for thread in threads {
+            self.plan(job_time(env), JoinerEvent::Run(thread), env);
+        }
+        for action in actions {
+            match action {
+                Action::Send(link, raw) => {
+                    env.links.send(link, End::Joiner(self.index), raw, env.time)
+                }
+                Action::ReportPeer(link, reputation) => self.judge(link, reputation, env)?,
+                Action::Blame(link, offence) => {
+                    env.time.trace(format_args!("link {link}: {offence:?}"))
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// A liar loses its place, as does a useless peer now and then.
+    fn judge(&self, link: PeerId, reputation: Reputation, env: &mut Env<'_>) -> Verdict {
+        let Some(other) = env.links.opposite(link, End::Joiner(self.index)) else { return Ok(()) };
+        env.time.trace(format_args!("link {link} is judged {reputation:?}"));
+        match (reputation, other) {
+            (Reputation::Liar, End::Peer(peer))
+                if env.setup.peers[peer].behaviour != Behaviour::Honest =>
+            {
+                env.time.count("liars dropped", 1);
+                env.time.after(
+                    Duration::ZERO,
+                    Event::Peers(PeerEvent::Caught { joiner: self.index, peer }),
+                );
+                let delay = env.time.some_millis(1..50);
+                env.time.after(delay, Event::Links(LinkEvent::Close(link)));
+            }
+            (Reputation::Liar, _) => return Err(Violation::Slander),
+            (Reputation::Useless, _) if env.time.rng().random_ratio(1, 4) => {
+                env.links.close(link, env.time)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Makes a check, if the store is open. A read that fails is reported as a client's would be.
+    fn check(
+        &mut self,
+        env: &mut Env<'_>,
+        check: impl FnOnce(&mut Watch, &Subject<'_>, &mut Env<'_>) -> Verdict,
+    ) -> Verdict {
+        let (synced, is_sound) = (self.synced(env.time.now()), !self.may_be_rotten());
+        if let Some(process) = &self.process
+            && let Some(store) = process.store().filter(|_| env.setup.timed.is_none())
+        {
+            match check(
+                &mut self.watch,
+                &Subject {
+                    store,
+                    disk: &self.disk,
+                    known: process.engine().chain(),
+                    is_sound,
+                    synced,
+                },
+                env,
+            ) {
+                Err(Violation::Store(error))
+                    if self.disk.is_dead() || self.ailments.explain(&error) =>
+                {
+                    process.access().read_failed(&error);
+                }
+                verdict => verdict?,
+            }
+        }
+        self.after_disk_work(env)
+    }
+
+    /// Ends the process if the power has gone, and closes a store that has failed. A fault must account
+    /// for that.
+    fn after_disk_work(&mut self, env: &mut Env<'_>) -> Verdict {
+        if self.disk.is_dead()
+            && let Some((lasts, survives)) = self.ailments.take_doom()
+        {
+            env.time.count("writes cut short", 1);
+            self.end_process(lasts, Some(survives), env);
+        }
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let Some(failure) = process.access().failure() else { return Ok(()) };
+        env.time.trace(format_args!("joiner {}: {failure}", self.index));
+        process.close(env.time.now());
+        self.ailments.on_store_closed(env.time.now());
+        if self.ailments.explain(&failure) { Ok(()) } else { Err(failure.into()) }
+    }
+
+    fn count_work(&self, env: &mut Env<'_>) {
+        if let Some(report) = self.process.as_ref().map(|process| process.engine().report()) {
+            env.time.count("pivots", report.progress.pivots);
+            env.time.count("heal passes", report.progress.heal_passes);
+            env.time.count("checkpoints", report.checkpoints);
+        }
+    }
+}
+
+/// What is done to it.
+impl Joiner {
+    /// Begins the fault of this index.
+    pub(crate) fn strike(&mut self, index: usize, env: &mut Env<'_>) -> Verdict {
+        let fault = env.setup.faults[index];
+        self.ailments.add(fault, env.time.now());
+        match fault.kind {
+            Kind::CrashInWrite(writes, _) => self.disk.die_after(writes),
+            Kind::IoError(calls) => self.disk.fail_after(calls, Errno::IO),
+            Kind::ReadErrors(first, count) => self.disk.fail_reads(first..first + count),
+            Kind::Backup => return self.back_up(env),
+            Kind::Kill => self.end_process(fault.lasts, None, env),
+            Kind::PowerLoss => self.end_process(fault.lasts, Some(Survives::Some), env),
+            Kind::Restart | Kind::RotAtRest => {
+                if let Some(process) = &mut self.process {
+                    process.close(env.time.now());
+                }
+                self.after_disk_work(env)?;
+                self.end_process(fault.lasts, None, env);
+                if fault.kind == Kind::RotAtRest {
+                    self.add_rot(Rot::AtRest, env);
+                }
+            }
+            Kind::BitRot => {
+                // Without a process there is no stop, and the last may have been clean.
+                let rot = if self.store().is_some() { Rot::AfterCrash } else { Rot::AtRest };
+                self.end_process(fault.lasts, Some(Survives::Some), env);
+                self.add_rot(rot, env);
+            }
+            Kind::Wipe | Kind::Rollback => {
+                self.end_process(fault.lasts, Some(Survives::Some), env);
+                let (files, rot) = self.copies.remove(&index).unwrap_or_default();
+                self.disk.restore(&files);
+                self.ailments.set_rot(rot);
+                self.on_data_destroyed();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Ends its process for a while. With `survives` the power goes too, and the disk keeps that much
+    /// of what was not synced.
+    fn end_process(&mut self, lasts: Duration, survives: Option<Survives>, env: &mut Env<'_>) {
+        self.ailments.keep_down((env.time.now() + lasts).min(env.setup.calm));
+        self.ailments.on_store_closed(env.time.now());
+        self.count_work(env);
+        self.process = None;
+        if let Some(survives) = survives {
+            self.disk.cut_power(survives, env.time.rng());
+        }
+        env.links.close_all(End::Joiner(self.index), env.time);
+    }
+
+    fn add_rot(&mut self, rot: Rot, env: &mut Env<'_>) {
+        for _ in 0..env.time.rng().random_range(1..6) {
+            disk::rot(&self.disk, env.time.rng());
+        }
+        self.ailments.set_rot(rot.max(self.ailments.rot()));
+        self.on_data_destroyed();
+    }
+
+    fn on_data_destroyed(&mut self) {
+        self.operator.on_data_destroyed();
+        self.watch.on_data_destroyed();
+    }
+
+    /// Makes a backup beside the store, and deletes the one before. That of a synced node must verify.
+    fn back_up(&mut self, env: &mut Env<'_>) -> Verdict {
+        let [old, new] = [0, 1].map(|age| format!("/backup-{}", self.backups + age));
+        self.backups += 1;
+        self.check(env, |_, it, env| {
+            let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE)?;
+            frozen.reader().clone_to(Path::new(&new))?;
+            for file in disk::files_in(it.disk, old) {
+                it.disk.remove(&file).map_err(larkspur_store::Error::from)?;
+            }
+            if it.synced.is_none() || !it.is_sound {
+                return Ok(());
+            }
+            let options = Options { read_only: true, ..env.setup.store.clone() };
+            let backup = Store::open_on(Arc::new(it.disk.copy()), &new, options);
+            promises::verifies(backup, env.chain).map(drop)
+        })
+    }
+}
+
+/// Most jobs are quick, and some are overtaken by many others.
+fn job_time(env: &mut Env<'_>) -> Duration {
+    env.setup.job_time.mul_f64(env.time.rng().random::<f64>().powi(3))
+}

@@ -1,0 +1,64 @@
+//! A joiner's operator, who gets it a new network file when its trust has ended, and checks that it
+//! ended rightly.
+
+use larkspur_chain::{Conflict, Distrust, Network, TrustedHeader};
+
+use super::process::Process;
+use crate::chain::Chain;
+use crate::promises::{Violation, name, promise};
+use crate::world::Env;
+
+#[derive(Debug, Default)]
+pub(super) struct Operator {
+    /// A newer network file than the first, if one has been needed.
+    network: Option<Network>,
+    /// The time of the root that the node was synced at when it last saved its history.
+    synced_ms: Option<u64>,
+}
+
+impl Operator {
+    pub(super) fn network_file(&self, chain: &Chain) -> Network {
+        self.network.as_ref().unwrap_or(&chain.network).clone()
+    }
+
+    pub(super) fn on_data_destroyed(&mut self) {
+        self.synced_ms = None;
+    }
+
+    /// Lets the node save its history of validators, and looks at its trust. Returns whether it is to
+    /// be restarted with a current network file.
+    pub(super) fn tend(
+        &mut self,
+        process: &Process,
+        synced: Option<TrustedHeader>,
+        clock_ms: u64,
+        env: &mut Env<'_>,
+    ) -> Result<bool, Violation> {
+        let (trust, known) = (process.trust(), process.engine().chain());
+        let (Some(period), Some(slack)) = (trust.network().trust_period, trust.save_interval())
+        else {
+            return Ok(false);
+        };
+        if trust.save(known, slack).is_ok() {
+            self.synced_ms = self.synced_ms.max(synced.as_ref().map(|header| header.timestamp_ms));
+        }
+        let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
+        if let Distrust::Forked(Conflict { first, second }) = &distrust {
+            // It may wait to see which of two headers the chain goes on from.
+            let are_real = [first, second].iter().all(|it| env.chain.state_of(it).is_some());
+            promise(4, are_real, || format!("it halts on {} and {}", name(first), name(second)))?;
+            return Ok(false);
+        }
+        let (period_ms, synced_ms) = (period.as_millis() as u64, self.synced_ms);
+        let slack_ms = (slack + env.setup.clock_error()).as_millis() as u64;
+        let is_due = clock_ms + slack_ms >= synced_ms.unwrap_or(0) + period_ms;
+        let is_right = matches!(distrust, Distrust::Expired(_)) && is_due && synced.is_none();
+        promise(4, is_right, || format!("{distrust:?}, after being synced at {synced_ms:?} ms"))?;
+        if clock_ms >= env.chain.made_ms(env.chain.head()) + period_ms {
+            return Ok(false);
+        }
+        self.network = Some(env.chain.current_file.clone());
+        env.time.count("expired network files replaced", 1);
+        Ok(true)
+    }
+}

@@ -1,0 +1,206 @@
+//! A simulated node's process: the real engine, supervisor and store, with queues where the driver
+//! has threads. Whatever order those threads could run in, a seed can choose.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+
+use larkspur::supervisor::{Access, Folder, Opened, RETRY, Supervisor, Trust};
+use larkspur_adversary::SeededRng;
+use larkspur_adversary::lies::Asked;
+use larkspur_chain::ValidatorHistory;
+use larkspur_store::{Repair, Result, Store};
+use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, Write};
+use larkspur_wire::Response;
+use rand::Rng;
+
+/// The pause between two passes of the background scrub.
+const SCRUB_REST: Duration = Duration::from_secs(30);
+
+/// Which of the driver's threads does a piece of work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Thread {
+    Pool,
+    Writer,
+    Checkpointer,
+}
+
+/// What reading the files has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FilesRead {
+    /// The node has said that they are sound, as it must find out after an unclean stop.
+    Checked,
+    /// Its background scrub has been through all of them.
+    Scrubbed,
+}
+
+/// A node's process, from its start to its end.
+pub(super) struct Process {
+    engine: Engine,
+    supervisor: Supervisor,
+    trust: Trust,
+    access: Arc<Access>,
+    inbox: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
+    pool: Vec<Job>,
+    /// Present from when the store is opened until it is closed.
+    opening: Option<Opening>,
+    retry_at: Duration,
+}
+
+struct Opening {
+    ready: Arc<OnceLock<Ready>>,
+    writes: VecDeque<Write>,
+    checkpoint: Option<Checkpoint>,
+    /// When the files will next have been read, and whether that is for the first time.
+    read_at: Duration,
+    is_first_read: bool,
+}
+
+impl Process {
+    /// An error is one at which a real node exits.
+    pub(super) fn start(
+        config: Config,
+        (trust, history): (Trust, ValidatorHistory),
+        folder: Folder,
+    ) -> Result<Self> {
+        let inbox = mpsc::channel();
+        let events = inbox.0.clone();
+        let access = Arc::new(Access::new(move |event| drop(events.send(event))));
+        Ok(Self {
+            engine: Engine::with_validators(history, config),
+            supervisor: Supervisor::start(folder, access.clone())?,
+            trust,
+            access,
+            inbox,
+            pool: Vec::new(),
+            opening: None,
+            retry_at: Duration::ZERO,
+        })
+    }
+
+    pub(super) fn engine(&self) -> &Engine {
+        &self.engine
+    }
+
+    pub(super) fn access(&self) -> &Access {
+        &self.access
+    }
+
+    pub(super) fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// Whether a real node would have refused to start, and advised deleting its data.
+    pub(super) fn disowns_store(&self) -> bool {
+        self.supervisor.store().is_some_and(|store| self.trust.is_of_other_genesis(store))
+    }
+
+    /// The store, while it is open and has not failed.
+    pub(super) fn store(&self) -> Option<&Store> {
+        self.supervisor.store().filter(|_| self.access.is_open())
+    }
+
+    pub(super) fn tell(&self, event: Event) {
+        self.inbox.0.send(event).expect("it has the other end");
+    }
+
+    /// Tries to open the store if that is due, and returns whether it did. Checking its files will take
+    /// `check_time`, if they need that.
+    pub(super) fn open(&mut self, now: Duration, check_time: Duration) -> bool {
+        if self.opening.is_some() || now < self.retry_at {
+            return false;
+        }
+        self.retry_at = now + RETRY;
+        let Some(Opened { resume, ready }) = self.supervisor.open(|| true) else { return false };
+        self.tell(Event::Opened(resume));
+        let read_at = if self.access.is_checked() { now } else { now + check_time };
+        let writes = VecDeque::new();
+        self.opening =
+            Some(Opening { ready, writes, checkpoint: None, read_at, is_first_read: true });
+        true
+    }
+
+    pub(super) fn take_repair(&mut self) -> Option<Repair> {
+        self.supervisor.take_repair()
+    }
+
+    /// Closes the store, unless it is closed.
+    pub(super) fn close(&mut self, now: Duration) {
+        if self.opening.take().is_some() {
+            self.supervisor.close();
+            self.retry_at = now + RETRY;
+        }
+    }
+
+    /// Reads the files if that is due. Returns nothing if it is not, or if they are damaged.
+    pub(super) fn read_files(&mut self, now: Duration) -> Option<FilesRead> {
+        let opening = self.opening.as_mut().filter(|opening| now >= opening.read_at)?;
+        opening.read_at = now + SCRUB_REST;
+        let read = if std::mem::take(&mut opening.is_first_read) {
+            self.access.check_files(|| true);
+            FilesRead::Checked
+        } else {
+            self.access.scrub(|| true);
+            FilesRead::Scrubbed
+        };
+        self.access.is_open().then_some(read)
+    }
+
+    pub(super) fn has_writes(&self) -> bool {
+        self.opening.as_ref().is_some_and(|opening| !opening.writes.is_empty())
+    }
+
+    /// Lets a thread do its next piece of work. Returns whether the writer, with nothing to write, has
+    /// more of the store's own work to do.
+    pub(super) fn run(&mut self, thread: Thread, rng: &mut SeededRng) -> bool {
+        match (thread, &mut self.opening) {
+            (Thread::Pool, _) if !self.pool.is_empty() => {
+                match self.pool.swap_remove(rng.random_range(0..self.pool.len())) {
+                    Job::Verify(verify) => self.access.verify(verify),
+                    Job::Sketch(sketches) => self.access.sketch(sketches),
+                    job => unreachable!("{job:?} has a thread of its own"),
+                }
+            }
+            (Thread::Writer, Some(opening)) => match opening.writes.pop_front() {
+                Some(write) => self.supervisor.write(write),
+                None => return self.supervisor.maintain(),
+            },
+            (Thread::Checkpointer, Some(opening)) => {
+                if let Some(checkpoint) = opening.checkpoint.take() {
+                    self.access.checkpoint(checkpoint);
+                }
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Gives the engine its events. Returns a thread for each new job, and what concerns the network.
+    pub(super) fn think(&mut self, now: Now) -> (Vec<Thread>, Vec<Action>) {
+        let (mut threads, mut rest) = (Vec::new(), Vec::new());
+        for action in self.engine.step(now, self.inbox.1.try_iter()) {
+            match (action, &mut self.opening) {
+                (Action::Run(job @ (Job::Verify(_) | Job::Sketch(_))), _) => {
+                    self.pool.push(job);
+                    threads.push(Thread::Pool);
+                }
+                (Action::Run(Job::Write(write)), Some(opening)) => {
+                    opening.writes.push_back(write);
+                    threads.push(Thread::Writer);
+                }
+                (Action::Run(Job::Checkpoint(checkpoint)), Some(opening)) => {
+                    opening.checkpoint = Some(checkpoint);
+                    threads.push(Thread::Checkpointer);
+                }
+                (Action::Ready(ready), Some(opening)) => drop(opening.ready.set(ready)),
+                (action, _) => rest.push(action),
+            }
+        }
+        (threads, rest)
+    }
+
+    /// Its answer to another node. No time passes while it is made.
+    pub(super) fn answer(&self, Asked { request, encoding, .. }: &Asked) -> Response {
+        self.access.answer(self.engine.chain(), request, *encoding, Duration::MAX)
+    }
+}

@@ -1,0 +1,214 @@
+//! The checks of one joiner, and what they must remember. Nothing here steers the node.
+//!
+//! Cheap checks follow every job and every step of the engine. Those that read a whole state come at
+//! milestones, and at random moments.
+
+use std::time::Duration;
+
+use larkspur_chain::TrustedHeader;
+use larkspur_simfs::SimFs;
+use larkspur_store::{Repair, Store};
+use larkspur_sync::ChainReader;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::disk::{files_in, is_durable};
+use crate::promises::{self, Verdict, Violation, name, promise};
+use crate::world::Env;
+
+/// The engine says when it is synced, so its word is checked against the documented limit.
+const FRESH_ROOTS: u32 = 8;
+
+/// A joiner whose store is open, as the checks see it.
+pub(super) struct Subject<'a> {
+    pub(super) store: &'a Store,
+    pub(super) disk: &'a SimFs,
+    /// What it knows of the chain.
+    pub(super) known: &'a ChainReader,
+    /// Whether its disk has no rot, so that all of it can be read.
+    pub(super) is_sound: bool,
+    /// The root at which it says that it is synced.
+    pub(super) synced: Option<TrustedHeader>,
+}
+
+#[derive(Default)]
+pub(super) struct Watch {
+    /// The stored bytes at the last moment when all was durable, and since when some is not.
+    durable_bytes: u64,
+    undurable_since: Option<Duration>,
+    /// The newest root that it held after its last job, and whether it was complete there.
+    latest: Option<TrustedHeader>,
+    was_complete: bool,
+    /// The last root that it has held, unless a fault has destroyed data since.
+    confirmed: Option<TrustedHeader>,
+    /// How many writes have healed the store while it held a root.
+    writes_in_heals: u64,
+}
+
+impl Watch {
+    pub(super) fn on_data_destroyed(&mut self) {
+        self.confirmed = None;
+    }
+
+    /// Promise 3: only rot costs data that was durable.
+    pub(super) fn on_repaired(&mut self, repair: &Repair, had_rot: bool) -> Verdict {
+        if had_rot {
+            self.on_data_destroyed();
+        }
+        promise(3, had_rot || repair.lost_bytes == 0, || {
+            format!("a repair of a sound disk {repair}")
+        })
+    }
+
+    pub(super) fn on_opened(&mut self, it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+        let Subject { store, is_sound, .. } = *it;
+        (self.durable_bytes, self.undurable_since) = (store.stored_bytes(), None);
+        self.latest = store.reader().latest().map(|(header, _)| header);
+        self.was_complete = store.head().is_some();
+        if !is_sound || env.setup.timed.is_some() {
+            return Ok(());
+        }
+        // From a header that another has replaced, a node may go back on purpose.
+        if let Some(confirmed) = self.confirmed.as_ref().filter(|it| !env.chain.is_replaced(it)) {
+            let base = store.base();
+            let is_kept = base
+                .as_ref()
+                .is_some_and(|it| env.chain.made_ms(it) >= env.chain.made_ms(confirmed));
+            promise(3, is_kept, || {
+                format!("it is back from {} at {:?}", name(confirmed), base.as_ref().map(name))
+            })?;
+        }
+        promises::is_consistent(store, env.chain)?;
+        match &self.latest {
+            Some(held) => promises::reads_truly(&store.reader(), held, env.chain),
+            None => Ok(()),
+        }
+    }
+
+    /// Promise 3, in time. Its checkpoints have gone through since `healthy_since`.
+    pub(super) fn on_tick(
+        &mut self,
+        it: &Subject<'_>,
+        healthy_since: Duration,
+        env: &Env<'_>,
+    ) -> Verdict {
+        if self.undurable_since.is_some() {
+            self.note_durability(it);
+        }
+        let Some(since) = self.undurable_since else { return Ok(()) };
+        let waited = env.time.now().saturating_sub(since.max(healthy_since));
+        promise(3, waited <= env.setup.checkpoint_interval, || format!("a write waited {waited:?}"))
+    }
+
+    /// Promises 1 and 4: the root at which it says that it is synced is fresh, and still the chain's.
+    pub(super) fn on_synced(synced: &TrustedHeader, clock_ms: u64, env: &Env<'_>) -> Verdict {
+        let fresh_ms = (env.setup.root_interval * FRESH_ROOTS).as_millis() as u64;
+        let is_fresh = synced.timestamp_ms.abs_diff(clock_ms) <= fresh_ms;
+        promise(4, is_fresh, || format!("it is synced at the stale {}", name(synced)))?;
+        let is_abandoned = env.setup.root_source && !env.chain.is_vouched_for(synced);
+        promise(1, !is_abandoned, || format!("its root source is not on {}", name(synced)))
+    }
+
+    /// Follows any use of the disk. What the store writes for its own upkeep has no limit of time.
+    pub(super) fn after_job(
+        &mut self,
+        has_written: bool,
+        it: &Subject<'_>,
+        env: &mut Env<'_>,
+    ) -> Verdict {
+        let Subject { store, disk, is_sound, .. } = *it;
+        let is_durable = self.note_durability(it);
+        if has_written && !is_durable {
+            self.undurable_since.get_or_insert(env.time.now());
+        }
+        let at_risk = store.stored_bytes().saturating_sub(self.durable_bytes) as usize;
+        promise(3, at_risk <= env.setup.checkpoint_bytes, || {
+            format!("{at_risk} bytes are not durable")
+        })?;
+
+        let latest = store.reader().latest().map(|(header, _)| header);
+        let before = std::mem::replace(&mut self.latest, latest.clone());
+        let was_complete = std::mem::replace(&mut self.was_complete, store.head().is_some());
+        if has_written && is_sound && env.time.rng().random_ratio(1, 64) {
+            promises::is_consistent(store, env.chain)?;
+        }
+        let Some(header) = latest else { return Ok(()) };
+        promise(1, is_durable, || "a held root is at risk".into())?;
+        if has_written && !self.was_complete {
+            if is_sound && self.writes_in_heals.is_multiple_of(16) {
+                promises::is_stored(disk, &env.setup.store, header.root, env.chain)?;
+            }
+            self.writes_in_heals += 1;
+        }
+        if before.as_ref() == Some(&header) {
+            return Ok(());
+        }
+        let way = if was_complete {
+            "roots reached by blocks"
+        } else {
+            "roots reached by ranges and healing"
+        };
+        env.time.count(way, 1);
+        self.confirmed = is_sound.then(|| header.clone());
+        promises::is_real(&header, env.chain)?;
+        // A full check takes longer than all else, so most roots get one only by chance.
+        let odds = if was_complete { 16 } else { 4 };
+        if is_sound && (before.is_none() || env.time.rng().random_ratio(1, odds)) {
+            promises::is_stored(disk, &env.setup.store, header.root, env.chain)?;
+            promises::reads_truly(&store.reader(), &header, env.chain)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether all is durable.
+    fn note_durability(&mut self, it: &Subject<'_>) -> bool {
+        let is_durable = is_durable(it.disk);
+        if is_durable {
+            (self.durable_bytes, self.undurable_since) = (it.store.stored_bytes(), None);
+        }
+        is_durable
+    }
+
+    /// Reads from it as a client or a peer might, and now and then makes a check of its whole state.
+    pub(super) fn inspect(it: &Subject<'_>, env: &mut Env<'_>) -> Verdict {
+        let (reader, chain, rng) = (it.store.reader(), env.chain, env.time.rng());
+        promises::serves_truly(&reader, chain, rng)?;
+        if let Some(flat_bytes) = chain.peak_flat_bytes {
+            let files = files_in(it.disk, SimFs::STORE);
+            let bytes: usize = files.iter().map(|file| it.disk.read(file).len()).sum();
+            // A real window replaces a small part of the state, and here it may replace all of it.
+            let limit = 2 * (env.setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
+            if bytes > limit {
+                return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
+            }
+        }
+        if let Some(synced) = &it.synced {
+            let readable = it.known.ancestors(synced, reader.held());
+            let stranger = readable.iter().find(|header| !chain.is_ancestor(header, synced));
+            promise(1, stranger.is_none(), || {
+                format!("at {} it reads from {:?}", name(synced), stranger.map(name))
+            })?;
+        }
+        match (rng.random_range(0..24), reader.held().choose(rng), reader.latest()) {
+            (0, ..) => promises::is_consistent(it.store, chain),
+            (1, Some(held), _) => promises::reads_truly(&reader, held, chain),
+            (2, _, Some((latest, _))) if it.is_sound => {
+                promises::is_stored(it.disk, &env.setup.store, latest.root, chain)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The last, full checks.
+    pub(super) fn finish(it: &Subject<'_>, env: &Env<'_>) -> Verdict {
+        promises::is_consistent(it.store, env.chain)?;
+        let (reader, held) = (it.store.reader(), it.store.reader().held());
+        for header in held.first().into_iter().chain(held.last()) {
+            promises::reads_truly(&reader, header, env.chain)?;
+        }
+        match held.last() {
+            Some(latest) => promises::is_stored(it.disk, &env.setup.store, latest.root, env.chain),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Simulated connections: in order, at the peer's rate and round trip, and lost whole.
+
+mod downlink;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_adversary::lies::Act;
+use larkspur_sync::{PeerId, Subnet};
+use larkspur_wire::{Protocol, Raw};
+
+use self::downlink::Downlink;
+use crate::setup::Setup;
+use crate::timeline::{Event, Timeline};
+
+/// The link between two joiners.
+const JOINER_ROUND_TRIP: Duration = Duration::from_millis(20);
+const JOINER_BYTES_PER_SECOND: u32 = 500_000;
+
+/// A real connection is closed as soon as a message says that it is too long, not after it.
+const LONGEST_SENDING: Duration = Duration::from_secs(10);
+
+/// Who is at one end of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum End {
+    Joiner(usize),
+    Peer(usize),
+}
+
+impl End {
+    /// Every machine has a subnet of its own.
+    pub(crate) fn subnet(self) -> Subnet {
+        let (kind, index) = match self {
+            Self::Joiner(index) => (0, index),
+            Self::Peer(index) => (1 + index / 256, index),
+        };
+        Subnet::of([10, kind as u8, index as u8, 1].into())
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum LinkEvent {
+    /// A message begins to reach a limited downlink. Without that, it would arrive at this time.
+    Enter(PeerId, Raw, Duration),
+    /// A message may be through that downlink.
+    Drain,
+    /// A peer's plan comes due.
+    Perform(PeerId, Vec<Act>),
+    Close(PeerId),
+}
+
+struct Link {
+    joiner: usize,
+    other: End,
+    round_trip: Duration,
+    bytes_per_second: u32,
+    lark: bool,
+    /// When all that each of the two has sent will have left it.
+    sent_by: [Duration; 2],
+}
+
+impl Link {
+    fn touches(&self, end: End) -> bool {
+        End::Joiner(self.joiner) == end || self.other == end
+    }
+}
+
+/// All connections, and the bytes on their way through them.
+pub(crate) struct Links {
+    open: BTreeMap<PeerId, Link>,
+    made: PeerId,
+    /// The first joiner's, if it is limited.
+    downlink: Option<Downlink<(Raw, Duration)>>,
+    /// The rate of its uplink if that is limited, and when all that it has sent will have left.
+    uplink: Option<(u32, Duration)>,
+    /// The bytes that have been sent to it and by it, by the kind of message.
+    traffic: [BTreeMap<(Protocol, u8), u64>; 2],
+}
+
+impl Links {
+    pub(crate) fn new(setup: &Setup) -> Self {
+        let downlink = setup.timed.map(|timed| Downlink::new(timed.downlink));
+        let uplink = setup.timed.and_then(|timed| Some((timed.uplink?, Duration::ZERO)));
+        Self { open: BTreeMap::new(), made: 0, downlink, uplink, traffic: Default::default() }
+    }
+
+    /// The bytes that the first joiner has received through a limited downlink, and sent.
+    pub(crate) fn traffic(&self) -> [BTreeMap<String, u64>; 2] {
+        let name = |(&(protocol, code), &bytes): (&(Protocol, u8), &u64)| {
+            (format!("{protocol:?}/{code}"), bytes)
+        };
+        self.traffic.each_ref().map(|kinds| kinds.iter().map(name).collect())
+    }
+
+    pub(crate) fn of(&self, end: End) -> Vec<PeerId> {
+        self.open.iter().filter(|(_, link)| link.touches(end)).map(|(id, _)| *id).collect()
+    }
+
+    /// Who is at the other end of a link from `end`, unless it is closed.
+    pub(crate) fn opposite(&self, id: PeerId, end: End) -> Option<End> {
+        let link = self.open.get(&id)?;
+        Some(if link.other == end { End::Joiner(link.joiner) } else { link.other })
+    }
+
+    /// Connects two who are not connected yet. Returns the link, and whether it speaks lark/1.
+    pub(crate) fn connect(
+        &mut self,
+        joiner: usize,
+        other: End,
+        setup: &Setup,
+        time: &Timeline,
+    ) -> Option<(PeerId, bool)> {
+        if self.open.values().any(|link| link.touches(End::Joiner(joiner)) && link.touches(other)) {
+            return None;
+        }
+        let (round_trip, bytes_per_second, lark) = match other {
+            End::Joiner(_) => (JOINER_ROUND_TRIP, JOINER_BYTES_PER_SECOND, true),
+            End::Peer(peer) => {
+                let peer = &setup.peers[peer];
+                (peer.round_trip, peer.bytes_per_second, peer.lark)
+            }
+        };
+        self.made += 1;
+        time.trace(format_args!("link {} joins joiner {joiner} and {other:?}", self.made));
+        let sent_by = [time.now(); 2];
+        self.open
+            .insert(self.made, Link { joiner, other, round_trip, bytes_per_second, lark, sent_by });
+        Some((self.made, lark))
+    }
+
+    pub(crate) fn close(&mut self, id: PeerId, time: &mut Timeline) {
+        let Some(Link { joiner, other, .. }) = self.open.remove(&id) else { return };
+        time.trace(format_args!("link {id} closes"));
+        time.after(Duration::ZERO, Event::Closed(id, joiner, other));
+        if let Some(downlink) = &mut self.downlink {
+            downlink.close(id, time.now());
+            self.drain(time);
+        }
+    }
+
+    pub(crate) fn close_all(&mut self, end: End, time: &mut Timeline) {
+        self.of(end).into_iter().for_each(|id| self.close(id, time));
+    }
+
+    pub(crate) fn send(&mut self, id: PeerId, from: End, raw: Raw, time: &mut Timeline) {
+        let is_spoken =
+            self.open.get(&id).is_some_and(|it| it.lark || raw.protocol != Protocol::Lark);
+        let Some(to) = self.opposite(id, from).filter(|_| is_spoken) else { return };
+        let Some((first, last)) = self.carry(id, from, raw.payload.len(), time) else { return };
+        if from == End::Joiner(0) {
+            count(&mut self.traffic[1], &raw);
+        }
+        if to == End::Joiner(0) && self.downlink.is_some() {
+            time.at(first, Event::Links(LinkEvent::Enter(id, raw, last)));
+        } else {
+            time.at(last, Event::Arrive(id, to, raw));
+        }
+    }
+
+    /// Does what the peer on a link has planned.
+    pub(crate) fn perform(&mut self, id: PeerId, acts: Vec<Act>, time: &mut Timeline) {
+        let Some(from) = self.open.get(&id).map(|link| link.other) else { return };
+        for act in acts {
+            match act {
+                Act::Send(raw) => self.send(id, from, raw, time),
+                Act::HangUp | Act::BreakOff(_) | Act::BadFrame(_) => {
+                    let (_, last) = self.carry(id, from, 0, time).unwrap_or_default();
+                    time.at(last, Event::Links(LinkEvent::Close(id)));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn handle(&mut self, event: LinkEvent, time: &mut Timeline) {
+        match event {
+            LinkEvent::Enter(id, raw, arrival) => {
+                if let Some(downlink) = &mut self.downlink
+                    && self.open.contains_key(&id)
+                {
+                    downlink.push(id, raw.payload.len(), (raw, arrival), time.now());
+                    self.drain(time);
+                }
+            }
+            LinkEvent::Drain => self.drain(time),
+            LinkEvent::Perform(id, acts) => self.perform(id, acts, time),
+            LinkEvent::Close(id) => self.close(id, time),
+        }
+    }
+
+    /// Puts `bytes` on a link, and says when the first and the last of them arrive.
+    fn carry(
+        &mut self,
+        id: PeerId,
+        from: End,
+        bytes: usize,
+        time: &Timeline,
+    ) -> Option<(Duration, Duration)> {
+        let link = self.open.get_mut(&id)?;
+        let (rate, sent_by) = match &mut self.uplink {
+            Some((rate, sent_by)) if from == End::Joiner(0) => (*rate, sent_by),
+            _ => (link.bytes_per_second, &mut link.sent_by[usize::from(link.other == from)]),
+        };
+        let sending = (Duration::from_secs(bytes as u64) / rate).min(LONGEST_SENDING);
+        *sent_by = (*sent_by).max(time.now()) + sending;
+        let last = *sent_by + link.round_trip / 2;
+        Some((last - sending, last))
+    }
+
+    /// Delivers what is through the downlink, and plans to look again.
+    fn drain(&mut self, time: &mut Timeline) {
+        let Some(downlink) = &mut self.downlink else { return };
+        while let Some((id, (raw, arrival))) = downlink.pop(time.now()) {
+            count(&mut self.traffic[0], &raw);
+            time.at(arrival, Event::Arrive(id, End::Joiner(0), raw));
+        }
+        if let Some(at) = downlink.alarm(time.now()) {
+            time.at(at, Event::Links(LinkEvent::Drain));
+        }
+    }
+}
+
+fn count(traffic: &mut BTreeMap<(Protocol, u8), u64>, raw: &Raw) {
+    *traffic.entry((raw.protocol, raw.code)).or_default() += raw.payload.len() as u64;
+}

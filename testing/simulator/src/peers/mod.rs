@@ -1,0 +1,164 @@
+//! The peers that hold the state from the start: honest ones, liars, and a gang.
+
+mod gang;
+mod peer;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use larkspur_adversary::lies::{Act, Asked};
+use larkspur_sync::PeerId;
+use larkspur_wire::{Gossip, Raw, Request};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use self::gang::Gangs;
+use self::peer::Peer;
+use crate::links::{End, LinkEvent};
+use crate::setup::Setup;
+use crate::timeline::{Event, Timeline};
+use crate::world::Env;
+
+#[derive(Debug)]
+pub(crate) enum PeerEvent {
+    /// A peer has the block of this number.
+    Heard(usize, u64),
+    /// The bad peers do what nobody asked for.
+    Pester,
+    /// A joiner has called a peer a liar.
+    Caught { joiner: usize, peer: usize },
+}
+
+pub(crate) struct Peers {
+    peers: Vec<Peer>,
+    gangs: Gangs,
+    /// The links on which a joiner has begun to heal, which a hoarder takes for its end.
+    healing: BTreeSet<PeerId>,
+    /// Until then every honest peer is out of reach.
+    honest_down: Duration,
+}
+
+impl Peers {
+    pub(crate) fn new(setup: &Setup, time: &mut Timeline) -> Self {
+        time.after(Duration::ZERO, Event::Peers(PeerEvent::Pester));
+        let peers = setup.peers.iter().map(|peer| Peer::new(peer.clone(), time.rng().random()));
+        Self {
+            peers: peers.collect(),
+            gangs: Gangs::new(setup),
+            healing: BTreeSet::new(),
+            honest_down: Duration::ZERO,
+        }
+    }
+
+    /// The time from which a peer can be reached.
+    pub(crate) fn reachable_from(&self, peer: usize) -> Duration {
+        if self.peers[peer].is_honest() { self.honest_down } else { Duration::ZERO }
+    }
+
+    pub(crate) fn take_honest_down(&mut self, until: Duration, env: &mut Env<'_>) {
+        self.honest_down = self.honest_down.max(until);
+        for peer in (0..self.peers.len()).filter(|peer| self.peers[*peer].is_honest()) {
+            env.links.close_all(End::Peer(peer), env.time);
+        }
+    }
+
+    /// How long `end` takes to connect to a joiner, if it is `end` that dials.
+    pub(crate) fn dials_in(&self, joiner: usize, end: End, env: &Env<'_>) -> Option<Duration> {
+        let End::Peer(peer) = end else { return None };
+        self.gangs.dials_in(joiner, peer, env)
+    }
+
+    pub(crate) fn on_connected(&mut self, peer: usize, link: PeerId, env: &mut Env<'_>) {
+        self.announce(peer, link, env);
+    }
+
+    pub(crate) fn on_closed(&mut self, peer: usize, link: PeerId, joiner: usize) {
+        self.healing.remove(&link);
+        self.gangs.on_closed(joiner, peer);
+    }
+
+    /// Lets each peer hear of the chain's newest block, when its time comes.
+    pub(crate) fn on_block(&self, env: &mut Env<'_>) {
+        for (index, peer) in self.peers.iter().enumerate() {
+            let heard = PeerEvent::Heard(index, env.chain.head().number);
+            env.time.after(peer.lag(), Event::Peers(heard));
+        }
+    }
+
+    /// Has a bad peer, if there is one, tell all that it is connected to. Returns whether it did.
+    pub(crate) fn spread(&self, gossip: &Gossip, env: &mut Env<'_>) -> bool {
+        let bad = (0..self.peers.len()).filter(|peer| !self.peers[*peer].is_honest());
+        let Some(peer) = bad.choose(env.time.rng()).map(End::Peer) else { return false };
+        for link in env.links.of(peer) {
+            env.links.send(link, peer, gossip.encode(), env.time);
+        }
+        true
+    }
+
+    pub(crate) fn on_request(
+        &mut self,
+        peer: usize,
+        link: PeerId,
+        asked: &Asked,
+        env: &mut Env<'_>,
+    ) {
+        let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer)) else { return };
+        if matches!(asked.request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. }) {
+            self.healing.insert(link);
+        }
+        if !self.gangs.on_request(joiner, peer, asked, env) {
+            let plan = self.peers[peer].answer(asked, self.healing.contains(&link), env.chain);
+            env.time.after(plan.after, Event::Links(LinkEvent::Perform(link, plan.acts)));
+        }
+    }
+
+    pub(crate) fn on_message(&mut self, peer: usize, link: PeerId, raw: &Raw, env: &Env<'_>) {
+        if let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer)) {
+            self.gangs.on_message(joiner, peer, raw);
+        }
+    }
+
+    /// Lets the gang do what is due to a joiner that has stored so many bytes.
+    pub(crate) fn let_gang_act(&mut self, joiner: usize, stored_bytes: u64, env: &mut Env<'_>) {
+        self.gangs.act(joiner, stored_bytes, env);
+    }
+
+    pub(crate) fn handle(&mut self, event: PeerEvent, env: &mut Env<'_>) {
+        match event {
+            PeerEvent::Heard(peer, number) => {
+                self.peers[peer].hear(number);
+                for link in env.links.of(End::Peer(peer)) {
+                    self.announce(peer, link, env);
+                }
+            }
+            PeerEvent::Pester => self.pester(env),
+            PeerEvent::Caught { joiner, peer } => {
+                self.gangs.on_caught(joiner, peer, env.time.now())
+            }
+        }
+    }
+
+    pub(crate) fn count_misbehaviour(&self, time: &mut Timeline) {
+        for (misbehaviour, count) in self.peers.iter().flat_map(Peer::tally) {
+            time.count(misbehaviour, *count);
+        }
+    }
+
+    fn announce(&mut self, peer: usize, link: PeerId, env: &mut Env<'_>) {
+        if !self.gangs.announce(peer, link, env) {
+            let gossip = self.peers[peer].announce(env.chain);
+            let acts = gossip.iter().map(|gossip| Act::Send(gossip.encode())).collect();
+            env.links.perform(link, acts, env.time);
+        }
+    }
+
+    fn pester(&mut self, env: &mut Env<'_>) {
+        env.time.after(Duration::from_secs(1), Event::Peers(PeerEvent::Pester));
+        for (index, peer) in self.peers.iter_mut().enumerate() {
+            peer.turn(env.time.now());
+            for link in env.links.of(End::Peer(index)) {
+                env.links.perform(link, peer.pester(), env.time);
+            }
+        }
+    }
+}
