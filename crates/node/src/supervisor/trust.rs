@@ -17,11 +17,15 @@ use larkspur_sync::{ChainReader, Rejection, Submission};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
+use super::RETRY;
 use crate::datadir::replace_durably;
 
 /// Between handovers the file is rewritten this many times in a trust period. A crash therefore
 /// shortens the trust by at most that share of it.
 const SAVES_PER_PERIOD: u32 = 64;
+
+/// With a pause between them, these outlast a device that is reset.
+const READ_ATTEMPTS: u32 = 8;
 
 /// The network as the node trusts it, and the file of its validators.
 pub struct Trust {
@@ -110,7 +114,23 @@ impl Trust {
 }
 
 /// The history that is kept at `path`, as far as `network` agrees with it.
+///
+/// A moment of read errors is not damage, and the next save would replace a history that was sound.
 pub fn read(
+    fs: &dyn FileSystem,
+    path: &Path,
+    network: Arc<Network>,
+) -> io::Result<ValidatorHistory> {
+    for _ in 1..READ_ATTEMPTS {
+        match read_once(fs, path, network.clone()) {
+            Err(error) if error.raw_os_error().is_some() => fs.pause(RETRY),
+            outcome => return outcome,
+        }
+    }
+    read_once(fs, path, network)
+}
+
+fn read_once(
     fs: &dyn FileSystem,
     path: &Path,
     network: Arc<Network>,
