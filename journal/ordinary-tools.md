@@ -76,6 +76,7 @@ held 2,372 MiB under `--memory 256MiB`.
 The same 150 now leave the node at 84 MiB, from 37, and all stay open. Only that option was built. The budget for bodies was a fixed
 128 MiB, and now follows `--memory`, as does the largest message.
 
-That left answers which were still being built: 32 such batches at once took the same node to 671 MiB. Fewer turns would have slowed
-every client for the sake of a few large answers. Instead each call's result counts against the budget as soon as it exists, and a batch whose
-connection has been closed is not run further. The peak is now 195 MiB. The price is that only 2 of the 32 are answered under that `--memory`.
+That left answers which were still being built: 32 such batches at once took the same node to 671 MiB. Now each call's result counts
+against the budget as soon as it exists, and a batch whose connection has been closed is not run further. We expected that to be all. But the like
+test in `tests/cli/websockets.rs` still peaked at 187 to 237 MiB in 40 runs, probably since the allocator keeps what closed batches have freed for a moment. With
+turns in proportion to the budget too, 16 in place of 64, it is 137 to 188 in 30 runs. The price is that only 2 of the 32 are answered under that `--memory`.

@@ -84,7 +84,12 @@ impl Caller {
 
 impl Listener {
     pub(super) fn new(router: Router, max_body_bytes: u32, max_buffered_bytes: usize) -> Self {
-        Self { router, max_body_bytes, max_buffered_bytes, turns: Arc::new(Turns::new()) }
+        Self {
+            router,
+            max_body_bytes,
+            max_buffered_bytes,
+            turns: Arc::new(Turns::new(max_buffered_bytes)),
+        }
     }
 
     /// Serves the connections of `tcp` for ever.

@@ -7,21 +7,26 @@ use larkspur_wire::Host;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Enough to keep the threads that read the disk busy several times over.
-const MAX_TURNS: usize = 64;
-
-/// One client can keep those threads busy by itself, and still leaves half of the turns to others.
-const MAX_TURNS_PER_CLIENT: usize = MAX_TURNS / 2;
+/// There is one turn for this much of the budget for bodies. By default that gives 64, which keep the
+/// threads that read the disk busy several times over.
+const BYTES_PER_TURN: usize = 2 << 20;
 
 pub(super) struct Turns {
     all: Arc<Semaphore>,
+    /// One client always leaves half of the turns to others.
+    per_client: usize,
     /// Only clients with a request in progress or waiting are kept.
     clients: Mutex<HashMap<Host, Weak<Semaphore>>>,
 }
 
 impl Turns {
-    pub(super) fn new() -> Self {
-        Self { all: Arc::new(Semaphore::new(MAX_TURNS)), clients: Mutex::default() }
+    pub(super) fn new(max_buffered_bytes: usize) -> Self {
+        let turns = (max_buffered_bytes / BYTES_PER_TURN).max(2);
+        Self {
+            all: Arc::new(Semaphore::new(turns)),
+            per_client: turns / 2,
+            clients: Mutex::default(),
+        }
     }
 
     /// Waits for a turn, which lasts until the result is dropped. A client's surplus requests wait
@@ -36,7 +41,7 @@ impl Turns {
         let mut clients = self.clients.lock();
         clients.get(&client).and_then(Weak::upgrade).unwrap_or_else(|| {
             clients.retain(|_, semaphore| semaphore.strong_count() > 0);
-            let semaphore = Arc::new(Semaphore::new(MAX_TURNS_PER_CLIENT));
+            let semaphore = Arc::new(Semaphore::new(self.per_client));
             clients.insert(client, Arc::downgrade(&semaphore));
             semaphore
         })
