@@ -16,12 +16,10 @@ tests:
       - { series: 'larkspur_synced{instance="filling"}', values: 1x60 }
       - { series: 'larkspur_heal_gaining{instance="joining"}', values: 1x60 }
       - { series: 'larkspur_heal_gaining{instance="slow"}', values: 0x60 }
-      - { series: 'larkspur_remaining_bytes{instance="joining"}', values: 600-10x60 }
-      - { series: 'larkspur_disk_free_bytes{instance="joining"}', values: 1000-12x60 }
-      - { series: 'larkspur_remaining_bytes{instance="small"}', values: 600x60 }
-      - { series: 'larkspur_disk_free_bytes{instance="small"}', values: 700x60 }
-      - { series: 'larkspur_disk_free_bytes{instance="well"}', values: 1000x60 }
-      - { series: 'larkspur_disk_free_bytes{instance="filling"}', values: 1000-1x60 }
+      - { series: 'larkspur_disk_room_bytes{instance="joining"}', values: 1000-12x60 }
+      - { series: 'larkspur_disk_room_bytes{instance="small"}', values: -50x60 }
+      - { series: 'larkspur_disk_room_bytes{instance="well"}', values: 1000x60 }
+      - { series: 'larkspur_disk_room_bytes{instance="filling"}', values: 1000-1x60 }
       - { series: 'larkspur_peers{instance="well", reputation="useful"}', values: 30x60 }
       - { series: 'larkspur_peers{instance="lonely", reputation="useful"}', values: 1x60 }
       - { series: 'larkspur_peers{instance="lonely", reputation="liar"}', values: 30x60 }

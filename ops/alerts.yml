@@ -37,18 +37,18 @@ groups:
           summary: "The chain changes faster than {{ $labels.instance }} can heal."
 
       - alert: LarkspurStateWillNotFit
-        expr: larkspur_disk_free_bytes < 1.25 * larkspur_remaining_bytes
+        expr: larkspur_disk_room_bytes < 0
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "The rest of the state will not fit the disk of {{ $labels.instance }}."
+          summary: "The disk of {{ $labels.instance }} is too small for the state. `larkspur status` says by how much."
 
       - alert: LarkspurDiskFilling
-        expr: larkspur_synced == 1 and predict_linear(larkspur_disk_free_bytes[6h], 86400) < 0
+        expr: larkspur_synced == 1 and predict_linear(larkspur_disk_room_bytes[6h], 86400) < 0
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "The disk of {{ $labels.instance }} will be full within a day."
+          summary: "The disk of {{ $labels.instance }} will be too small within a day."
 
       - alert: LarkspurFewPeers
         expr: sum without (reputation) (larkspur_peers{reputation=~"useful|unknown"}) < 3
