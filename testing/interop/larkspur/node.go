@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -117,15 +120,25 @@ func Start(config Config) (*Node, error) {
 	return node, nil
 }
 
+// Linux gives the ports from 32768 up to any socket that names none, so one of those could be taken
+// before its node listens. These are below, and each run starts at another.
+const firstPort, portCount = 10_000, 20_000
+
+var portOffset, portsTried = rand.Int64N(portCount), atomic.Int64{}
+
 // FreeAddresses are loopback addresses that nothing listens on just now.
 func FreeAddresses(count int) (addresses []string, err error) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+	for len(addresses) < count {
+		address := fmt.Sprint("127.0.0.1:", firstPort+(portOffset+portsTried.Add(1))%portCount)
+		listener, err := net.Listen("tcp", address)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		listener.Close()
+		addresses = append(addresses, address)
 	}
 	return addresses, nil
 }
