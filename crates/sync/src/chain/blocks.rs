@@ -71,7 +71,8 @@ impl Blocks {
     pub(crate) fn numbers(&self) -> Option<RangeInclusive<u64>> {
         let blocks = self.0.read();
         let newest = *blocks.keys().next_back()?;
-        let oldest = (0..=newest).rev().take_while(|number| blocks.contains_key(number)).last()?;
+        let run = blocks.keys().rev().zip((0..=newest).rev()).take_while(|(is, next)| *is == next);
+        let (_, oldest) = run.last()?;
         Some(oldest..=newest)
     }
 

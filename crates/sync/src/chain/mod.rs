@@ -9,6 +9,7 @@ mod freshness;
 mod gossip;
 mod headers;
 mod reader;
+mod turns;
 
 use std::time::Duration;
 
@@ -23,10 +24,11 @@ use self::claims::Claims;
 pub use self::conflicts::Conflicts;
 pub(crate) use self::fetcher::Fetcher;
 pub use self::freshness::Freshness;
-pub(crate) use self::gossip::Announcer;
+pub(crate) use self::gossip::{Announcer, Offer};
 pub(crate) use self::headers::Headers;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
+pub(crate) use self::turns::Turns;
 use crate::clock::Clock;
 use crate::config::Config;
 

@@ -68,6 +68,10 @@ impl Peer {
         &self.holdings
     }
 
+    pub(crate) fn holdings_mut(&mut self) -> &mut Holdings {
+        &mut self.holdings
+    }
+
     pub(crate) fn pace(&self) -> &Pace {
         &self.pace
     }
@@ -176,7 +180,7 @@ impl Peer {
         };
         Capacity {
             roots,
-            blocks: self.holdings.blocks(),
+            blocks: self.holdings.blocks_to_ask_for(),
             handovers_from,
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),
