@@ -24,6 +24,7 @@ Figures are of the code as it was then.
 
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md)
+- [A block is offered to one follower at a time](offering-blocks-in-turn.md)
 - [The largest block is 8 MiB, and nobody is sent one by surprise](largest-block.md)
 - [A header names its genesis, and a fresh header beats a higher one](wrong-headers.md)
 - [A handover is a header, and trust runs out](handovers.md)

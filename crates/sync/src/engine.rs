@@ -5,7 +5,7 @@ use std::fmt::Display;
 use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::chain::{Announcer, Chain, ChainReader, Handovers, Offer, Turns};
+use crate::chain::{Announcer, Chain, ChainReader, Handovers, Offer};
 use crate::clock::{Clock, Now};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
@@ -27,7 +27,6 @@ pub struct Engine {
     clock: Clock,
     chain: Chain,
     announcer: Announcer,
-    turns: Turns,
     peers: Peers,
     requests: Scheduler,
     /// Present while the store is open.
@@ -52,8 +51,7 @@ impl Engine {
         let chain = Chain::new(&config, validators);
         Self {
             clock: Clock::default(),
-            announcer: Announcer::new(config.network.root_interval),
-            turns: Turns::new(&config),
+            announcer: Announcer::new(&config),
             peers: Peers::new(config.request_limit_bytes()),
             requests: Scheduler::new(&config, chain.reader().clone()),
             chain,
@@ -175,9 +173,11 @@ impl Engine {
                     self.on_lie(from, &lie);
                 }
             }
-            (Ok(Class::Gossip), Some(_)) => match Gossip::decode(&raw) {
+            (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
-                    self.on_offer(from, Offer { roots, blocks, state_bytes });
+                    peer.announced(roots.clone(), blocks.clone(), state_bytes);
+                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
+                    self.on_offers_changed();
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
                 Ok(Gossip::Status { .. }) => {}
@@ -186,22 +186,6 @@ impl Engine {
             (Ok(_), _) => {}
             (Err(malformed), _) => self.on_lie(from, &malformed),
         }
-    }
-
-    fn on_offer(&mut self, from: PeerId, offer: Offer) {
-        let (peers, now) = (self.peers.all().count(), self.clock.now());
-        let peer = &mut self.peers[from];
-        let known = peer.holdings().newest_block();
-        peer.announced(offer.roots.clone(), offer.blocks.clone(), offer.state_bytes);
-        if let Some(head) = self.chain.headers().newest()
-            && known < Some(head.number)
-            && peer.holdings().newest_block() == Some(head.number)
-        {
-            let wait = self.turns.draw(head.block_bytes.into(), peer.pace().measured_rate(), peers);
-            peer.holdings_mut().put_off_block(head.number, now + wait);
-        }
-        self.announcer.on_offer(from, offer);
-        self.on_offers_changed();
     }
 
     fn on_gossiped_headers(&mut self, from: PeerId, mut headers: Vec<SignedHeader>) {
@@ -346,7 +330,9 @@ impl Engine {
         let roots = self.syncer.as_ref().and_then(Syncer::served_roots);
         let state_bytes = self.syncer.as_ref().and_then(Syncer::served_bytes);
         let offer = Offer { roots, blocks: self.chain.blocks().numbers(), state_bytes };
-        let mut messages = self.announcer.announce(self.chain.headers(), &offer, self.clock.now());
+        let (headers, now) = (self.chain.headers(), self.clock.now());
+        let mut messages =
+            self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
         for conflict in self.chain.take_conflicts() {
             messages.extend(self.announcer.denounce(&conflict));
         }
@@ -361,7 +347,6 @@ impl Engine {
         while let Some(verify) = self.requests.next_to_verify(backlog) {
             self.actions.push(Action::Run(Job::Verify(verify)));
         }
-        self.peers.iter_mut().for_each(|(_, peer)| peer.holdings_mut().review_turn(now));
         let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
         self.actions
             .extend(dispatched.requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));

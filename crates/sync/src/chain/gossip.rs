@@ -3,6 +3,10 @@
 //! Blocks are only announced, and then fetched on request. A peer hears at once of what it is waiting
 //! for, and of all else along with that, or after a while. So a link between two followers carries
 //! about one announcement for each root, from the end that had the block first.
+//!
+//! Followers that lack our newest block hear of it one at a time, in random order, about as fast as we could
+//! send it. Told at once, they would all ask at once, every reply would be late, and each would be asked
+//! for again elsewhere. Nothing that a peer does keeps another waiting for more than a root interval.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,8 +14,12 @@ use std::time::Duration;
 
 use larkspur_chain::Conflict;
 use larkspur_wire::{Gossip, MAX_HEADERS, PeerId, Raw};
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
 
 use super::headers::Headers;
+use crate::config::Config;
 
 /// A peer that is behind is sent this many of the newest headers. Each costs it a check of the
 /// signatures, and the rest come with their blocks.
@@ -27,6 +35,16 @@ const LAZY_ROOTS: u32 = 2;
 /// A peer counts as following by blocks while its newest is at most this far behind ours. That allows
 /// for its own lazy announcements.
 const FOLLOWING_LAG: u64 = LAZY_ROOTS as u64 + 2;
+
+/// We are not told our uplink's rate. It is taken to be this many times the rate at which our peers deliver,
+/// since about half of the time that a block takes is the round trip.
+const UPLINK_FACTOR: f64 = 2.0;
+
+/// That is in bytes a second, and at least this. The rate that is measured on small blocks says nothing.
+const MIN_UPLINK_RATE: f64 = 500_000.0;
+
+/// However slow that is, a root interval has this many turns.
+const MIN_TURNS: u32 = 8;
 
 /// What a node offers.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -56,6 +74,9 @@ impl Offer {
 pub(crate) struct Announcer {
     listeners: BTreeMap<PeerId, Listener>,
     root_interval: Duration,
+    /// When the next follower may be told of our newest block, while any is waiting.
+    next_turn: Option<Duration>,
+    rng: ChaCha8Rng,
 }
 
 #[derive(Debug, Default)]
@@ -65,34 +86,64 @@ struct Listener {
     /// What it has last told us, and what we have last told it.
     theirs: Offer,
     told: Option<Offer>,
-    /// Since when it has lacked a header, and since when `told` has been out of date.
+    /// Since when it has lacked a header, `told` has been out of date, and it has waited for its turn.
     lacks_header_since: Option<Duration>,
     outdated_since: Option<Duration>,
+    in_line_since: Option<Duration>,
+}
+
+/// How soon a peer should hear of what we offer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Urgency {
+    Now,
+    /// It will ask for a block as soon as it hears of it.
+    InTurn,
+    Later,
 }
 
 impl Listener {
-    /// Whether it is waiting for anything in `ours` that it has not been told of.
-    fn is_waiting_for(&self, ours: &Offer) -> bool {
-        let (Some(told), theirs) = (&self.told, &self.theirs) else { return true };
-        let has_roots_and_blocks = |offer: &Offer| (offer.roots.is_some(), offer.blocks.is_some());
-        if has_roots_and_blocks(told) != has_roots_and_blocks(ours) {
-            return true;
-        }
+    fn urgency(&self, ours: &Offer) -> Urgency {
+        let (Some(told), theirs) = (&self.told, &self.theirs) else { return Urgency::Now };
         let is_follower = theirs.roots.is_some()
             && (theirs.newest_block().zip(ours.newest_block()))
-                .is_some_and(|(theirs, ours)| theirs.saturating_add(FOLLOWING_LAG) >= ours);
-        if is_follower || ours.roots.is_none() {
-            let known = told.newest_block().max(theirs.newest_block()).max(theirs.newest_root());
-            ours.newest_block() > known
+                .is_none_or(|(theirs, ours)| theirs.saturating_add(FOLLOWING_LAG) >= ours);
+        let known = told.newest_block().max(theirs.newest_block()).max(theirs.newest_root());
+        let lacks_block = ours.newest_block() > known;
+        let lacks_root = ours.roots != told.roots && ours.newest_root() > theirs.newest_root();
+        let gets_root_by_block =
+            is_follower && theirs.blocks.is_some() && ours.newest_block() >= ours.newest_root();
+        if told.roots.is_some() != ours.roots.is_some() {
+            Urgency::Now
+        } else if lacks_block && (is_follower || ours.roots.is_none()) {
+            Urgency::InTurn
+        } else if lacks_root && !gets_root_by_block {
+            Urgency::Now
         } else {
-            ours.roots != told.roots && ours.newest_root() > theirs.newest_root()
+            Urgency::Later
         }
+    }
+
+    /// Sends it the headers that it lacks and our offer, as far as it does not know them.
+    fn tell(&mut self, headers: &Headers, ours: &Offer, mut send: impl FnMut(Raw)) {
+        let newest = newest_signed(headers);
+        if self.newest_header < newest {
+            send(newest_after(self.newest_header, headers).encode());
+            (self.newest_header, self.lacks_header_since) = (newest, None);
+        }
+        if self.told.as_ref() != Some(ours) {
+            send(ours.encode());
+            self.told = Some(ours.clone());
+        }
+        (self.outdated_since, self.in_line_since) = (None, None);
     }
 }
 
 impl Announcer {
-    pub(crate) fn new(root_interval: Duration) -> Self {
-        Self { listeners: BTreeMap::new(), root_interval }
+    pub(crate) fn new(config: &Config) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        rng.set_stream(1);
+        let root_interval = config.network.root_interval;
+        Self { listeners: BTreeMap::new(), root_interval, next_turn: None, rng }
     }
 
     pub(crate) fn add_peer(&mut self, peer: PeerId) {
@@ -125,41 +176,81 @@ impl Announcer {
         self.listeners.keys().map(move |peer| (*peer, raw.clone()))
     }
 
-    /// The messages that are due, given the `headers` that we know and what we offer.
+    /// The messages that are due, given the `headers` that we know and what we offer. `peer_rate` is
+    /// how fast our peers usually deliver.
     pub(crate) fn announce(
         &mut self,
         headers: &Headers,
         ours: &Offer,
+        peer_rate: impl FnOnce() -> Option<u64>,
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
-        let newest =
-            headers.newest().filter(|newest| newest.is_signed()).map(|newest| newest.number);
-        let header_delay = MAX_HEADER_DELAY.min(self.root_interval / 2);
-        let mut messages = Vec::new();
+        let (newest, interval) = (newest_signed(headers), self.root_interval);
+        let (mut due, mut line) = (Vec::new(), Vec::new());
         for (peer, listener) in &mut self.listeners {
             // The head goes down when a fresh header displaces one with an impossible time.
             listener.newest_header.take_if(|known| Some(*known) > newest);
+            let urgency = listener.urgency(ours);
             let (lacks_header, is_outdated) =
                 (listener.newest_header < newest, listener.told.as_ref() != Some(ours));
             let lacked_for = lasted(&mut listener.lacks_header_since, lacks_header, now);
             let outdated_for = lasted(&mut listener.outdated_since, is_outdated, now);
-            let is_due = lacked_for >= Some(header_delay)
-                || outdated_for >= Some(self.root_interval * LAZY_ROOTS)
-                || (is_outdated && listener.is_waiting_for(ours));
-            if !is_due {
-                continue;
+            let in_line_for = lasted(&mut listener.in_line_since, urgency == Urgency::InTurn, now);
+            let is_overdue = lacked_for >= Some(MAX_HEADER_DELAY.min(interval / 2))
+                || outdated_for >= Some(interval * LAZY_ROOTS);
+            match urgency {
+                Urgency::InTurn if in_line_for < Some(interval) => line.push(*peer),
+                Urgency::Later if !is_overdue => {}
+                _ => due.push(*peer),
             }
-            if lacks_header {
-                messages.push((*peer, newest_after(listener.newest_header, headers).encode()));
-                (listener.newest_header, listener.lacks_header_since) = (newest, None);
-            }
-            if is_outdated {
-                messages.push((*peer, ours.encode()));
-                (listener.told, listener.outdated_since) = (Some(ours.clone()), None);
+        }
+        let newest_block = ours.newest_block().and_then(|number| headers.get(number));
+        let block_bytes = newest_block.map_or(0, |header| header.block_bytes);
+        due.extend(self.take_turns(line, || turn_time(block_bytes, peer_rate()), now));
+
+        let mut messages = Vec::new();
+        for peer in due {
+            if let Some(listener) = self.listeners.get_mut(&peer) {
+                listener.tell(headers, ours, |raw| messages.push((peer, raw)));
             }
         }
         messages
     }
+
+    /// Those in `line` whose turn has come.
+    fn take_turns(
+        &mut self,
+        mut line: Vec<PeerId>,
+        turn_time: impl FnOnce() -> Duration,
+        now: Duration,
+    ) -> Vec<PeerId> {
+        let mut next_turn = self.next_turn.take().unwrap_or(now);
+        let mut chosen = Vec::new();
+        if !line.is_empty() && next_turn <= now {
+            let turn_time = turn_time().min(self.root_interval / MIN_TURNS);
+            line.shuffle(&mut self.rng);
+            while next_turn <= now
+                && let Some(peer) = line.pop()
+            {
+                chosen.push(peer);
+                next_turn += turn_time;
+            }
+        }
+        if !line.is_empty() {
+            self.next_turn = Some(next_turn);
+        }
+        chosen
+    }
+}
+
+/// About how long we take to send a block of `bytes`.
+fn turn_time(bytes: u64, peer_rate: Option<u64>) -> Duration {
+    let rate = peer_rate.map_or(0.0, |rate| rate as f64 * UPLINK_FACTOR);
+    Duration::from_secs_f64(bytes as f64 / rate.max(MIN_UPLINK_RATE))
+}
+
+fn newest_signed(headers: &Headers) -> Option<u64> {
+    headers.newest().filter(|newest| newest.is_signed()).map(|newest| newest.number)
 }
 
 /// For how long a condition has held, if it `holds`. `since` keeps track between calls.
@@ -177,4 +268,73 @@ fn newest_after(known: Option<u64>, headers: &Headers) -> Gossip {
     let lacked = headers.window().rev().take_while(|header| Some(header.number) > known);
     let told = lacked.filter(|header| header.is_signed()).take(HEADERS_ANNOUNCED);
     Gossip::Headers(told.map(|header| header.signed().clone()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::B256;
+    use larkspur_chain::{Header, Network, TrustedHeader};
+
+    use super::*;
+    use crate::chain::Freshness;
+
+    const INTERVAL_MS: u64 = 2_000;
+
+    /// A follower whose blocks each take 100 ms to send.
+    struct Node {
+        announcer: Announcer,
+        headers: Headers,
+    }
+
+    fn offer(root: u64, block: u64) -> Offer {
+        Offer { roots: Some(0..=root), blocks: Some(0..=block), state_bytes: None }
+    }
+
+    impl Node {
+        /// It and its peers are at block 10, and have told each other so.
+        fn new(peers: u64) -> Self {
+            let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 128");
+            let mut announcer = Announcer::new(&Config::new(network.unwrap()));
+            let mut headers = Headers::new(128, Freshness(Duration::MAX));
+            let header = Header { number: 11, block_bytes: 100_000, ..Header::default() };
+            headers.insert_vouched(TrustedHeader::vouched(header, B256::ZERO));
+            for peer in 0..peers {
+                announcer.add_peer(peer);
+                announcer.on_offer(peer, offer(10, 10));
+            }
+            let mut node = Self { announcer, headers };
+            assert_eq!(node.told(&offer(10, 10), 0).len() as u64, peers);
+            node
+        }
+
+        /// The peers that are sent anything at this time.
+        fn told(&mut self, ours: &Offer, ms: u64) -> Vec<PeerId> {
+            let now = Duration::from_millis(ms);
+            let messages = self.announcer.announce(&self.headers, ours, || Some(500_000), now);
+            messages.into_iter().map(|(peer, _)| peer).collect()
+        }
+    }
+
+    #[test]
+    fn followers_hear_of_a_block_one_at_a_time_and_all_within_a_root_interval() {
+        let mut node = Node::new(50);
+        let counts = [0, 99, 100, 300, INTERVAL_MS].map(|ms| node.told(&offer(10, 11), ms).len());
+        assert_eq!(counts, [1, 0, 1, 2, 46]);
+    }
+
+    #[test]
+    fn a_follower_that_has_the_block_is_told_later_and_a_joiner_as_soon_as_the_root_is_held() {
+        let mut node = Node::new(2);
+        node.announcer.on_offer(0, offer(10, 11));
+        node.announcer.on_offer(1, Offer::default());
+        assert!(node.told(&offer(10, 11), 0).is_empty());
+        assert_eq!(node.told(&offer(11, 11), 60), [1]);
+        assert_eq!(node.told(&offer(11, 11), INTERVAL_MS * u64::from(LAZY_ROOTS)), [0]);
+    }
+
+    #[test]
+    fn all_hear_at_once_that_no_root_is_held_any_more() {
+        let withdrawn = Offer { roots: None, ..offer(10, 10) };
+        assert_eq!(Node::new(3).told(&withdrawn, 0).len(), 3);
+    }
 }

@@ -9,7 +9,6 @@ mod freshness;
 mod gossip;
 mod headers;
 mod reader;
-mod turns;
 
 use std::time::Duration;
 
@@ -28,7 +27,6 @@ pub(crate) use self::gossip::{Announcer, Offer};
 pub(crate) use self::headers::Headers;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
-pub(crate) use self::turns::Turns;
 use crate::clock::Clock;
 use crate::config::Config;
 

@@ -1,15 +1,12 @@
 //! Which roots and blocks a peer says that it has. Nothing here is verified.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 /// The numbers of the roots and blocks that one peer offers.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Holdings {
     roots: Option<RangeInclusive<u64>>,
     blocks: Option<RangeInclusive<u64>>,
-    /// A block for which it is not our turn to ask, and when it will be.
-    turn: Option<(u64, Duration)>,
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
     state_bytes: Option<u64>,
@@ -22,19 +19,8 @@ impl Holdings {
         self.roots.clone()
     }
 
-    /// Its blocks, less the newest if our turn for that has not come.
-    pub(crate) fn blocks_to_ask_for(&self) -> Option<RangeInclusive<u64>> {
-        let (oldest, newest) = self.blocks.clone()?.into_inner();
-        let must_wait = self.turn.is_some_and(|(number, _)| number == newest);
-        Some(oldest..=newest.checked_sub(must_wait.into())?)
-    }
-
-    pub(crate) fn put_off_block(&mut self, number: u64, until: Duration) {
-        self.turn = Some((number, until));
-    }
-
-    pub(crate) fn review_turn(&mut self, now: Duration) {
-        self.turn.take_if(|(_, until)| now >= *until);
+    pub(crate) fn blocks(&self) -> Option<RangeInclusive<u64>> {
+        self.blocks.clone()
     }
 
     pub(crate) fn handovers_from(&self) -> Option<u64> {

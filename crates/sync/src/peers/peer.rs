@@ -68,10 +68,6 @@ impl Peer {
         &self.holdings
     }
 
-    pub(crate) fn holdings_mut(&mut self) -> &mut Holdings {
-        &mut self.holdings
-    }
-
     pub(crate) fn pace(&self) -> &Pace {
         &self.pace
     }
@@ -180,7 +176,7 @@ impl Peer {
         };
         Capacity {
             roots,
-            blocks: self.holdings.blocks_to_ask_for(),
+            blocks: self.holdings.blocks(),
             handovers_from,
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),

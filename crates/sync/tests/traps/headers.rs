@@ -42,8 +42,7 @@ fn a_header_from_long_ago_or_from_the_future_does_not_displace_a_fresh_one() {
     // The peer that sent those needs the real ones more than any other.
     let next = chain.sign(fresh.child(LATER_MS, fresh.root, &[]));
     joiner.gossip(0, &Gossip::Headers(vec![next.signed().clone()]));
-    joiner.turn(&chain, |_| true);
-    assert!(joiner.announced.contains(&(CARRIER, *next)));
+    joiner.run(&chain, |_| true, |joiner| joiner.announced.contains(&(CARRIER, *next)));
     assert!(!joiner.has_judged(Reputation::Liar));
 }
 

@@ -1,0 +1,34 @@
+# A block is offered to one follower at a time
+
+**The problem.** A node announced each block to all its peers at once. On thin uplinks they all asked at once, every reply was
+late, and each was asked for again elsewhere. With 50 followers at 10 Mbit/s each was sent every block four times. And each link carried
+up to six messages for each root: a header, and a `Holding` for the block and for the root, both ways.
+
+**Options.**
+
+- *The receiver waits for a random turn,* within the time that the sender would need for all its peers. It needs no state in the sender.
+  But the first nodes to have a block then stand idle until somebody's turn comes, and later turns collide. Built, and removed.
+- *The sender refuses while it is busy.* It cannot tell: the kernel takes a whole block at once. Not built.
+- *The sender tells one follower at a time.* Chosen. It does not know its uplink's rate either, so it takes twice the rate at which
+  its own peers deliver. A congested network then slows the offers by itself.
+
+In both, a header travels with the offer of its block, and a peer is told at once only what it is waiting for.
+
+**Measured** with `larkspur-lab up`, on 50 followers with 24 peers each, and blocks of about 158 kB every 2 s. The machine had 32 cores and a load
+of 60 to 240. Bytes are those that followers served, for each root that one applied; four get theirs from the chain, so once is 146 kB.
+Times are from signing a root until a node reads at it.
+
+| | 10 Mbit/s, 100 ms: kB | median, s | 90%, s | 100 Mbit/s, 60 ms: kB | median, s | 90%, s |
+|---|--:|--:|--:|--:|--:|--:|
+| all at once | 589 | 1.42 | 4.60 | 146 | 0.34 | 0.77 |
+| the receiver's turn | 280 | 1.93 | 3.04 | 151 | 1.22 | 1.65 |
+| the same, over twice the time | 373 | 2.71 | 4.20 | | | |
+| **the sender's turn** | 153 | 0.65 | 1.52 | 145 | 0.44 | 0.84 |
+
+So a fast network pays a tenth of a second. On it the network's threads and the engine went from 11.5 and 6.2 ms a root to 8.2 and 4.5.
+
+**Against peers who think.** Those that pose as followers lengthen the line, and those that deliver slowly lengthen a turn. But the order
+is random, a turn takes at most an eighth of a root interval, and nobody waits in line for longer than one. Nothing waits for an answer.
+
+**The wrong guess** was that a turn drawn by the receiver is the same as one given by the sender. It is on average, but a block
+spreads by doubling, and what is lost at the first hop is never made up.
