@@ -3,19 +3,43 @@
 //! A leaf's value has one form everywhere outside the hashed nodes: an account is its slim
 //! encoding, and a slot is its big-endian bytes without leading zeros.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use alloy_primitives::B256;
 
-use crate::Account;
+use crate::{Account, precedes};
 
 /// One of the state's trees.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Tree {
     /// The tree of accounts, whose root is the state's.
     Accounts,
     /// The storage of the account with this key.
     Storage(B256),
+}
+
+/// The accounts come first, and then storage by its account's key.
+impl Ord for Tree {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Accounts, Self::Accounts) => Ordering::Equal,
+            (Self::Accounts, Self::Storage(_)) => Ordering::Less,
+            (Self::Storage(_), Self::Accounts) => Ordering::Greater,
+            // The derived order would call `memcmp`, and healing does little else than compare trees.
+            (Self::Storage(a), Self::Storage(b)) if a == b => Ordering::Equal,
+            (Self::Storage(a), Self::Storage(b)) if precedes(a, b) => Ordering::Less,
+            (Self::Storage(_), Self::Storage(_)) => Ordering::Greater,
+        }
+    }
+}
+
+impl PartialOrd for Tree {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Tree {

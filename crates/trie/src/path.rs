@@ -169,6 +169,10 @@ impl Ord for Path {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         let by_head = head(&self.bits).cmp(&head(&other.bits));
+        // Nearly all paths end within their first eight bytes.
+        if self.len.max(other.len) <= 16 {
+            return by_head.then(self.len.cmp(&other.len));
+        }
         by_head.then_with(|| (&self.bits, self.len).cmp(&(&other.bits, other.len)))
     }
 }

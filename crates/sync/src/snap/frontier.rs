@@ -61,19 +61,26 @@ impl Frontier {
     }
 
     pub(super) fn open(&mut self, (tree, path, node): MissingNode) {
-        self.close((tree, path));
-        self.open.insert((tree, path), Open::Unsketched(node));
-        self.unread.insert((tree, path));
+        let place = (tree, path);
+        if self.open.insert(place, Open::Unsketched(node)).is_some() {
+            self.free.remove(&place);
+            self.disputed.remove(&place);
+        }
+        self.unread.insert(place);
     }
 
     /// Closes a node, and returns it if it was open and sketched.
     pub(super) fn close(&mut self, place: Place) -> Option<HealNode> {
-        for set in [&mut self.unread, &mut self.free, &mut self.disputed] {
-            set.remove(&place);
-        }
         match self.open.remove(&place)? {
-            Open::Sketched(node) => Some(node),
-            Open::Unsketched(_) => None,
+            Open::Sketched(node) => {
+                let set = if node.dispute.is_some() { &mut self.disputed } else { &mut self.free };
+                set.remove(&place);
+                Some(node)
+            }
+            Open::Unsketched(_) => {
+                self.unread.remove(&place);
+                None
+            }
         }
     }
 

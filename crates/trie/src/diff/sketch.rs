@@ -2,8 +2,8 @@
 
 use alloy_primitives::B256;
 
-use super::{ReadTrie, fingerprint, inner_paths, only, read_node, top_node, under};
-use crate::path::shared_nibbles;
+use super::{ReadTrie, fingerprint, inner_paths, read_node, top_node, under};
+use crate::path::{precedes, shared_nibbles};
 use crate::{Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Span, Tree};
 
 /// A subtree of up to this many leaves is sketched leaf by leaf, and so is healed in one round trip
@@ -91,14 +91,18 @@ impl Sketch {
 
     /// The part at exactly `path`.
     pub(crate) fn part(&self, path: &Path) -> Option<NodeRef> {
-        only(under(&self.0, path), path).copied()
+        let at = self.0.binary_search_by(|(at, _)| at.cmp(path)).ok()?;
+        Some(self.0[at].1)
     }
 
     /// The local node at `path`, which may have several parts below it.
     pub(crate) fn node(&self, kind: Kind, path: &Path) -> Option<NodeRef> {
+        if let Some(part) = self.part(path) {
+            return Some(part);
+        }
         let parts = under(&self.0, path);
         if parts.len() < 2 {
-            return self.part(path);
+            return None;
         }
         top_node(kind, path, parts, &Leaves::default())
     }
@@ -111,7 +115,7 @@ impl Sketch {
     /// Whether `span` may have local leaves.
     pub(crate) fn overlaps(&self, span: &Span) -> bool {
         let up_to_end =
-            &self.0[..self.0.partition_point(|(path, _)| *path.first_key() <= span.last)];
+            &self.0[..self.0.partition_point(|(path, _)| !precedes(&span.last, path.first_key()))];
         up_to_end.last().is_some_and(|(path, _)| path.span().last >= span.first)
     }
 }
