@@ -1,26 +1,22 @@
 //! Hashing trees, many nodes at a time.
 //!
-//! A node's length is known before its children's hashes are. So every node of every tree is first
-//! encoded with holes for those hashes, and then all nodes of one height are hashed together, which
-//! keeps the processor's lanes full even when each tree has three leaves.
+//! In a sorted list of keys, a branch at depth `d` is a run of neighbours that share exactly `d`
+//! nibbles. So nothing is searched for: each leaf is hashed as it is added, and then the branches of
+//! all trees are hashed a depth at a time, from the deepest up. That keeps the processor's lanes
+//! full even when each tree has three leaves.
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 
-use crate::account::Fields;
-use crate::keccak::keccak_each;
-use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
-use crate::path::{hex_prefix, nibble, precedes, shared_nibbles};
+use crate::encode;
+use crate::keccak::{Buffer, NodeBatch};
+use crate::path::{nibble, precedes, shared_nibbles};
 use crate::{EMPTY_ROOT, Kind, Leaves, NodeRef, Path};
 
 /// The most leaves of a *small subtree*, which is rehashed from its leaves whenever one of them
 /// changes. The store keeps the hash of each, which costs about 5 bytes a leaf.
 pub const SMALL_SUBTREE: usize = 32;
-
-/// About what a leaf and a subtree take in the arena, with their shares of the branches.
-const LEAF_BYTES: usize = 140;
-const SUBTREE_BYTES: usize = 70;
 
 /// The root of the tree of these leaves, which must be well formed and in ascending order.
 pub fn root(kind: Kind, leaves: &Leaves) -> B256 {
@@ -59,290 +55,245 @@ impl<'a> Parts<'a> {
         Self { kind, leaves, at: 0..leaves.len(), subtrees: &[] }
     }
 
-    #[inline]
-    fn keys(&self) -> &'a [B256] {
-        &self.leaves.keys()[self.at.clone()]
-    }
-
-    #[inline]
-    fn is_small(&self) -> bool {
-        self.at.len() <= SMALL_SUBTREE && self.subtrees.is_empty()
-    }
-
-    #[inline]
-    fn first_key(&self) -> Option<&'a B256> {
-        match (self.keys().first(), self.subtrees.first()) {
-            (Some(key), Some(subtree)) => Some(if precedes(key, subtree.path.first_key()) {
-                key
-            } else {
-                subtree.path.first_key()
-            }),
-            (key, subtree) => key.or(subtree.map(|subtree| subtree.path.first_key())),
-        }
-    }
-
-    #[inline]
-    fn last_key(&self) -> Option<&'a B256> {
-        self.keys().last().max(self.subtrees.last().map(|subtree| subtree.path.first_key()))
-    }
-
-    /// Splits off the parts that have the same nibble at `depth` as the first.
-    #[inline]
-    fn next_child(&mut self, depth: usize) -> Option<(usize, Self)> {
-        let child = nibble(self.first_key()?, depth);
-        let leaves = self.keys().iter().take_while(|key| nibble(key, depth) == child).count();
-        let subtrees = self.subtrees.iter().take_while(|s| s.path.nibble(depth) == child).count();
-        let (subtrees, rest) = self.subtrees.split_at(subtrees);
-        let at = self.at.start..self.at.start + leaves;
-        (self.at.start, self.subtrees) = (at.end, rest);
-        Some((child.into(), Self { at, subtrees, ..*self }))
+    /// Its parts in order: runs of leaves, each with the subtree that follows it.
+    fn runs(&self) -> impl Iterator<Item = (Range<usize>, Option<&'a Subtree>)> {
+        let (keys, mut rest) = (self.leaves.keys(), self.at.clone());
+        self.subtrees.iter().map(Some).chain([None]).map(move |subtree| {
+            let len = subtree.map_or(rest.len(), |subtree| {
+                keys[rest.clone()].partition_point(|key| precedes(key, subtree.path.first_key()))
+            });
+            rest.start += len;
+            (rest.start - len..rest.start, subtree)
+        })
     }
 }
 
-/// A node in the arena, or the hash of one that was given as a subtree.
-#[derive(Clone, Copy, Debug, Default)]
-struct Handle {
-    at: u32,
-    /// Zero for no node.
-    len: u16,
-    /// The round after which its hash is known. Zero if the arena holds its reference already.
-    height: u8,
-    /// Its place in that round.
-    index: u32,
-}
-
-impl Handle {
-    fn bytes(self, arena: &[u8]) -> &[u8] {
-        &arena[self.at as usize..][..self.len.into()]
-    }
-
-    /// The length of its reference in a parent.
-    fn ref_len(self) -> usize {
-        usize::from(self.len).min(32) + usize::from(self.len >= 32)
-    }
-}
-
-/// A node that is waiting to be hashed.
+/// A leaf or a given subtree. Neighbouring parts are joined into *groups*, each under one node.
 #[derive(Clone, Copy, Debug)]
-struct Unhashed {
-    node: Handle,
-    /// Where its hash goes in its parent. Zero is no hole: no node starts with a hash.
-    hole: u32,
+struct Part {
+    /// The depth just below the branch at which it parts from the one before. Zero if it is the
+    /// first of its tree.
+    parting: u8,
+    /// The depth of its tree's top node.
+    top: u8,
+    /// At the start of a group: whether that has a given subtree.
+    has_subtree: bool,
+    /// At either end of a group: the index of the other end.
+    other_end: u32,
+    /// At the start of a group: the index of its node's reference.
+    node: u32,
 }
 
-/// The nodes of one height.
-#[derive(Debug, Default)]
-struct Round {
-    nodes: Vec<Unhashed>,
-    hashes: Vec<B256>,
+/// A small subtree whose parent is not small.
+#[derive(Clone, Copy, Debug)]
+struct Small {
+    first_part: u32,
+    depth: u8,
+    node: u32,
 }
 
 /// Hashes any number of trees together.
 #[derive(Debug, Default)]
 pub struct Hasher {
-    /// The encodings of all nodes.
-    arena: Vec<u8>,
-    rounds: Vec<Round>,
-    /// The largest subtrees that are small, each with the tree that it belongs to.
-    small: Vec<(usize, Path, Handle)>,
-    /// The top node of each tree.
-    tops: Vec<Handle>,
+    batch: NodeBatch,
+    /// The parts of all trees, and the first key of each.
+    parts: Vec<Part>,
+    keys: Vec<B256>,
+    /// The indexes of each tree's parts.
+    trees: Vec<Range<usize>>,
+    small: Vec<Small>,
     /// Every node, if it is tracing.
-    nodes: Option<Vec<(Path, Handle)>>,
+    trace: Option<Trace>,
+}
+
+/// Encoded nodes, each with its path.
+#[derive(Debug, Default)]
+struct Trace {
+    bytes: Vec<u8>,
+    nodes: Vec<(Path, Range<usize>)>,
 }
 
 impl Hasher {
     /// A hasher with room for trees of about this many leaves.
     pub fn with_capacity(leaves: usize) -> Self {
         Self {
-            arena: Vec::with_capacity((leaves * LEAF_BYTES).next_power_of_two()),
+            // Hashed keys make about three branches for every eight leaves.
+            batch: NodeBatch::with_capacity(leaves + leaves / 2),
+            parts: Vec::with_capacity(leaves),
+            keys: Vec::with_capacity(leaves),
             ..Self::default()
         }
     }
 
     /// A hasher that also remembers every node, for [`Hashed::nodes`].
     pub fn tracing(leaves: usize) -> Self {
-        Self { nodes: Some(Vec::with_capacity(2 * leaves)), ..Self::with_capacity(leaves) }
+        Self { trace: Some(Trace::default()), ..Self::with_capacity(leaves) }
     }
 
     /// Adds a tree, or a subtree `depth` nibbles down. Trees are numbered from zero as added.
     pub fn add(&mut self, parts: Parts<'_>, depth: usize) {
-        self.arena.reserve(parts.at.len() * LEAF_BYTES + parts.subtrees.len() * SUBTREE_BYTES);
-        let top = self.build(parts, depth);
-        self.tops.push(top);
+        let (first, keys) = (self.keys.len(), parts.leaves.keys());
+        for (run, subtree) in parts.runs() {
+            self.keys.extend_from_slice(&keys[run]);
+            self.keys.extend(subtree.map(|subtree| *subtree.path.first_key()));
+        }
+        self.trees.push(first..self.keys.len());
+        self.parts.extend((first..self.keys.len()).map(|index| {
+            let parting = match index == first {
+                true => 0,
+                false => shared_nibbles(&self.keys[index - 1], &self.keys[index]) as u8 + 1,
+            };
+            Part { parting, top: depth as u8, has_subtree: false, other_end: index as u32, node: 0 }
+        }));
+
+        let mut index = first;
+        for (run, subtree) in parts.runs() {
+            for leaf in run {
+                let depth = self.depth_of(index, index);
+                self.add_node(index, depth, |out, _| match parts.kind {
+                    Kind::Slot => encode::slot(parts.leaves, leaf, depth, out),
+                    Kind::Account => encode::account(parts.leaves, leaf, depth, out),
+                });
+                index += 1;
+            }
+            if let Some(subtree) = subtree {
+                self.parts[index].has_subtree = true;
+                self.parts[index].node = self.batch.push_ref(subtree.node);
+                if self.depth_of(index, index) < subtree.path.depth() {
+                    self.add_extension(index, subtree.path.depth());
+                }
+                index += 1;
+            }
+        }
     }
 
     /// Computes all hashes.
     pub fn finish(mut self) -> Hashed {
-        for round in &mut self.rounds {
-            round.hashes.resize(round.nodes.len(), B256::ZERO);
-            let nodes = round.nodes.iter().map(|unhashed| unhashed.node.bytes(&self.arena));
-            keccak_each(nodes, &mut round.hashes);
-            for (&Unhashed { hole, .. }, hash) in round.nodes.iter().zip(&round.hashes) {
-                if hole != 0 {
-                    self.arena[hole as usize..][..32].copy_from_slice(&hash.0);
+        let partings = self.partings_by_depth();
+        let mut rest = &partings[..];
+        // The first part of each branch at the last depth that needs an extension above it.
+        let mut extended = Vec::new();
+        let deepest = rest.first().map_or(0, |part| self.parts[*part as usize].parting.into());
+        for depth in (0..deepest).rev() {
+            self.batch.flush();
+            for first in extended.drain(..) {
+                self.add_extension(first, depth + 1);
+            }
+            while let Some(&second) = rest.first()
+                && usize::from(self.parts[second as usize].parting) == depth + 1
+            {
+                let first = self.parts[second as usize - 1].other_end as usize;
+                rest = &rest[self.add_branch(first, depth) - 1..];
+                if self.depth_of(first, self.parts[first].other_end as usize) < depth {
+                    extended.push(first);
                 }
             }
         }
+        self.batch.flush();
+        self.small.sort_by_key(|small| small.first_part);
         Hashed(self)
     }
 
-    #[inline(always)]
-    fn build(&mut self, parts: Parts<'_>, depth: usize) -> Handle {
-        let ([key], []) = (parts.keys(), parts.subtrees) else { return self.inner(parts, depth) };
-        self.leaf(parts.kind, key, depth, parts.leaves.value(parts.at.start))
-    }
-
-    /// Builds what is not a single leaf: a branch or a given subtree, and any extension to it.
-    fn inner(&mut self, parts: Parts<'_>, depth: usize) -> Handle {
-        let Some(first) = parts.first_key() else { return Handle::default() };
-        let (below, inner) = match (parts.at.len(), parts.subtrees) {
-            (0, [subtree]) => (subtree.path.depth(), self.given(subtree)),
-            _ => {
-                let below = shared_nibbles(first, parts.last_key().unwrap_or(first));
-                (below, self.branch(parts, first, below))
-            }
-        };
-        if below == depth { inner } else { self.extension(first, depth..below, inner) }
-    }
-
-    fn given(&mut self, subtree: &Subtree) -> Handle {
-        let (at, bytes) = (self.arena.len() as u32, subtree.node.as_slice());
-        match <&[u8; 32]>::try_from(bytes) {
-            Ok(hash) => self.arena.extend_from_slice(hash),
-            Err(_) => self.arena.extend_from_slice(bytes),
+    /// The index of each part but the first of a tree: the deepest partings first, and ascending.
+    fn partings_by_depth(&self) -> Vec<u32> {
+        let mut starts = [0; 66];
+        self.parts.iter().for_each(|part| starts[usize::from(part.parting)] += 1);
+        let mut total = 0;
+        for start in starts.iter_mut().rev() {
+            total += std::mem::replace(start, total);
         }
-        Handle { at, len: bytes.len() as u16, height: 0, index: 0 }
+        let (inner, mut sorted) = (starts[0], vec![0; total]);
+        for (index, part) in (0..).zip(&self.parts) {
+            let next = &mut starts[usize::from(part.parting)];
+            sorted[*next] = index;
+            *next += 1;
+        }
+        sorted.truncate(inner);
+        sorted
     }
 
-    #[inline]
-    fn leaf(&mut self, kind: Kind, key: &B256, depth: usize, value: &[u8]) -> Handle {
-        let at = self.arena.len();
-        match kind {
-            Kind::Account => {
-                let Fields { numbers, storage_root, code_hash } = Fields::of(value);
-                // The value is a long list of the numbers and two hashes, inside a long string.
-                let len = numbers.len() as u8 + 2 * 33;
-                self.start_pair(key, depth..64, true, usize::from(len) + 4);
-                self.arena.extend_from_slice(&[LONG_STRING, len + 2, LONG_LIST, len]);
-                self.arena.extend_from_slice(numbers);
-                for hash in [storage_root, code_hash] {
-                    self.arena.push(HASH);
-                    self.arena.extend_from_slice(hash);
+    /// The depth at which the top node of the parts `first..=last` starts.
+    #[inline(always)]
+    fn depth_of(&self, first: usize, last: usize) -> usize {
+        let after = self.parts.get(last + 1).map_or(0, |next| next.parting);
+        self.parts[first].parting.max(self.parts[first].top).max(after).into()
+    }
+
+    /// Makes the node that `encode` writes that of the group that starts at `first`.
+    #[inline(always)]
+    fn add_node(
+        &mut self,
+        first: usize,
+        depth: usize,
+        encode: impl FnOnce(&mut Buffer, &[NodeRef]) -> Range<usize>,
+    ) {
+        let (trace, key) = (&mut self.trace, &self.keys[first]);
+        self.parts[first].node = self.batch.push(|out, refs| {
+            let encoded = encode(out, refs);
+            if let Some(trace) = trace {
+                trace.add(Path::new(key, depth), &out[encoded.clone()]);
+            }
+            encoded
+        });
+    }
+
+    /// Puts an extension above the node of the group at `first`, which starts at depth `below`.
+    fn add_extension(&mut self, first: usize, below: usize) {
+        let Part { other_end, node, .. } = self.parts[first];
+        let depth = self.depth_of(first, other_end as usize);
+        let path = Path::new(&self.keys[first], below);
+        self.add_node(first, depth, |out, refs| {
+            encode::extension(depth, &path, &refs[node as usize], out)
+        });
+    }
+
+    /// Joins the groups from `first` on that part at `depth` under a branch, and counts them.
+    #[inline(always)]
+    fn add_branch(&mut self, first: usize, depth: usize) -> usize {
+        let (mut count, mut last, mut has_subtree) = (0, first, false);
+        let (parts, keys, trace) = (&self.parts, &self.keys, &mut self.trace);
+        let node = self.batch.push(|out, refs| {
+            let mut branch = encode::Branch::new(out);
+            for (index, child) in children(parts, first, depth) {
+                branch.add(nibble(&keys[index], depth), &refs[child.node as usize]);
+                count += 1;
+                last = child.other_end as usize;
+                has_subtree |= child.has_subtree;
+            }
+            let encoded = branch.finish();
+            if let Some(trace) = trace {
+                trace.add(Path::new(&keys[first], depth), &out[encoded.clone()]);
+            }
+            encoded
+        });
+        if has_subtree || last - first >= SMALL_SUBTREE {
+            for (index, child) in children(parts, first, depth) {
+                if !child.has_subtree && child.other_end as usize - index < SMALL_SUBTREE {
+                    let depth = depth as u8 + 1;
+                    self.small.push(Small { first_part: index as u32, depth, node: child.node });
                 }
             }
-            Kind::Slot => {
-                // The value is a string inside a string, unless it is one byte that stands for
-                // itself.
-                let wrapped = !matches!(value, [..STRING]);
-                self.start_pair(key, depth..64, true, value.len() + 2 * usize::from(wrapped));
-                if wrapped {
-                    let len = value.len() as u8;
-                    self.arena.extend_from_slice(&[STRING + len + 1, STRING + len]);
-                }
-                self.arena.extend_from_slice(value);
-            }
         }
-        self.seal(at, 0, key, depth)
+        self.parts[first] = Part { has_subtree, other_end: last as u32, node, ..parts[first] };
+        self.parts[last].other_end = first as u32;
+        count
     }
+}
 
-    fn extension(&mut self, key: &B256, nibbles: Range<usize>, child: Handle) -> Handle {
-        let at = self.arena.len();
-        self.start_pair(key, nibbles.clone(), false, child.ref_len());
-        let slot = self.arena.len();
-        self.arena.resize(slot + child.ref_len(), 0);
-        self.refer(child, slot);
-        self.seal(at, child.height, key, nibbles.start)
-    }
+/// The first part of each group from `first` on that parts from the others at `depth`.
+#[inline(always)]
+fn children(parts: &[Part], first: usize, depth: usize) -> impl Iterator<Item = (usize, &Part)> {
+    std::iter::successors(Some((first, &parts[first])), move |(_, child)| {
+        let next = child.other_end as usize + 1;
+        parts.get(next).filter(|part| usize::from(part.parting) == depth + 1).map(|it| (next, it))
+    })
+}
 
-    fn branch(&mut self, mut parts: Parts<'_>, key: &B256, depth: usize) -> Handle {
-        let is_large = !parts.is_small();
-        let (mut children, mut present) = ([Handle::default(); 16], 0u16);
-        // Each of the 16 slots, and the value that no branch here has, takes a byte while it is
-        // empty.
-        let (mut len, mut height) = (17, 0);
-        while let Some((nibble, parts)) = parts.next_child(depth) {
-            let small = parts.keys().first().filter(|_| is_large && parts.is_small());
-            let child = self.build(parts, depth + 1);
-            if let Some(key) = small {
-                self.small.push((self.tops.len(), Path::new(key, depth + 1), child));
-            }
-            len += child.ref_len() - 1;
-            height = height.max(child.height);
-            (children[nibble], present) = (child, present | 1 << nibble);
-        }
-        let at = self.arena.len();
-        self.start_list(len);
-        // Most branches have two children, so all slots start out empty and only those are visited.
-        let mut slot_zero = self.arena.len();
-        self.arena.resize(slot_zero + len, STRING);
-        while present != 0 {
-            let nibble = present.trailing_zeros() as usize;
-            self.refer(children[nibble], slot_zero + nibble);
-            slot_zero += children[nibble].ref_len() - 1;
-            present &= present - 1;
-        }
-        self.seal(at, height, key, depth)
-    }
-
-    #[inline]
-    fn start_list(&mut self, len: usize) {
-        match len {
-            ..56 => self.arena.push(LIST + len as u8),
-            56..256 => self.arena.extend_from_slice(&[LONG_LIST, len as u8]),
-            _ => self.arena.extend_from_slice(&[LONG_LIST + 1, (len >> 8) as u8, len as u8]),
-        }
-    }
-
-    /// Writes a leaf or an extension up to its second item, which has `second_len` bytes.
-    ///
-    /// `is_leaf` does not follow from `nibbles`: a liar can describe an extension to depth 64, and
-    /// without the flag that would hash as a leaf does.
-    #[inline(always)]
-    fn start_pair(&mut self, key: &B256, nibbles: Range<usize>, is_leaf: bool, second_len: usize) {
-        let len = nibbles.len() / 2 + 1;
-        self.start_list(usize::from(len > 1) + len + second_len);
-        if len > 1 {
-            self.arena.push(STRING + len as u8);
-        }
-        hex_prefix(key, nibbles.start, nibbles.end, is_leaf, &mut self.arena);
-    }
-
-    /// Writes the reference to `child` at `at`, or has it written once the child is hashed.
-    #[inline(always)]
-    fn refer(&mut self, child: Handle, mut at: usize) {
-        if child.len >= 32 {
-            self.arena[at] = HASH;
-            at += 1;
-        }
-        let from = child.at as usize;
-        match child.height.checked_sub(1) {
-            Some(round) => {
-                self.rounds[usize::from(round)].nodes[child.index as usize].hole = at as u32;
-            }
-            None if child.len == 32 => self.arena.copy_within(from..from + 32, at),
-            None => self.arena.copy_within(from..from + usize::from(child.len), at),
-        }
-    }
-
-    /// Ends the node begun at `at`, to be hashed after its tallest child unless it is embedded.
-    #[inline(always)]
-    fn seal(&mut self, at: usize, tallest: u8, key: &B256, depth: usize) -> Handle {
-        let len = (self.arena.len() - at) as u16;
-        let at = u32::try_from(at).expect("trees are hashed in batches of under 4 GiB");
-        let mut node = Handle { at, len, height: 0, index: 0 };
-        if len >= 32 {
-            if self.rounds.len() == usize::from(tallest) {
-                self.rounds.push(Round::default());
-            }
-            let round = &mut self.rounds[usize::from(tallest)].nodes;
-            (node.height, node.index) = (tallest + 1, round.len() as u32);
-            round.push(Unhashed { node, hole: 0 });
-        }
-        if let Some(nodes) = &mut self.nodes {
-            nodes.push((Path::new(key, depth), node));
-        }
-        node
+impl Trace {
+    #[cold]
+    fn add(&mut self, path: Path, node: &[u8]) {
+        self.nodes.push((path, self.bytes.len()..self.bytes.len() + node.len()));
+        self.bytes.extend_from_slice(node);
     }
 }
 
@@ -353,7 +304,8 @@ pub struct Hashed(Hasher);
 impl Hashed {
     /// The top node of a tree, unless it is empty.
     pub fn top(&self, tree: usize) -> Option<NodeRef> {
-        self.node_ref(self.0.tops[tree])
+        let first = self.0.parts[self.0.trees[tree].clone()].first()?;
+        Some(self.0.batch.refs()[first.node as usize])
     }
 
     /// The root of a tree.
@@ -362,22 +314,19 @@ impl Hashed {
     }
 
     /// The small subtrees of a tree whose parents are not small, in ascending order.
-    pub fn small_subtrees(&self, tree: usize) -> impl Iterator<Item = Subtree> {
-        let all = &self.0.small;
-        let own = all[all.partition_point(|(of, ..)| *of < tree)..].iter();
-        own.take_while(move |(of, ..)| *of == tree)
-            .filter_map(|&(_, path, node)| Some(Subtree { path, node: self.node_ref(node)? }))
+    pub fn small_subtrees(&self, tree: usize) -> impl ExactSizeIterator<Item = Subtree> {
+        let Hasher { batch, keys, trees, small, .. } = &self.0;
+        let before = |part| small.partition_point(|small| (small.first_part as usize) < part);
+        small[before(trees[tree].start)..before(trees[tree].end)].iter().map(|small| Subtree {
+            path: Path::new(&keys[small.first_part as usize], small.depth.into()),
+            node: batch.refs()[small.node as usize],
+        })
     }
 
     /// Every node that a [`Hasher::tracing`] built, children first.
     pub fn nodes(&self) -> impl DoubleEndedIterator<Item = (&Path, &[u8])> {
-        self.0.nodes.iter().flatten().map(|(path, node)| (path, node.bytes(&self.0.arena)))
-    }
-
-    fn node_ref(&self, node: Handle) -> Option<NodeRef> {
-        (node.len != 0).then(|| match node.height.checked_sub(1) {
-            Some(round) => self.0.rounds[usize::from(round)].hashes[node.index as usize].into(),
-            None => NodeRef::from_slice(node.bytes(&self.0.arena)),
+        self.0.trace.iter().flat_map(|Trace { bytes, nodes }| {
+            nodes.iter().map(|(path, at)| (path, &bytes[at.clone()]))
         })
     }
 }

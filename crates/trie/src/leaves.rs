@@ -158,6 +158,12 @@ impl Leaves {
         &self.values[self.start(index)..self.ends[index] as usize]
     }
 
+    /// The value at `index` and all after it.
+    #[inline]
+    pub(crate) fn values_from(&self, index: usize) -> &[u8] {
+        &self.values[self.start(index)..]
+    }
+
     /// The values at these indexes, one after another.
     pub fn values(&self, at: Range<usize>) -> &[u8] {
         &self.values[self.start(at.start)..self.start(at.end)]

@@ -9,6 +9,7 @@
 
 mod account;
 mod diff;
+mod encode;
 mod hasher;
 mod keccak;
 mod leaves;

@@ -53,6 +53,12 @@ impl NodeRef {
         &self.bytes[..self.len.into()]
     }
 
+    /// The same at the start of 32 bytes, and its length.
+    #[inline]
+    pub(crate) fn padded(&self) -> (&[u8; 32], usize) {
+        (&self.bytes, self.len.into())
+    }
+
     /// The node's encoding, if its parent embeds it.
     #[inline]
     pub fn embedded(&self) -> Option<&[u8]> {
@@ -117,7 +123,7 @@ pub fn encode_branch(children: &[Option<NodeRef>; 16], out: &mut Vec<u8>) {
 /// Appends the encoding of the extension that leads from `depth` to the branch at `path`.
 pub fn encode_extension(depth: usize, path: &Path, branch: &NodeRef, out: &mut Vec<u8>) {
     let mut nibbles = Vec::new();
-    hex_prefix(path.first_key(), depth, path.depth(), false, &mut nibbles);
+    hex_prefix(path.first_key(), depth, path.depth(), &mut nibbles);
     Header { list: true, payload_length: nibbles[..].length() + branch.encoded_len() }.encode(out);
     nibbles[..].encode(out);
     branch.encode(out);

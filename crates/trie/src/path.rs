@@ -69,20 +69,11 @@ pub(crate) fn append_key(key: &B256, skipped: usize, out: &mut Vec<u8>) {
     out.extend_from_slice(&key[8..]);
 }
 
-/// Appends the nibbles `from..to` of `key` in Ethereum's hex-prefix encoding.
-#[inline(always)]
-pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize, leaf: bool, out: &mut Vec<u8>) {
+/// Appends the nibbles `from..to` of `key` in Ethereum's hex-prefix encoding, as an extension has them.
+pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize, out: &mut Vec<u8>) {
     let odd = (to - from) % 2;
-    out.push(u8::from(leaf) << 5 | if odd == 1 { 0x10 | nibble(key, from) } else { 0 });
-    if to == 64 {
-        append_key(key, (from + odd) / 2, out);
-    } else if to.is_multiple_of(2) {
-        out.extend_from_slice(&key[(from + odd) / 2..to / 2]);
-    } else {
-        out.extend(
-            (from + odd..to).step_by(2).map(|at| nibble(key, at) << 4 | nibble(key, at + 1)),
-        );
-    }
+    out.push(if odd == 1 { 0x10 | nibble(key, from) } else { 0 });
+    out.extend((from + odd..to).step_by(2).map(|at| nibble(key, at) << 4 | nibble(key, at + 1)));
 }
 
 impl Path {
@@ -145,7 +136,7 @@ impl Path {
     /// Its hex-prefix encoding, by which snap/1 names a node.
     pub fn to_compact(&self) -> Vec<u8> {
         let mut out = Vec::with_capacity(self.depth() / 2 + 1);
-        hex_prefix(&self.bits, 0, self.depth(), false, &mut out);
+        hex_prefix(&self.bits, 0, self.depth(), &mut out);
         out
     }
 

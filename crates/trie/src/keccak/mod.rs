@@ -1,13 +1,22 @@
 //! Keccak-256 of many messages at once, on as many lanes as the processor has.
 
+mod batch;
 #[cfg(target_arch = "x86_64")]
 mod wide;
 
 use alloy_primitives::B256;
 use keccak::{Backend, BackendClosure, Keccak, ParState1600, State1600};
 
+pub(crate) use self::batch::{Buffer, NodeBatch};
+
 /// The bytes that one permutation absorbs.
 const RATE: usize = 136;
+
+/// The most messages that any processor hashes at once.
+const LANES: usize = 8;
+
+/// Messages that have been padded, all to the same number of blocks.
+type Padded<'a> = [&'a [[u8; RATE]]; LANES];
 
 /// The hash of each message.
 pub fn keccak_all(messages: &[&[u8]]) -> Vec<B256> {
@@ -21,6 +30,45 @@ pub(crate) fn keccak_each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: 
     #[cfg(target_arch = "x86_64")]
     let Err(messages) = wide::try_each(messages, hashes) else { return };
     portably(messages, hashes);
+}
+
+/// The hash of each message. Nothing is decided lane by lane, which makes this the faster way.
+fn keccak_padded(messages: Padded<'_>) -> [B256; LANES] {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(hashes) = wide::try_padded(messages) {
+        return hashes;
+    }
+    padded_portably(messages)
+}
+
+fn padded_portably(messages: Padded<'_>) -> [B256; LANES] {
+    let mut hashes = [B256::ZERO; LANES];
+    Keccak::new().with_backend(InStep { messages, hashes: &mut hashes });
+    hashes
+}
+
+struct InStep<'a> {
+    messages: Padded<'a>,
+    hashes: &'a mut [B256; LANES],
+}
+
+impl BackendClosure for InStep<'_> {
+    #[inline(always)]
+    fn call_once<B: Backend>(self) {
+        let width = ParState1600::<B>::default().len();
+        for (messages, hashes) in self.messages.chunks(width).zip(self.hashes.chunks_mut(width)) {
+            let mut states = ParState1600::<B>::default();
+            for block in 0..messages[0].len() {
+                for (state, message) in states.iter_mut().zip(messages) {
+                    absorb(state, &message[block]);
+                }
+                B::get_par_f1600()(&mut states);
+            }
+            for (hash, state) in hashes.iter_mut().zip(states.iter()) {
+                *hash = squeeze(state);
+            }
+        }
+    }
 }
 
 fn portably<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
@@ -60,8 +108,7 @@ impl<'a, I: Iterator<Item = &'a [u8]>> BackendClosure for Lanes<'_, I> {
                 let Some((index, rest)) = *lane else { continue };
                 *lane = rest.get(RATE..).map(|rest| (index, rest));
                 if lane.is_none() {
-                    let words = self.hashes[index].as_chunks_mut::<8>().0;
-                    words.iter_mut().zip(state).for_each(|(out, word)| *out = word.to_le_bytes());
+                    self.hashes[index] = squeeze(state);
                 }
             }
         }
@@ -83,8 +130,31 @@ fn absorb(state: &mut State1600, rest: &[u8]) {
     }
 }
 
+#[inline(always)]
+fn squeeze(state: &State1600) -> B256 {
+    B256::from_slice([0, 1, 2, 3].map(|word| state[word].to_le_bytes()).as_flattened())
+}
+
 #[cfg(test)]
 mod tests {
+    use super::RATE;
+
+    #[test]
+    fn padded_messages_hash_as_they_do_alone() {
+        for len in 0..600 {
+            let messages = [1, 2, 3, 4, 5, 6, 7, 8].map(|byte| vec![byte; len]);
+            let padded = messages.clone().map(|mut message| {
+                message.push(0x01);
+                message.resize(message.len().next_multiple_of(RATE), 0);
+                *message.last_mut().unwrap() |= 0x80;
+                message
+            });
+            let padded = padded.each_ref().map(|message| message.as_chunks().0);
+            let alone = messages.map(alloy_primitives::keccak256);
+            assert_eq!([super::keccak_padded(padded), super::padded_portably(padded)], [alone; 2]);
+        }
+    }
+
     #[test]
     fn messages_of_every_length_hash_as_they_do_alone() {
         let bytes: Vec<u8> = (0..600).map(|at| (at * 7) as u8).collect();

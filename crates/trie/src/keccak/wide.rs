@@ -10,9 +10,7 @@ use std::array::from_fn;
 
 use alloy_primitives::B256;
 
-use super::RATE;
-
-const LANES: usize = 8;
+use super::{LANES, Padded, RATE};
 
 /// The constant of each round, from the shift register that FIPS 202 defines them by.
 const ROUND_CONSTANTS: [i64; 24] = {
@@ -33,12 +31,53 @@ pub(super) fn try_each<'a, I: Iterator<Item = &'a [u8]>>(
     messages: I,
     hashes: &mut [B256],
 ) -> Result<(), I> {
-    if !(is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")) {
+    if !is_available() {
         return Err(messages);
     }
     // SAFETY: the processor has both sets of instructions that `each` is compiled for.
     unsafe { each(messages, hashes) };
     Ok(())
+}
+
+/// Hashes the messages, if this processor can.
+pub(super) fn try_padded(messages: Padded<'_>) -> Option<[B256; LANES]> {
+    // SAFETY: the processor has the instructions that `padded` is compiled for.
+    is_available().then(|| unsafe { padded(messages) })
+}
+
+fn is_available() -> bool {
+    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
+}
+
+#[target_feature(enable = "avx512f")]
+fn padded(messages: Padded<'_>) -> [B256; LANES] {
+    let mut state = [_mm512_setzero_si512(); 25];
+    for index in 0..messages[0].len() {
+        let mut halves = [[_mm512_setzero_si512(); LANES]; 2];
+        let mut last = [0; LANES];
+        for (lane, message) in messages.iter().enumerate() {
+            let block = &message[index];
+            for (half, bytes) in halves.iter_mut().zip(block.as_chunks::<64>().0) {
+                // SAFETY: both types are 64 bytes, and every bit pattern is valid in each.
+                half[lane] = unsafe { std::mem::transmute::<[u8; 64], __m512i>(*bytes) };
+            }
+            last[lane] = i64::from_le_bytes(block.as_chunks().0[16]);
+        }
+        mix_in(&mut state, halves, last);
+        permute(&mut state);
+    }
+    squeeze(&state)
+}
+
+/// The hash in each lane.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn squeeze(state: &State) -> [B256; LANES] {
+    let [a, b, c, d, ..] = *state;
+    // SAFETY: both types are 512 bytes, and every bit pattern is valid in each.
+    let rows: [[[u8; 32]; 2]; LANES] =
+        unsafe { std::mem::transmute(transpose([a, b, c, d, a, b, c, d])) };
+    rows.map(|[hash, _]| B256::new(hash))
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
@@ -62,16 +101,14 @@ fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
         }
         absorb(&mut state, &lanes);
         permute(&mut state);
-        // SAFETY: both types are 256 bytes, and every bit pattern is valid in each.
-        let words: [[[u8; 8]; LANES]; 4] =
-            unsafe { std::mem::transmute([state[0], state[1], state[2], state[3]]) };
+        let finished = squeeze(&state);
         unfinished = 0;
         for (at, (index, rest)) in
             lanes.iter_mut().enumerate().filter(|(at, _)| busy >> at & 1 == 1)
         {
             match rest.get(RATE..) {
                 Some(more) => (*rest, unfinished) = (more, unfinished | 1 << at),
-                None => hashes[*index].copy_from_slice(words.map(|word| word[at]).as_flattened()),
+                None => hashes[*index] = finished[at],
             }
         }
     }
@@ -81,16 +118,25 @@ fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw")]
 fn absorb(state: &mut State, lanes: &[(usize, &[u8]); LANES]) {
-    for half in 0..2 {
-        let mut rows = [_mm512_setzero_si512(); LANES];
+    let mut halves = [[_mm512_setzero_si512(); LANES]; 2];
+    for (half, rows) in halves.iter_mut().enumerate() {
         for (row, (_, rest)) in rows.iter_mut().zip(lanes) {
             *row = load_padded(rest, half * 64);
         }
-        for (word, block) in state[half * 8..].iter_mut().zip(transpose(rows)) {
+    }
+    mix_in(state, halves, last_words(lanes));
+}
+
+/// Mixes a block of each lane into the state: its first and second 64 bytes, and its last word.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn mix_in(state: &mut State, halves: [[__m512i; LANES]; 2], last: [i64; LANES]) {
+    for (words, rows) in state.chunks_mut(8).zip(halves) {
+        for (word, block) in words.iter_mut().zip(transpose(rows)) {
             *word = _mm512_xor_si512(*word, block);
         }
     }
-    let [a, b, c, d, e, f, g, h] = last_words(lanes);
+    let [a, b, c, d, e, f, g, h] = last;
     state[16] = _mm512_xor_si512(state[16], _mm512_setr_epi64(a, b, c, d, e, f, g, h));
 }
 

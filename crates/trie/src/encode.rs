@@ -1,0 +1,126 @@
+//! Encoding nodes for the hasher. Each function returns where in the buffer it has put its node.
+//!
+//! This runs for every leaf of a join, and lengths there are random. So bytes are copied in pieces of
+//! fixed length, which may overshoot, and what is in front of a node's contents is written last.
+
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
+use alloy_primitives::B256;
+
+use crate::account::Fields;
+use crate::keccak::Buffer;
+use crate::node::{HASH, LIST, LONG_LIST, LONG_STRING, STRING};
+use crate::{Leaves, NodeRef, Path, encode_extension};
+
+/// Where a branch's children start, and a leaf's whole key: after room for the headers.
+const CONTENTS_AT: usize = 8;
+const VALUE_AT: usize = CONTENTS_AT + 32;
+
+/// The leaf of the slot at `index`, `depth` nibbles down.
+#[inline(always)]
+pub(crate) fn slot(leaves: &Leaves, index: usize, depth: usize, out: &mut Buffer) -> Range<usize> {
+    // The value is a string inside a string, unless it is one byte that stands for itself.
+    let value = leaves.value(index);
+    let len = value.len();
+    out[VALUE_AT..][..2].copy_from_slice(&[STRING + len as u8 + 1, STRING + len as u8]);
+    let at = VALUE_AT + 2 * usize::from((len > 1) | (value[0] >= STRING));
+    match leaves.values_from(index).first_chunk::<32>() {
+        Some(more) => out[at..][..32].copy_from_slice(more),
+        None => out[at..][..len].copy_from_slice(value),
+    }
+    leaf(&leaves.keys()[index], depth, at + len, out)
+}
+
+/// The leaf of the account at `index`, `depth` nibbles down.
+#[inline(always)]
+pub(crate) fn account(
+    leaves: &Leaves,
+    index: usize,
+    depth: usize,
+    out: &mut Buffer,
+) -> Range<usize> {
+    // The value is a long list of the numbers and two hashes, inside a long string.
+    let Fields { numbers, storage_root, code_hash } = Fields::of(leaves.value(index));
+    let len = numbers.len() as u8 + 2 * 33;
+    out[VALUE_AT..][..4].copy_from_slice(&[LONG_STRING, len + 2, LONG_LIST, len]);
+    out[VALUE_AT + 4..][..numbers.len()].copy_from_slice(numbers);
+    let mut end = VALUE_AT + 4 + numbers.len();
+    for hash in [storage_root, code_hash] {
+        out[end] = HASH;
+        out[end + 1..][..32].copy_from_slice(hash);
+        end += 33;
+    }
+    leaf(&leaves.keys()[index], depth, end, out)
+}
+
+/// Finishes a leaf whose value lies between [`VALUE_AT`] and `end`.
+#[inline(always)]
+fn leaf(key: &B256, depth: usize, end: usize, out: &mut Buffer) -> Range<usize> {
+    out[CONTENTS_AT..VALUE_AT].copy_from_slice(&key.0);
+    // The hex-prefix encoding: a byte with the flags and any odd nibble, and then whole bytes.
+    let flags = CONTENTS_AT + depth.div_ceil(2) - 1;
+    out[flags] = select_unpredictable(depth % 2 == 1, 0x30 | key[depth / 2 % 32] & 0x0f, 0x20);
+    let path_len = VALUE_AT - flags;
+    out[flags - 1] = STRING + path_len as u8;
+    list(flags - usize::from(path_len > 1)..end, out)
+}
+
+/// The extension that leads from `depth` to `child`, which is at `path`.
+pub(crate) fn extension(
+    depth: usize,
+    path: &Path,
+    child: &NodeRef,
+    out: &mut Buffer,
+) -> Range<usize> {
+    let mut encoded = Vec::with_capacity(80);
+    encode_extension(depth, path, child, &mut encoded);
+    out[..encoded.len()].copy_from_slice(&encoded);
+    0..encoded.len()
+}
+
+/// A branch that is given its children in ascending order.
+pub(crate) struct Branch<'a> {
+    out: &'a mut Buffer,
+    /// Where the slot of nibble zero would be, if all slots so far were empty and took one byte.
+    base: usize,
+    end: usize,
+}
+
+impl<'a> Branch<'a> {
+    #[inline(always)]
+    pub(crate) fn new(out: &'a mut Buffer) -> Self {
+        Self { out, base: CONTENTS_AT, end: CONTENTS_AT }
+    }
+
+    #[inline(always)]
+    pub(crate) fn add(&mut self, nibble: u8, child: &NodeRef) {
+        self.out[self.end..][..16].fill(STRING);
+        let at = self.base + usize::from(nibble);
+        let (bytes, len) = child.padded();
+        let is_hash = usize::from(len == 32);
+        self.out[at] = HASH;
+        self.out[at + is_hash..][..32].copy_from_slice(bytes);
+        self.base += is_hash + len - 1;
+        self.end = at + is_hash + len;
+    }
+
+    /// Adds the empty slots that are left, and the value that no branch here has.
+    #[inline(always)]
+    pub(crate) fn finish(self) -> Range<usize> {
+        self.out[self.end..][..16].fill(STRING);
+        list(CONTENTS_AT..self.base + 17, self.out)
+    }
+}
+
+/// Puts a list's header in front of `items`.
+#[inline(always)]
+fn list(items: Range<usize>, out: &mut Buffer) -> Range<usize> {
+    let len = items.len();
+    let length_bytes = usize::from(len >= 56) + usize::from(len >= 256);
+    let start = items.start - length_bytes - 1;
+    out[items.start - 2..items.start].copy_from_slice(&(len as u16).to_be_bytes());
+    let long = LONG_LIST - 1 + length_bytes as u8;
+    out[start] = select_unpredictable(len >= 56, long, LIST.wrapping_add(len as u8));
+    start..items.end
+}
