@@ -56,6 +56,13 @@ impl Options {
         self.page_bytes as u64 / 8
     }
 
+    /// The size from which a write of ranges bypasses the page cache. Several replies make one write
+    /// only if they come faster than they are handled. Until then the cache is worth its cost, since
+    /// blocks and healing read those pages again.
+    pub(crate) fn bulk_bytes(&self) -> usize {
+        self.page_bytes * 192
+    }
+
     /// The size up to which a storage tree lies inline. All of such a tree is rehashed when one of
     /// its slots changes, and any larger one takes about 150 bytes of index.
     pub(crate) fn inline_limit(&self) -> usize {

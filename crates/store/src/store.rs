@@ -215,8 +215,16 @@ impl Store {
     /// Storage is written only where it is owed, so a late range cannot undo a finished tree, and
     /// no slot outlives its account. A store that holds roots keeps them through a small heal.
     pub fn write(&mut self, proven: &Proven) -> Result<Written> {
+        self.write_all(std::slice::from_ref(proven))
+    }
+
+    /// Does the same for several that were proven against one root, as one write. That takes less
+    /// work for each, and a large one is spread over the cores.
+    pub fn write_all(&mut self, proven: &[Proven]) -> Result<Written> {
         let (changes, meta) = plan(&self.writer, &WriteSet::of_proven(proven))?;
-        self.write_unchecked(changes, meta, Durability::Later)
+        let is_bulk = changes.records.len() >= self.writer.options().bulk_bytes();
+        let durability = if is_bulk { Durability::LaterInBulk } else { Durability::Later };
+        self.write_unchecked(changes, meta, durability)
     }
 
     /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This

@@ -279,7 +279,7 @@ impl Engine {
             (Verdict::Refusal, task) => syncer.on_refused(task, self.peers.all().count()),
             (Verdict::Proven(proven), _) => {
                 let contents = Contents::of(&proven);
-                if syncer.accept(assignment, proven) {
+                if syncer.accept(assignment, proven, self.clock.now()) {
                     self.recorder.on_accepted(reply, contents, syncer.snap());
                 }
             }
@@ -322,7 +322,8 @@ impl Engine {
         syncer.advance(Surroundings { chain, peers, requests, now, unix_ms });
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
-        self.actions.extend(syncer.take_writes().into_iter().map(Job::Write).map(Action::Run));
+        let writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
+        self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
         self.actions.extend(syncer.update_readiness(chain, unix_ms).map(Action::Ready));
     }
 

@@ -94,8 +94,13 @@ impl Log {
     }
 
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
-    /// they start. They are durable after the next [`Self::sync`].
-    pub(crate) fn append(&self, records: Records, file_bytes: u64) -> Result<Position> {
+    /// they start. They are durable after the next [`Self::sync`]. The `uncached` bypass the page cache.
+    pub(crate) fn append(
+        &self,
+        records: Records,
+        file_bytes: u64,
+        uncached: bool,
+    ) -> Result<Position> {
         let Tail { head, end, .. } = self.healthy_tail()?;
         let head = match head.filter(|_| u64::from(end.offset) < file_bytes) {
             Some(head) => head,
@@ -104,8 +109,12 @@ impl Log {
         let start = self.end();
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
-        let bytes = records.seal(self.salt, start);
-        self.note_failure(head.write_at(&bytes, start.offset.into()).map_err(Error::from))?;
+        let written = if uncached {
+            head.append_uncached(&records.seal_in_parts(self.salt, start), start.offset.into())
+        } else {
+            head.write_at(&records.seal(self.salt, start), start.offset.into())
+        };
+        self.note_failure(written.map_err(Error::from))?;
         self.tail.lock().end.offset = end;
         Ok(start)
     }

@@ -4,12 +4,13 @@ use std::fs::{self, TryLockError};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
+use super::direct::DirectAppends;
 use super::system::{File, FileSystem, Lock};
 
 /// The real file system.
@@ -39,11 +40,11 @@ impl FileSystem for OsFileSystem {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OsFile(fs::File::create_new(path)?)))
+        Ok(OsFile::new(fs::File::create_new(path)?, path))
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OsFile(fs::File::open(path)?)))
+        Ok(OsFile::new(fs::File::open(path)?, path))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -77,19 +78,32 @@ impl Drop for Locked {
     }
 }
 
-struct OsFile(fs::File);
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+    direct: DirectAppends,
+}
+
+impl OsFile {
+    fn new(file: fs::File, path: &Path) -> Arc<Self> {
+        Arc::new(Self { file, path: path.into(), direct: DirectAppends::default() })
+    }
+}
 
 impl File for OsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.direct.end().max(self.file.metadata()?.len()))
     }
 
     fn links(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.nlink())
+        Ok(self.file.metadata()?.nlink())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        if self.direct.read(buffer, offset)? {
+            return Ok(());
+        }
+        self.file.read_exact_at(buffer, offset)
     }
 
     #[cfg(target_os = "linux")]
@@ -98,26 +112,31 @@ impl File for OsFile {
 
         let mut byte = [0];
         let buffers = &mut [io::IoSliceMut::new(&mut byte)];
-        preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN)
+        preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) != Err(Errno::AGAIN)
     }
 
     #[cfg(target_os = "linux")]
     fn prefetch(&self, bytes: std::ops::Range<u64>) {
         let len = std::num::NonZero::new(bytes.end - bytes.start);
-        rustix::fs::fadvise(&self.0, bytes.start, len, rustix::fs::Advice::WillNeed).ok();
+        rustix::fs::fadvise(&self.file, bytes.start, len, rustix::fs::Advice::WillNeed).ok();
     }
 
     #[cfg(target_os = "linux")]
     fn drop_cache(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed)?)
+        Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.direct.finish()?;
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn append_uncached(&self, parts: &[Vec<u8>], offset: u64) -> io::Result<()> {
+        self.direct.begin((&self.file, &self.path), parts, offset)
     }
 
     fn allocate(&self, len: u64) -> io::Result<()> {
-        match fallocate(&self.0, FallocateFlags::empty(), 0, len) {
+        match fallocate(&self.file, FallocateFlags::empty(), 0, len) {
             // Such a file system cannot promise room, and the store does without its reserve.
             Err(Errno::OPNOTSUPP) => Ok(()),
             allocated => Ok(allocated?),
@@ -125,6 +144,7 @@ impl File for OsFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.direct.finish()?;
+        self.file.sync_data()
     }
 }

@@ -107,7 +107,12 @@ impl RecordKind {
 
 /// Records that are to be written together.
 #[derive(Debug, Default)]
-pub(crate) struct Records(Vec<u8>);
+pub(crate) struct Records {
+    /// Those that were made on other threads stay in their own buffers, which spares a copy.
+    earlier: Vec<Vec<u8>>,
+    earlier_bytes: usize,
+    last: Vec<u8>,
+}
 
 impl Records {
     /// Adds a record whose body `fill` appends, and returns its place in the batch.
@@ -116,40 +121,55 @@ impl Records {
         kind: RecordKind,
         fill: impl FnOnce(&mut Vec<u8>),
     ) -> Range<usize> {
-        let start = self.0.len();
-        self.0.extend_from_slice(&[0; FRAME_BYTES]);
-        self.0.push(kind as u8);
-        fill(&mut self.0);
-        let len = u32::try_from(self.0.len() - start).expect("a record is under 4 GiB");
-        self.0[start..][..4].copy_from_slice(&len.to_le_bytes());
-        start..self.0.len()
+        let start = self.last.len();
+        self.last.extend_from_slice(&[0; FRAME_BYTES]);
+        self.last.push(kind as u8);
+        fill(&mut self.last);
+        let len = u32::try_from(self.last.len() - start).expect("a record is under 4 GiB");
+        self.last[start..][..4].copy_from_slice(&len.to_le_bytes());
+        self.earlier_bytes + start..self.len()
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.0.len()
+        self.earlier_bytes + self.last.len()
     }
 
     pub(crate) fn reserve(&mut self, bytes: usize) {
-        self.0.reserve(bytes);
+        self.last.reserve(bytes);
     }
 
-    pub(crate) fn append(&mut self, other: &Self) {
-        self.0.extend_from_slice(&other.0);
+    pub(crate) fn append(&mut self, other: Self) {
+        self.earlier_bytes = self.len() + other.len();
+        self.earlier.push(std::mem::take(&mut self.last));
+        self.earlier.extend(other.earlier);
+        self.earlier.push(other.last);
     }
 
     /// The bytes to write at `start`, with every checksum filled in.
-    pub(crate) fn seal(mut self, salt: u64, mut start: Position) -> Vec<u8> {
-        let mut rest = &mut self.0[..];
-        while let Some(&len) = rest.first_chunk() {
-            let len = u32::from_le_bytes(len);
-            let record;
-            (record, rest) = rest.split_at_mut(len as usize);
-            let (frame, payload) = record.split_at_mut(FRAME_BYTES);
-            frame[4..8].copy_from_slice(&length_check(salt, start, len).to_le_bytes());
-            frame[8..].copy_from_slice(&checksum(salt, start, payload).to_le_bytes());
-            start.offset += len;
+    pub(crate) fn seal(self, salt: u64, start: Position) -> Vec<u8> {
+        match <[_; 1]>::try_from(self.seal_in_parts(salt, start)) {
+            Ok([bytes]) => bytes,
+            Err(parts) => parts.concat(),
         }
-        self.0
+    }
+
+    /// The same, in parts that follow each other.
+    pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Vec<u8>> {
+        let mut parts = self.earlier;
+        parts.push(self.last);
+        for part in &mut parts {
+            let mut rest = &mut part[..];
+            while let Some(&len) = rest.first_chunk() {
+                let len = u32::from_le_bytes(len);
+                let record;
+                (record, rest) = rest.split_at_mut(len as usize);
+                let (frame, payload) = record.split_at_mut(FRAME_BYTES);
+                frame[4..8].copy_from_slice(&length_check(salt, start, len).to_le_bytes());
+                frame[8..].copy_from_slice(&checksum(salt, start, payload).to_le_bytes());
+                start.offset += len;
+            }
+        }
+        parts
     }
 }
 

@@ -84,6 +84,12 @@ pub trait File: Send + Sync {
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Writes `parts` one after another at `offset`, which is the end of a file that still has the
+    /// name that it was made with. They are large, and need not be kept in the cache.
+    fn append_uncached(&self, parts: &[Vec<u8>], offset: u64) -> io::Result<()> {
+        self.write_at(&parts.concat(), offset)
+    }
+
     /// Makes the file take `len` bytes of the disk, without writing them.
     fn allocate(&self, len: u64) -> io::Result<()>;
 

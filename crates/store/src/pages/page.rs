@@ -28,6 +28,20 @@ impl Edit<'_> {
     pub(crate) fn bytes(&self) -> usize {
         self.leaves.bytes_at(self.at.clone())
     }
+
+    /// The indexes of its leaves in `span`.
+    #[inline]
+    pub(crate) fn within(&self, span: Span) -> Range<usize> {
+        let keys = &self.leaves.keys()[self.at.clone()];
+        self.at.start + keys.partition_point(|key| precedes(key, &span.first))
+            ..self.at.start + keys.partition_point(|key| !precedes(&span.last, key))
+    }
+
+    /// What it says of `span`, which is the end of its own.
+    pub(crate) fn narrowed_to(&self, span: Span) -> Self {
+        let before = self.subtrees.partition_point(|it| precedes(it.path.first_key(), &span.first));
+        Self { span, at: self.within(span), subtrees: &self.subtrees[before..], ..*self }
+    }
 }
 
 /// The leaves under one path, decoded.
@@ -156,16 +170,14 @@ impl Page {
         let (old, own) = (mem::take(&mut self.entries), self.path.span());
         self.entries.reserve(old.len() + edits.len());
         let mut rest = &old[..];
-        for Edit { span, leaves, at, .. } in edits {
+        for edit @ Edit { span, leaves, .. } in edits {
             let (kept, from) = rest.split_at(count_before(rest, &span.first));
             self.entries.extend_from_slice(kept);
             let mut replaced;
             (replaced, rest) =
                 from.split_at(from.partition_point(|it| !precedes(&span.last, &it.key)));
 
-            let keys = &leaves.keys()[at.clone()];
-            let new = at.start + keys.partition_point(|key| precedes(key, &own.first))
-                ..at.start + keys.partition_point(|key| !precedes(&own.last, key));
+            let new = edit.within(own);
             self.entries.reserve(new.len());
             let mut values = Extent::append(leaves.values(new.clone()), &mut self.buffer);
             for (key, value) in leaves.slice(new) {

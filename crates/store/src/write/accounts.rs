@@ -218,7 +218,7 @@ impl<'a> Touched<'a> {
         if !stays_inline {
             let target =
                 Target { inline: inline.to_vec(), ..Target::root(tree, root, self.storage) };
-            target.locate(planner.index, &planner.merges, paged);
+            target.locate(planner, paged);
             self.at.inspect(|at| draft.page.set_inline(*at, |_| {}));
             if root == Slot::Empty {
                 self.local_root = EMPTY_ROOT;

@@ -109,7 +109,7 @@ impl Changes {
             }
             revert.iter_mut().for_each(|revert| shift(revert, self.reverts.len()));
         }
-        self.records.append(&other.records);
+        self.records.append(other.records);
         self.pages.extend(other.pages);
         self.reverts.extend(other.reverts);
         self.branches.extend(other.branches);

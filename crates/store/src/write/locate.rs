@@ -1,12 +1,15 @@
 //! Finding the slots of the index that a write set touches.
 
-use std::collections::BTreeSet;
-
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 
-use crate::index::{Index, Slot};
+use super::planner::Planner;
+use crate::index::Slot;
 use crate::pages::{Edit, Stored};
+
+/// An empty slot that gets this many pages' worth of leaves is certain to become a branch. Its
+/// children are then worked on apart, in the processor's cache and on any core.
+const SPLIT_PAGES: usize = 4;
 
 /// One slot, and the edits that reach into it.
 #[derive(Clone, Debug)]
@@ -44,6 +47,17 @@ impl<'a> Target<'a> {
         self.edits.iter().map(Edit::bytes).sum::<usize>() + self.new_storage_bytes()
     }
 
+    /// The size of the leaves of its edits that lie under its path.
+    fn own_bytes(&self) -> usize {
+        let span = self.path.span();
+        self.edits.iter().map(|edit| edit.leaves.bytes_at(edit.within(span))).sum()
+    }
+
+    /// The size of all leaves that it brings, those of storage included.
+    pub(super) fn brought_bytes(&self) -> usize {
+        self.own_bytes() + self.storage.iter().map(Edit::bytes).sum::<usize>()
+    }
+
     /// The size of the whole storage trees that it brings, most of which will lie inline.
     pub(super) fn new_storage_bytes(&self) -> usize {
         self.storage.iter().filter(|edit| edit.span == Span::ALL).map(Edit::bytes).sum()
@@ -71,19 +85,26 @@ impl<'a> Target<'a> {
             && self.edits.get(next).is_some_and(|edit| edit.span.encloses(&keys))
     }
 
+    /// The slots of its children, if its edits are to be shared out among them. They are not at a
+    /// branch that is discarded or is to be merged.
+    fn children<'p>(&self, planner: &'p Planner<'_>) -> Option<&'p [Slot]> {
+        let least = SPLIT_PAGES * planner.options.page_limit(self.path.depth());
+        let children = match self.slot {
+            Slot::Branch { .. } if self.edits.len() == 1 && self.discards(&self.path) => None,
+            Slot::Branch { id, .. } => Some(planner.index.slots(id)),
+            Slot::Empty if self.inline.is_empty() && self.own_bytes() > least => {
+                Some(&[Slot::Empty; 16][..])
+            }
+            Slot::Empty | Slot::Page { .. } => None,
+        };
+        children.filter(|_| !planner.merges.contains(&(self.tree, self.path)))
+    }
+
     /// Goes down to the pages and empty slots that its edits reach, and adds those to `targets` in
-    /// ascending order. It stops at a branch that is discarded, or is one of `merges`.
-    pub(super) fn locate(
-        self,
-        index: &Index,
-        merges: &BTreeSet<(Tree, Path)>,
-        targets: &mut Vec<Self>,
-    ) {
+    /// ascending order.
+    pub(super) fn locate(self, planner: &Planner<'_>, targets: &mut Vec<Self>) {
         let Self { tree, path, mut edits, mut storage, .. } = self;
-        let Slot::Branch { id, .. } = self.slot else { return targets.push(self) };
-        if merges.contains(&(tree, path)) || (edits.len() == 1 && self.discards(&path)) {
-            return targets.push(self);
-        }
+        let Some(children) = self.children(planner) else { return targets.push(self) };
         let mut next = 0;
         loop {
             let keys = [edits.first().map(|edit| &edit.span.first), storage.first().map(owner)];
@@ -93,7 +114,7 @@ impl<'a> Target<'a> {
             if child == 16 {
                 return;
             }
-            let (path, slot) = (path.child(child), index.slots(id)[usize::from(child)]);
+            let (path, slot) = (path.child(child), children[usize::from(child)]);
             let last = path.span().last;
             let reaching =
                 &edits[..edits.partition_point(|edit| !precedes(&last, &edit.span.first))];
@@ -104,7 +125,7 @@ impl<'a> Target<'a> {
             let goes_on = reaching.last().is_some_and(|edit| precedes(&last, &edit.span.last));
             edits = &edits[reaching.len() - usize::from(goes_on)..];
             let target = Self { path, storage: owned, ..Self::root(tree, slot, reaching) };
-            target.locate(index, merges, targets);
+            target.locate(planner, targets);
             next = child + 1;
         }
     }

@@ -71,7 +71,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     if !set.edits.is_empty() {
         planner.index.warm(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
-        Target { storage, ..root }.locate(planner.index, &planner.merges, &mut targets);
+        Target { storage, ..root }.locate(planner, &mut targets);
     }
     if RawPage::prefetch(planner.log, targets.iter().filter_map(Target::stored)) {
         prefetch_storage(planner, storage);
@@ -85,7 +85,7 @@ fn prefetch_storage(planner: &Planner<'_>, edits: &[Edit<'_>]) {
     let mut targets = Vec::new();
     for edits in edits.chunk_by(|a, b| a.tree == b.tree) {
         let root = Target::root(edits[0].tree, planner.index.root(edits[0].tree), edits);
-        root.locate(planner.index, &planner.merges, &mut targets);
+        root.locate(planner, &mut targets);
     }
     planner
         .log
@@ -95,7 +95,7 @@ fn prefetch_storage(planner: &Planner<'_>, edits: &[Edit<'_>]) {
 /// Adds the new code, and settles the debts that wait for it and that nothing else has touched.
 fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) {
     let (settled, mut added) = (changes.debts.len(), B256Set::default());
-    for (hash, code) in set.codes {
+    for (hash, code) in &set.codes {
         changes.named_codes.push(*hash);
         if !planner.new_codes.contains(hash) || !added.insert(*hash) {
             continue;

@@ -22,8 +22,12 @@ use crate::{Error, Options, Result};
 /// than it saves time on an ordinary block.
 const PARALLEL_PAGES: usize = 4096;
 
-/// The records of the pages that are changed together. They should stay in the processor's second cache.
-const CHUNK_BYTES: u64 = 384 << 10;
+/// So it is with this many bytes of new leaves, which is more than one reply has.
+const PARALLEL_BYTES: usize = 3 << 20;
+
+/// The records and new leaves of the pages that are changed together. They should stay in the
+/// processor's second cache.
+const CHUNK_BYTES: usize = 384 << 10;
 
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
@@ -107,28 +111,35 @@ pub(super) fn in_chunks<'a>(
     out: &mut Changes,
     work: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
-    if targets.len() < PARALLEL_PAGES {
-        return chunks(targets).try_for_each(|chunk| work(chunk, out));
+    let chunks = chunks(targets);
+    let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
+    let is_large = targets.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;
+    if !is_large || chunks.len() == 1 || rayon::current_num_threads() == 1 {
+        return chunks.into_iter().try_for_each(|(chunk, _)| work(chunk, out));
     }
-    for round in targets.chunks(PARALLEL_PAGES) {
-        let parts = Vec::from_iter(chunks(round)).into_par_iter().map(|chunk| {
-            let mut part = Changes::default();
-            work(chunk, &mut part).map(|()| part)
-        });
-        parts.collect::<Result<Vec<_>>>()?.into_iter().for_each(|part| out.append(part));
+    let parts = chunks.into_par_iter().with_max_len(1).map(|(chunk, new_bytes)| {
+        let mut part = Changes::default();
+        part.records.reserve(new_bytes + new_bytes / 4);
+        work(chunk, &mut part).map(|()| part)
+    });
+    for part in parts.collect::<Result<Vec<_>>>()? {
+        out.append(part);
     }
     Ok(())
 }
 
-fn chunks<'t, 'a>(mut targets: &'t [Target<'a>]) -> impl Iterator<Item = &'t [Target<'a>]> {
-    std::iter::from_fn(move || {
-        let mut bytes = 0;
-        let has_room = |target: &&Target<'_>| {
-            let before = bytes;
-            bytes += target.stored().map_or(0, |stored| stored.bytes());
-            before < CHUNK_BYTES
-        };
-        let len = targets.iter().take_while(has_room).count();
-        targets.split_off(..len).filter(|chunk| !chunk.is_empty())
-    })
+/// Runs of targets, each with the size of the leaves that it brings.
+fn chunks<'t, 'a>(mut targets: &'t [Target<'a>]) -> Vec<(&'t [Target<'a>], usize)> {
+    let mut chunks = Vec::new();
+    while !targets.is_empty() {
+        let (mut len, mut old_bytes, mut new_bytes) = (0, 0, 0);
+        while len < targets.len() && old_bytes + new_bytes < CHUNK_BYTES {
+            old_bytes += targets[len].stored().map_or(0, |stored| stored.bytes() as usize);
+            new_bytes += targets[len].brought_bytes();
+            len += 1;
+        }
+        chunks.push((&targets[..len], new_bytes));
+        targets = &targets[len..];
+    }
+    chunks
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{AccountChange, AccountState, Block};
-use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree, precedes};
 
 use crate::Gaps;
 use crate::debts::Debts;
@@ -28,22 +28,43 @@ pub(crate) enum StorageRoots {
 pub(crate) struct WriteSet<'a> {
     /// Ascending by tree and key, and without overlaps.
     pub edits: Vec<Edit<'a>>,
-    pub codes: &'a [(B256, Bytes)],
+    pub codes: Vec<&'a (B256, Bytes)>,
     pub roots: StorageRoots,
 }
 
 impl<'a> WriteSet<'a> {
-    pub(crate) fn of_proven(proven: &'a Proven) -> Self {
-        let edit = |ProvenRange { tree, span, at, root, subtrees, .. }: &'a ProvenRange| Edit {
-            tree: *tree,
-            span: *span,
-            leaves: proven.leaves(*tree),
-            at: at.clone(),
-            subtrees,
-            root: *root,
+    /// What was proven against one root. Where two say the same, it is said once.
+    pub(crate) fn of_proven(all: &'a [Proven]) -> Self {
+        let edits_of = |proven: &'a Proven| {
+            proven.ranges().iter().map(|ProvenRange { tree, span, at, root, subtrees, .. }| Edit {
+                tree: *tree,
+                span: *span,
+                leaves: proven.leaves(*tree),
+                at: at.clone(),
+                subtrees,
+                root: *root,
+            })
         };
-        let edits = proven.ranges().iter().map(edit).collect();
-        Self { edits, codes: proven.codes(), roots: StorageRoots::Named }
+        // Each one's edits ascend, so in this order there is little left to sort.
+        let mut all = Vec::from_iter(all);
+        all.sort_by_key(|proven| proven.ranges().last().map(|range| range.tree));
+        let mut edits = Vec::with_capacity(all.iter().map(|proven| proven.ranges().len()).sum());
+        edits.extend(all.iter().copied().flat_map(edits_of));
+        edits.sort_by(|a, b| {
+            let widest_first =
+                || a.span.first.cmp(&b.span.first).then(b.span.last.cmp(&a.span.last));
+            a.tree.cmp(&b.tree).then_with(widest_first)
+        });
+        edits.dedup_by(|edit, before| {
+            if edit.tree != before.tree || precedes(&before.span.last, &edit.span.first) {
+                return false;
+            }
+            let Some(rest) = edit.span.after(&before.span.last) else { return true };
+            *edit = edit.narrowed_to(rest);
+            false
+        });
+        let codes = all.into_iter().flat_map(Proven::codes).collect();
+        Self { edits, codes, roots: StorageRoots::Named }
     }
 
     /// Its edits of the account tree, and its edits of storage.
@@ -157,6 +178,6 @@ impl Batch {
             root: None,
         };
         let edits = self.account_spans.iter().chain(&self.slot_spans).map(edit).collect();
-        WriteSet { edits, codes: self.codes.codes(), roots }
+        WriteSet { edits, codes: self.codes.codes().iter().collect(), roots }
     }
 }

@@ -24,6 +24,10 @@ use crate::{DebtChange, Error, Options, Result};
 /// Slots that are set under one lock of the index. A reader waits for at most this many.
 const SET_TOGETHER: usize = 64;
 
+/// The device is idle while one file is ended and the next begun, so writes in bulk fill files of
+/// this many times the least size.
+const BULK_FILES: u64 = 16;
+
 /// When a write becomes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Durability {
@@ -31,6 +35,8 @@ pub(crate) enum Durability {
     Now,
     /// At the next checkpoint.
     Later,
+    /// The same, for a download that arrives as fast as it can be written. It bypasses the page cache.
+    LaterInBulk,
 }
 
 /// The state of a store that only its writing thread changes.
@@ -170,7 +176,10 @@ impl Writer {
         let digest = commit.put(&mut records);
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
-        let start = log.append(records, self.space.file_bytes(&self.options))?;
+        let is_bulk = durability == Durability::LaterInBulk;
+        let least = if is_bulk { BULK_FILES * self.options.file_bytes } else { 0 };
+        let start =
+            log.append(records, self.space.file_bytes(&self.options).max(least), is_bulk)?;
         if durability == Durability::Now {
             log.sync()?;
         }

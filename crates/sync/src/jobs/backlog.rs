@@ -98,6 +98,11 @@ impl Backlog {
         self.writes.push_back(PendingWrite { bytes, pivot });
     }
 
+    /// Notes that the last write has grown by `bytes`.
+    pub(super) fn add_to_last_write(&mut self, bytes: usize) {
+        self.writes.back_mut().expect("a write has begun").bytes += bytes;
+    }
+
     /// Ends the oldest write, and returns its number and pivot.
     pub(crate) fn end_write(&mut self, durable: bool, now: Duration) -> (u64, Option<Pivot>) {
         assert!(self.is_writing(), "a write was reported that was never handed out");

@@ -3,6 +3,7 @@
 mod backlog;
 mod headers;
 mod heal;
+mod outbox;
 mod sketch;
 mod surplus;
 mod verify;
@@ -10,6 +11,7 @@ mod write;
 
 pub(crate) use self::backlog::{Backlog, Usage};
 pub(crate) use self::heal::HealReply;
+pub(crate) use self::outbox::Outbox;
 pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};

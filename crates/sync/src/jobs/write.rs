@@ -13,8 +13,8 @@ pub struct Write(pub(crate) Change);
 
 #[derive(Debug)]
 pub(crate) enum Change {
-    /// Verified ranges or code.
-    Proven(Proven),
+    /// Ranges and code that were verified against one pivot.
+    Proven(Vec<Proven>),
     /// Leaves and empty spans that healing has found.
     Healed(Vec<HealedSpan>),
     /// The store is complete at this header's root, which is to be made durable and held.
@@ -72,7 +72,7 @@ impl Write {
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<Written> {
         let outcome = match self.0 {
-            Change::Proven(proven) => Outcome::Stored(store.write(&proven)?),
+            Change::Proven(proven) => Outcome::Stored(store.write_all(&proven)?),
             Change::Healed(spans) => Outcome::Stored(store.write(&Proven::from_healed(spans))?),
             Change::Declare(header) => {
                 store.declare(header.clone())?;

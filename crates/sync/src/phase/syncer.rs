@@ -19,7 +19,8 @@ use crate::Subnet;
 use crate::chain::{Chain, Fetcher, Freshness};
 use crate::config::{Config, RollForward};
 use crate::jobs::{
-    Backlog, Change, HealReply, Held, Outcome, ReadSketches, Sketches, Usage, Write, Written,
+    Backlog, Change, HealReply, Held, Outbox, Outcome, ReadSketches, Sketches, Usage, Write,
+    Written,
 };
 use crate::peers::Peers;
 use crate::requests::Scheduler;
@@ -80,8 +81,7 @@ pub(crate) struct Syncer {
     backlog: Backlog,
     held: Held,
     readiness: Readiness,
-    /// Writes that the caller has yet to be given.
-    outbox: Vec<Write>,
+    outbox: Outbox,
 }
 
 impl Syncer {
@@ -105,7 +105,7 @@ impl Syncer {
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             held,
             readiness: Readiness::new(Freshness(config.max_age())),
-            outbox: Vec::new(),
+            outbox: Outbox::default(),
         }
     }
 
@@ -150,8 +150,9 @@ impl Syncer {
         self.backlog.usage().plus(self.snap.unwritten_bytes())
     }
 
-    pub(crate) fn take_writes(&mut self) -> Vec<Write> {
-        std::mem::take(&mut self.outbox)
+    /// The writes to hand out now, given whether any replies are `verifying`.
+    pub(crate) fn take_writes(&mut self, verifying: bool, now: Duration) -> Vec<Write> {
+        self.outbox.take(&self.backlog, verifying, now)
     }
 
     pub(crate) fn submissions(&mut self) -> &mut Submissions {
@@ -185,7 +186,12 @@ impl Syncer {
     }
 
     /// Writes what is still needed of verified ranges or code. Returns whether any was.
-    pub(crate) fn accept(&mut self, assignment: &Assignment, proven: Proven) -> bool {
+    pub(crate) fn accept(
+        &mut self,
+        assignment: &Assignment,
+        proven: Proven,
+        now: Duration,
+    ) -> bool {
         // Leaves from before the base would undo blocks that are never replayed again.
         let is_before_base =
             self.follower.base().is_some_and(|base| assignment.pivot.number < base.number);
@@ -194,8 +200,11 @@ impl Syncer {
         if (is_before_base || is_too_large) && !matches!(assignment.task, Task::ByteCodes(_)) {
             return false;
         }
-        let write = self.snap.accept(assignment, proven, &self.backlog);
-        write.map(|write| self.write(write)).is_some()
+        let write = self.outbox.write_for(assignment.pivot, &self.backlog);
+        let Some(proven) = self.snap.accept(assignment, proven, write) else { return false };
+        self.before_write();
+        self.outbox.push_proven(proven, assignment.pivot, &mut self.backlog, now);
+        true
     }
 
     /// Takes in what `from` has answered for nodes of heal pass `pass`, and returns the liars found.
@@ -422,12 +431,16 @@ impl Syncer {
     }
 
     fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite) {
+        self.before_write();
+        self.backlog.begin_write(bytes, pivot);
+        self.outbox.push(change);
+    }
+
+    fn before_write(&mut self) {
         assert!(!matches!(self.mode, Mode::Committing { .. }), "a write during a commit");
         if matches!(self.mode, Mode::Complete(_)) {
             self.mode = Mode::Partial;
         }
-        self.backlog.begin_write(bytes, pivot);
-        self.outbox.push(Write(change));
     }
 }
 

@@ -163,16 +163,16 @@ impl SnapSync {
         (is_written && self.debts.len() == 0).then_some(self.root)
     }
 
-    /// Closes what is open of `proven`, and returns the write of it, unless none was open.
+    /// Closes what is open of `proven`, and returns that. It must go into write number `write`.
     pub(crate) fn accept(
         &mut self,
         assignment: &Assignment,
         mut proven: Proven,
-        backlog: &Backlog,
-    ) -> Option<NewWrite> {
-        let (write, bytes) = (backlog.next_write(), proven.bytes());
+        write: u64,
+    ) -> Option<Proven> {
+        let bytes = proven.bytes();
         self.debts.measure(&assignment.task, proven.ranges().len() + proven.codes().len(), bytes);
-        // Only a heal has anything to lose to an older range.
+        // A range from an old pivot could overwrite healed leaves, so it must lie inside a gap.
         let old = self.heal.pivot().is_some_and(|pivot| pivot != assignment.pivot);
         let wanted = match &assignment.task {
             Task::AccountRange(_) => {
@@ -194,11 +194,7 @@ impl SnapSync {
             }
             Task::Heal { .. } | Task::Blocks(_) | Task::Handovers(_) => false,
         };
-        wanted.then_some(NewWrite {
-            change: Change::Proven(proven),
-            bytes,
-            pivot: Some(assignment.pivot),
-        })
+        wanted.then_some(proven)
     }
 
     /// Takes in what `from` has answered for nodes of heal pass `pass`. Returns the peers whose

@@ -6,6 +6,7 @@
 
 use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -38,9 +39,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Reads that were under way keep a closed store locked for a moment, and no longer than a call lasts.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Eight cores check several gigabits a second, more than the one writer takes. Each further thread
-/// would only keep a heap of its own.
-const MAX_CHECKERS: usize = 8;
+/// Each thread that verifies and packs keeps a heap of its own, so there is one for this much of
+/// `--memory`. Twelve keep up with ten gigabits a second even without AVX-512.
+const MEMORY_PER_CHECKER: u64 = 128 << 20;
+const CHECKERS: RangeInclusive<u64> = 4..=16;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -74,7 +76,9 @@ pub(crate) struct Args {
 
 pub(crate) fn main(args: Args) -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let checkers = rayon::ThreadPoolBuilder::new().num_threads(cores.min(MAX_CHECKERS));
+    let most = args.settings.memory_bytes / MEMORY_PER_CHECKER;
+    let threads = cores.min(most.clamp(*CHECKERS.start(), *CHECKERS.end()) as usize);
+    let checkers = rayon::ThreadPoolBuilder::new().num_threads(threads);
     checkers.thread_name(|_| "checker".into()).build_global()?;
     // It only waits for signals: the node and its HTTP interface have threads of their own.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -185,8 +185,29 @@ impl<'a> Session<'a> {
 
     fn write_range(&mut self, state: &State, tree: Tree, span: Span) -> Result<()> {
         let rng = &mut self.life.rng;
-        let most = pick(rng, &[1, 30, 300, 3_000, 3_000]);
-        let written = self.store.write(&state.range(tree, span, most, rng.random()))?;
+        // Replies are written together, and those to copies of one request overlap.
+        let mut spans = vec![span];
+        for _ in 0..pick(rng, &[0, 0, 1, 4]) {
+            let (from, to) = (rng.random::<f64>(), rng.random::<f64>());
+            let rest = span.after(&span.cut(span.share() * from).last).filter(|_| rng.random());
+            spans.push(rest.unwrap_or(span).cut(span.share() * to));
+        }
+        let range =
+            |span| state.range(tree, span, pick(rng, &[1, 30, 300, 3_000, 3_000]), rng.random());
+        let replies = Vec::from_iter(spans.into_iter().map(range));
+        let written = self.store.write_all(&replies)?;
+        if tree == Tree::Accounts {
+            let view = self.store.reader().working();
+            for reply in &replies {
+                let (range, mut stored) = (&reply.ranges()[0], Vec::new());
+                view.cursor().scan_span(tree, range.span, |key, value| {
+                    stored.push((*key, value.to_vec()));
+                    true
+                })?;
+                let stored = stored.iter().map(|(key, value)| (key, &value[..]));
+                assert!(stored.eq(reply.leaves(tree).slice(range.at.clone())));
+            }
+        }
         assert_eq!(written.root, self.store.root());
         if rng.random_ratio(1, 4) { self.store.reader().checkpoint() } else { Ok(()) }
     }

@@ -1,0 +1,146 @@
+//! The writes that the store has yet to be given.
+//!
+//! Replies that come faster than they are handled are gathered into one write. The store spreads
+//! that over the cores, and writes the pages where they meet only once. A reply that finds the node
+//! idle waits for nothing.
+
+use std::time::Duration;
+
+use larkspur_trie::Proven;
+
+use super::{Backlog, Change, Write};
+use crate::task::Pivot;
+
+/// A write gathers at most one part in this many of the checkpoint limit, so that several are on
+/// their way at once, and at most this much, beyond which nothing is gained.
+const WRITES_IN_LIMIT: usize = 12;
+const MAX_BYTES: usize = 32 << 20;
+
+/// The longest that an idle store is kept waiting for replies that are being verified.
+const MAX_WAIT: Duration = Duration::from_millis(100);
+
+/// Writes in order. The backlog counts each from the moment that it is here.
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    ready: Vec<Write>,
+    /// The write after those, which more replies may join.
+    open: Option<OpenWrite>,
+}
+
+#[derive(Debug)]
+struct OpenWrite {
+    pivot: Pivot,
+    proven: Vec<Proven>,
+    bytes: usize,
+    since: Duration,
+}
+
+impl Outbox {
+    /// The number of the write that will have the next reply, if that was verified against `pivot`.
+    pub(crate) fn write_for(&self, pivot: Pivot, backlog: &Backlog) -> u64 {
+        let joins = self.open.as_ref().is_some_and(|open| open.pivot == pivot);
+        backlog.next_write() - u64::from(joins)
+    }
+
+    /// Adds ranges or code that were verified against `pivot`.
+    pub(crate) fn push_proven(
+        &mut self,
+        proven: Proven,
+        pivot: Pivot,
+        backlog: &mut Backlog,
+        now: Duration,
+    ) {
+        if self.write_for(pivot, backlog) == backlog.next_write() {
+            self.close();
+            backlog.begin_write(0, Some(pivot));
+        }
+        let empty = OpenWrite { pivot, proven: Vec::new(), bytes: 0, since: now };
+        let (open, bytes) = (self.open.get_or_insert(empty), proven.bytes());
+        backlog.add_to_last_write(bytes);
+        open.bytes += bytes;
+        open.proven.push(proven);
+        if open.bytes >= MAX_BYTES.min(backlog.limit_bytes() / WRITES_IN_LIMIT) {
+            self.close();
+        }
+    }
+
+    /// Adds a write that nothing can join.
+    pub(crate) fn push(&mut self, change: Change) {
+        self.close();
+        self.ready.push(Write(change));
+    }
+
+    /// The writes to hand out now. The open one stays while the store has another to do, and for a
+    /// moment if replies that could join it are `verifying`.
+    pub(crate) fn take(&mut self, backlog: &Backlog, verifying: bool, now: Duration) -> Vec<Write> {
+        if let Some(open) = &self.open {
+            let is_next = backlog.is_written(backlog.next_write() - 2);
+            if is_next && (!verifying || now >= open.since + MAX_WAIT) {
+                self.close();
+            }
+        }
+        std::mem::take(&mut self.ready)
+    }
+
+    fn close(&mut self) {
+        if let Some(open) = self.open.take() {
+            self.ready.push(Write(Change::Proven(open.proven)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Duration = Duration::ZERO;
+
+    struct Setup(Outbox, Backlog);
+
+    impl Setup {
+        /// A write is full at 1,000 bytes.
+        fn new() -> Self {
+            Self(Outbox::default(), Backlog::new(1000 * WRITES_IN_LIMIT, Duration::from_secs(2)))
+        }
+
+        /// Returns the number of the write that it went into.
+        fn add(&mut self, bytes: usize, number: u64) -> u64 {
+            let pivot = Pivot { number, ..Pivot::default() };
+            let write = self.0.write_for(pivot, &self.1);
+            let proven = Proven::from_codes(vec![vec![0; bytes].into()]);
+            self.0.push_proven(proven, pivot, &mut self.1, START);
+            write
+        }
+
+        /// How many replies each write has.
+        fn take(&mut self, verifying: bool, now: Duration) -> Vec<usize> {
+            let replies =
+                |Write(change)| if let Change::Proven(all) = change { all.len() } else { 0 };
+            self.0.take(&self.1, verifying, now).into_iter().map(replies).collect()
+        }
+    }
+
+    #[test]
+    fn replies_wait_only_for_a_busy_store_or_briefly_for_others_that_are_being_verified() {
+        let mut setup = Setup::new();
+        setup.add(10, 1);
+        assert_eq!(setup.take(false, START), [1]);
+        assert_eq!([setup.add(10, 1), setup.add(10, 1)], [2, 2]);
+        assert!(setup.take(false, MAX_WAIT).is_empty());
+        assert_eq!(setup.1.usage().bytes(), 30);
+        setup.1.end_write(false, START);
+        assert!(setup.take(true, START).is_empty());
+        assert_eq!(setup.take(true, MAX_WAIT), [2]);
+    }
+
+    #[test]
+    fn a_write_ends_when_it_is_full_or_the_pivot_differs_or_another_kind_follows() {
+        let mut setup = Setup::new();
+        let writes = [(600, 1), (600, 1), (1, 1), (1, 2), (1, 2)];
+        assert_eq!(writes.map(|(bytes, pivot)| setup.add(bytes, pivot)), [1, 1, 2, 3, 3]);
+        setup.1.begin_write(0, None);
+        setup.0.push(Change::Healed(Vec::new()));
+        assert_eq!(setup.add(1, 2), 5);
+        assert_eq!(setup.take(false, START), [2, 1, 2, 0]);
+    }
+}
