@@ -106,13 +106,10 @@ impl Path {
 
     /// This path, which must be shorter than a key, and one more nibble.
     #[inline]
-    pub fn child(mut self, nibble: u8) -> Self {
-        // A whole word is written, since reading one after a write to one of its bytes stalls.
-        let word = &mut self.bits.as_chunks_mut::<8>().0[usize::from(self.len / 16)];
-        *word = (u64::from_be_bytes(*word) | u64::from(nibble) << (60 - self.len % 16 * 4))
-            .to_be_bytes();
-        self.len += 1;
-        self
+    pub fn child(self, nibble: u8) -> Self {
+        // All bits are written, since copying them after a write to only some would stall.
+        let place = AFTER[self.depth()] ^ AFTER[self.depth() + 1];
+        Self { bits: self.bits | (place & B256::repeat_byte(nibble * 0x11)), len: self.len + 1 }
     }
 
     /// Whether `key` lies under it.
@@ -125,6 +122,12 @@ impl Path {
     #[inline]
     pub fn leads_to(&self, other: &Self) -> bool {
         self.len <= other.len && self.covers(&other.bits)
+    }
+
+    /// Whether all keys under it are less than all under `other`.
+    #[inline]
+    pub fn lies_before(&self, other: &Self) -> bool {
+        precedes(&self.bits, &other.bits) && !self.covers(&other.bits)
     }
 
     /// The keys under it.

@@ -129,7 +129,7 @@ impl Cleaning {
                 out.moved(tree, path, Content::Page { node, base: None, record });
             }
         }
-        write_drafts(&drafts, writer.options(), out)
+        write_drafts(&mut drafts, writer.options(), out)
     }
 }
 

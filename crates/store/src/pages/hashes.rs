@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{
-    Hasher, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch, keccak_all,
+    Hasher, Kind, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch, keccak_all,
     nibble, shared_nibbles,
 };
 use rayon::prelude::*;
@@ -27,17 +27,15 @@ pub(crate) struct Piece<'a> {
     pub page: &'a Page,
     pub path: Path,
     pub at: Range<usize>,
-    /// Of a page that is decoded only in part, its small subtrees, whose paths must not change.
-    pub outline: Option<&'a [Subtree]>,
 }
 
 impl<'a> Piece<'a> {
     pub(crate) fn whole(page: &'a Page) -> Self {
-        Self { page, path: page.path(), at: 0..page.entries().len(), outline: None }
+        Self { page, path: page.path(), at: 0..page.entries().len() }
     }
 
     pub(crate) fn under(page: &'a Page, path: Path) -> Self {
-        Self { page, path, at: page.within(path.span()), outline: None }
+        Self { page, path, at: page.within(path.span()) }
     }
 
     pub(crate) fn entries(&self) -> &'a [Entry] {
@@ -53,20 +51,15 @@ impl<'a> Piece<'a> {
             let child = nibble(key, depth);
             let len = rest.iter().take_while(|entry| nibble(&entry.key, depth) == child).count();
             (rest, start) = (&rest[len..], start + len);
-            Some(Self {
-                page,
-                path: Path::new(key, depth + 1),
-                at: start - len..start,
-                outline: None,
-            })
+            Some(Self { page, path: Path::new(key, depth + 1), at: start - len..start })
         })
     }
 
     fn for_each_small(&self, visit: &mut impl FnMut(&Path)) {
-        match self.outline {
-            Some(outline) => outline.iter().for_each(|subtree| visit(&subtree.path)),
-            None if self.at.len() <= SMALL_SUBTREE => visit(&self.path),
-            None => self.children().for_each(|child| child.for_each_small(visit)),
+        if self.at.len() <= SMALL_SUBTREE {
+            visit(&self.path);
+        } else {
+            self.children().for_each(|child| child.for_each_small(visit));
         }
     }
 }
@@ -108,7 +101,7 @@ fn tops(hasher: Hasher, count: usize) -> impl Iterator<Item = NodeRef> {
 pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
     let (mut all, mut unknown, mut places) = (Vec::new(), Vec::new(), Vec::new());
     for piece in pieces {
-        let mut subtrees = Vec::with_capacity(piece.outline.map_or(16, <[Subtree]>::len));
+        let mut subtrees = Vec::with_capacity(16);
         let known = piece.page.known();
         let mut known = &known[known.partition_point(|subtree| subtree.path < piece.path)..];
         piece.for_each_small(&mut |path| {
@@ -133,38 +126,54 @@ pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
 /// The hashes of each piece, as a page of its own.
 pub(crate) fn page_hashes(pieces: &[Piece<'_>]) -> Vec<PageHashes> {
     let subtrees = small_subtrees(pieces);
-    let known = |(piece, subtrees): (&Piece<'_>, &Vec<Subtree>)| match subtrees[..] {
-        [small] => Some(small.node),
-        _ => piece.page.known_node(&piece.path),
+    let known = Vec::from_iter(pieces.iter().map(|piece| piece.page.known_node(&piece.path)));
+    let mut unknown = Vec::new();
+    for ((piece, subtrees), known) in pieces.iter().zip(&subtrees).zip(&known) {
+        if known.is_none() {
+            unknown.push(Outline { path: piece.path, subtrees });
+        }
+    }
+    let mut computed = hash_outlines(&unknown).into_iter();
+    let finish = |(known, subtrees): (Option<NodeRef>, _)| PageHashes {
+        node: known.or_else(|| computed.next()).expect("each node that is not known was hashed"),
+        subtrees,
     };
-    let mut nodes = Vec::from_iter(pieces.iter().zip(&subtrees).map(known));
-    // Most pages are one branch, of which the small subtrees are the children.
-    let (mut branches, mut hasher, none) =
-        (Branches::default(), Hasher::default(), Leaves::default());
-    let (mut flat, mut deep) = (Vec::new(), Vec::new());
-    for (at, Piece { page, path, .. }) in
-        pieces.iter().enumerate().filter(|(at, _)| nodes[*at].is_none())
-    {
-        let subtrees = &subtrees[at];
+    known.into_iter().zip(subtrees).map(finish).collect()
+}
+
+/// A page as its path and its small subtrees.
+pub(super) struct Outline<'a> {
+    pub path: Path,
+    pub subtrees: &'a [Subtree],
+}
+
+/// The node at the top of each page.
+pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
+    let (mut branches, mut hasher) = (Branches::default(), Hasher::default());
+    let (mut flat, mut deep, no_leaves) = (Vec::new(), Vec::new(), Leaves::default());
+    for (at, &Outline { path, subtrees }) in outlines.iter().enumerate() {
+        if subtrees.len() == 1 {
+            continue;
+        }
+        // Most pages are one branch, of which the small subtrees are the children.
         if subtrees.iter().all(|subtree| subtree.path.depth() == path.depth() + 1) {
             let mut children = [None; 16];
-            subtrees
-                .iter()
-                .for_each(|it| children[usize::from(it.path.nibble(path.depth()))] = Some(it.node));
+            for subtree in subtrees {
+                children[usize::from(subtree.path.nibble(path.depth()))] = Some(subtree.node);
+            }
             branches.push(|out| encode_branch(&children, out));
             flat.push(at);
         } else {
-            hasher.add(Parts { subtrees, ..Parts::of(page.kind(), &none) }, path.depth());
+            hasher.add(Parts { subtrees, ..Parts::of(Kind::Slot, &no_leaves) }, path.depth());
             deep.push(at);
         }
     }
+    let mut nodes = Vec::from_iter(outlines.iter().map(|outline| outline.subtrees[0].node));
     let computed = branches.take_nodes().into_iter().chain(tops(hasher, deep.len()));
-    flat.into_iter().chain(deep).zip(computed).for_each(|(at, node)| nodes[at] = Some(node));
-    let finish = |(node, subtrees): (Option<NodeRef>, _)| PageHashes {
-        node: node.expect("each node that is not known was hashed"),
-        subtrees,
-    };
-    nodes.into_iter().zip(subtrees).map(finish).collect()
+    for (at, node) in flat.into_iter().chain(deep).zip(computed) {
+        nodes[at] = node;
+    }
+    nodes
 }
 
 /// Encoded nodes that are to be hashed together.

@@ -8,6 +8,7 @@ mod changes;
 mod entry;
 mod hashes;
 mod page;
+mod patch;
 mod record;
 mod stored;
 
@@ -17,5 +18,6 @@ pub(crate) use self::hashes::{
     Branches, PageHashes, Piece, hash_leaves, page_hashes, small_subtrees,
 };
 pub(crate) use self::page::{Edit, Page};
-pub(crate) use self::record::{Base, Heading, RawPage, put_base, put_clear, put_delta, read_delta};
+pub(crate) use self::patch::Patch;
+pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, read_delta};
 pub(crate) use self::stored::{IndexedPage, Stored};

@@ -15,11 +15,10 @@
 
 use std::ops::Range;
 
-use alloy_primitives::B256;
-use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree, Tree, precedes};
+use larkspur_trie::{Malformed, NodeRef, Path, Subtree, Tree, precedes};
 
-use super::changes::{apply_changes, encode_changes, merge_changes};
-use super::entry::{Entry, TYPICAL_LEAF_BYTES, lie_under, unpack};
+use super::changes::apply_changes;
+use super::entry::{TYPICAL_LEAF_BYTES, lie_under, unpack};
 use super::hashes::Piece;
 use super::page::Page;
 use super::stored::{IndexedPage, Stored};
@@ -63,22 +62,22 @@ impl Heading {
     }
 }
 
-type Tag = [u8; 4];
+pub(super) type Tag = [u8; 4];
 
-fn tag(node: &NodeRef) -> Tag {
+pub(super) fn tag(node: &NodeRef) -> Tag {
     let [a, b, c, d, ..] = node.hash().0;
     [a, b, c, d]
 }
 
 /// A small subtree of the page that `heading` starts. If it is the whole page, its node is not repeated.
-fn put_subtree(Subtree { path, node }: &Subtree, heading: &Heading, out: &mut Vec<u8>) {
+pub(super) fn put_subtree(Subtree { path, node }: &Subtree, heading: &Heading, out: &mut Vec<u8>) {
     put_path(path, &heading.path, out);
     if *path != heading.path {
         put_node(node, out);
     }
 }
 
-#[inline]
+#[inline(always)]
 fn take_subtree(input: &mut &[u8], heading: &Heading) -> Result<Subtree, Malformed> {
     let path = take_path(input, &heading.path)?;
     let node = if path.depth() == heading.path.depth() { heading.node } else { take_node(input)? };
@@ -105,27 +104,6 @@ pub(crate) fn put_base(
     })
 }
 
-/// Adds the delta that leads from `base` to `page`, whose small subtrees are now `subtrees`.
-pub(crate) fn put_delta(
-    heading: &Heading,
-    subtrees: &[Subtree],
-    (base, page): (&Base, &Page),
-    records: &mut Records,
-) -> Result<Range<usize>, Malformed> {
-    let (kind, buffer, mut changes) = (page.kind(), page.buffer(), Vec::with_capacity(SPARE_BYTES));
-    encode_changes(kind, buffer, (&base.entries, page.entries()), &mut changes)?;
-    let differing = subtrees.iter().zip(&base.subtrees).filter(|(new, old)| new.node != old.node);
-    let unread = base.unread_changes.iter().map(|(key, at)| (key, &buffer[at.clone()]));
-    let mut merged = Ok(());
-    let record = records.push(RecordKind::Delta, |out| {
-        heading.put(out);
-        out.extend(tag(&base.node));
-        put_bytes_with(out, |out| differing.for_each(|(new, _)| put_subtree(new, heading, out)));
-        merged = merge_changes(kind, &changes, unread, out);
-    });
-    merged.map(|()| record)
-}
-
 /// Adds a record that there is nothing under `path`, until later records say otherwise.
 pub(crate) fn put_clear(tree: Tree, path: &Path, records: &mut Records) {
     records.push(RecordKind::Clear, |out| {
@@ -135,69 +113,77 @@ pub(crate) fn put_clear(tree: Tree, path: &Path, records: &mut Records) {
 }
 
 /// A page's records, read and checksummed but not decoded.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct RawPage {
     buffer: Vec<u8>,
     base: Range<usize>,
     delta: Option<Range<usize>>,
 }
 
-/// What it takes to give a page that is decoded in part its next delta.
-#[derive(Debug)]
-pub(crate) struct Base {
-    node: NodeRef,
-    /// All small subtrees, as the base has them, and the paths of those that are decoded.
-    pub subtrees: Vec<Subtree>,
-    decoded: Vec<Path>,
-    /// The base's leaves in those.
-    entries: Vec<Entry>,
-    /// The last delta's changes to the others, by key, in the page's buffer.
-    unread_changes: Vec<(B256, Range<usize>)>,
-}
-
-impl Base {
-    /// Whether a delta can lead to `page`, which has been edited since it was decoded.
-    pub(crate) fn fits(&self, page: &Page) -> bool {
-        let sizes = self.decoded.iter().map(|path| page.within(path.span()).len());
-        sizes.clone().all(|size| (1..=SMALL_SUBTREE).contains(&size))
-            && sizes.sum::<usize>() == page.entries().len()
-    }
+/// A small subtree of a page.
+pub(super) struct Run {
+    /// Its path, and its node as it is now.
+    pub subtree: Subtree,
+    /// Whether that node is from the delta.
+    pub is_changed: bool,
+    /// Where the base's packed leaves are, among the page's [bytes](RawPage::bytes).
+    pub leaves: Range<usize>,
 }
 
 impl RawPage {
     /// Reads the page that the index names.
     pub(crate) fn read(log: &Log, page: &IndexedPage) -> Result<Self> {
-        let raw = Self::read_by_node(log, page.node, &page.stored)?;
-        if Heading::take_place(&mut raw.base())? != (page.tree, page.path) {
+        let mut raw = Self::default();
+        raw.read_another(log, page).map(|()| raw)
+    }
+
+    /// The same, into the buffer of the page that it had.
+    pub(crate) fn read_another(&mut self, log: &Log, page: &IndexedPage) -> Result<()> {
+        self.fill(log, &page.stored)?;
+        let base = self.check_node(page.node, &page.stored)?;
+        if (base.tree, base.path) != (page.tree, page.path) {
             return Err(Error::replaced(page.stored.base()));
         }
-        Ok(raw)
+        Ok(())
     }
 
     /// Reads a page of which the index knows the node, but no longer the place.
     pub(crate) fn read_by_node(log: &Log, node: NodeRef, stored: &Stored) -> Result<Self> {
         let raw = Self::read_unchecked(log, stored)?;
-        let base = Heading::take(&mut raw.base())?;
-        let is_ours = match raw.delta().zip(stored.delta()) {
+        raw.check_node(node, stored).map(|_| raw)
+    }
+
+    /// Reads whichever page is there.
+    pub(crate) fn read_unchecked(log: &Log, stored: &Stored) -> Result<Self> {
+        let mut raw = Self::default();
+        raw.fill(log, stored).map(|()| raw)
+    }
+
+    fn fill(&mut self, log: &Log, stored: &Stored) -> Result<()> {
+        let (len, split) = (stored.bytes() as usize, stored.base().bytes() as usize);
+        if self.buffer.capacity() < len {
+            // Each size of block that a thread uses can cost it half a megabyte, so few sizes are used.
+            self.buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
+        }
+        self.buffer.resize(len.max(self.buffer.len()), 0);
+        let (base, delta) = self.buffer[..len].split_at_mut(split);
+        self.base = log.read(stored.base(), RecordKind::Page, base)?;
+        let body = stored.delta().map(|at| log.read(at, RecordKind::Delta, delta)).transpose()?;
+        self.delta = body.map(|body| split + body.start..split + body.end);
+        Ok(())
+    }
+
+    /// Checks that its records are those of the page with `node`, and returns its base's heading.
+    fn check_node(&self, node: NodeRef, stored: &Stored) -> Result<Heading> {
+        let base = Heading::take(&mut self.base())?;
+        let is_ours = match self.delta().zip(stored.delta()) {
             Some((body, at)) => {
                 let page = IndexedPage { tree: base.tree, path: base.path, node, stored: *stored };
                 check_delta(&page, at, body)? == tag(&base.node)
             }
             None => base.node == node,
         };
-        if is_ours { Ok(raw) } else { Err(Error::replaced(stored.base())) }
-    }
-
-    /// Reads whichever page is there.
-    pub(crate) fn read_unchecked(log: &Log, stored: &Stored) -> Result<Self> {
-        let (len, split) = (stored.bytes() as usize, stored.base().bytes() as usize);
-        // Each size of block that a thread uses can cost it half a megabyte, so few sizes are used.
-        let mut buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
-        buffer.resize(len, 0);
-        let base = log.read(stored.base(), RecordKind::Page, &mut buffer[..split])?;
-        let delta = stored.delta().map(|at| log.read(at, RecordKind::Delta, &mut buffer[split..]));
-        let delta = delta.transpose()?.map(|body| split + body.start..split + body.end);
-        Ok(Self { buffer, base, delta })
+        if is_ours { Ok(base) } else { Err(Error::replaced(stored.base())) }
     }
 
     /// Asks the device for all of `pages` at once, and returns true, unless they seem to be cached.
@@ -220,71 +206,66 @@ impl RawPage {
         self.delta.clone().map(|body| &self.buffer[body])
     }
 
-    /// The page as it is now.
-    pub(crate) fn decode(self) -> Result<Page, Malformed> {
-        Ok(self.decode_with(false, |_| true)?.0)
+    pub(super) fn bytes(&self, range: Range<usize>) -> &[u8] {
+        &self.buffer[range]
     }
 
-    /// The page as it is now, with the leaves of only the small subtrees that are `wanted`.
-    pub(crate) fn decode_part(
-        self,
-        wanted: impl FnMut(&Path) -> bool,
-    ) -> Result<(Page, Base), Malformed> {
-        self.decode_with(true, wanted)
-    }
-
-    fn decode_with(
-        self,
-        keeps_base: bool,
-        mut wanted: impl FnMut(&Path) -> bool,
-    ) -> Result<(Page, Base), Malformed> {
-        let Self { mut buffer, base: body, delta } = self;
-        let mut rest = &buffer[body.clone()];
-        let mut heading @ Heading { tree, path, node, .. } = Heading::take(&mut rest)?;
-        let (mut subtrees, mut decoded) = (Vec::with_capacity(16), Vec::new());
-        let mut entries = Vec::with_capacity(if keeps_base {
-            SMALL_SUBTREE / 2
-        } else {
-            (body.len() / TYPICAL_LEAF_BYTES).next_power_of_two()
-        });
-        while !rest.is_empty() {
-            let subtree = take_subtree(&mut rest, &heading)?;
-            let (len, end) = (take_bytes(&mut rest)?.len(), body.end - rest.len());
-            let follows =
-                |last: &Subtree| last.path < subtree.path && !last.path.leads_to(&subtree.path);
-            require(len > 0 && subtrees.last().is_none_or(follows))?;
-            if wanted(&subtree.path) {
-                unpack((tree.kind(), &subtree.path), &buffer, end - len..end, &mut entries)?;
-                decoded.extend(keeps_base.then_some(subtree.path));
-            }
-            subtrees.push(subtree);
-        }
-
-        let (mut known, mut unread_changes) = (Vec::with_capacity(subtrees.len() + 1), Vec::new());
-        known.extend_from_slice(&subtrees);
-        let mut changes = 0..0;
-        if let Some(body) = delta {
-            let mut rest = &buffer[body.clone()];
-            heading = Heading::take(&mut rest)?;
+    /// Shows `visit` its small subtrees in ascending order. Returns its heading as it is now, and
+    /// where among its bytes the delta's changes are.
+    #[inline]
+    pub(super) fn for_each_run(
+        &self,
+        mut visit: impl FnMut(Run) -> Result<(), Malformed>,
+    ) -> Result<(Heading, Range<usize>), Malformed> {
+        let mut rest = self.base();
+        let base = Heading::take(&mut rest)?;
+        let (mut now, mut listed, mut changes) = (base, &[][..], 0..0);
+        if let Some(body) = &self.delta {
+            let mut rest = &self.buffer[body.clone()];
+            now = Heading::take(&mut rest)?;
             take(&mut rest, size_of::<Tag>())?;
-            replace_nodes(&mut known, &heading, take_bytes(&mut rest)?)?;
+            listed = take_bytes(&mut rest)?;
             changes = body.end - rest.len()..body.end;
         }
-        if known.len() > 1 {
-            known.insert(0, Subtree { path, node: heading.node });
+        let mut next_listed = || (!listed.is_empty()).then(|| take_subtree(&mut listed, &now));
+        let (mut newer, mut last) = (next_listed().transpose()?, None::<Path>);
+        while !rest.is_empty() {
+            let mut subtree = take_subtree(&mut rest, &base)?;
+            let (len, end) = (take_bytes(&mut rest)?.len(), self.base.end - rest.len());
+            require(len > 0 && last.is_none_or(|last| last.lies_before(&subtree.path)))?;
+            last = Some(subtree.path);
+            let mut is_changed = false;
+            if let Some(Subtree { path, node }) = &newer
+                && *path == subtree.path
+            {
+                (subtree.node, is_changed) = (*node, true);
+                newer = next_listed().transpose()?;
+            }
+            visit(Run { subtree, is_changed, leaves: end - len..end })?;
         }
-        let applies = &mut |key: &B256, change| {
-            let is_decoded = !keeps_base || decoded.iter().any(|path| path.covers(key));
-            unread_changes.extend((!is_decoded).then_some((*key, change)));
-            is_decoded
-        };
-        let now = match keeps_base || !changes.is_empty() {
-            true => apply_changes(tree.kind(), &mut buffer, &entries, changes, applies)?,
-            false => std::mem::take(&mut entries),
-        };
-        require(!subtrees.is_empty() && (keeps_base || !now.is_empty()) && lie_under(&path, &now))?;
-        let base = Base { node, subtrees, decoded, entries, unread_changes };
-        Ok((Page::new((tree.kind(), path), buffer, now, known), base))
+        require(last.is_some() && newer.is_none())?;
+        Ok((now, changes))
+    }
+
+    /// The page as it is now.
+    pub(crate) fn decode(self) -> Result<Page, Malformed> {
+        let kind = Heading::take_place(&mut self.base())?.0.kind();
+        let mut entries =
+            Vec::with_capacity((self.base.len() / TYPICAL_LEAF_BYTES).next_power_of_two());
+        let mut known = Vec::with_capacity(17);
+        let (Heading { path, node, .. }, changes) = self.for_each_run(|run| {
+            known.push(run.subtree);
+            unpack((kind, &run.subtree.path), &self.buffer, run.leaves, &mut entries)
+        })?;
+        if known.len() > 1 {
+            known.insert(0, Subtree { path, node });
+        }
+        let mut buffer = self.buffer;
+        if !changes.is_empty() {
+            entries = apply_changes(kind, &mut buffer, &entries, changes, &mut |_, _| true)?;
+        }
+        require(!entries.is_empty() && lie_under(&path, &entries))?;
+        Ok(Page::new((kind, path), buffer, entries, known))
     }
 }
 
@@ -303,18 +284,4 @@ fn check_delta(page: &IndexedPage, at: Location, mut body: &[u8]) -> Result<Tag>
         return Err(Error::replaced(at));
     }
     Ok(*body.first_chunk().ok_or(Malformed)?)
-}
-
-/// Gives `subtrees` the nodes that a delta has for them.
-fn replace_nodes(
-    subtrees: &mut [Subtree],
-    heading: &Heading,
-    mut newer: &[u8],
-) -> Result<(), Malformed> {
-    let mut subtrees = subtrees.iter_mut();
-    while !newer.is_empty() {
-        let Subtree { path, node } = take_subtree(&mut newer, heading)?;
-        subtrees.find(|subtree| subtree.path == path).ok_or(Malformed)?.node = node;
-    }
-    Ok(())
 }

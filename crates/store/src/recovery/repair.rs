@@ -213,7 +213,7 @@ fn move_up(writer: &Writer, branches: &[(Tree, Path)]) -> Result<Changes> {
     for &(tree, path) in branches {
         let draft =
             Draft::merged((&shared.log, &index), (tree, path), index.slot(tree, &path), |_| true)?;
-        write_drafts(&[draft], writer.options(), &mut changes)?;
+        write_drafts(&mut [draft], writer.options(), &mut changes)?;
     }
     Ok(changes)
 }

@@ -81,7 +81,7 @@ pub(super) fn update_accounts<'a>(
         RawPage::prefetch(planner.log, unhashed.paged.iter().filter_map(Target::stored));
     }
     in_chunks(&unhashed.paged, out, |targets, out| {
-        write_drafts(&planner.drafts(targets, out)?, planner.options, out)
+        write_drafts(&mut planner.drafts(targets, out)?, planner.options, out)
     })?;
     for (tree, root) in rehash_top(planner, out, first_page, |_| true) {
         let index = touched.binary_search_by_key(&tree, |account| Tree::Storage(account.key));
@@ -96,7 +96,7 @@ pub(super) fn update_accounts<'a>(
         account.set_storage_root(planner.roots, &mut drafts[account.draft].page, out)?;
         account.settle(planner, out);
     }
-    write_drafts(&drafts, planner.options, out)
+    write_drafts(&mut drafts, planner.options, out)
 }
 
 /// Adds to `touched`, in ascending order, the accounts of a draft whose storage is edited, and those

@@ -4,16 +4,18 @@
 //! decoded. Once the delta has grown, or the small subtrees are no longer the same, the page gets a
 //! new base, or is split among the children of its path if it is too large.
 
+use std::ops::Range;
+
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
 use super::changes::{Changes, Content, PageChange};
 use super::locate::Target;
-use crate::files::{Location, Log, Records};
+use crate::files::{Location, Log};
 use crate::index::{Index, IndexedPage, Slot, pages_under};
 use crate::pages::{
-    Base, Edit, Entry, Heading, Page, PageHashes, Piece, RawPage, Stored, encode_changes,
-    page_hashes, put_base, put_delta,
+    Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, encode_changes,
+    page_hashes, put_base,
 };
 use crate::{Options, Result};
 
@@ -25,7 +27,7 @@ const CHANGE_BYTES: u64 = 128;
 enum Origin {
     Nothing,
     /// A page that is decoded in part, and gets a new delta over its base, which is at this location.
-    Delta(Location, Base),
+    Delta(Location, Patch),
     /// A page that gets a new base.
     Page,
     /// A page that is to get a new base, with the same leaves.
@@ -54,25 +56,25 @@ impl Draft {
         Self::new(tree, page, Origin::Nothing)
     }
 
-    /// The page at `target`, edited.
+    /// The page at `target`, edited. It is read into `raw`, which is kept for the next one.
     pub(super) fn edited(
         log: &Log,
         options: &Options,
         target: &Target<'_>,
         indexed: &IndexedPage,
+        raw: &mut RawPage,
     ) -> Result<Self> {
-        let stored = &indexed.stored;
-        if takes_delta(options, target, stored) {
-            let (page, base) =
-                RawPage::read(log, indexed)?.decode_part(|path| target.reaches(path))?;
-            let draft =
-                Self::new(target.tree, page, Origin::Delta(stored.base(), base)).edit(target.edits);
-            if matches!(&draft.origin, Origin::Delta(_, base) if base.fits(&draft.page)) {
-                return Ok(draft);
+        raw.read_another(log, indexed)?;
+        if takes_delta(options, target, &indexed.stored) {
+            let (mut page, patch) = Patch::decode(raw, target.reaches())?;
+            let before = page.edit(target.edits);
+            if patch.fits(&page) {
+                let origin = Origin::Delta(indexed.stored.base(), patch);
+                return Ok(Self { tree: target.tree, page, origin, before });
             }
         }
-        Ok(Self::new(target.tree, RawPage::read(log, indexed)?.decode()?, Origin::Page)
-            .edit(target.edits))
+        let page = std::mem::take(raw).decode()?;
+        Ok(Self::new(target.tree, page, Origin::Page).edit(target.edits))
     }
 
     /// For a page that is written again as it is, without its delta.
@@ -124,24 +126,6 @@ impl Draft {
         let at = self.before.binary_search_by_key(account, |entry| entry.key);
         at.map_or(&[], |at| self.page.inline(&self.before[at]))
     }
-
-    /// Adds the record of one of its pieces.
-    fn put(
-        &self,
-        piece: &Piece<'_>,
-        hashes: &PageHashes,
-        records: &mut Records,
-    ) -> Result<Content> {
-        let PageHashes { node, subtrees } = hashes;
-        let mut heading = Heading { tree: self.tree, path: piece.path, node: *node, base: None };
-        let record = if let Origin::Delta(location, base) = &self.origin {
-            heading.base = Some(*location);
-            put_delta(&heading, subtrees, (base, &self.page), records)?
-        } else {
-            put_base(&heading, subtrees, piece, records)
-        };
-        Ok(Content::Page { node: *node, base: heading.base, record })
-    }
 }
 
 /// Whether the edits of `target` are few enough for a delta.
@@ -178,38 +162,73 @@ fn cut<'a>(piece: Piece<'a>, options: &Options, pieces: &mut Vec<Piece<'a>>) {
 }
 
 /// Hashes the drafts that have changed, and adds their records to `out`.
-pub(crate) fn write_drafts(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
-    let (mut pieces, mut owners) =
+pub(crate) fn write_drafts(
+    drafts: &mut [Draft],
+    options: &Options,
+    out: &mut Changes,
+) -> Result<()> {
+    write_deltas(drafts, out)?;
+    write_bases(drafts, options, out)
+}
+
+/// Adds to `out` the way back from `page` to its entries `before`. Returns where that is, unless
+/// nothing has changed.
+fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option<Range<usize>>> {
+    let start = out.reverts.len();
+    encode_changes(page.kind(), page.buffer(), (page.entries(), before), &mut out.reverts)?;
+    Ok(Some(start..out.reverts.len()).filter(|revert| !revert.is_empty()))
+}
+
+fn write_deltas(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
+    let (mut patches, mut places) =
         (Vec::with_capacity(drafts.len()), Vec::with_capacity(drafts.len()));
-    for draft @ Draft { tree, page, origin, before } in drafts {
-        let (start, first) = (out.reverts.len(), pieces.len());
-        if let Origin::Delta(..) | Origin::Page = origin {
-            encode_changes(page.kind(), page.buffer(), (page.entries(), before), &mut out.reverts)?;
-            if out.reverts.len() == start {
-                continue;
-            }
+    for Draft { tree, page, origin, before } in drafts {
+        if let Origin::Delta(base, patch) = origin
+            && let Some(revert) = put_revert(page, before, out)?
+        {
+            patches.push((patch, &*page));
+            places.push((*tree, *base, revert));
         }
+    }
+    let nodes = Patch::rehash(&mut patches);
+    for (((patch, page), (tree, base, revert)), node) in patches.into_iter().zip(places).zip(nodes)
+    {
+        let (path, base) = (page.path(), Some(base));
+        let record =
+            patch.put_delta(&Heading { tree, path, node, base }, page, &mut out.records)?;
+        let content = Content::Page { node, base, record };
+        out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
+    }
+    Ok(())
+}
+
+fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
+    let (mut pieces, mut owners) = (Vec::new(), Vec::new());
+    for Draft { tree, page, origin, before } in drafts {
+        let (start, first) = (out.reverts.len(), pieces.len());
         match origin {
-            Origin::Delta(_, base) => {
-                pieces.push(Piece { outline: Some(&base.subtrees), ..Piece::whole(page) })
-            }
+            Origin::Delta(..) => continue,
+            Origin::Page if put_revert(page, before, out)?.is_none() => continue,
             Origin::Moved => pieces.push(Piece::whole(page)),
             _ if page.entries().is_empty() => {}
             _ => cut(Piece::whole(page), options, &mut pieces),
         }
         let in_place = pieces.get(first).is_some_and(|piece| piece.path == page.path());
-        let reverts = in_place && !matches!(origin, Origin::Nothing | Origin::Replaced);
+        let reverts = in_place && matches!(origin, Origin::Page | Origin::Moved);
         if !reverts {
             out.reverts.truncate(start);
         }
         if !in_place && !matches!(origin, Origin::Nothing) {
             out.clear(*tree, page.path());
         }
-        owners.resize(pieces.len(), (draft, reverts.then_some(start..out.reverts.len())));
+        owners.resize(pieces.len(), (*tree, reverts.then_some(start..out.reverts.len())));
     }
-    for ((piece, hashes), (draft, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
-        let content = draft.put(piece, &hashes, &mut out.records)?;
-        out.pages.push(PageChange { tree: draft.tree, path: piece.path, content, revert });
+    for ((piece, hashes), (tree, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
+        let (PageHashes { node, subtrees }, path) = (hashes, piece.path);
+        let heading = Heading { tree, path, node, base: None };
+        let record = put_base(&heading, &subtrees, piece, &mut out.records);
+        let content = Content::Page { node, base: None, record };
+        out.pages.push(PageChange { tree, path, content, revert });
     }
     Ok(())
 }

@@ -63,17 +63,23 @@ impl<'a> Target<'a> {
         self.storage.iter().filter(|edit| edit.span == Span::ALL).map(Edit::bytes).sum()
     }
 
-    /// Whether it edits a key under `path`, or the storage of an account there.
+    /// Tells whether it edits a key under a path, or the storage of an account there. The paths that
+    /// are asked about must ascend.
     #[inline]
-    pub(super) fn reaches(&self, path: &Path) -> bool {
-        let Span { first, last } = path.span();
-        let edit = self.edits.partition_point(|edit| precedes(&edit.span.last, &first));
-        let storage = self.storage.partition_point(|edit| precedes(owner(edit), &first));
-        let next = [
-            self.edits.get(edit).map(|edit| &edit.span.first),
-            self.storage.get(storage).map(owner),
-        ];
-        next.into_iter().flatten().any(|key| !precedes(&last, key))
+    pub(super) fn reaches(&self) -> impl FnMut(&Path) -> bool {
+        let (mut edits, mut storage) = (self.edits, self.storage);
+        move |path| {
+            let first = path.first_key();
+            while edits.first().is_some_and(|edit| precedes(&edit.span.last, first)) {
+                edits = &edits[1..];
+            }
+            while storage.first().is_some_and(|edit| precedes(owner(edit), first)) {
+                storage = &storage[1..];
+            }
+            let starts_by_its_end = |key| path.covers(key) || precedes(key, first);
+            edits.first().is_some_and(|edit| starts_by_its_end(&edit.span.first))
+                || storage.first().is_some_and(|edit| path.covers(owner(edit)))
+        }
     }
 
     /// Whether none of the leaves under `path` is needed, because one edit replaces them all. Old

@@ -15,7 +15,7 @@ use super::set::StorageRoots;
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Slot};
-use crate::pages::Page;
+use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
 /// With at least this many pages the work is spread over the cores. Waking them costs more CPU
@@ -72,7 +72,7 @@ impl Planner<'_> {
 
     /// Reads the pages of `targets`, and applies their edits.
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
-        let mut drafts = Vec::with_capacity(targets.len());
+        let (mut drafts, mut raw) = (Vec::with_capacity(targets.len()), RawPage::default());
         for target @ &Target { tree, path, slot, edits, .. } in targets {
             let mut draft = match slot {
                 Slot::Empty if target.inline.is_empty() => {
@@ -81,7 +81,7 @@ impl Planner<'_> {
                 Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
                 Slot::Page { node, stored } => {
                     let page = IndexedPage { tree, path, node, stored };
-                    Draft::edited(self.log, self.options, target, &page)?
+                    Draft::edited(self.log, self.options, target, &page, &mut raw)?
                 }
                 Slot::Branch { .. } => {
                     let mut discarded = Vec::new();
