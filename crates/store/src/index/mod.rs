@@ -16,6 +16,6 @@ mod walk;
 pub(crate) use self::history::{Children, Version};
 pub(crate) use self::rehash::{hashes_match, prune, rehash};
 pub(crate) use self::slot::Slot;
-pub(crate) use self::trees::{HeldPage, Index, Undo};
+pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
 pub(crate) use self::walk::{Walk, pages_under};
 pub(crate) use crate::pages::IndexedPage;

@@ -5,7 +5,7 @@ use std::mem;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::{B256Map, HashMap};
-use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
+use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, shared_nibbles};
 
 use super::history::{Children, History, Link, Version};
 use super::slot::{BranchId, Slot};
@@ -57,6 +57,10 @@ pub(crate) struct Index {
     branches: Vec<Branch>,
     free: Vec<BranchId>,
     history: History,
+    /// The slot that was set last, and the branches on the way to it from its tree's holder. Slots
+    /// are mostly set in order, so the next one shares nearly all of that way.
+    last_set: Option<(Tree, Path)>,
+    last_way: Vec<BranchId>,
     codes: B256Map<Location>,
     /// See [`Meta::orphans`](crate::meta::Meta::orphans). Each has the first version whose readers
     /// see its tree, which is the last of all while it is an orphan.
@@ -193,13 +197,24 @@ impl Index {
 
     /// The branch and the nibble of the slot at `path`.
     fn make_way(&mut self, tree: Tree, path: &Path) -> (BranchId, usize) {
-        let holder = self.trees.get(&tree).copied().unwrap_or_else(|| {
-            let id = self.new_branch(1);
-            self.trees.insert(tree, id);
-            self.order.insert(tree);
-            id
-        });
-        (0..path.depth()).fold((holder, 0), |(parent, nibble), depth| {
+        let shared = match self.last_set.replace((tree, *path)) {
+            Some((last_tree, last)) if last_tree == tree => {
+                // The tree's holder, its root, and one more branch for each nibble in common.
+                (2 + shared_nibbles(last.first_key(), path.first_key())).min(1 + path.depth())
+            }
+            _ => 0,
+        };
+        self.last_way.truncate(shared);
+        if self.last_way.is_empty() {
+            let holder = self.holder_of(tree);
+            self.last_way.push(holder);
+        }
+        loop {
+            let depth = self.last_way.len() - 1;
+            let (parent, nibble) = (self.last_way[depth], nibble_above(path, depth));
+            if depth == path.depth() {
+                return (parent, nibble);
+            }
             let id = if let Slot::Branch { id, .. } = self.slots(parent)[nibble] {
                 id
             } else {
@@ -207,7 +222,17 @@ impl Index {
                 self.replace(parent, nibble, Slot::Branch { node: B256::ZERO.into(), id });
                 id
             };
-            (id, path.nibble(depth).into())
+            self.last_way.push(id);
+        }
+    }
+
+    /// The branch that holds the root of `tree`, which is made if there is none.
+    fn holder_of(&mut self, tree: Tree) -> BranchId {
+        self.trees.get(&tree).copied().unwrap_or_else(|| {
+            let id = self.new_branch(1);
+            self.trees.insert(tree, id);
+            self.order.insert(tree);
+            id
         })
     }
 
@@ -297,6 +322,7 @@ impl Index {
                 let Some(&id) = self.trees.get(&tree) else { continue };
                 let Branch { slots, latest } = &self.branches[id.0 as usize];
                 if slots[0] == Slot::Empty && latest.version <= version {
+                    self.last_set = None;
                     self.trees.remove(&tree);
                     self.order.remove(&tree);
                     self.free_branch(id);
@@ -330,4 +356,9 @@ impl Index {
             layer.shown.push(account);
         }
     }
+}
+
+/// Which slot of its branch holds the first `depth` nibbles of `path`.
+pub(crate) fn nibble_above(path: &Path, depth: usize) -> usize {
+    depth.checked_sub(1).map_or(0, |above| path.nibble(above).into())
 }

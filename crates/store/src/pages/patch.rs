@@ -21,6 +21,9 @@ use crate::files::{RecordKind, Records};
 /// at first, so that the allocator hands out the ones that were last freed.
 const BUFFER_BYTES: usize = 4 << 10;
 
+/// A page of less than this seldom has more small subtrees than its top branch has children.
+const FLAT_BYTES: usize = 16 << 10;
+
 /// What it takes to give a page that is decoded in part its next delta.
 #[derive(Debug)]
 pub(crate) struct Patch {
@@ -52,7 +55,7 @@ impl Patch {
         let Heading { tree, path, node, .. } = Heading::take(&mut raw.base())?;
         let mut patch = Self {
             base_tag: tag(&node),
-            subtrees: Vec::with_capacity(16),
+            subtrees: Vec::with_capacity(if raw.base().len() < FLAT_BYTES { 16 } else { 128 }),
             listed: Vec::new(),
             base_entries: Vec::with_capacity(SMALL_SUBTREE),
             unread_changes: Vec::new(),

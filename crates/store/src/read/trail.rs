@@ -2,7 +2,7 @@
 
 use larkspur_trie::{Path, Subtree, Tree};
 
-use crate::index::{Children, Slot, Version};
+use crate::index::{Children, Slot, Version, nibble_above};
 use crate::pages::{IndexedPage, Page, RawPage};
 use crate::shared::Shared;
 use crate::{Error, Result};
@@ -110,9 +110,4 @@ impl<'a> Trail<'a> {
         *self = Self::new(self.shared, self.version, self.tree);
         self.descend(path).1 != slot
     }
-}
-
-/// Which slot of its level holds the first `depth` nibbles of `path`.
-fn nibble_above(path: &Path, depth: usize) -> usize {
-    depth.checked_sub(1).map_or(0, |above| path.nibble(above).into())
 }

@@ -273,6 +273,11 @@ impl<'a> Touched<'a> {
         Ok(())
     }
 
+    /// Whether it named `code` before and owed none. That spares most accounts a look into the index.
+    fn had_code(&self, planner: &Planner<'_>, code: B256) -> bool {
+        code == self.old.1 && self.debt.is_none() && planner.lists_all_debts
+    }
+
     /// Works out its debt, and notes the code that it names and named.
     fn settle(&self, planner: &Planner<'_>, out: &mut Changes) {
         let ((storage_root, code), (_, old_code)) = (self.new, self.old);
@@ -284,8 +289,8 @@ impl<'a> Touched<'a> {
                 planner.index.codes().get(&old_code).map_or(0, |at| at.bytes());
         }
         let is_named = planner.roots == StorageRoots::Named;
-        let mut debt =
-            Debt::owed((storage_root, self.local_root), planner.missing(code), self.debt);
+        let missing = if self.had_code(planner, code) { None } else { planner.missing(code) };
+        let mut debt = Debt::owed((storage_root, self.local_root), missing, self.debt);
         if let Some(debt) = debt.as_mut().filter(|_| is_named) {
             self.storage.iter().for_each(|edit| debt.gaps.remove(edit.span));
         }

@@ -36,6 +36,7 @@ fn plan_merging_below(
         log: &writer.shared().log,
         index: &index,
         debts: writer.debts(),
+        lists_all_debts: writer.meta().unlisted.is_empty(),
         orphans: &writer.meta().orphans,
         roots: set.roots,
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),

@@ -35,6 +35,8 @@ pub(super) struct Planner<'a> {
     pub log: &'a Log,
     pub index: &'a Index,
     pub debts: &'a Debts,
+    /// False while [some accounts](crate::meta::Meta::unlisted) may lack code and have no debt.
+    pub lists_all_debts: bool,
     pub orphans: &'a [B256],
     pub roots: StorageRoots,
     /// The code that this write adds.

@@ -20,6 +20,9 @@ const HASHED_TOGETHER: usize = 64;
 /// before they have left it.
 const WARMED_TOGETHER: usize = 128;
 
+/// About how many branches a block changes for each page of a large state.
+const BRANCHES_A_PAGE: usize = 3;
+
 const NO_SLOTS: &[Slot] = &[Slot::Empty; 16];
 
 /// What a slot holds after the write.
@@ -55,6 +58,8 @@ struct Top<'a> {
     /// How many of those have been hashed.
     hashed: usize,
     changed: Vec<(usize, Outcome)>,
+    /// The changed children so far of the branches that are being walked, outermost first.
+    walked: Vec<(usize, Outcome)>,
     merges: Vec<(Tree, Path)>,
 }
 
@@ -71,9 +76,10 @@ pub(super) fn rehash_top(
     let mut top = Top {
         index,
         merge_bytes,
-        branches: Vec::new(),
+        branches: Vec::with_capacity(BRANCHES_A_PAGE * pages.len()),
         hashed: 0,
-        changed: Vec::new(),
+        changed: Vec::with_capacity((BRANCHES_A_PAGE + 1) * pages.len()),
+        walked: Vec::new(),
         merges: Vec::new(),
     };
     let mut roots = Vec::new();
@@ -98,7 +104,7 @@ impl<'a> Top<'a> {
             _ => (NO_SLOTS, pages),
         };
         let nibble_of = |page: &PageChange| page.path.nibble(path.depth());
-        let mut changed = Vec::new();
+        let first = self.walked.len();
         let is_large = pages.len() > WARMED_TOGETHER;
         for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
             let (nibble, at) = (nibble_of(pages[0]), usize::from(nibble_of(pages[0])));
@@ -108,13 +114,16 @@ impl<'a> Top<'a> {
                 }
                 self.index.warm(pages.iter().map(|page| (tree, page.path.first_key())), true);
             }
-            changed.push((at, self.walk(tree, path.child(nibble), old[at], pages)));
+            let outcome = self.walk(tree, path.child(nibble), old[at], pages);
+            self.walked.push((at, outcome));
         }
 
-        let Census { children, branches, page_bytes, last } = Census::of(old, &changed);
+        let changed = &self.walked[first..];
+        let Census { children, branches, page_bytes, last } = Census::of(old, changed);
         // A plan rewrites only what its edits reach, so an unchanged branch stays however small it is.
         let is_small = page_bytes < self.merge_bytes && !changed.is_empty();
         if branches == 0 && (children < 2 || is_small) {
+            self.walked.truncate(first);
             self.merges.push((tree, path));
             let node = B256::ZERO.into();
             return if children == 0 {
@@ -125,9 +134,10 @@ impl<'a> Top<'a> {
         }
         // An extension is hashed from the branch that it leads to, even if that is unchanged.
         if children == 1 && changed.iter().all(|(nibble, _)| *nibble != last) {
-            changed.push((last, self.walk(tree, path.child(last as u8), old[last], &[])));
+            let outcome = self.walk(tree, path.child(last as u8), old[last], &[]);
+            self.walked.push((last, outcome));
         }
-        let below = changed.iter().filter_map(|(_, outcome)| match outcome {
+        let below = self.walked[first..].iter().filter_map(|(_, outcome)| match outcome {
             Outcome::Branch(at) => Some(*at),
             _ => None,
         });
@@ -135,7 +145,7 @@ impl<'a> Top<'a> {
         let lone = below.clone().next().filter(|_| children == 1);
         let extends_to = lone.map(|at| self.branches[at].extends_to.unwrap_or(at));
         let start = self.changed.len();
-        self.changed.extend(changed);
+        self.changed.extend(self.walked.drain(first..));
         let (changed, node) = (start..self.changed.len(), B256::ZERO.into());
         self.branches.push(Pending { tree, path, old, changed, extends_to, height, node });
         Outcome::Branch(self.branches.len() - 1)

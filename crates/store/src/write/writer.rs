@@ -235,9 +235,6 @@ impl Writer {
             self.space.add_page(copy);
         }
         for branches in changes.branches.chunks(SET_TOGETHER) {
-            index
-                .read()
-                .warm(branches.iter().map(|(tree, path, _)| (*tree, path.first_key())), false);
             let mut index = index.write();
             branches.iter().for_each(|(tree, path, node)| index.set_node(*tree, path, *node));
         }
