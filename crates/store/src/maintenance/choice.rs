@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use alloy_rlp::Encodable;
+
 use crate::write::{FileUse, Writer};
 
 /// Routine cleaning starts when garbage is a quarter of the live records, unless the bound is
@@ -17,6 +19,9 @@ pub(super) const URGENT_COST: u64 = 32;
 
 /// A file of which at most an eighth is live is always worth cleaning.
 const NEARLY_EMPTY_DIVISOR: u64 = 8;
+
+/// About what a commit record takes besides its `Meta`.
+const COMMIT_FRAME_BYTES: u64 = 32;
 
 /// How hard files are cleaned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,10 +42,18 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     let own = space.files().filter(|(_, file)| !file.is_shared);
     let own_garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
     let is_routine_due = own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
-    let frees_enough = |file: &FileUse, cost| file.garbage_bytes() > file.bytes / cost;
+    // Each step of moving a file ends in a commit, which is garbage at once. Without counting those,
+    // cleaning could go round and round among the files that it has written itself.
+    let commit_bytes = writer.meta().length() as u64 + COMMIT_FRAME_BYTES;
+    let freed_bytes = |file: &FileUse| {
+        let steps = 2 * file.live_bytes / options.file_bytes + 1;
+        file.garbage_bytes().saturating_sub(steps * commit_bytes)
+    };
+    let frees_enough = |file: &FileUse, cost| freed_bytes(file) > file.bytes / cost;
     let is_worth_it = |file: &FileUse| match mode {
         CleaningMode::Routine => {
-            let is_nearly_empty = file.live_bytes <= file.bytes / NEARLY_EMPTY_DIVISOR;
+            let is_nearly_empty =
+                file.live_bytes <= file.bytes / NEARLY_EMPTY_DIVISOR && freed_bytes(file) > 0;
             let is_due = is_routine_due && frees_enough(file, ROUTINE_COST);
             !file.is_shared && (is_nearly_empty || is_due)
         }

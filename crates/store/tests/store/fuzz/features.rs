@@ -176,8 +176,7 @@ fn options(rng: &mut ChaCha8Rng) -> Options {
         retained_roots: pick(rng, &[1, 2, 6, 24]),
         history_bytes: pick(rng, &[40_000, usual.history_bytes, usual.history_bytes]),
         page_bytes,
-        // In a smaller file, the commit of a step of cleaning would be as much garbage as it frees.
-        file_bytes: (page_bytes as u64 * pick(rng, &[1, 4, 16])).max(8_000),
+        file_bytes: (page_bytes as u64 * pick(rng, &[1, 4, 16])).max(2_000),
         slack_bytes: pick(rng, &[page_bytes as u64 * 50, usual.slack_bytes]),
         heal_bytes: pick(rng, &[0, 20_000, usual.heal_bytes]),
         ..usual
