@@ -101,6 +101,12 @@ impl Life {
                 self.held
             );
         }
+        if store.base().is_some_and(|base| base != self.chain.header(base.number)) {
+            // It has lost all that came after a twin's file, and is on another chain.
+            assert!(may_have_lost, "it has silently become its twin");
+            (self.disk, self.confirmed, self.held) = Default::default();
+            return self.open(false);
+        }
         self.confirmed = base;
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
