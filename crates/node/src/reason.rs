@@ -58,10 +58,13 @@ pub enum Reason {
     DiskStalled,
     /// The store failed in another way; the text says how.
     DiskFailed(String),
-    /// The store is damaged, and what is sound is being copied to a new one.
+    /// The store is damaged, and what cannot be read is being dropped.
     Repairing,
     /// The last stop was unclean, and the files are being checked.
-    CheckingFiles,
+    CheckingFiles {
+        /// How far that has come.
+        percent: u8,
+    },
     /// Ranges and code are arriving.
     Downloading,
     /// Ranges from older pivots are being reconciled with one root.
@@ -93,7 +96,7 @@ impl Reason {
             Self::DiskStalled => "disk_stalled",
             Self::DiskFailed(_) => "disk_failed",
             Self::Repairing => "repairing",
-            Self::CheckingFiles => "checking_files",
+            Self::CheckingFiles { .. } => "checking_files",
             Self::Downloading => "downloading",
             Self::Healing => "healing",
             Self::CatchingUp => "catching_up",
@@ -171,7 +174,7 @@ impl Reason {
             }
             Self::Starting
             | Self::Repairing
-            | Self::CheckingFiles
+            | Self::CheckingFiles { .. }
             | Self::Downloading
             | Self::Healing
             | Self::CatchingUp
@@ -233,7 +236,9 @@ impl fmt::Display for Reason {
             Self::DiskStalled => f.write_str("the disk is not taking writes"),
             Self::DiskFailed(how) => write!(f, "the disk failed: {how}"),
             Self::Repairing => f.write_str("repairing damage found on the disk"),
-            Self::CheckingFiles => f.write_str("checking the files after an unclean stop"),
+            Self::CheckingFiles { percent } => {
+                write!(f, "checking the files after an unclean stop: {percent}% done")
+            }
             Self::Downloading => f.write_str("downloading the state"),
             Self::Healing => f.write_str("healing what changed during the download"),
             Self::CatchingUp => f.write_str("catching up with the newest root"),

@@ -18,6 +18,7 @@
 //! | how leaves, nodes and proofs are read | `read` |
 //! | how ranges, healed leaves, blocks and imports are written | `write` |
 //! | cleaning, collecting code, and snapshots of the index | `maintenance` |
+//! | reading every file, to find damage early | `scrub` |
 //! | opening after a crash, auditing and repairing | `recovery` |
 
 mod codec;
@@ -33,6 +34,7 @@ mod options;
 mod pages;
 mod read;
 mod recovery;
+mod scrub;
 mod shared;
 mod store;
 mod write;

@@ -16,7 +16,7 @@ use crate::import::Import;
 use crate::index::Version;
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
-use crate::recovery::{self, Audit, Opened, Repair, Torn};
+use crate::recovery::{self, Audit, LITTLE_BYTES, Opened, Repair, Torn, mend};
 use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, Writer, plan};
 use crate::{Debt, DebtChange, Error, FileSystem, Gaps, Options, OsFileSystem, Reader, Result};
 
@@ -55,6 +55,8 @@ pub struct Store {
     reader: Reader,
     /// The size of the writes since the newest held root, and of what it takes to undo them.
     heal_bytes: usize,
+    /// The size of the records that [`Self::mend`] has dropped since the store was opened.
+    mended_bytes: u64,
     torn: Torn,
 }
 
@@ -82,7 +84,7 @@ impl Store {
             recovery::list_unlisted_debts(&mut writer)?;
         }
         let reader = Reader::new(writer.shared().clone(), writer.view());
-        let mut store = Self { writer, maintenance, reader, heal_bytes: 0, torn };
+        let mut store = Self { writer, maintenance, reader, heal_bytes: 0, mended_bytes: 0, torn };
         if heal.is_empty() {
             match store.drop_orphans_if_whole() {
                 // A full disk must still open, to be cleaned.
@@ -132,6 +134,44 @@ impl Store {
         go_on: impl Fn() -> bool,
     ) -> Result<Repair> {
         recovery::repair(&Folder::new(fs, dir.as_ref()), options, &go_on)
+    }
+
+    /// Mends the damage that reads or writes have reported, without closing the store or reading
+    /// the rest of it. If all can be read again, nothing is lost and the roots stay held.
+    ///
+    /// Fails with [`Error::Locked`] while any other reader or view is left, and can then be tried
+    /// again. After any other error the store must be dropped. [`Error::Damaged`] says that the
+    /// damage is too large or too vague for this, and needs a [repair](Self::repair).
+    pub fn mend(&mut self) -> Result<Repair> {
+        if !self.reader.is_only_one() {
+            return Err(Error::Locked);
+        }
+        self.reader.publish(self.writer.view());
+        self.writer.expire();
+        self.reader.checkpoint()?;
+        let log = &self.writer.shared().log;
+        let mut suspects = log.take_suspects();
+        let bad = mend::find_bad(self.writer.shared(), &suspects)?;
+        suspects.extend(log.take_suspects());
+        let repair = mend::report(&bad);
+        self.mended_bytes += repair.lost_bytes;
+        if suspects.is_empty() || self.mended_bytes > LITTLE_BYTES {
+            return Err(Error::Damaged("all of it has to be read, to find what is lost".into()));
+        }
+        if !bad.is_empty() {
+            self.reader.drop_held_roots();
+            mend::drop_lost(&mut self.writer, &repair)?;
+            self.reader.publish(self.writer.view());
+            self.writer.expire();
+            self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
+            recovery::list_unlisted_debts(&mut self.writer)?;
+            self.drop_orphans_if_whole()?;
+            self.reader.publish(self.writer.view());
+            if let Some(head) = self.head() {
+                self.hold(head);
+            }
+        }
+        Ok(repair)
     }
 
     /// Makes everything durable, and leaves the store so that it opens quickly. Dropping it instead

@@ -43,7 +43,10 @@ pub(super) fn not_synced(shared: &Shared, net: &Network) -> Reason {
         return Reason::NoFreshRoot { age: Some(age) };
     }
     match report.progress.phase {
-        Phase::Follow if !shared.store.is_checked() => Reason::CheckingFiles,
+        Phase::Follow if !shared.store.is_checked() => {
+            let share = shared.store.reader().map_or(0.0, |reader| reader.checked_share());
+            Reason::CheckingFiles { percent: (share * 100.0) as u8 }
+        }
         _ if report.served_ago > UNSERVED && report.undurable_bytes == 0 => Reason::NotServed,
         Phase::Download => Reason::Downloading,
         Phase::Heal => Reason::Healing,

@@ -116,7 +116,7 @@ impl Access {
     pub fn check_files(&self, go_on: impl Fn() -> bool) {
         self.run(|reader| {
             if !self.is_checked() {
-                if !reader.scrub(go_on)? {
+                if !reader.check_files(go_on)? {
                     return Ok(None);
                 }
                 info!("the last stop was unclean; the files have been checked, and are sound");

@@ -1,8 +1,9 @@
 //! When the store is opened, cleaned, repaired, checked and closed, and who may read it meanwhile.
 //!
 //! Every failure of the disk has the same remedy as a crash: close, reopen, and resume from the
-//! last checkpoint. On a full disk the store is cleaned, and reopened when there is room. A damaged
-//! one is repaired first.
+//! last checkpoint. On a full disk the store is cleaned, and reopened when there is room. Damage
+//! that a read has met is mended without closing the files. Any other takes a repair, which reads
+//! them all.
 //!
 //! There are no threads or clocks here, and all files are behind a
 //! [`FileSystem`](larkspur_store::FileSystem). The [driver](crate::driver) gives each call a
@@ -50,6 +51,8 @@ pub struct Supervisor {
 struct Remedy {
     clean: bool,
     wait_for_room: bool,
+    /// The store that met damage, and whether its files had been checked by then.
+    mend: Option<(Store, bool)>,
     repair: bool,
 }
 
@@ -109,8 +112,12 @@ impl Supervisor {
     /// Ends an opening, because the store has failed or the node is stopping.
     pub fn close(&mut self) {
         self.access.tell(Event::Closed);
-        let store = self.store.take();
-        let closed = self.access.close().and_then(|is_checked| {
+        let (mut store, was_checked) = (self.store.take(), self.access.is_checked());
+        let closed = self.access.close();
+        if let Err(Error::Damaged(_)) = closed {
+            self.remedy.mend = store.take().map(|store| (store, was_checked));
+        }
+        let closed = closed.and_then(|is_checked| {
             store.map_or(Ok(()), Store::close)?;
             // Files that have not been read since an unclean stop are still to be at the next start.
             if is_checked { self.folder.mark_stopped() } else { Ok(()) }
@@ -126,16 +133,18 @@ impl Supervisor {
     }
 
     fn try_open(&mut self, go_on: impl Fn() -> bool) -> Result<Option<Opened>> {
-        let store = match self.store.take() {
-            Some(store) => store,
-            None if !self.make_room() => return Ok(None),
-            None => {
-                self.repair(go_on)?;
-                self.folder.open()?
-            }
+        let (store, is_checked) = if let Some(store) = self.store.take() {
+            (store, false)
+        } else if let Some(mended) = self.mend()? {
+            mended
+        } else if self.make_room() {
+            let is_repaired = self.repair(go_on)?;
+            (self.folder.open()?, is_repaired)
+        } else {
+            return Ok(None);
         };
         let was_clean = self.folder.mark_running()?;
-        let ready = self.access.open(store.reader(), was_clean);
+        let ready = self.access.open(store.reader(), was_clean || is_checked);
         let resume = Resume::of(&store);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))
@@ -153,13 +162,41 @@ impl Supervisor {
         true
     }
 
-    fn repair(&mut self, go_on: impl Fn() -> bool) -> Result<()> {
-        if self.remedy.repair {
-            self.access.set_failure(Error::Damaged("it is being repaired".into()));
-            self.last_repair = Some(self.folder.repair(go_on)?);
-            self.remedy.repair = false;
+    /// Returns the store that met damage, if there is one and that could be mended.
+    fn mend(&mut self) -> Result<Option<(Store, bool)>> {
+        let Some((mut store, is_checked)) = self.remedy.mend.take() else { return Ok(None) };
+        match store.mend() {
+            Ok(repair) => {
+                if repair.lost_bytes == 0 {
+                    warn!("the store can be read again, and has lost nothing of its state");
+                } else {
+                    warn!("the store is mended, and will fetch again what it lost: {repair}");
+                }
+                (self.last_repair, self.remedy.repair, self.logged) = (Some(repair), false, None);
+                Ok(Some((store, is_checked)))
+            }
+            Err(Error::Damaged(_)) => Ok(None),
+            Err(Error::Locked) => {
+                self.remedy.mend = Some((store, is_checked));
+                Err(Error::Locked)
+            }
+            // If there is damage at all, the check of the files after the next opening finds it.
+            Err(error) => {
+                self.remedy.repair = false;
+                Err(error)
+            }
         }
-        Ok(())
+    }
+
+    /// Repairs the store if that is due, and returns whether it did. All its files are then sound.
+    fn repair(&mut self, go_on: impl Fn() -> bool) -> Result<bool> {
+        if !self.remedy.repair {
+            return Ok(false);
+        }
+        self.access.set_failure(Error::Damaged("it is being repaired".into()));
+        self.last_repair = Some(self.folder.repair(go_on)?);
+        self.remedy.repair = false;
+        Ok(true)
     }
 
     fn on_failure(&mut self, failure: Error) {

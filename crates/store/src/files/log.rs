@@ -4,7 +4,7 @@
 //! file that a clone shares never changes. A file is synced before the next is created, so only the
 //! last can be torn. Once a write or a sync has failed, every later one fails too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,6 +22,9 @@ const SAMPLE_ONE_IN: usize = 63;
 /// Records that lie closer together than a block of the device are prefetched as one.
 const BLOCK_BYTES: u64 = 4 << 10;
 
+/// So many places of damage are remembered. Any others are met again once those are mended.
+const MAX_SUSPECTS: usize = 64;
+
 /// The log of an open store. One thread appends; any may read or sync.
 pub(crate) struct Log {
     folder: Folder,
@@ -33,6 +36,7 @@ pub(crate) struct Log {
     mark: Mutex<Option<Arc<dyn File>>>,
     /// Held while a clone is made, and while a file that it would need is removed or replaced.
     names: Mutex<()>,
+    suspects: Mutex<BTreeSet<Position>>,
     _lock: Lock,
 }
 
@@ -61,6 +65,7 @@ impl Log {
             tail: Mutex::new(Tail { head: None, end, durable: end, failure: None }),
             mark: Mutex::default(),
             names: Mutex::default(),
+            suspects: Mutex::default(),
             _lock: lock,
         }
     }
@@ -217,15 +222,25 @@ impl Log {
     ) -> Result<Range<usize>> {
         let missing = || Error::Damaged(format!("{:08}.log is missing", location.start.file));
         let file = self.file(location.start.file).ok_or_else(missing)?;
-        self.folder.read(&file, buffer, location.start.offset.into())?;
-        match record::open(self.salt, location.start, buffer) {
-            Some((found, body)) if found.read_as() == kind => {
-                Ok(buffer.len() - body.len()..buffer.len())
-            }
-            _ => {
-                Err(Error::Damaged(format!("the record at {} fails its checksum", location.start)))
-            }
+        let error = match self.folder.read(&file, buffer, location.start.offset.into()) {
+            Ok(()) => match record::open(self.salt, location.start, buffer) {
+                Some((found, body)) if found.read_as() == kind => {
+                    return Ok(buffer.len() - body.len()..buffer.len());
+                }
+                _ => Error::Damaged(format!("the record at {} fails its checksum", location.start)),
+            },
+            Err(error) => error,
+        };
+        let mut suspects = self.suspects.lock();
+        if matches!(error, Error::Damaged(_)) && suspects.len() < MAX_SUSPECTS {
+            suspects.insert(location.start);
         }
+        Err(error)
+    }
+
+    /// Where reads have met damage since this was last called.
+    pub(crate) fn take_suspects(&self) -> BTreeSet<Position> {
+        std::mem::take(&mut self.suspects.lock())
     }
 
     /// Whether a sample of `records` is in the page cache.

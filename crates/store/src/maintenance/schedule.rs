@@ -1,5 +1,7 @@
 //! Which maintenance is due, and how much of it is done at a time.
 
+use std::collections::BTreeSet;
+
 use super::bound::{DiskUse, Needs, Pressure, RecentFlat};
 use super::choice::{CleaningMode, ROUTINE_COST, URGENT_COST, choose_files};
 use super::clean::Cleaning;
@@ -195,6 +197,19 @@ impl Maintenance {
                 None => std::thread::yield_now(),
             }
         };
+        Ok(())
+    }
+
+    /// Makes sure that no opening replays any of these places, in which it would meet damage.
+    pub(crate) fn skip_in_replay(
+        &mut self,
+        writer: &mut Writer,
+        places: &BTreeSet<Position>,
+    ) -> Result<()> {
+        if places.iter().any(|place| place.file >= self.snapshot.position.file) {
+            writer.start_file()?;
+            self.finish_snapshot(writer)?;
+        }
         Ok(())
     }
 

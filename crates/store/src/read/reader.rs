@@ -10,14 +10,14 @@ use larkspur_chain::TrustedHeader;
 use parking_lot::RwLock;
 
 use super::view::View;
-use crate::files::Name;
+use crate::files::{Name, Position};
 use crate::index::{Version, Walk};
-use crate::pages::RawPage;
+use crate::scrub::Pace;
 use crate::shared::Shared;
 use crate::{DiskUse, Result};
 
-/// Records that a scrub reads at once, which is about a megabyte.
-const SCRUBBED_TOGETHER: usize = 192;
+/// Pages that are measured under one lock of the index.
+const MEASURED_TOGETHER: usize = 192;
 
 /// A handle for reading, cheap to clone. It never waits for the writer's disk.
 #[derive(Clone)]
@@ -38,6 +38,8 @@ struct Published {
     /// The number of the store's [base](crate::Store::base).
     base: Option<u64>,
     disk_use: Option<DiskUse>,
+    /// How far the files have been checked, and what share of them that is.
+    checked: (Position, f64),
 }
 
 /// The room that the parts of a store take on disk, in bytes.
@@ -70,6 +72,7 @@ impl Reader {
             held: VecDeque::new(),
             given_up: VecDeque::new(),
             disk_use: None,
+            checked: Default::default(),
             working,
         };
         Self { shared, published: Arc::new(RwLock::new(published)) }
@@ -171,42 +174,28 @@ impl Reader {
     /// Reads every page and code of every root, so that damage is found before they are needed.
     /// `go_on` is asked before each megabyte or so, and may wait. If it returns false, so does this.
     pub fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
-        let (index, mut walk) = (&self.shared.index, Walk::all());
-        while !walk.is_done() {
-            if !go_on() {
-                return Ok(false);
-            }
-            let pages = walk.next_pages(&index.read(), SCRUBBED_TOGETHER);
-            for (page, raw) in pages.iter().zip(self.shared.read_pages(&pages)) {
-                // A page that has been written again meanwhile may have lost its file.
-                if raw.is_err() && index.read().slot(page.tree, &page.path) == page.slot() {
-                    raw?;
-                }
-            }
-        }
-        let mut held = Vec::new();
-        index.read().held_pages(|page| held.push(page));
-        for pages in held.chunks(SCRUBBED_TOGETHER) {
-            if !go_on() {
-                return Ok(false);
-            }
-            for page in pages {
-                let raw = RawPage::read_by_node(&self.shared.log, page.node, &page.stored);
-                // Its file goes once the page has expired or been moved, and is then of no concern.
-                if raw.is_err()
-                    && page.stored.records().all(|record| self.shared.log.has_file(record))
-                {
-                    raw?;
-                }
-            }
-        }
-        for hashes in self.shared.code_hashes().chunks(SCRUBBED_TOGETHER) {
-            if !go_on() {
-                return Ok(false);
-            }
-            hashes.iter().try_for_each(|hash| self.code(hash).map(drop))?;
-        }
-        Ok(true)
+        self.shared.scrub(Position::default(), Pace::OneThread, |_, _| go_on())
+    }
+
+    /// Like [`Self::scrub`], as fast as the disk and all cores allow. One that has been stopped, or
+    /// has found damage, goes on from there when it is called again in the same opening.
+    pub fn check_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        let (from, _) = self.published.read().checked;
+        self.shared.scrub(from, Pace::AllCores, |at, share| {
+            self.published.write().checked = (at, share);
+            go_on()
+        })
+    }
+
+    /// How far [`Self::check_files`] has come, from 0 to 1.
+    pub fn checked_share(&self) -> f64 {
+        self.published.read().checked.1
+    }
+
+    /// Whether nobody else has a reader or a view. The writer has one reference itself.
+    pub(crate) fn is_only_one(&self) -> bool {
+        let views = self.published.read().held.len() + 1;
+        Arc::strong_count(&self.shared) == views + 2
     }
 
     /// Makes a store in the new folder `dir` that shares this one's files by hard links.
@@ -234,7 +223,7 @@ impl Reader {
             ..Sizes::default()
         };
         while !walk.is_done() {
-            for page in walk.next_pages(&index.read(), SCRUBBED_TOGETHER) {
+            for page in walk.next_pages(&index.read(), MEASURED_TOGETHER) {
                 sizes.pages += page.stored.base().bytes();
                 sizes.deltas += page.stored.delta().map_or(0, |delta| delta.bytes());
             }

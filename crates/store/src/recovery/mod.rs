@@ -2,6 +2,7 @@
 
 mod audit;
 mod debts;
+pub(crate) mod mend;
 mod repair;
 mod replay;
 mod tail;
@@ -11,5 +12,5 @@ pub use self::audit::Audit;
 pub(crate) use self::audit::audit;
 pub(crate) use self::debts::list_unlisted_debts;
 pub use self::repair::Repair;
-pub(crate) use self::repair::repair;
+pub(crate) use self::repair::{LITTLE_BYTES, repair};
 pub(crate) use self::replay::{Opened, Torn, open};

@@ -28,7 +28,7 @@ use crate::{Error, Options, Result};
 const NAMED: usize = 4;
 
 /// A repair drops this much in any case, which is two of the smallest files.
-const LITTLE_BYTES: u64 = 8 << 20;
+pub(crate) const LITTLE_BYTES: u64 = 8 << 20;
 
 /// Beyond that it drops no more than one part in so many of the log, which is about four files.
 const MUCH_DIVISOR: u64 = 16;
@@ -36,14 +36,16 @@ const MUCH_DIVISOR: u64 = 16;
 /// What a repair found. Its display is a sentence for the operator.
 #[derive(Clone, Debug, Default)]
 pub struct Repair {
+    /// Whether all of the store was read, so that no other damage is left.
+    pub has_read_all: bool,
     /// The pages that are gone, or have gone back to an earlier state.
     pub lost_pages: Vec<(Tree, Path)>,
     /// The code that is gone.
     pub lost_codes: Vec<B256>,
     /// The size of those records.
     pub lost_bytes: u64,
-    /// The size of the leaves and code that are left.
-    pub kept_bytes: u64,
+    /// The size of the leaves and code that are left, if all were read.
+    pub(crate) kept_bytes: u64,
     /// What was wrong with the snapshot, or with the log since. The writes there are lost.
     pub log_damage: Vec<String>,
 }
@@ -122,8 +124,10 @@ fn drop_damage(
 ) -> Result<(Replayed, Repair)> {
     let mut replayed = replay(folder, options, OnDamage::GoOn)?;
     let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
-    let (mut repair, mut lost) =
-        (Repair { log_damage: damage.clone(), ..Repair::default() }, Vec::new());
+    let (mut repair, mut lost) = (
+        Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() },
+        Vec::new(),
+    );
     if torn.mark {
         repair.log_damage.push("its mark cannot be read".into());
     }

@@ -12,6 +12,7 @@ mod changes;
 mod draft;
 mod flat;
 mod locate;
+mod loss;
 mod plan;
 mod planner;
 mod set;
@@ -21,6 +22,7 @@ mod writer;
 
 pub(crate) use self::changes::{Changes, Content, PageChange};
 pub(crate) use self::draft::{Draft, write_drafts};
+pub(crate) use self::loss::plan_loss;
 pub(crate) use self::plan::plan;
 pub(crate) use self::set::{Batch, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};

@@ -1,7 +1,5 @@
 //! Working out a write before it is made. Nothing here changes the store.
 
-use std::collections::BTreeSet;
-
 use alloy_primitives::map::B256Set;
 use larkspur_trie::Tree;
 
@@ -32,16 +30,9 @@ fn plan_merging_below(
     let (index, mut meta) = (writer.shared().index.read(), writer.meta().clone());
     let new_codes = set.codes.iter().map(|(hash, _)| *hash);
     let mut planner = Planner {
-        options: writer.options(),
-        log: &writer.shared().log,
-        index: &index,
-        debts: writer.debts(),
-        lists_all_debts: writer.meta().unlisted.is_empty(),
-        orphans: &writer.meta().orphans,
-        roots: set.roots,
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
         merge_bytes,
-        merges: BTreeSet::new(),
+        ..Planner::new(writer, &index, set.roots)
     };
     let mut changes = loop {
         let mut changes = plan_leaves(&planner, set)?;
@@ -119,6 +110,7 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::sync::Arc;
 
     use alloy_primitives::{U256, keccak256};

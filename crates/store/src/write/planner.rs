@@ -12,6 +12,7 @@ use super::draft::Draft;
 use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::set::StorageRoots;
+use super::writer::Writer;
 use crate::debts::Debts;
 use crate::files::Log;
 use crate::index::{Index, IndexedPage, Slot};
@@ -47,7 +48,22 @@ pub(super) struct Planner<'a> {
     pub merges: BTreeSet<(Tree, Path)>,
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
+    pub(super) fn new(writer: &'a Writer, index: &'a Index, roots: StorageRoots) -> Self {
+        Self {
+            options: writer.options(),
+            log: &writer.shared().log,
+            index,
+            debts: writer.debts(),
+            lists_all_debts: writer.meta().unlisted.is_empty(),
+            orphans: &writer.meta().orphans,
+            roots,
+            new_codes: B256Set::default(),
+            merge_bytes: writer.options().merge_limit(),
+            merges: BTreeSet::new(),
+        }
+    }
+
     /// Has the next attempt write each of these branches afresh, from all the leaves under it.
     ///
     /// Every node plans the same blocks, so no layout may stop one. If those branches have been

@@ -8,6 +8,7 @@ mod fuzz;
 mod harms;
 mod held_roots;
 mod layout;
+mod mending;
 mod model;
 mod outages;
 mod recovery;

@@ -289,7 +289,9 @@ impl Joiner {
             env.time.trace(format_args!("joiner {} is repaired: {repair}", self.index));
             env.time.count("repairs", 1);
             self.watch.on_repaired(&repair, had_rot)?;
-            self.ailments.set_rot(Rot::None);
+            if repair.has_read_all {
+                self.ailments.set_rot(Rot::None);
+            }
         }
         if is_opened { self.check(env, |watch, it, env| watch.on_opened(it, env)) } else { Ok(()) }
     }

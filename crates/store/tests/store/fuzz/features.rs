@@ -89,6 +89,7 @@ pub(super) struct Features {
     pub reclaim: Chance,
     pub backup: Chance,
     pub keep_view: Chance,
+    pub scrub: Chance,
     pub restart: Chance,
 
     // At each opening.
@@ -97,6 +98,8 @@ pub(super) struct Features {
     pub read_outage: Chance,
     pub full_disk: Chance,
     pub skip_scrub: Chance,
+    /// Whether damage that a step meets is mended, where otherwise the store is closed and repaired.
+    pub mend: Chance,
     pub twin: Chance,
     pub harm: Chance,
     pub harms: Vec<Harm>,
@@ -143,6 +146,8 @@ impl Features {
             twin: Chance::draw(rng, ANY),
             harm: Chance::draw(rng, ANY),
             harms: some_of(rng, &harms),
+            mend: Chance::draw(rng, &[1.0]),
+            scrub: Chance::draw(rng, ANY),
         }
     }
 }

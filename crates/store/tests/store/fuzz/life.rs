@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, Thread};
 
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Reader, Result, Store};
+use larkspur_store::{Error, Result, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -57,8 +57,8 @@ pub(super) fn live(seed: u64) {
         life.suffer_while_closed();
     }
     life.features.skip_scrub = Default::default();
-    let store = life.open(found_damage);
-    Session::new(&mut life, store).finish().unwrap();
+    let mut store = life.open(found_damage);
+    Session::new(&mut life, &mut store).finish().unwrap();
 }
 
 impl Life {
@@ -116,22 +116,46 @@ impl Life {
     }
 
     /// Takes steps until the store stops or fails. Returns whether it said that it is damaged.
-    fn run(&mut self, store: Store) -> bool {
-        let (reader, is_faulty) = (store.reader(), self.plan_faults());
-        let results = self.beside_readers(&reader, store);
-        self.held = reader.latest().map(|(header, _)| header.number);
-        let errors = Vec::from_iter(results.into_iter().filter_map(Result::err));
-        for error in &errors {
-            assert!(is_faulty || (self.is_harmed && matches!(error, Error::Damaged(_))), "{error}");
+    fn run(&mut self, mut store: Store) -> bool {
+        let is_faulty = self.plan_faults();
+        let is_damage = |error: &Error| matches!(error, Error::Damaged(_));
+        let mut errors = self.beside_readers(&mut store);
+        while errors.first().is_some_and(is_damage) && self.features.mend.hits(&mut self.rng) {
+            assert!(is_faulty || self.is_harmed, "{errors:?}");
+            if let Err(error) = self.mend(&mut store, is_faulty) {
+                errors = vec![error];
+                break;
+            }
+            errors = self.beside_readers(&mut store);
         }
-        drop(reader);
+        self.held = store.reader().latest().map(|(header, _)| header.number);
+        if errors.is_empty() && self.rng.random() {
+            errors.extend(store.close().err());
+        } else {
+            drop(store);
+        }
+        for error in &errors {
+            assert!(is_faulty || (self.is_harmed && is_damage(error)), "{error}");
+        }
         self.stop(errors.contains(&Error::Full));
-        errors.iter().any(|error| matches!(error, Error::Damaged(_)))
+        errors.iter().any(is_damage)
     }
 
-    /// Runs a session, and returns how it and each reader's thread ended.
-    fn beside_readers(&mut self, reader: &Reader, store: Store) -> Vec<Result<()>> {
+    fn mend(&mut self, store: &mut Store, is_faulty: bool) -> Result<()> {
+        let (root, was_replayable) = (store.root(), std::mem::take(&mut self.is_replayable));
+        let lost_bytes = store.mend()?.lost_bytes;
+        assert!(self.is_harmed || (lost_bytes == 0 && store.root() == root), "it lost sound data");
+        self.is_replayable = was_replayable && lost_bytes == 0;
+        if !is_faulty && store.reader().scrub(|| true).is_ok() {
+            world::assert_consistent(store);
+        }
+        Ok(())
+    }
+
+    /// Runs a session, and returns the errors that ended it or a reader's thread.
+    fn beside_readers(&mut self, store: &mut Store) -> Vec<Error> {
         let (truth, is_over) = (&*self.chain.truth.clone(), &AtomicBool::new(false));
+        let reader = &store.reader();
         thread::scope(|scope| {
             let rngs = (0..self.features.readers).map(|_| ChaCha8Rng::from_rng(&mut self.rng));
             let spawn = |rng| scope.spawn(move || read_along(reader, truth, is_over, rng));
@@ -142,7 +166,8 @@ impl Life {
             };
             let written = Session::new(self, store).run(|| readers.wake());
             drop(readers);
-            threads.into_iter().map(|thread| thread.join().unwrap()).chain([written]).collect()
+            let read = threads.into_iter().map(|thread| thread.join().unwrap());
+            [written].into_iter().chain(read).filter_map(Result::err).collect()
         })
     }
 }

@@ -24,7 +24,7 @@ const ENDLESS: usize = 20_000;
 /// One opening of the store.
 pub(super) struct Session<'a> {
     life: &'a mut Life,
-    store: Store,
+    store: &'a mut Store,
     /// A view of the working tree that has been kept, and what it showed at first.
     kept: Option<(View, Vec<Leaves>)>,
     /// For so many more steps of a heal, the chain goes on and ranges are taken from anywhere.
@@ -32,7 +32,7 @@ pub(super) struct Session<'a> {
 }
 
 impl<'a> Session<'a> {
-    pub(super) fn new(life: &'a mut Life, store: Store) -> Self {
+    pub(super) fn new(life: &'a mut Life, store: &'a mut Store) -> Self {
         let unruly_steps = pick(&mut life.rng, &[0, 0, 5]);
         Self { life, store, kept: None, unruly_steps }
     }
@@ -50,11 +50,14 @@ impl<'a> Session<'a> {
             }
             let Life { rng, chain, features, .. } = self.life;
             check_a_held_root(&self.store.reader(), &chain.truth, rng)?;
+            if features.scrub.hits(rng) {
+                self.store.reader().check_files(|| true)?;
+            }
             if features.restart.hits(rng) {
                 break;
             }
         }
-        if self.life.rng.random() { self.store.close() } else { Ok(()) }
+        Ok(())
     }
 
     /// Brings the store to the tip of the chain, and checks all of it.

@@ -1,0 +1,115 @@
+//! Mending an open store: dropping the few records that reads have found bad, and nothing else.
+//!
+//! The rest of the store keeps its invariant, so only what depends on those records is worked out
+//! again. That takes two writes: one drops them, and the other opens the debts that follow. A store
+//! that stops between the two says that it is damaged, and gets a full [repair](super::repair).
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use alloy_primitives::{B256, keccak256};
+use larkspur_trie::Tree;
+
+use super::audit::check_page;
+use super::debts::list_page;
+use super::repair::Repair;
+use crate::error::unless_damaged;
+use crate::files::{Location, Position};
+use crate::index::{Index, Walk};
+use crate::meta::Meta;
+use crate::pages::RawPage;
+use crate::scrub::Live;
+use crate::shared::Shared;
+use crate::write::{Changes, Durability, Writer, plan_loss};
+use crate::{Debt, DebtChange, Gaps, Result};
+
+/// Bad sectors come in runs, so all that lies this close to a bad record is checked with it.
+const NEARBY_BYTES: u32 = 1 << 20;
+
+/// What is bad, of all that lies at or near `suspects`.
+pub(crate) fn find_bad(shared: &Shared, suspects: &BTreeSet<Position>) -> Result<Vec<Live>> {
+    let is_near = |Location { start, .. }| {
+        let first = Position { offset: start.offset.saturating_sub(NEARBY_BYTES), ..start };
+        let last = Position { offset: start.offset.saturating_add(NEARBY_BYTES), ..start };
+        suspects.range(first..=last).next().is_some()
+    };
+    let nearby = shared.live(|live| {
+        let (first, delta) = live.records();
+        is_near(first) || delta.is_some_and(is_near)
+    });
+    shared.log.folder().read_until_sure(|| {
+        shared.prefetch(&nearby);
+        let mut bad = Vec::new();
+        for live in &nearby {
+            if unless_damaged(is_sound(shared, live))? != Some(true) {
+                bad.push(*live);
+            }
+        }
+        Ok(bad)
+    })
+}
+
+fn is_sound(shared: &Shared, live: &Live) -> Result<bool> {
+    let log = &shared.log;
+    match live {
+        Live::Page(page) => check_page(page, RawPage::read(log, page)?).map(|_| true),
+        Live::Held(page) => RawPage::read_by_node(log, page.node, &page.stored).map(|_| true),
+        Live::Code(hash, _) => Ok(shared.code(hash)?.is_some_and(|code| keccak256(code) == *hash)),
+    }
+}
+
+/// The report of dropping `bad`. A page that only earlier roots read is no loss to the state.
+pub(crate) fn report(bad: &[Live]) -> Repair {
+    let mut repair = Repair::default();
+    for live in bad {
+        match live {
+            Live::Page(page) => repair.lost_pages.push((page.tree, page.path)),
+            Live::Code(hash, _) => repair.lost_codes.push(*hash),
+            Live::Held(_) => continue,
+        }
+        let (first, delta) = live.records();
+        repair.lost_bytes += first.bytes() + delta.map_or(0, |delta| delta.bytes());
+    }
+    repair
+}
+
+/// Drops what `repair` says is lost. No view of the store may be left.
+pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
+    let lost = BTreeSet::from_iter(repair.lost_pages.iter().copied());
+    let (mut changes, root) = plan_loss(writer, &lost)?;
+    changes.dropped_codes.clone_from(&repair.lost_codes);
+    let mut meta = Meta { root, repairing: true, provisional: false, ..writer.meta().clone() };
+    // What those records held cannot be measured any more, and is about as large as they were.
+    meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
+    writer.apply(changes, meta.clone(), Durability::Later)?;
+
+    let (index, mut debts) = (writer.shared().index.read(), BTreeMap::new());
+    for (_, path) in lost.iter().filter(|(tree, _)| *tree == Tree::Accounts) {
+        let owners = index.trees(Tree::Storage(*path.first_key())).filter_map(|it| it.0.account());
+        meta.orphans.extend(owners.take_while(|account| path.covers(account)));
+        let debtors = writer.debts().iter().filter(|(account, _)| path.covers(account));
+        debts.extend(debtors.map(|(account, _)| (*account, None)));
+    }
+    meta.orphans.sort_unstable();
+    meta.orphans.dedup();
+    for account in BTreeSet::from_iter(lost.iter().filter_map(|(tree, _)| tree.account())) {
+        debts.insert(account, debt_of(writer, &index, account)?);
+    }
+    drop(index);
+    if !repair.lost_codes.is_empty() {
+        // Only the accounts themselves say which of them name a code.
+        meta.unlisted = Gaps::all();
+    }
+    let debts =
+        debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
+    let changes = Changes { debts: debts.collect(), ..Changes::default() };
+    writer.shared().index.write().hide(&meta.orphans);
+    writer.apply(changes, Meta { repairing: false, ..meta }, Durability::Now).map(drop)
+}
+
+/// What an account owes, if the store has it, by its page and the index.
+fn debt_of(writer: &Writer, index: &Index, account: B256) -> Result<Option<Debt>> {
+    let Some(page) = Walk::accounts(account).next_pages(index, 1).pop() else { return Ok(None) };
+    let page = RawPage::read(&writer.shared().log, &page)?.decode()?;
+    let mut debts = list_page(index, &page, writer.debts())?.debts.into_iter();
+    Ok(debts.find(|(key, _)| *key == account).map(|(_, debt)| debt))
+}

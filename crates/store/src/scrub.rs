@@ -1,0 +1,162 @@
+//! Reading all that any held root needs, in the order in which it lies on the disk.
+//!
+//! The index says what is in a stretch of the log, so garbage is never read and rot in it is
+//! harmless. What is written or moved meanwhile is left out: the writer has just read it.
+
+use alloy_primitives::B256;
+use rayon::prelude::*;
+
+use crate::files::{Location, Position};
+use crate::index::{HeldPage, IndexedPage, Slot, Walk};
+use crate::pages::RawPage;
+use crate::shared::{READ_TOGETHER, Shared};
+use crate::{Error, Result};
+
+/// The log is gone through in about this many stretches. Each takes a walk through the whole index,
+/// and memory for the list of what is in it, which is then about a tenth of the index's.
+const STRETCHES: u64 = 24;
+
+/// A shorter stretch would not be worth that walk.
+const MIN_STRETCH_BYTES: u64 = 512 << 20;
+
+/// Pages that are passed under one lock of the index, so that the writer waits little.
+const WALKED_TOGETHER: usize = 4096;
+
+/// What is read between two questions whether to go on: about a megabyte on one thread, and enough
+/// to keep a fast device busy on all.
+const SLOW_ROUND: usize = 3 * READ_TOGETHER;
+const FAST_ROUND: usize = 256 * READ_TOGETHER;
+
+/// Something in the log that the index names.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Live {
+    Page(IndexedPage),
+    Held(HeldPage),
+    Code(B256, Location),
+}
+
+impl Live {
+    /// Its first record, and its delta if it has one.
+    pub(crate) fn records(&self) -> (Location, Option<Location>) {
+        match self {
+            Self::Page(IndexedPage { stored, .. }) | Self::Held(HeldPage { stored, .. }) => {
+                (stored.base(), stored.delta())
+            }
+            Self::Code(_, location) => (*location, None),
+        }
+    }
+
+    fn start(&self) -> Position {
+        self.records().0.start
+    }
+}
+
+/// How fast a scrub reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Pace {
+    OneThread,
+    AllCores,
+}
+
+impl Shared {
+    /// All that is `wanted` of what the index names, by where it starts.
+    pub(crate) fn live(&self, wanted: impl Fn(&Live) -> bool) -> Vec<Live> {
+        let (mut found, mut walk) = (Vec::new(), Walk::all());
+        let mut visit = |live| {
+            if wanted(&live) {
+                found.push(live);
+            }
+        };
+        while !walk.is_done() {
+            let mut walked = 0;
+            walk.advance(&self.index.read(), |page| {
+                walked += 1;
+                if walked <= WALKED_TOGETHER {
+                    visit(Live::Page(page));
+                }
+                walked <= WALKED_TOGETHER
+            });
+        }
+        // These come last, since a page can become held during the walk.
+        self.index.read().held_pages(|page| visit(Live::Held(page)));
+        self.index.read().codes().iter().for_each(|(hash, at)| visit(Live::Code(*hash, *at)));
+        found.sort_unstable_by_key(Live::start);
+        found
+    }
+
+    /// Reads all that starts at `from` or later. `go_on` is told before each round how far it has
+    /// come, and what share of the log that is. If it returns false, so does this.
+    pub(crate) fn scrub(
+        &self,
+        mut from: Position,
+        pace: Pace,
+        go_on: impl Fn(Position, f64) -> bool,
+    ) -> Result<bool> {
+        let mut sizes = Vec::new();
+        for (number, file) in self.log.files() {
+            sizes.push((number, file.size()?));
+        }
+        let bytes_before = |at: Position| -> u64 {
+            let earlier = sizes.iter().filter(|(number, _)| *number < at.file);
+            earlier.map(|(_, bytes)| bytes).sum::<u64>() + u64::from(at.offset)
+        };
+        let all_bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
+        let stretch_bytes = MIN_STRETCH_BYTES.max(all_bytes / STRETCHES);
+        for (number, _) in &sizes {
+            let end = Position { file: *number, offset: u32::MAX };
+            let next = Position { file: number.saturating_add(1), offset: 0 };
+            let is_long = bytes_before(next).saturating_sub(bytes_before(from)) >= stretch_bytes;
+            if !is_long && bytes_before(next) < all_bytes {
+                continue;
+            }
+            let stretch = self.live(|live| (from..end).contains(&live.start()));
+            let round_len = if pace == Pace::AllCores { FAST_ROUND } else { SLOW_ROUND };
+            for round in stretch.chunks(round_len) {
+                let at = round[0].start();
+                if !go_on(at, bytes_before(at) as f64 / all_bytes as f64) {
+                    return Ok(false);
+                }
+                if pace == Pace::AllCores && stretch.len() >= FAST_ROUND {
+                    round.par_chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
+                } else {
+                    round.chunks(SLOW_ROUND).try_for_each(|some| self.read_all(some))?;
+                }
+            }
+            from = from.max(next);
+        }
+        Ok(true)
+    }
+
+    pub(crate) fn prefetch(&self, all: &[Live]) {
+        let records = all.iter().map(Live::records);
+        self.log.prefetch(records.flat_map(|(first, delta)| [Some(first), delta]).flatten());
+    }
+
+    fn read_all(&self, all: &[Live]) -> Result<()> {
+        self.prefetch(all);
+        all.iter().try_for_each(|live| self.read_unless_gone(live))
+    }
+
+    /// Reads something that the index named a while ago. Its file may have been cleaned away since.
+    fn read_unless_gone(&self, live: &Live) -> Result<()> {
+        let (first, delta) = live.records();
+        let read = match live {
+            Live::Page(page) => RawPage::read(&self.log, page).map(drop),
+            Live::Held(page) => RawPage::read_by_node(&self.log, page.node, &page.stored).map(drop),
+            Live::Code(hash, _) => self.code(hash).map(drop),
+        };
+        let is_there = self.log.has_file(first) && delta.is_none_or(|it| self.log.has_file(it));
+        if is_there || !matches!(read, Err(Error::Damaged(_))) {
+            return read;
+        }
+        // A page may have kept its base, and have another delta.
+        let Live::Page(page) = live else { return Ok(()) };
+        let now = self.index.read().slot(page.tree, &page.path);
+        match now {
+            Slot::Page { node, stored } if stored.base() == first && stored != page.stored => {
+                self.read_unless_gone(&Live::Page(IndexedPage { node, stored, ..*page }))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Damage that a read meets in an open store costs that record, and a read of those around it.
+
+use std::cell::RefCell;
+use std::path::Path;
+
+use alloy_primitives::B256;
+use larkspur_simfs::{SimFs, StoreFile};
+use larkspur_store::{Error, Options, Store};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
+use crate::harms::leaves;
+use crate::world::{self, Summary, World, in_case, open_checked, options};
+
+fn followed() -> (World, SimFs) {
+    let (mut world, disk) = (World::sized(0, 60, 100), SimFs::default());
+    let mut store = world.import(&disk, options());
+    (0..4).for_each(|_| world.follow(&mut store).unwrap());
+    (world, disk.copy())
+}
+
+/// Opens a copy of `sound`, and then makes each record of its log unreadable in turn. `check` is
+/// shown the stores whose scrub meets that.
+fn for_each_bad_record(sound: &SimFs, check: impl Fn(&SimFs, Store) + Sync) {
+    for path in sound.files().into_iter().filter(|path| is_log(path)) {
+        StoreFile::read(sound, &path).records.into_par_iter().for_each(|record| {
+            in_case(format_args!("{path:?}, {:?}", record.at), || {
+                let disk = sound.copy();
+                let store = disk.open_store(options()).unwrap();
+                disk.make_unreadable(&path, record.at.clone());
+                if store.reader().scrub(|| true).is_err() {
+                    check(&disk, store);
+                }
+            });
+        });
+    }
+}
+
+#[test]
+fn whichever_record_goes_bad_only_that_is_lost_and_the_store_opens_sound_afterwards() {
+    let (world, sound) = followed();
+    let source = world.import(&SimFs::default(), options());
+    for_each_bad_record(&sound, |disk, mut store| {
+        let repair = store.mend().unwrap();
+        assert_eq!(repair.lost_pages.len() + repair.lost_codes.len(), 1, "{repair}");
+        world::assert_consistent(&store);
+        assert!(store.reader().held().iter().all(|header| store.is_whole_at(header.root)));
+        let reopened = open_checked(&without_unsynced(disk)).unwrap();
+        assert!(Summary::of(&reopened) == Summary::of(&store));
+
+        world.finish(&source, &mut store);
+        store.declare(world.header()).unwrap();
+        store.audit(|_| {}).unwrap();
+    });
+}
+
+#[test]
+fn a_crash_while_a_store_is_mended_leaves_it_mended_or_saying_that_it_is_damaged() {
+    for_each_bad_record(&followed().1, |disk, mut store| {
+        let (_, moments) = disk.record(|| store.mend().unwrap());
+        for (at, moment) in moments.iter().enumerate() {
+            match open_checked(&crashed(moment, at % CRASHES.len(), at)) {
+                Ok(store) => world::assert_consistent(&store),
+                Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
+            }
+        }
+    });
+}
+
+#[test]
+fn a_read_that_failed_only_once_costs_no_held_root() {
+    let (mut world, disk) = followed();
+    let mut store = disk.open_store(options()).unwrap();
+    world.follow(&mut store).unwrap();
+    let held = store.reader().held();
+    disk.fail_reads(0..1);
+    assert!(matches!(leaves(&store), Err(Error::Damaged(_))));
+
+    let view = store.reader().working();
+    assert_eq!(store.mend().unwrap_err(), Error::Locked);
+    drop(view);
+    assert_eq!(store.mend().unwrap().lost_bytes, 0);
+    assert_eq!(store.reader().held(), held);
+    // No read has named a place since.
+    assert!(matches!(store.mend(), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn mending_reads_little_of_a_store_and_the_check_of_its_files_goes_on_from_there() {
+    let (disk, options) = (SimFs::default(), Options { file_bytes: 1 << 20, ..options() });
+    let mut store = disk.open_store(options).unwrap();
+    let mut import = store.import();
+    for number in 0..500_000u32 {
+        let key = B256::right_padding_from(&(number * 8_000).to_be_bytes());
+        import.slot(B256::ZERO, key, &[1; 32]).unwrap();
+    }
+    import.account(B256::ZERO, 0, Default::default(), larkspur_trie::EMPTY_CODE).unwrap();
+    import.finish().unwrap();
+    let reads_of = |work: &mut dyn FnMut()| {
+        let before = disk.reads();
+        work();
+        disk.reads() - before
+    };
+    let all = reads_of(&mut || assert!(store.reader().scrub(|| true).unwrap()));
+
+    disk.make_unreadable(Path::new("/state/00000006.log"), 5_000..5_001);
+    let (reader, shares) = (store.reader(), RefCell::new(Vec::new()));
+    let note_share = || {
+        shares.borrow_mut().push(reader.checked_share());
+        true
+    };
+    assert!(reader.check_files(note_share).is_err());
+    assert!(shares.borrow().is_sorted() && reader.checked_share() > 0.4, "{shares:?}");
+    drop(reader);
+    assert!(reads_of(&mut || drop(store.mend().unwrap())) < all / 20);
+    assert!(reads_of(&mut || assert!(store.reader().check_files(|| true).unwrap())) < all * 6 / 10);
+}
