@@ -331,14 +331,16 @@ impl Slots {
         Some(Room::Displace(*slot))
     }
 
-    /// Protects half as many useful peers as we dial.
+    /// Protects useful peers in half of the slots that inbound peers leave us.
     fn protect_the_fastest(&mut self) {
+        let protected =
+            (self.demand.dials() - self.inbound().min(self.demand.max_inbound())).div_ceil(2);
         let mut dialled: Vec<_> = (self.occupied.iter_mut())
             .filter(|slot| !slot.connection.inbound && slot.rank == Rank::Useful)
             .collect();
         dialled
             .sort_by_key(|slot| (Reverse(slot.connection.rate(self.now)), slot.connection.since));
-        for slot in dialled.into_iter().take(self.demand.dials().div_ceil(2)) {
+        for slot in dialled.into_iter().take(protected) {
             slot.is_protected = true;
         }
     }

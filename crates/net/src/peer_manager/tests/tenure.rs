@@ -88,3 +88,16 @@ fn records_that_one_subnet_has_made_up_take_one_turn_however_many_subnets_they_n
     let first: BTreeSet<_> = world.dials[..41].iter().copied().collect();
     assert!((0..40).all(|n| first.contains(&n)));
 }
+
+#[test]
+fn a_gang_that_also_fills_the_inbound_slots_does_not_keep_all_the_dialled_ones() {
+    let mut world = World::new(10, true);
+    world.address = |n| n << 8;
+    world.rate = |_| Some(1_000_000);
+    assert!((100..105).all(|n| world.inbound(n).is_ok()));
+    world.discover(105..110, true);
+    world.run(1, |_| Some(Useful));
+    world.discover(0..20, true);
+    world.run(120, |_| Some(Useful));
+    assert!(world.connected().iter().any(|n| *n < 20));
+}
