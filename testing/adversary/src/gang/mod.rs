@@ -1,4 +1,4 @@
-//! Peers who work together against one victim, and never send a wrong byte.
+//! Peers who work together against one victim, and send nothing that shows them to be liars.
 //!
 //! A `Gang` carries out a [`Strategy`]. It is told the victim's requests, and says what each
 //! member announces and when each answer is due. It has no sockets or clock, so the simulator and
@@ -15,12 +15,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use larkspur_chain::SignedHeader;
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 use rand::{Rng, SeedableRng};
 
 use crate::SeededRng;
-use crate::lies::{Act, Asked, Replica};
-use strategy::{Answer, Between, Cue, Mark, Rule, When};
+use crate::lies::{Act, Asked, Replica, unknown_header, waster};
+use strategy::{Answer, Between, Claim, Cue, Mark, Rule, When};
 pub use strategy::{Kind, Strategy};
 pub use work::first_item;
 use work::{padded, resized, same_work, start};
@@ -60,6 +61,7 @@ struct Connection {
     /// The number of the newest header that it has sent, and its last claim.
     told_header: Option<u64>,
     told_claim: Option<Gossip>,
+    noise_due: Duration,
 }
 
 /// A gang's dealings with one victim.
@@ -154,6 +156,10 @@ impl Gang {
                 Some(reply(truth(&resized(request, truth(request).bytes(), percent))))
             }
             Answer::Refuse => Some(asked.reply(&Response::refusal(request))),
+            Answer::Junk => match waster::answer(asked, replica) {
+                Some((_, junk)) => Some(asked.reply(&junk)),
+                None => Some(reply(truth(request))),
+            },
             Answer::Ignore => None,
             Answer::Leave => Some(Act::HangUp),
         };
@@ -183,8 +189,12 @@ impl Gang {
         replica: &Replica,
         now: Duration,
     ) -> Vec<Gossip> {
-        let (claim, newest) = (self.claim(member, window, now), *window.end());
-        let Connection { told_header, told_claim, .. } = &mut self.connections[member];
+        let mut claims = self.strategy.claims.iter().copied();
+        let plan = claims.find(|claim| self.holds(&claim.when, member, now)).unwrap_or_default();
+        let newest =
+            window.end().saturating_sub(plan.late_roots.unwrap_or(0).into()).max(*window.start());
+        let claim = self.claim(&plan, &(*window.start()..=newest));
+        let Connection { told_header, told_claim, noise_due, .. } = &mut self.connections[member];
         let header = |number| Some(Gossip::Headers(vec![replica.header(number)?.clone()]));
         let mut news = Vec::new();
         if told_header.replace(newest) != Some(newest) {
@@ -199,12 +209,17 @@ impl Gang {
             }
             news.push(told_claim.insert(claim).clone());
         }
+        if let Some((every_ms, signatures)) = plan.noise.filter(|_| now >= *noise_due)
+            && let Some(SignedHeader { header, .. }) = replica.header(newest)
+        {
+            *noise_due = now + millis(every_ms);
+            let epoch = self.rng.random_range(1..=header.epoch + 1);
+            news.push(Gossip::Headers(vec![unknown_header(header, epoch, signatures as usize)]));
+        }
         news
     }
 
-    fn claim(&self, member: Member, window: &RangeInclusive<u64>, now: Duration) -> Gossip {
-        let mut claims = self.strategy.claims.iter();
-        let claim = claims.find(|claim| self.holds(&claim.when, member, now));
+    fn claim(&self, claim: &Claim, window: &RangeInclusive<u64>) -> Gossip {
         let number = |mark| {
             let (base, offset) = match mark {
                 Mark::Oldest(offset) => (*window.start(), offset),
@@ -218,8 +233,8 @@ impl Gang {
             (!numbers.is_empty()).then_some(numbers)
         };
         Gossip::Holding {
-            roots: numbers(claim.and_then(|claim| claim.roots)),
-            blocks: numbers(claim.and_then(|claim| claim.blocks)),
+            roots: numbers(claim.roots),
+            blocks: numbers(claim.blocks),
             state_bytes: None,
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedMutRandom, IndexedRandom};
 
 use super::strategy::{Answer, Between, Claim, Cue, Kind, Mark, Rule, Strategy, When};
 use crate::{SeededRng, spread};
@@ -40,6 +40,30 @@ impl Strategy {
             }
             if rng.random() {
                 return;
+            }
+        }
+    }
+
+    /// Adds or changes a move that costs the victim without keeping a request waiting: late news, or
+    /// bytes that prove nothing.
+    pub fn freeload(&mut self, rng: &mut SeededRng) {
+        if self.claims.is_empty() {
+            self.claims.push(Claim::default());
+        }
+        let claim = self.claims.choose_mut(rng).expect("there is one");
+        match rng.random_range(0..4) {
+            0 => {
+                vary(&mut claim.late_roots, rng, |old, rng| number(old, 1..MAX_OFFSET as u32, rng))
+            }
+            1 => vary(&mut claim.noise, rng, |old, rng| {
+                let (every_ms, signatures) = old.unzip();
+                (number(every_ms, 100..WAITS_MS.end, rng), number(signatures, 1..256, rng))
+            }),
+            2 => claim.when.following = Some(rng.random()),
+            _ => {
+                let kinds = Some(vec![if rng.random() { Kind::Nodes } else { Kind::Blocks }]);
+                self.rules.insert(0, Rule { kinds, answer: Answer::Junk, ..Rule::default() });
+                self.rules.truncate(MAX_ENTRIES);
             }
         }
     }
@@ -120,7 +144,12 @@ impl Entry for Claim {
     }
 
     fn cleared(&self) -> Vec<Self> {
-        let others = [Self { roots: None, ..*self }, Self { blocks: None, ..*self }];
+        let others = [
+            Self { roots: None, ..*self },
+            Self { blocks: None, ..*self },
+            Self { late_roots: None, ..*self },
+            Self { noise: None, ..*self },
+        ];
         self.when.cleared().map(|when| Self { when, ..*self }).into_iter().chain(others).collect()
     }
 }

@@ -51,6 +51,10 @@ pub(crate) struct Claim {
     pub(crate) roots: Option<(Mark, Mark)>,
     /// The first and last block, likewise.
     pub(crate) blocks: Option<(Mark, Mark)>,
+    /// It passes headers on this many roots late, and says that it has nothing newer.
+    pub(crate) late_roots: Option<u32>,
+    /// Every so many milliseconds it sends a header of unknown validators, with so many signatures.
+    pub(crate) noise: Option<(u32, u32)>,
 }
 
 /// A block number, as an offset from one that moves.
@@ -112,7 +116,7 @@ pub enum Kind {
     Blocks,
 }
 
-/// What a member sends. None of these has a wrong byte.
+/// What a member sends. None of these can be shown to be a lie on arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Answer {
@@ -125,8 +129,10 @@ pub(crate) enum Answer {
     Refuse,
     /// It never answers.
     Ignore,
-    /// It disconnects, and dials the victim again under a new identity.
+    /// It disconnects, and dials the victim again.
     Leave,
+    /// Diffs that cannot be judged, or handovers of another history. To other requests, the truth.
+    Junk,
 }
 
 /// Something that the victim does.

@@ -21,6 +21,7 @@ fn a_strategy_reads_back_as_it_was_printed() {
     for _ in 0..2_000 {
         assert_eq!(strategy.to_string().parse::<Strategy>().as_ref(), Ok(&strategy));
         strategy.mutate(&Strategy::draw(rng), rng);
+        strategy.freeload(rng);
     }
     let error = "rules = [{ wait = 5 }]".parse::<Strategy>().unwrap_err();
     assert!(error.to_string().contains("unknown field `wait`"), "{error}");
@@ -94,4 +95,17 @@ fn a_claim_to_old_roots_comes_with_a_header_and_is_made_once() {
     assert_eq!(news(1), [header(5), holding(2..=5)]);
     assert_eq!(news(2), [header(5), header(3), holding(2..=3)]);
     assert_eq!(news(2), []);
+}
+
+#[test]
+fn news_can_be_late_and_come_with_claims_of_unknown_validators() {
+    let chain = chain();
+    let replica = chain.replica(Behaviour::Gang);
+    let mut gang = gang("claims = [{ late_roots = 2, noise = [1000, 7] }]");
+    let mut news = |at_ms| gang.announce(0, &(2..=5), replica, millis(at_ms));
+    let [header, holding, Gossip::Headers(noise)] = &news(0)[..] else { panic!() };
+    assert_eq!(*header, Gossip::Headers(vec![chain.headers[3].signed().clone()]));
+    assert!(matches!(holding, Gossip::Holding { roots, .. } if *roots == Some(2..=3)));
+    assert_eq!(noise[0].signatures.len(), 7);
+    assert_eq!([news(999).len(), news(1000).len()], [0, 1]);
 }

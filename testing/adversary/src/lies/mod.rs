@@ -15,7 +15,7 @@ mod replica;
 mod reshaper;
 #[cfg(test)]
 mod tests;
-mod waster;
+pub(crate) mod waster;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -68,7 +68,7 @@ impl Chatter {
 }
 
 /// What it answers in place of the truth, if this request leaves it room.
-pub(super) fn answer(asked: &Asked, replica: &Replica) -> Option<(&'static str, Response)> {
+pub(crate) fn answer(asked: &Asked, replica: &Replica) -> Option<(&'static str, Response)> {
     match &asked.request {
         Request::GetHandovers { first, .. } => {
             Some(("other histories", other_history(replica.newest()?, *first, asked)))

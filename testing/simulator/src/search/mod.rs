@@ -226,6 +226,9 @@ impl Arena {
                 strategy
             }
         };
+        if rng.random_ratio(1, 4) {
+            strategy.freeload(rng);
+        }
         match (rng.random_range(0..8), focus) {
             (0, _) => strategy.focus_on(Kind::ALL[rng.random_range(0..Kind::ALL.len())]),
             (2.., Some(kind)) => strategy.focus_on(kind),
