@@ -28,7 +28,7 @@ mod link;
 mod listener;
 mod network;
 mod node_url;
-mod peer_manager;
+pub mod peer_manager;
 pub mod rlpx;
 
 pub use config::{Config, Error};

@@ -104,6 +104,7 @@ fn join(args: &Args, scenario: &Scenario, base: &Base, served: Store) -> Result<
         gang: strategy.unwrap_or_else(Strategy::of_the_lab),
         downlink: rate(joiner.downlink),
         uplink: rate(joiner.uplink),
+        max_peers: joiner.max_peers as usize,
         packed: !args.plain_snap,
         roll_forward: serde_json::from_value(args.roll_forward.as_str().into())?,
         missed_blocks,

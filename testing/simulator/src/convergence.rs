@@ -8,6 +8,7 @@ use larkspur_adversary::Behaviour;
 
 use crate::chain::Chain;
 use crate::joiner::Joiner;
+use crate::links::End;
 use crate::promises::{Verdict, Violation};
 use crate::setup::Setup;
 use crate::world::Env;
@@ -61,9 +62,18 @@ impl Convergence {
         let (now, setup) = (env.time.now(), env.setup);
         let bad = setup.peers.iter().filter(|peer| peer.behaviour != Behaviour::Honest).count();
         let allowed = if bad * 3 <= setup.peers.len() { FOLLOWER_LAG_ROOTS } else { u64::MAX - 1 };
+        let is_good = |peer: &usize| setup.peers[*peer].is_as_good_as(&setup.peers[0]);
+        let good: Vec<_> = (0..setup.peers.len()).filter(is_good).map(End::Peer).collect();
+        // Otherwise the peers that it keeps at random may all be of no use.
+        let must_find_good = good.len() * 3 >= setup.peers.len() * 2 && setup.max_peers >= 36;
         for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
             let lag = joiner.synced(now).map(|header| env.chain.head().number - header.number);
-            if !self.by_blocks || joiner.troubled_until() + setup.root_interval * 2 >= now {
+            let has_good = must_find_good
+                || good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
+            if !self.by_blocks
+                || !has_good
+                || joiner.troubled_until() + setup.root_interval * 2 >= now
+            {
                 *roots = 0;
             } else if *roots < FOLLOWER_ROOTS {
                 *roots = if lag == Some(0) { *roots + 1 } else { 0 };

@@ -13,7 +13,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::millis;
-use crate::setup::{Fault, Kind, PeerSetup, Setup, own_rng};
+use crate::setup::{BAD, Fault, Kind, PeerSetup, Setup, own_rng};
 use crate::signers::Signers;
 
 /// The streams below this belong to [`Setup::plain`].
@@ -62,6 +62,12 @@ pub(crate) enum Feature {
     WrongClocks,
     /// The bound on a store's size is as near as it is for a large state
     TightDisk,
+    /// There are dozens of peers, of which up to a third are bad, near and fast
+    Crowd,
+    /// Some peers pass news on late, or send bytes that prove nothing
+    Freeloaders,
+    /// Joiners have fewer places than there are peers
+    FewPlaces,
 }
 
 impl Setup {
@@ -106,7 +112,10 @@ impl Setup {
             }
             Feature::Submissions => self.submits = true,
             Feature::NoBlocks => self.peers.iter_mut().for_each(|peer| peer.has_blocks = false),
-            Feature::Gang => self.add_gang(rng),
+            Feature::Gang => {
+                self.add_gang(rng);
+                (0..rng.random_range(0..3)).for_each(|_| self.gang.freeload(rng));
+            }
             Feature::Reshapers => {
                 let quick = PeerSetup::draw(true, self.store.retained_roots, rng);
                 let peer = PeerSetup { behaviour: Behaviour::Reshaper, ..quick };
@@ -122,6 +131,16 @@ impl Setup {
                 self.store.heal_bytes = self.store.heal_bytes.min(50_000);
                 self.store.slack_bytes =
                     self.store.file_bytes * 8 + u64::from(spread(200_000..400_000, rng));
+            }
+            Feature::Crowd => self.add_crowd(rng),
+            Feature::Freeloaders => {
+                let behaviour = either(Behaviour::Laggard, Behaviour::Waster, rng);
+                self.peers.extend(vec![self.fast_peer(behaviour); spread(1..12, rng) as usize]);
+            }
+            Feature::FewPlaces => {
+                self.max_peers = spread(8..24, rng) as usize;
+                // A node with few places swaps them seldom, so it needs fair odds at each swap.
+                self.peers.extend(vec![self.peers[0].clone(); self.peers.len().min(32)]);
             }
             Feature::Restarts => {
                 self.add_faults(12, rng, |rng| either(Kind::Kill, Kind::Restart, rng))
@@ -146,6 +165,29 @@ impl Setup {
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
                 Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))
             }),
+        }
+    }
+
+    fn add_crowd(&mut self, rng: &mut SeededRng) {
+        let usual = *BAD.choose(rng).expect("there is a choice");
+        let behaviour = either(usual, either(Behaviour::Laggard, Behaviour::Waster, rng), rng);
+        let bad = rng.random_range(8..=16);
+        let honest = 2 * (self.peers.len() + bad);
+        self.peers.extend(vec![self.fast_peer(behaviour); bad]);
+        self.peers.extend(vec![self.peers[0].clone(); honest.min(48)]);
+        // Long enough for a follower to choose whom it keeps.
+        self.calm = self.calm.max(Duration::from_secs(40));
+    }
+
+    /// A peer that no honest one outruns.
+    fn fast_peer(&self, behaviour: Behaviour) -> PeerSetup {
+        let (round_trip, turns_after) = (Duration::from_millis(1), Duration::ZERO);
+        PeerSetup {
+            behaviour,
+            turns_after,
+            round_trip,
+            bytes_per_second: 10_000_000,
+            ..self.peers[0].clone()
         }
     }
 

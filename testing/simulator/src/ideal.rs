@@ -41,6 +41,8 @@ pub struct Join {
     pub downlink: u32,
     /// How fast it can send.
     pub uplink: u32,
+    /// How many peers it may have at once.
+    pub max_peers: usize,
     /// Whether it asks for lark/1's ranges.
     pub packed: bool,
     /// Whether it applies blocks to its download.
@@ -138,6 +140,7 @@ impl Join {
             signers: Signers { count: validators, handovers, ..Signers::ONE },
             store: Options { network: NETWORK_ID, retained_roots, ..Options::default() },
             packed: self.packed,
+            max_peers: self.max_peers,
             peers: self.peers.iter().map(peer).collect(),
             gang: self.gang.clone(),
             joiners: vec![root_interval * self.missed_blocks.unwrap_or(0)],

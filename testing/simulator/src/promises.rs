@@ -22,8 +22,8 @@ pub(crate) enum Violation {
     Promise(u8, String),
     #[error("the store's hashes or debts are not those of its leaves: {0}")]
     Invariant(String),
-    #[error("an honest peer was called a liar")]
-    Slander,
+    #[error("an honest peer was {0}")]
+    Slander(&'static str),
     #[error("a follower has not kept up: {0}")]
     Lag(String),
     #[error("a bound is broken: {0}")]

@@ -20,7 +20,7 @@ use super::state::Shape;
 use super::{SeededRng, millis, spread};
 
 /// The leech is missing: it asks and never answers, and here serving costs no time.
-const BAD: [Behaviour; 13] = [
+pub(crate) const BAD: [Behaviour; 13] = [
     Behaviour::Slow,
     Behaviour::Trickle,
     Behaviour::Silent,
@@ -67,6 +67,7 @@ pub(crate) struct Setup {
     pub(crate) checkpoint_interval: Duration,
     pub(crate) max_request_bytes: usize,
     pub(crate) packed: bool,
+    pub(crate) max_peers: usize,
     /// The longest that a check, a write or a checkpoint takes.
     pub(crate) job_time: Duration,
     /// The first is honest, and fast enough to outrun the chain.
@@ -220,6 +221,7 @@ impl Setup {
             reorganises: false,
             signers: Signers::ONE,
             submits: false,
+            max_peers: 50,
             store: Options { network: NETWORK_ID, ..Options::default() },
             block_cache_bytes: 96 << 20,
             checkpoint_bytes: 128 << 20,
@@ -251,6 +253,7 @@ impl Setup {
             seed,
             features: Vec::new(),
             submits: false,
+            max_peers: 50,
             block_cache_bytes: 96 << 20,
             shape: Shape::draw(rng),
             root_interval: millis(500..2_000, rng),
@@ -315,6 +318,14 @@ pub(crate) fn own_rng(seed: u64, stream: u64) -> SeededRng {
 }
 
 impl PeerSetup {
+    /// Whether it is honest, and a follower can get each block from it as soon as from `other`.
+    pub(crate) fn is_as_good_as(&self, other: &Self) -> bool {
+        (self.behaviour, self.lark, self.has_blocks) == (Behaviour::Honest, true, true)
+            && self.window >= other.window
+            && self.bytes_per_second >= other.bytes_per_second
+            && self.round_trip + self.lag <= other.round_trip + other.lag
+    }
+
     pub(crate) fn is_in_gang(&self) -> bool {
         self.behaviour == Behaviour::Gang
     }

@@ -24,9 +24,14 @@ pub(crate) enum Event {
     Strike(usize),
     /// A joiner's process has started.
     Started(usize),
-    /// A joiner and somebody else try to connect.
-    Connect(usize, End),
-    /// The link between them has ended.
+    /// A dial has had the time for its handshake. At least one of the two is a joiner.
+    Dial {
+        from: End,
+        to: End,
+    },
+    /// A joiner's dial has had no answer.
+    DialFailed(usize, End),
+    /// The link between a joiner and somebody else has ended.
     Closed(PeerId, usize, End),
     Arrive(PeerId, End, Raw),
     /// The gang may have something to do to this joiner.

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use larkspur_adversary::lies::Asked;
-use larkspur_sync::{Connection, PeerId};
-use larkspur_wire::{Class, Gossip, Raw, Request};
+use larkspur_sync::PeerId;
+use larkspur_wire::{Gossip, Raw, Request};
 
 use crate::Passed;
 use crate::chain::Chain;
 use crate::convergence::Convergence;
 use crate::joiner::Joiner;
 use crate::links::{End, Links};
-use crate::peers::Peers;
+use crate::peers::{Peers, REDIAL};
 use crate::promises::{Verdict, Violation};
 use crate::setup::{Kind, Setup};
 use crate::signers::abuse_keys;
@@ -20,6 +20,9 @@ use crate::timeline::{Event, Timeline};
 /// How long after the calm every joiner must be synced: the largest state on the slowest link takes
 /// two thirds of it.
 const PATIENCE: Duration = Duration::from_secs(600);
+
+/// How long a dial takes to fail if nobody answers.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a joiner or a peer may touch besides itself.
 pub(crate) struct Env<'a> {
@@ -124,8 +127,10 @@ impl World {
         match event {
             Event::Block => self.make_block()?,
             Event::Strike(fault) => self.strike(fault)?,
-            Event::Started(joiner) => self.dial_all(joiner),
-            Event::Connect(joiner, other) => self.connect(joiner, other),
+            Event::Started(joiner) => (0..env.setup.peers.len())
+                .for_each(|peer| peers.plan_dial(peer, joiner, Duration::ZERO, &mut env)),
+            Event::Dial { from, to } => self.dial(from, to),
+            Event::DialFailed(joiner, other) => joiners[joiner].on_dial_ended(other, &mut env),
             Event::Closed(link, joiner, other) => self.on_closed(link, joiner, other),
             Event::Arrive(link, at, raw) => self.arrive(link, at, raw)?,
             Event::Gang(joiner) => {
@@ -145,18 +150,18 @@ impl World {
 
     /// The earliest time at which the faults let `event` happen.
     fn possible_from(&self, event: &Event) -> Duration {
-        let reachable_from = |end| match end {
-            End::Joiner(joiner) => self.joiners[joiner].reachable_from(),
-            End::Peer(peer) => self.peers.reachable_from(peer),
-        };
         match *event {
             Event::Block => self.chain_paused,
             Event::Joiner(joiner, event) => self.joiners[joiner].possible_from(event),
-            Event::Connect(joiner, other) => {
-                reachable_from(End::Joiner(joiner)).max(reachable_from(other))
-            }
-            Event::Arrive(_, at, _) => reachable_from(at),
+            Event::Arrive(_, at, _) => self.reachable_from(at),
             _ => Duration::ZERO,
+        }
+    }
+
+    fn reachable_from(&self, end: End) -> Duration {
+        match end {
+            End::Joiner(joiner) => self.joiners[joiner].reachable_from(),
+            End::Peer(peer) => self.peers.reachable_from(peer),
         }
     }
 
@@ -203,55 +208,54 @@ impl World {
         Ok(())
     }
 
-    /// Has a joiner that has started look for every peer, and every other joiner.
-    fn dial_all(&mut self, joiner: usize) {
-        let others = (0..self.joiners.len()).filter(|other| *other != joiner).map(End::Joiner);
-        for other in (0..self.setup.peers.len()).map(End::Peer).chain(others) {
-            self.plan_dial(joiner, other, 1..1_500);
-        }
-    }
-
-    fn plan_dial(&mut self, joiner: usize, other: End, millis: std::ops::Range<u32>) {
-        let (env, peers, _) = self.parts();
-        let delay = env.time.some_millis(millis);
-        let delay = peers.dials_in(joiner, other, &env).unwrap_or(delay);
-        env.time.after(delay, Event::Connect(joiner, other));
-    }
-
-    fn connect(&mut self, joiner: usize, other: End) {
+    fn dial(&mut self, from: End, to: End) {
+        let is_down =
+            |end| matches!(end, End::Joiner(joiner) if !self.joiners[joiner].is_running());
+        let is_cut = self.reachable_from(from).max(self.reachable_from(to)) > self.now();
+        let fails = is_cut || is_down(from) || is_down(to);
         let (mut env, peers, joiners) = self.parts();
-        let is_up = |end| !matches!(end, End::Joiner(joiner) if !joiners[joiner].is_running());
-        if !is_up(End::Joiner(joiner)) || !is_up(other) {
-            return;
-        }
-        let Some((link, lark)) = env.links.connect(joiner, other, env.setup, env.time) else {
-            return;
-        };
-        let dialled = peers.dials_in(joiner, other, &env).is_none();
-        let connection = Connection { lark, subnet: other.subnet(), dialled };
-        joiners[joiner].on_connected(link, connection, &mut env);
-        match other {
-            End::Joiner(other) => {
-                let subnet = End::Joiner(joiner).subnet();
-                joiners[other].on_connected(
-                    link,
-                    Connection { lark, subnet, dialled: false },
-                    &mut env,
-                );
+        match (from, to) {
+            (End::Joiner(joiner), _) if fails => {
+                env.time.after(DIAL_TIMEOUT, Event::DialFailed(joiner, to))
             }
-            End::Peer(peer) => peers.on_connected(peer, link, &mut env),
+            (End::Joiner(joiner), End::Joiner(other)) => {
+                let link = env.links.connect(joiner, to, env.setup, env.time);
+                if !joiners[other].admit(link, from, true, &mut env)
+                    || !joiners[joiner].admit(link, to, false, &mut env)
+                {
+                    env.links.close(link, env.time);
+                }
+                joiners[joiner].on_dial_ended(to, &mut env);
+            }
+            (End::Peer(peer), End::Joiner(joiner)) if fails => {
+                peers.plan_dial(peer, joiner, REDIAL, &mut env)
+            }
+            (End::Joiner(joiner), End::Peer(peer)) | (End::Peer(peer), End::Joiner(joiner)) => {
+                let inbound = from == End::Peer(peer);
+                // A peer refuses a second connection.
+                if !env.links.joins(from, to) {
+                    let link = env.links.connect(joiner, End::Peer(peer), env.setup, env.time);
+                    if joiners[joiner].admit(link, End::Peer(peer), inbound, &mut env) {
+                        peers.on_connected(peer, link, &mut env);
+                    } else {
+                        env.links.close(link, env.time);
+                    }
+                }
+                if !inbound {
+                    joiners[joiner].on_dial_ended(to, &mut env);
+                }
+            }
+            (End::Peer(_), End::Peer(_)) => unreachable!("peers dial only joiners"),
         }
     }
 
-    /// Whoever is left tries again after a while.
     fn on_closed(&mut self, link: PeerId, joiner: usize, other: End) {
         let (mut env, peers, joiners) = self.parts();
         joiners[joiner].on_closed(link, &mut env);
         match other {
             End::Joiner(other) => joiners[other].on_closed(link, &mut env),
-            End::Peer(peer) => peers.on_closed(peer, link, joiner),
+            End::Peer(peer) => peers.on_closed(peer, link, joiner, &mut env),
         }
-        self.plan_dial(joiner, other, 200..4_000);
     }
 
     fn arrive(&mut self, link: PeerId, at: End, raw: Raw) -> Verdict {
@@ -260,25 +264,22 @@ impl World {
             return Ok(());
         }
         env.time.note((link, raw.code, raw.payload.len(), raw.payload.get(..64)));
-        if raw.class() == Ok(Class::Request)
-            && let Ok((id, encoding, request)) = Request::decode(&raw)
-        {
+        let asked = Request::decode(&raw).ok().map(|(id, encoding, request)| Asked {
+            id,
+            encoding,
+            request,
+        });
+        if let Some(Asked { id, request, .. }) = &asked {
             env.time.trace(format_args!("link {link} asks {at:?} for {id}: {request:?}"));
-            let asked = Asked { id, encoding, request };
-            match at {
-                End::Joiner(joiner) => joiners[joiner].on_request(link, &asked, &mut env)?,
-                End::Peer(peer) => peers.on_request(peer, link, &asked, &mut env),
-            }
-            return Ok(());
+        } else if env.time.is_tracing() && matches!(at, End::Joiner(_)) {
+            env.time.trace(format_args!("link {link} brings {}", describe(&raw)));
         }
-        match at {
-            End::Joiner(joiner) => {
-                if env.time.is_tracing() {
-                    env.time.trace(format_args!("link {link} brings {}", describe(&raw)));
-                }
-                joiners[joiner].on_message(link, raw, &mut env);
+        match (at, asked) {
+            (End::Joiner(joiner), asked) => {
+                joiners[joiner].on_message(link, raw, asked, &mut env)?
             }
-            End::Peer(peer) => peers.on_message(peer, link, &raw, &env),
+            (End::Peer(peer), Some(asked)) => peers.on_request(peer, link, &asked, &mut env),
+            (End::Peer(peer), None) => peers.on_message(peer, link, &raw, &env),
         }
         Ok(())
     }

@@ -30,7 +30,7 @@ use self::bans::Bans;
 use self::demand::Demand;
 use self::dialling::{DialScheduler, Round};
 use self::lot::Lot;
-pub(crate) use self::node::Discovered;
+pub use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, Room, Slots};
 use self::table::Table;
@@ -53,7 +53,7 @@ const HEADERS_AT_ONCE: usize = 6;
 
 /// What the peer manager wants done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Action {
+pub enum Action {
     /// To be followed by [`PeerManager::dial_ended`].
     Dial(Contact),
     /// The peer has lost its slot already.
@@ -62,14 +62,19 @@ pub(crate) enum Action {
 
 /// A connection that asks for a slot.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Arrival {
-    pub(crate) peer: PeerId,
-    pub(crate) node: NodeId,
-    pub(crate) host: Host,
-    pub(crate) inbound: bool,
+pub struct Arrival {
+    /// The connection.
+    pub peer: PeerId,
+    /// The node that it has proven to be.
+    pub node: NodeId,
+    /// Its address.
+    pub host: Host,
+    /// Whether it dialled us.
+    pub inbound: bool,
 }
 
-pub(crate) struct PeerManager {
+/// Who has a slot, and all that is known of the nodes that might. It is public for the simulator.
+pub struct PeerManager {
     local: NodeId,
     demand: Demand,
     has_synced: bool,
@@ -89,7 +94,7 @@ pub(crate) struct PeerManager {
 
 impl PeerManager {
     /// Its random choices follow from `seed`, which peers must not be able to guess.
-    pub(crate) fn new(
+    pub fn new(
         local: NodeId,
         max_peers: usize,
         needs_peers: bool,
@@ -114,14 +119,14 @@ impl PeerManager {
 
     /// Adds a peer that is always dialled, and has a slot even beyond the limit, or moves one to a
     /// new address.
-    pub(crate) fn add_static(&mut self, contact: Contact) {
+    pub fn add_static(&mut self, contact: Contact) {
         if contact.id() != self.local {
             self.table.add_static(contact);
         }
     }
 
     /// Dials `contact` once, now, whether or not there is room.
-    pub(crate) fn invite(&mut self, now: Duration, contact: Contact) {
+    pub fn invite(&mut self, now: Duration, contact: Contact) {
         let node = self.table.entry(now, contact.id());
         node.invite();
         if node.is_idle() {
@@ -130,7 +135,8 @@ impl PeerManager {
         }
     }
 
-    pub(crate) fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
+    /// Takes in a record that discovery has found.
+    pub fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
         let id = discovered.contact.id();
         if id != self.local {
             self.table.entry(now, id).on_discovered(discovered);
@@ -138,16 +144,12 @@ impl PeerManager {
     }
 
     /// A dial is over. It has failed unless the node was admitted meanwhile.
-    pub(crate) fn dial_ended(&mut self, now: Duration, id: NodeId) {
+    pub fn dial_ended(&mut self, now: Duration, id: NodeId) {
         self.table.entry(now, id).end_dial(now);
     }
 
     /// Gives a connection a slot, if need be that of another, or says why not.
-    pub(crate) fn admit(
-        &mut self,
-        now: Duration,
-        arrival: Arrival,
-    ) -> Result<(), DisconnectReason> {
+    pub fn admit(&mut self, now: Duration, arrival: Arrival) -> Result<(), DisconnectReason> {
         let Arrival { peer, node: id, host, inbound } = arrival;
         if id == self.local {
             return Err(DisconnectReason::SELF_CONNECTION);
@@ -182,7 +184,8 @@ impl PeerManager {
         Ok(())
     }
 
-    pub(crate) fn report_peer(&mut self, now: Duration, peer: PeerId, reputation: Reputation) {
+    /// Takes in the engine's opinion. A liar loses its slot.
+    pub fn report_peer(&mut self, now: Duration, peer: PeerId, reputation: Reputation) {
         let Some(node) = self.table.node_of(peer) else { return };
         node.report(reputation);
         if let Some(host) = node.proven_host().filter(|_| reputation == Reputation::Liar) {
@@ -192,7 +195,7 @@ impl PeerManager {
     }
 
     /// Notes how many verified bytes `peer` has delivered in all.
-    pub(crate) fn report_delivered(&mut self, now: Duration, peer: PeerId, total_bytes: u64) {
+    pub fn report_delivered(&mut self, now: Duration, peer: PeerId, total_bytes: u64) {
         let floor = self.floor();
         let Some(connection) = self.table.connection_mut(peer) else { return };
         let before = std::mem::replace(&mut connection.delivered_bytes, total_bytes);
@@ -203,7 +206,7 @@ impl PeerManager {
 
     /// Notes the newest header. Every peer may announce each new one, and as much again besides, so
     /// the allowance follows the size of the validator set and the pace of the chain.
-    pub(crate) fn report_head(&mut self, now: Duration, number: u64, header_bytes: usize) {
+    pub fn report_head(&mut self, now: Duration, number: u64, header_bytes: usize) {
         let (before, _) = std::mem::replace(&mut self.head, (number, header_bytes));
         let Some(floor) = self.floor().filter(|_| before > 0 && number > before) else { return };
         // Peers do not announce all the headers that we have missed.
@@ -216,7 +219,7 @@ impl PeerManager {
     }
 
     /// Charges `peer` for bytes that we did not ask for. An error means that it has lost its slot.
-    pub(crate) fn on_unasked(
+    pub fn on_unasked(
         &mut self,
         now: Duration,
         peer: PeerId,
@@ -235,21 +238,24 @@ impl PeerManager {
         Err(DisconnectReason::USELESS_PEER)
     }
 
-    pub(crate) fn on_request(&mut self, now: Duration, peer: PeerId) {
+    /// Notes that `peer` has a use for its slot.
+    pub fn on_request(&mut self, now: Duration, peer: PeerId) {
         if let Some(connection) = self.table.connection_mut(peer) {
             connection.asked_at = Some(now);
             self.turns.on_request(connection.host.subnet());
         }
     }
 
-    pub(crate) fn closed(&mut self, now: Duration, peer: PeerId) {
+    /// A connection has ended.
+    pub fn closed(&mut self, now: Duration, peer: PeerId) {
         if let Some(connection) = self.table.connection(peer) {
             self.settle(now, connection);
         }
         self.table.disconnect(now, peer);
     }
 
-    pub(crate) fn set_needs_peers(&mut self, now: Duration, needs_peers: bool) {
+    /// Whether we are syncing or have fallen behind.
+    pub fn set_needs_peers(&mut self, now: Duration, needs_peers: bool) {
         if needs_peers != self.demand.needs_peers {
             self.demand = Demand { needs_peers, since: now, ..self.demand };
             self.has_synced = true;
@@ -257,7 +263,7 @@ impl PeerManager {
     }
 
     /// What to do now.
-    pub(crate) fn poll(&mut self, now: Duration) -> Vec<Action> {
+    pub fn poll(&mut self, now: Duration) -> Vec<Action> {
         if !self.demand.needs_peers {
             self.drop_surplus(now);
         }
@@ -280,7 +286,7 @@ impl PeerManager {
     }
 
     /// How many nodes discovery should look for: none once we have the peers that we want.
-    pub(crate) fn wanted_nodes(&self) -> usize {
+    pub fn wanted_nodes(&self) -> usize {
         let wanted = self.demand.dials();
         if self.demand.needs_peers || self.table.connections().count() < wanted {
             wanted
@@ -290,21 +296,22 @@ impl PeerManager {
     }
 
     /// The records of the nodes that the next run should dial first.
-    pub(crate) fn known_peers(&self) -> Vec<String> {
+    pub fn known_peers(&self) -> Vec<String> {
         self.table.known_peers()
     }
 
     /// Whether `host` would be refused a slot for what it has sent.
-    pub(crate) fn is_banned(&self, now: Duration, host: Host) -> bool {
+    pub fn is_banned(&self, now: Duration, host: Host) -> bool {
         self.bans.banned(now, &self.table).contains(host)
     }
 
-    pub(crate) fn reputation(&self, peer: PeerId) -> Option<Reputation> {
+    /// What was last reported of `peer`, if it has a slot.
+    pub fn reputation(&self, peer: PeerId) -> Option<Reputation> {
         Some(self.table.connection(peer)?.reputation)
     }
 
     /// Whether this node has been synced at any time since it started.
-    pub(crate) fn has_synced(&self) -> bool {
+    pub fn has_synced(&self) -> bool {
         self.has_synced
     }
 

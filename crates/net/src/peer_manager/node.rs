@@ -50,14 +50,17 @@ impl Backoff {
 
 /// What a signed discovery record says of a node.
 #[derive(Clone, Debug)]
-pub(crate) struct Discovered {
+pub struct Discovered {
     /// The record itself, as text.
-    pub(crate) record: String,
-    pub(crate) contact: Contact,
-    pub(crate) sequence: u64,
-    pub(crate) holds_state: bool,
+    pub record: String,
+    /// Where the node can be dialled.
+    pub contact: Contact,
+    /// A later record has a higher number.
+    pub sequence: u64,
+    /// Whether the node says that it holds the state.
+    pub holds_state: bool,
     /// The host that passed the record on, unless it came from its own node or from the operator.
-    pub(crate) relay: Option<Host>,
+    pub relay: Option<Host>,
 }
 
 /// A node's current connection.

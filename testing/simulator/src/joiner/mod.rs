@@ -1,7 +1,9 @@
 //! A machine that joins: its disk, the node's process on it, its faults, and the checks of it.
 
+mod connections;
 mod disk;
 mod faults;
+mod network;
 mod operator;
 mod process;
 mod watch;
@@ -12,22 +14,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur::supervisor::{Folder, Trust};
-use larkspur_adversary::Behaviour;
-use larkspur_adversary::lies::Asked;
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
 use larkspur_store::{FileSystem, Options, Store};
-use larkspur_sync::{Action, Connection, Now, PeerId, Progress, Reputation, TICK};
-use larkspur_wire::Raw;
+use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
 use rand::Rng;
 
 pub(crate) use self::disk::synced_copy;
 use self::faults::{Ailments, Rot};
+use self::network::Network;
 use self::operator::Operator;
 use self::process::{Process, Thread};
 use self::watch::{Subject, Watch};
-use crate::links::{End, LinkEvent};
-use crate::peers::PeerEvent;
+use crate::links::End;
 use crate::promises::{self, Verdict, Violation};
 use crate::setup::{Kind, Setup};
 use crate::signers::far_ahead;
@@ -44,6 +43,11 @@ pub(crate) enum JoinerEvent {
     /// Its disk is copied, for the rollback that is the fault of this index.
     Remember(usize),
     Inspect,
+    Discover(End),
+    /// A message has said that it is longer than may be read.
+    Oversized(PeerId),
+    /// Its peer manager may be due to be asked.
+    Poll,
 }
 
 pub(crate) struct Joiner {
@@ -55,6 +59,7 @@ pub(crate) struct Joiner {
     watch: Watch,
     /// When its writer last had work.
     wrote_at: Duration,
+    poll_at: Duration,
     /// The disks that rollbacks will bring back.
     copies: BTreeMap<usize, (SimFs, Rot)>,
     backups: u32,
@@ -72,9 +77,9 @@ impl Joiner {
                 time.at(fault.at / 2, Event::Joiner(index, JoinerEvent::Remember(number)));
             }
         }
-        let (disk, operator, process, ailments, watch, wrote_at, copies, backups) =
+        let (disk, operator, process, ailments, watch, wrote_at, poll_at, copies, backups) =
             Default::default();
-        Self { index, disk, operator, process, ailments, watch, wrote_at, copies, backups }
+        Self { index, disk, operator, process, ailments, watch, wrote_at, poll_at, copies, backups }
     }
 
     /// Gives it a disk to start from.
@@ -125,11 +130,9 @@ impl Joiner {
     /// The earliest time at which its faults let `event` happen.
     pub(crate) fn possible_from(&self, event: JoinerEvent) -> Duration {
         match event {
-            JoinerEvent::Tick | JoinerEvent::Think | JoinerEvent::Inspect => {
-                self.ailments.running_from()
-            }
             JoinerEvent::Run(thread) => self.ailments.working_from(thread),
             JoinerEvent::Remember(_) => Duration::ZERO,
+            _ => self.ailments.running_from(),
         }
     }
 
@@ -141,6 +144,15 @@ impl Joiner {
                 self.think(env)
             }
             JoinerEvent::Think => self.think(env),
+            JoinerEvent::Discover(other) => {
+                self.discover(other, env);
+                Ok(())
+            }
+            JoinerEvent::Oversized(link) => self.judge(link, Reputation::Liar, env),
+            JoinerEvent::Poll => {
+                self.poll(env);
+                Ok(())
+            }
             JoinerEvent::Run(thread) => self.run(thread, env),
             JoinerEvent::Remember(fault) => {
                 self.copies.insert(fault, (synced_copy(&self.disk), self.ailments.rot()));
@@ -178,25 +190,6 @@ impl Joiner {
         {
             self.tell(larkspur_sync::Event::Submitted(submission), env);
         }
-    }
-
-    pub(crate) fn on_connected(&mut self, link: PeerId, connection: Connection, env: &mut Env<'_>) {
-        self.tell(larkspur_sync::Event::Connected(link, connection), env);
-    }
-
-    pub(crate) fn on_closed(&mut self, link: PeerId, env: &mut Env<'_>) {
-        self.tell(larkspur_sync::Event::Disconnected(link), env);
-    }
-
-    pub(crate) fn on_message(&mut self, link: PeerId, raw: Raw, env: &mut Env<'_>) {
-        self.tell(larkspur_sync::Event::Message(link, raw), env);
-    }
-
-    pub(crate) fn on_request(&mut self, link: PeerId, asked: &Asked, env: &mut Env<'_>) -> Verdict {
-        let Some(process) = &self.process else { return Ok(()) };
-        let raw = process.answer(asked).encode(asked.id, asked.encoding);
-        env.links.send(link, End::Joiner(self.index), raw, env.time);
-        self.after_disk_work(env)
     }
 
     /// The last checks, and the count of what it has done.
@@ -240,7 +233,9 @@ impl Joiner {
             options: env.setup.store.clone(),
             room_bytes: env.setup.store.file_bytes,
         };
-        match Process::start(env.setup.engine(trust.0.network()), trust, folder) {
+        let (own, seed, now) = (End::Joiner(self.index), env.time.rng().random(), env.time.now());
+        let network = |needs_peers| Network::new(own, env.setup.max_peers, needs_peers, seed, now);
+        match Process::start(env.setup.engine(trust.0.network()), trust, folder, network) {
             Ok(process) if process.disowns_store() => {
                 return Err(Violation::Stuck("it disowns its store".into()));
             }
@@ -250,6 +245,7 @@ impl Joiner {
             Err(error) => return Err(error.into()),
         }
         self.vouch(env);
+        self.look_for_peers(env);
         env.time.after(Duration::ZERO, Event::Started(self.index));
         Ok(())
     }
@@ -262,6 +258,9 @@ impl Joiner {
             self.start(env)?;
         }
         self.open(env)?;
+        if let Some(process) = &mut self.process {
+            process.report_to_network(now);
+        }
         if let Some(read) = self.process.as_mut().and_then(|process| process.read_files(now)) {
             self.ailments.on_files_read(read);
         }
@@ -327,40 +326,13 @@ impl Joiner {
         }
         for action in actions {
             match action {
-                Action::Send(link, raw) => {
-                    env.links.send(link, End::Joiner(self.index), raw, env.time)
-                }
+                Action::Send(link, raw) => self.send(link, raw, env),
                 Action::ReportPeer(link, reputation) => self.judge(link, reputation, env)?,
                 Action::Blame(link, offence) => {
                     env.time.trace(format_args!("link {link}: {offence:?}"))
                 }
                 _ => {}
             }
-        }
-        Ok(())
-    }
-
-    /// A liar loses its place, as does a useless peer now and then.
-    fn judge(&self, link: PeerId, reputation: Reputation, env: &mut Env<'_>) -> Verdict {
-        let Some(other) = env.links.opposite(link, End::Joiner(self.index)) else { return Ok(()) };
-        env.time.trace(format_args!("link {link} is judged {reputation:?}"));
-        match (reputation, other) {
-            (Reputation::Liar, End::Peer(peer))
-                if env.setup.peers[peer].behaviour != Behaviour::Honest =>
-            {
-                env.time.count("liars dropped", 1);
-                env.time.after(
-                    Duration::ZERO,
-                    Event::Peers(PeerEvent::Caught { joiner: self.index, peer }),
-                );
-                let delay = env.time.some_millis(1..50);
-                env.time.after(delay, Event::Links(LinkEvent::Close(link)));
-            }
-            (Reputation::Liar, _) => return Err(Violation::Slander),
-            (Reputation::Useless, _) if env.time.rng().random_ratio(1, 4) => {
-                env.links.close(link, env.time)
-            }
-            _ => {}
         }
         Ok(())
     }

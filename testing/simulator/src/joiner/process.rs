@@ -1,4 +1,4 @@
-//! A simulated node's process: the real engine, supervisor and store, with queues where the driver
+//! A simulated node's process: the real engine, supervisor, store and peer manager, with queues where the driver
 //! has threads. Whatever order those threads could run in, a seed can choose.
 
 use std::collections::VecDeque;
@@ -13,6 +13,8 @@ use larkspur_store::{Repair, Result, Store};
 use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, Write};
 use larkspur_wire::Response;
 use rand::Rng;
+
+use super::network::Network;
 
 /// The pause between two passes of the background scrub.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -39,6 +41,7 @@ pub(super) struct Process {
     engine: Engine,
     supervisor: Supervisor,
     trust: Trust,
+    network: Network,
     access: Arc<Access>,
     inbox: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
     pool: Vec<Job>,
@@ -62,13 +65,17 @@ impl Process {
         config: Config,
         (trust, history): (Trust, ValidatorHistory),
         folder: Folder,
+        network: impl FnOnce(bool) -> Network,
     ) -> Result<Self> {
         let inbox = mpsc::channel();
         let events = inbox.0.clone();
         let access = Arc::new(Access::new(move |event| drop(events.send(event))));
+        let supervisor = Supervisor::start(folder, access.clone())?;
+        let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         Ok(Self {
             engine: Engine::with_validators(history, config),
-            supervisor: Supervisor::start(folder, access.clone())?,
+            supervisor,
+            network: network(needs_peers),
             trust,
             access,
             inbox,
@@ -84,6 +91,14 @@ impl Process {
 
     pub(super) fn access(&self) -> &Access {
         &self.access
+    }
+
+    pub(super) fn network_mut(&mut self) -> &mut Network {
+        &mut self.network
+    }
+
+    pub(super) fn report_to_network(&mut self, now: Duration) {
+        self.network.report(&self.engine, now);
     }
 
     pub(super) fn trust(&self) -> &Trust {
@@ -193,6 +208,9 @@ impl Process {
                     threads.push(Thread::Checkpointer);
                 }
                 (Action::Ready(ready), Some(opening)) => drop(opening.ready.set(ready)),
+                (Action::NeedPeers(needed), _) => {
+                    self.network.set_needs_peers(needed, now.monotonic)
+                }
                 (action, _) => rest.push(action),
             }
         }

@@ -3,13 +3,17 @@
 mod downlink;
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr};
 use std::time::Duration;
 
 use larkspur_adversary::lies::Act;
-use larkspur_sync::{PeerId, Subnet};
-use larkspur_wire::{Protocol, Raw};
+use larkspur_net::Contact;
+use larkspur_state::{SplitMix, Topic};
+use larkspur_sync::PeerId;
+use larkspur_wire::{Host, Protocol, Raw};
 
 use self::downlink::Downlink;
+use crate::joiner::JoinerEvent;
 use crate::setup::Setup;
 use crate::timeline::{Event, Timeline};
 
@@ -17,7 +21,13 @@ use crate::timeline::{Event, Timeline};
 const JOINER_ROUND_TRIP: Duration = Duration::from_millis(20);
 const JOINER_BYTES_PER_SECOND: u32 = 500_000;
 
-/// A real connection is closed as soon as a message says that it is too long, not after it.
+/// A connection takes this many round trips to set up: TCP, RLPx and the hellos.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+
+/// A joiner reads any message of this size. A larger one is cut off unread, unless a request allows it.
+pub(crate) const ALWAYS_READ_BYTES: usize = 96 << 10;
+
+/// No message keeps a link busy for longer, so that the slowest links cannot outlast a run.
 const LONGEST_SENDING: Duration = Duration::from_secs(10);
 
 /// Who is at one end of a link.
@@ -29,12 +39,35 @@ pub(crate) enum End {
 
 impl End {
     /// Every machine has a subnet of its own.
-    pub(crate) fn subnet(self) -> Subnet {
-        let (kind, index) = match self {
-            Self::Joiner(index) => (0, index),
-            Self::Peer(index) => (1 + index / 256, index),
+    fn ip(self) -> Ipv4Addr {
+        let number = match self {
+            Self::Joiner(index) => index * 2,
+            Self::Peer(index) => index * 2 + 1,
         };
-        Subnet::of([10, kind as u8, index as u8, 1].into())
+        Ipv4Addr::new(10, (number >> 8) as u8, number as u8, 1)
+    }
+
+    pub(crate) fn host(self) -> Host {
+        Host::of(self.ip().into())
+    }
+
+    pub(crate) fn contact(self) -> Contact {
+        let key = SplitMix::new(0, Topic::Address, self.ip().to_bits(), 0).key();
+        Contact::new(key.public_key(), (self.ip(), 30303).into())
+    }
+
+    pub(crate) fn at(contact: Contact) -> Self {
+        let IpAddr::V4(ip) = contact.addr.ip() else { unreachable!("all addresses are IPv4") };
+        let number = (ip.to_bits() >> 8 & 0xffff) as usize;
+        if number.is_multiple_of(2) { Self::Joiner(number / 2) } else { Self::Peer(number / 2) }
+    }
+
+    /// How long it takes a joiner and this end to connect.
+    pub(crate) fn handshake_time(self, setup: &Setup) -> Duration {
+        match self {
+            Self::Joiner(_) => JOINER_ROUND_TRIP * HANDSHAKE_ROUND_TRIPS,
+            Self::Peer(peer) => setup.peers[peer].round_trip * HANDSHAKE_ROUND_TRIPS,
+        }
     }
 }
 
@@ -57,6 +90,8 @@ struct Link {
     lark: bool,
     /// When all that each of the two has sent will have left it.
     sent_by: [Duration; 2],
+    /// The largest message that each of the two reads, if it is a joiner.
+    read_limits: [usize; 2],
 }
 
 impl Link {
@@ -102,17 +137,27 @@ impl Links {
         Some(if link.other == end { End::Joiner(link.joiner) } else { link.other })
     }
 
-    /// Connects two who are not connected yet. Returns the link, and whether it speaks lark/1.
+    pub(crate) fn speaks_lark(&self, id: PeerId) -> bool {
+        self.open.get(&id).is_some_and(|link| link.lark)
+    }
+
+    pub(crate) fn set_read_limit(&mut self, id: PeerId, reader: End, bytes: usize) {
+        if let Some(link) = self.open.get_mut(&id) {
+            link.read_limits[usize::from(link.other == reader)] = bytes;
+        }
+    }
+
+    pub(crate) fn joins(&self, one: End, other: End) -> bool {
+        self.open.values().any(|link| link.touches(one) && link.touches(other))
+    }
+
     pub(crate) fn connect(
         &mut self,
         joiner: usize,
         other: End,
         setup: &Setup,
         time: &Timeline,
-    ) -> Option<(PeerId, bool)> {
-        if self.open.values().any(|link| link.touches(End::Joiner(joiner)) && link.touches(other)) {
-            return None;
-        }
+    ) -> PeerId {
         let (round_trip, bytes_per_second, lark) = match other {
             End::Joiner(_) => (JOINER_ROUND_TRIP, JOINER_BYTES_PER_SECOND, true),
             End::Peer(peer) => {
@@ -123,9 +168,19 @@ impl Links {
         self.made += 1;
         time.trace(format_args!("link {} joins joiner {joiner} and {other:?}", self.made));
         let sent_by = [time.now(); 2];
-        self.open
-            .insert(self.made, Link { joiner, other, round_trip, bytes_per_second, lark, sent_by });
-        Some((self.made, lark))
+        self.open.insert(
+            self.made,
+            Link {
+                joiner,
+                other,
+                round_trip,
+                bytes_per_second,
+                lark,
+                sent_by,
+                read_limits: [ALWAYS_READ_BYTES; 2],
+            },
+        );
+        self.made
     }
 
     pub(crate) fn close(&mut self, id: PeerId, time: &mut Timeline) {
@@ -146,6 +201,12 @@ impl Links {
         let is_spoken =
             self.open.get(&id).is_some_and(|it| it.lark || raw.protocol != Protocol::Lark);
         let Some(to) = self.opposite(id, from).filter(|_| is_spoken) else { return };
+        if let (End::Joiner(joiner), link) = (to, &self.open[&id])
+            && raw.payload.len() > link.read_limits[usize::from(link.other == to)]
+        {
+            let (first, _) = self.carry(id, from, 0, time).unwrap_or_default();
+            return time.at(first, Event::Joiner(joiner, JoinerEvent::Oversized(id)));
+        }
         let Some((first, last)) = self.carry(id, from, raw.payload.len(), time) else { return };
         if from == End::Joiner(0) {
             count(&mut self.traffic[1], &raw);

@@ -8,7 +8,7 @@ use larkspur_adversary::Behaviour;
 use larkspur_adversary::gang::{Asking, Gang, Member};
 use larkspur_adversary::lies::{Act, Asked};
 use larkspur_sync::PeerId;
-use larkspur_wire::{Gossip, Raw, wait_after_lies};
+use larkspur_wire::Gossip;
 
 use crate::links::End;
 use crate::setup::Setup;
@@ -17,13 +17,6 @@ use crate::world::Env;
 
 /// How often members think again about what to announce, besides at each block.
 const CLAIM_INTERVAL: Duration = Duration::from_millis(100);
-
-/// A connection takes this many round trips to set up: TCP, RLPx and the hellos.
-const HANDSHAKE_ROUND_TRIPS: u32 = 3;
-
-/// A joiner's network layer reads any message of this size. It cuts off unread, as a lie, a larger one
-/// that is too large for its request.
-const ALWAYS_READ_BYTES: usize = 96 << 10;
 
 /// The gang's dealings with every joiner.
 pub(super) struct Gangs {
@@ -38,8 +31,6 @@ struct Victim {
     links: BTreeMap<Member, PeerId>,
     /// The members that have lost a connection to it, and so dial it from now on.
     returning: Vec<bool>,
-    /// For each member that has sent too much: how often, and until when it is turned away.
-    turned_away: BTreeMap<Member, (u32, Duration)>,
     /// When the gang is next to act.
     wake_at: Duration,
 }
@@ -52,7 +43,6 @@ impl Gangs {
             gang: Gang::new(setup.gang.clone(), peers.len(), setup.seed ^ joiner as u64),
             links: BTreeMap::new(),
             returning: vec![false; peers.len()],
-            turned_away: BTreeMap::new(),
             wake_at: Duration::MAX,
         };
         Self { victims: (0..setup.joiners.len()).map(victim).collect(), peers }
@@ -62,25 +52,12 @@ impl Gangs {
         self.peers.binary_search(&peer).ok()
     }
 
-    /// How long `peer` takes to connect to a joiner, if it is a member that dials.
-    pub(super) fn dials_in(&self, joiner: usize, peer: usize, env: &Env<'_>) -> Option<Duration> {
+    /// From when on `peer` dials a joiner, if it is a member that does.
+    pub(super) fn dials_from(&self, joiner: usize, peer: usize, setup: &Setup) -> Option<Duration> {
         let (member, victim) = (self.member(peer)?, &self.victims[joiner]);
-        if !victim.gang.dials(member) && !victim.returning[member] {
-            return None;
-        }
-        let handshake = env.setup.peers[peer].round_trip * HANDSHAKE_ROUND_TRIPS;
-        let first = env.setup.timed.map(|timed| env.setup.joiners[0] + timed.gang_dials_after);
-        let allowed = victim.turned_away.get(&member).map(|(_, until)| *until).max(first);
-        Some(allowed.unwrap_or_default().saturating_sub(env.time.now()) + handshake)
-    }
-
-    /// Notes that a joiner has called `peer` a liar, as it does one that sends more than was asked.
-    /// A real node's network layer then turns its address away for a while.
-    pub(super) fn on_caught(&mut self, joiner: usize, peer: usize, now: Duration) {
-        let Some(member) = self.member(peer) else { return };
-        let (lies, until) = self.victims[joiner].turned_away.entry(member).or_default();
-        *lies += 1;
-        *until = now + wait_after_lies(*lies);
+        let first =
+            setup.timed.map_or(Duration::ZERO, |timed| setup.joiners[0] + timed.gang_dials_after);
+        (victim.gang.dials(member) || victim.returning[member]).then_some(first)
     }
 
     /// Has `peer` announce itself, as a new connection or a new block calls for. Returns whether it
@@ -102,12 +79,9 @@ impl Gangs {
         victim.returning[member] = true;
     }
 
-    /// Shows the gang a message from a joiner that is not a request.
-    pub(super) fn on_message(&mut self, joiner: usize, peer: usize, raw: &Raw) {
-        if self.member(peer).is_some()
-            && let Ok(gossip) = Gossip::decode(raw)
-        {
-            self.victims[joiner].gang.on_gossip(&gossip);
+    pub(super) fn on_gossip(&mut self, joiner: usize, peer: usize, gossip: &Gossip) {
+        if self.member(peer).is_some() {
+            self.victims[joiner].gang.on_gossip(gossip);
         }
     }
 
@@ -143,14 +117,10 @@ impl Gangs {
         victim.wake_at = Duration::MAX;
         victim.gang.on_progress(stored_bytes as f64 / env.chain.first_bytes.max(1) as f64);
         victim.update_claims(env);
-        for (member, request, mut act) in victim.gang.due(now) {
-            let Some(&link) = self.victims[joiner].links.get(&member) else { continue };
-            let readable = request.max_reply_bytes().max(ALWAYS_READ_BYTES);
-            if matches!(&act, Act::Send(raw) if raw.payload.len() > readable) {
-                self.on_caught(joiner, self.peers[member], now);
-                act = Act::HangUp;
+        for (member, _, act) in victim.gang.due(now) {
+            if let Some(link) = victim.links.get(&member) {
+                env.links.perform(*link, vec![act], env.time);
             }
-            env.links.perform(link, vec![act], env.time);
         }
         let due = self.victims[joiner].gang.next_due().unwrap_or(Duration::MAX);
         self.wake(joiner, due.min(now + CLAIM_INTERVAL), env.time);

@@ -3,12 +3,11 @@
 mod gang;
 mod peer;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use larkspur_adversary::lies::{Act, Asked};
 use larkspur_sync::PeerId;
-use larkspur_wire::{Gossip, Raw, Request};
+use larkspur_wire::{Gossip, Raw};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -19,21 +18,20 @@ use crate::setup::Setup;
 use crate::timeline::{Event, Timeline};
 use crate::world::Env;
 
+/// How long a peer waits before it dials a joiner again that has not taken it.
+pub(crate) const REDIAL: Duration = Duration::from_secs(1);
+
 #[derive(Debug)]
 pub(crate) enum PeerEvent {
     /// A peer has the block of this number.
     Heard(usize, u64),
     /// The bad peers do what nobody asked for.
     Pester,
-    /// A joiner has called a peer a liar.
-    Caught { joiner: usize, peer: usize },
 }
 
 pub(crate) struct Peers {
     peers: Vec<Peer>,
     gangs: Gangs,
-    /// The links on which a joiner has begun to heal, which a hoarder takes for its end.
-    healing: BTreeSet<PeerId>,
     /// Until then every honest peer is out of reach.
     honest_down: Duration,
 }
@@ -42,12 +40,7 @@ impl Peers {
     pub(crate) fn new(setup: &Setup, time: &mut Timeline) -> Self {
         time.after(Duration::ZERO, Event::Peers(PeerEvent::Pester));
         let peers = setup.peers.iter().map(|peer| Peer::new(peer.clone(), time.rng().random()));
-        Self {
-            peers: peers.collect(),
-            gangs: Gangs::new(setup),
-            healing: BTreeSet::new(),
-            honest_down: Duration::ZERO,
-        }
+        Self { peers: peers.collect(), gangs: Gangs::new(setup), honest_down: Duration::ZERO }
     }
 
     /// The time from which a peer can be reached.
@@ -62,19 +55,37 @@ impl Peers {
         }
     }
 
-    /// How long `end` takes to connect to a joiner, if it is `end` that dials.
-    pub(crate) fn dials_in(&self, joiner: usize, end: End, env: &Env<'_>) -> Option<Duration> {
-        let End::Peer(peer) = end else { return None };
-        self.gangs.dials_in(joiner, peer, env)
+    /// Has `peer` dial a joiner after `pause`, if it is one that does.
+    pub(crate) fn plan_dial(&self, peer: usize, joiner: usize, pause: Duration, env: &mut Env<'_>) {
+        let from = if self.peers[peer].dials() {
+            Some(Duration::ZERO)
+        } else {
+            self.gangs.dials_from(joiner, peer, env.setup)
+        };
+        if let Some(from) = from {
+            let at = from.max(env.time.now() + pause) + End::Peer(peer).handshake_time(env.setup);
+            env.time.at(at, Event::Dial { from: End::Peer(peer), to: End::Joiner(joiner) });
+        }
     }
 
     pub(crate) fn on_connected(&mut self, peer: usize, link: PeerId, env: &mut Env<'_>) {
+        self.peers[peer].on_connected(link);
         self.announce(peer, link, env);
     }
 
-    pub(crate) fn on_closed(&mut self, peer: usize, link: PeerId, joiner: usize) {
-        self.healing.remove(&link);
-        self.gangs.on_closed(joiner, peer);
+    /// One that had a place comes back at once, and one that was refused after a while.
+    pub(crate) fn on_closed(
+        &mut self,
+        peer: usize,
+        link: PeerId,
+        joiner: usize,
+        env: &mut Env<'_>,
+    ) {
+        let had_place = self.peers[peer].on_closed(link);
+        if had_place {
+            self.gangs.on_closed(joiner, peer);
+        }
+        self.plan_dial(peer, joiner, if had_place { Duration::ZERO } else { REDIAL }, env);
     }
 
     /// Lets each peer hear of the chain's newest block, when its time comes.
@@ -103,18 +114,19 @@ impl Peers {
         env: &mut Env<'_>,
     ) {
         let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer)) else { return };
-        if matches!(asked.request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. }) {
-            self.healing.insert(link);
-        }
         if !self.gangs.on_request(joiner, peer, asked, env) {
-            let plan = self.peers[peer].answer(asked, self.healing.contains(&link), env.chain);
+            let plan = self.peers[peer].answer(link, asked, env.chain);
             env.time.after(plan.after, Event::Links(LinkEvent::Perform(link, plan.acts)));
         }
     }
 
     pub(crate) fn on_message(&mut self, peer: usize, link: PeerId, raw: &Raw, env: &Env<'_>) {
-        if let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer)) {
-            self.gangs.on_message(joiner, peer, raw);
+        if !self.peers[peer].is_honest()
+            && let Some(End::Joiner(joiner)) = env.links.opposite(link, End::Peer(peer))
+            && let Ok(gossip) = Gossip::decode(raw)
+        {
+            self.peers[peer].on_gossip(link, &gossip);
+            self.gangs.on_gossip(joiner, peer, &gossip);
         }
     }
 
@@ -132,9 +144,6 @@ impl Peers {
                 }
             }
             PeerEvent::Pester => self.pester(env),
-            PeerEvent::Caught { joiner, peer } => {
-                self.gangs.on_caught(joiner, peer, env.time.now())
-            }
         }
     }
 
@@ -146,7 +155,7 @@ impl Peers {
 
     fn announce(&mut self, peer: usize, link: PeerId, env: &mut Env<'_>) {
         if !self.gangs.announce(peer, link, env) {
-            let gossip = self.peers[peer].announce(env.chain);
+            let gossip = self.peers[peer].announce(link, env.chain);
             let acts = gossip.iter().map(|gossip| Act::Send(gossip.encode())).collect();
             env.links.perform(link, acts, env.time);
         }
@@ -157,7 +166,7 @@ impl Peers {
         for (index, peer) in self.peers.iter_mut().enumerate() {
             peer.turn(env.time.now());
             for link in env.links.of(End::Peer(index)) {
-                env.links.perform(link, peer.pester(), env.time);
+                env.links.perform(link, peer.pester(link, env.chain, env.time), env.time);
             }
         }
     }

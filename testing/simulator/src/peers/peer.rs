@@ -5,12 +5,13 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
-use larkspur_adversary::lies::{Act, Asked, Liar, Misbehaviour, Plan, Victim};
-use larkspur_sync::REPLY_TIMEOUT;
+use larkspur_adversary::lies::{Act, Asked, Chatter, Lag, Liar, Misbehaviour, Plan, Victim};
+use larkspur_sync::{PeerId, REPLY_TIMEOUT};
 use larkspur_wire::{Gossip, Request, Response};
 
 use crate::chain::Chain;
 use crate::setup::PeerSetup;
+use crate::timeline::Timeline;
 
 /// Bulky garbage is large beside the simulator's requests, and still quick to make.
 const BULK_BYTES: usize = 20_000;
@@ -20,11 +21,26 @@ pub(super) struct Peer {
     liar: Liar,
     /// The newest block that it has. Liars have every block at once.
     head: u64,
+    victims: BTreeMap<PeerId, Dealings>,
+}
+
+/// What it remembers of one connection.
+#[derive(Default)]
+struct Dealings {
+    /// Whether the joiner has begun to heal, which a hoarder takes for its end.
+    heals: bool,
+    lag: Lag,
+    chatter: Chatter,
 }
 
 impl Peer {
     pub(super) fn new(setup: PeerSetup, seed: u64) -> Self {
-        Self { setup, liar: Liar::new(Behaviour::Honest, seed, BULK_BYTES), head: 0 }
+        Self {
+            setup,
+            liar: Liar::new(Behaviour::Honest, seed, BULK_BYTES),
+            head: 0,
+            victims: BTreeMap::new(),
+        }
     }
 
     pub(super) fn is_honest(&self) -> bool {
@@ -40,9 +56,37 @@ impl Peer {
         self.head = number;
     }
 
+    /// Whether it dials joiners, and does not only wait to be dialled.
+    pub(super) fn dials(&self) -> bool {
+        matches!(self.setup.behaviour, Behaviour::Laggard | Behaviour::Waster)
+    }
+
+    pub(super) fn on_connected(&mut self, link: PeerId) {
+        self.victims.insert(link, Dealings::default());
+    }
+
+    /// Returns whether the link had been taken up.
+    pub(super) fn on_closed(&mut self, link: PeerId) -> bool {
+        self.victims.remove(&link).is_some()
+    }
+
+    pub(super) fn on_gossip(&mut self, link: PeerId, gossip: &Gossip) {
+        self.victims.entry(link).or_default().lag.on_gossip(gossip);
+    }
+
     /// What it does to a joiner unasked.
-    pub(super) fn pester(&mut self) -> Vec<Act> {
-        self.liar.pester().acts
+    pub(super) fn pester(&mut self, link: PeerId, chain: &Chain, time: &mut Timeline) -> Vec<Act> {
+        if self.liar.behaviour() != Behaviour::Waster {
+            return self.liar.pester().acts;
+        }
+        // One that is greedy is soon dropped, so most keep within what they are allowed.
+        let (chatter, is_wary) =
+            (&mut self.victims.entry(link).or_default().chatter, !link.is_multiple_of(4));
+        chatter
+            .claim(chain.head(), is_wary, time.now(), time.rng())
+            .map(Act::Send)
+            .into_iter()
+            .collect()
     }
 
     pub(super) fn tally(&self) -> &BTreeMap<Misbehaviour, u64> {
@@ -65,7 +109,15 @@ impl Peer {
         (self.setup.has_blocks && !numbers.is_empty()).then_some(numbers)
     }
 
-    pub(super) fn announce(&mut self, chain: &Chain) -> Vec<Gossip> {
+    pub(super) fn announce(&mut self, link: PeerId, chain: &Chain) -> Vec<Gossip> {
+        if self.liar.behaviour() == Behaviour::Laggard {
+            return self
+                .victims
+                .entry(link)
+                .or_default()
+                .lag
+                .announce(chain.replica(Behaviour::Laggard));
+        }
         if !self.is_honest() {
             return self.liar.announce(chain.replica(self.liar.behaviour()));
         }
@@ -79,7 +131,11 @@ impl Peer {
         ]
     }
 
-    pub(super) fn answer(&mut self, asked: &Asked, nearly_done: bool, chain: &Chain) -> Plan {
+    pub(super) fn answer(&mut self, link: PeerId, asked: &Asked, chain: &Chain) -> Plan {
+        let heals = &mut self.victims.entry(link).or_default().heals;
+        *heals |=
+            matches!(asked.request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
+        let nearly_done = *heals;
         let has = match asked.request {
             Request::GetBlocks { first, .. } => {
                 self.blocks().is_some_and(|all| all.contains(&first))

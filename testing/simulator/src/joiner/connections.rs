@@ -1,0 +1,171 @@
+//! A joiner's connections: what its peer manager is told, and how its decisions are carried out.
+
+use std::time::Duration;
+
+use larkspur_adversary::Behaviour;
+use larkspur_adversary::lies::Asked;
+use larkspur_net::peer_manager::Action;
+use larkspur_sync::{Connection, Event as EngineEvent, PeerId, Reputation};
+use larkspur_wire::Raw;
+
+use super::{Joiner, JoinerEvent};
+use crate::links::End;
+use crate::promises::{Verdict, Violation};
+use crate::timeline::Event;
+use crate::world::Env;
+
+/// The peer manager is asked this soon after any change, and otherwise at the longer interval.
+const POLL_AFTER_CHANGE: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Joiner {
+    /// Offers a new link to its peer manager. Returns whether the link gets a place.
+    pub(crate) fn admit(
+        &mut self,
+        link: PeerId,
+        other: End,
+        inbound: bool,
+        env: &mut Env<'_>,
+    ) -> bool {
+        let Some(process) = &mut self.process else { return false };
+        let is_admitted = process.network_mut().admit(link, other, inbound, env.time.now());
+        if is_admitted {
+            let (lark, subnet) = (env.links.speaks_lark(link), other.host().subnet());
+            self.tell(
+                EngineEvent::Connected(link, Connection { lark, subnet, dialled: !inbound }),
+                env,
+            );
+            self.poll_within(POLL_AFTER_CHANGE, env);
+        }
+        is_admitted
+    }
+
+    pub(crate) fn on_dial_ended(&mut self, other: End, env: &mut Env<'_>) {
+        if let Some(process) = &mut self.process {
+            process.network_mut().on_dial_ended(other, env.time.now());
+            self.poll_within(POLL_AFTER_CHANGE, env);
+        }
+    }
+
+    pub(crate) fn on_closed(&mut self, link: PeerId, env: &mut Env<'_>) {
+        if let Some(process) = &mut self.process
+            && process.network_mut().has(link)
+        {
+            process.network_mut().on_closed(link, env.time.now());
+            self.tell(EngineEvent::Disconnected(link), env);
+            self.poll_within(POLL_AFTER_CHANGE, env);
+        }
+    }
+
+    /// Takes in a message, which is `asked` if it is a request.
+    pub(crate) fn on_message(
+        &mut self,
+        link: PeerId,
+        raw: Raw,
+        asked: Option<Asked>,
+        env: &mut Env<'_>,
+    ) -> Verdict {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let network = process.network_mut();
+        if !network.on_received(link, &raw, env.time.now()) {
+            if self.is_honest(link, env) {
+                return Err(Violation::Slander("dropped for what it sent unasked"));
+            }
+            env.time.count("peers dropped for what they sent unasked", 1);
+            env.links.close(link, env.time);
+            return Ok(());
+        }
+        env.links.set_read_limit(link, End::Joiner(self.index), network.read_limit(link));
+        let Some(asked) = asked else {
+            self.tell(EngineEvent::Message(link, raw), env);
+            return Ok(());
+        };
+        let answer = process.answer(&asked).encode(asked.id, asked.encoding);
+        self.send(link, answer, env);
+        self.after_disk_work(env)
+    }
+
+    pub(super) fn send(&mut self, link: PeerId, raw: Raw, env: &mut Env<'_>) {
+        if let Some(process) = &mut self.process {
+            let (network, own) = (process.network_mut(), End::Joiner(self.index));
+            network.on_sent(link, &raw);
+            env.links.set_read_limit(link, own, network.read_limit(link));
+            env.links.send(link, own, raw, env.time);
+        }
+    }
+
+    pub(super) fn judge(
+        &mut self,
+        link: PeerId,
+        reputation: Reputation,
+        env: &mut Env<'_>,
+    ) -> Verdict {
+        env.time.trace(format_args!("link {link} is judged {reputation:?}"));
+        if reputation == Reputation::Liar {
+            if self.is_honest(link, env) {
+                return Err(Violation::Slander("called a liar"));
+            }
+            env.time.count("liars dropped", 1);
+        }
+        if let Some(process) = &mut self.process {
+            process.network_mut().report_peer(link, reputation, env.time.now());
+            self.poll_within(POLL_AFTER_CHANGE, env);
+        }
+        Ok(())
+    }
+
+    /// Has discovery, which is not simulated, find every other machine within a moment.
+    pub(super) fn look_for_peers(&mut self, env: &mut Env<'_>) {
+        let joiners =
+            (0..env.setup.joiners.len()).filter(|other| *other != self.index).map(End::Joiner);
+        for other in (0..env.setup.peers.len()).map(End::Peer).chain(joiners) {
+            let delay = env.time.some_millis(1..1_500);
+            self.plan(delay, JoinerEvent::Discover(other), env);
+        }
+        self.poll_at = Duration::MAX;
+    }
+
+    pub(super) fn discover(&mut self, other: End, env: &mut Env<'_>) {
+        if let Some(process) = &mut self.process {
+            process.network_mut().on_discovered(other, env.time.now());
+            self.poll_within(POLL_AFTER_CHANGE, env);
+        }
+    }
+
+    /// Carries out what its peer manager wants done.
+    pub(super) fn poll(&mut self, env: &mut Env<'_>) {
+        let now = env.time.now();
+        let Some(process) = self.process.as_mut().filter(|_| now >= self.poll_at) else { return };
+        for action in process.network_mut().poll(now) {
+            match action {
+                Action::Dial(contact) => {
+                    let (from, to) = (End::Joiner(self.index), End::at(contact));
+                    env.time.after(to.handshake_time(env.setup), Event::Dial { from, to });
+                }
+                Action::Disconnect(link, reason) => {
+                    env.time.trace(format_args!("link {link} loses its place: {reason:?}"));
+                    env.time.count("peers disconnected by the peer manager", 1);
+                    env.links.close(link, env.time);
+                }
+            }
+        }
+        self.poll_at = Duration::MAX;
+        self.poll_within(POLL_INTERVAL, env);
+    }
+
+    fn poll_within(&mut self, delay: Duration, env: &mut Env<'_>) {
+        if env.time.now() + delay < self.poll_at {
+            self.poll_at = env.time.now() + delay;
+            self.plan(delay, JoinerEvent::Poll, env);
+        }
+    }
+
+    /// Whether an honest machine is at the other end. One that has gone is not judged.
+    fn is_honest(&self, link: PeerId, env: &Env<'_>) -> bool {
+        match env.links.opposite(link, End::Joiner(self.index)) {
+            Some(End::Peer(peer)) => env.setup.peers[peer].behaviour == Behaviour::Honest,
+            Some(End::Joiner(_)) => true,
+            None => false,
+        }
+    }
+}
