@@ -55,6 +55,7 @@ impl Report {
         let mut missing_machines: Vec<_> = (0..identity.machines).collect();
         missing_machines.retain(|machine| parts.iter().all(|part| part.machine != *machine));
         let failures = run.failures(&missing_machines);
+        let root_delays = run.root_delays();
 
         Ok(Self {
             ok: violations.is_empty() && failures.is_empty(),
@@ -69,7 +70,9 @@ impl Report {
             join_seconds,
             serving_cpu_seconds: run.serving_cpu_seconds(),
             serving_max_lag_roots: run.lags().max().unwrap_or(0),
-            serving_timely_share: run.timely_share(),
+            serving_timely_share: run.timely_share(&root_delays),
+            serving_root_seconds: Spread::of(root_delays.into_iter()),
+            serving_busiest_tenth_share: run.busiest_tenth_share(),
             serving_peak_rss_bytes: run.peak_rss_bytes(Member::is_honest_peer),
             honest_peak_rss_bytes: run.peak_rss_bytes(Member::is_larkspur),
             peak_disk_ratio: run.peak_disk_ratio(),
@@ -359,11 +362,50 @@ impl<'a> Run<'a> {
         seen.map(|(number, at_ms)| lag(self.chain, *number, *at_ms))
     }
 
-    /// The share of those in which the slowest peer had the next block before the one after was
-    /// made.
-    fn timely_share(&self) -> Option<f64> {
-        let (all, timely) = (self.lags().count(), self.lags().filter(|lag| *lag <= 1).count());
-        (all > 0 && !self.chain.is_empty()).then(|| timely as f64 / all as f64)
+    /// For each honest peer and each root that was made during the joins, the seconds until the peer
+    /// was seen to have it. A peer is watched until a fault touches it.
+    fn root_delays(&self) -> Vec<f64> {
+        let (from_ms, until_ms) = self.joins_ms();
+        let made = self.chain.iter().skip(1);
+        let made = made.filter(|entry| (from_ms..until_ms).contains(&entry.timestamp_ms));
+        let (strikes, mut delays) = (self.strikes(), Vec::new());
+        for peer in self.topology.iter().filter(|member| member.is_honest_peer()) {
+            let Some(record) = self.record(peer) else { continue };
+            let part = self.parts.iter().find(|part| part.machine == peer.machine);
+            let first_strike = strikes.iter().find(|(_, strike)| strike.node == peer.name);
+            let end_ms = first_strike.map(|(at_ms, _)| *at_ms).or(part.and_then(|it| it.saved_ms));
+            for entry in made.clone() {
+                let seconds = |at_ms: u64| at_ms.saturating_sub(entry.timestamp_ms) as f64 / 1e3;
+                let waited = seconds(end_ms.unwrap_or(0));
+                match record.first_seen_at.range(entry.number..).next() {
+                    Some((_, at_ms)) => delays.push(seconds(*at_ms)),
+                    None if waited > self.root_interval_seconds() => delays.push(waited),
+                    None => {}
+                }
+            }
+        }
+        delays
+    }
+
+    fn root_interval_seconds(&self) -> f64 {
+        self.scenario.chain.root_interval.as_secs_f64()
+    }
+
+    /// The share of `delays` that are within one root interval.
+    fn timely_share(&self, delays: &[f64]) -> Option<f64> {
+        let timely = delays.iter().filter(|delay| **delay <= self.root_interval_seconds());
+        (!delays.is_empty()).then(|| timely.count() as f64 / delays.len() as f64)
+    }
+
+    /// Of all that the honest peers sent, the share of the tenth of them that sent most.
+    fn busiest_tenth_share(&self) -> Option<f64> {
+        let peers = self.topology.iter().filter(|member| member.is_honest_peer());
+        let mut sent: Vec<_> =
+            peers.filter_map(|member| Some(self.record(member)?.figures.bytes_out)).collect();
+        sent.sort_unstable();
+        let all: u64 = sent.iter().sum();
+        let busiest: u64 = sent.iter().rev().take(sent.len().div_ceil(10)).sum();
+        (all > 0).then(|| busiest as f64 / all as f64)
     }
 
     fn faults(&self) -> Vec<Fault> {

@@ -74,6 +74,36 @@ fn figures_are_put_together_from_the_machines_that_saw_them() {
 }
 
 #[test]
+fn a_root_is_late_until_it_is_seen_and_a_peer_counts_only_until_a_fault() {
+    // Roots 1 to 6 are made during the join, two seconds apart. The peer skips 2, and stays at 4.
+    let delays = |struck_ms: Option<u64>| {
+        let report = merged(|[serving, _]| {
+            let seen = [(1, 2_500), (3, 6_500), (4, 9_000)].map(|(n, ms)| (n, CLOCK_MS + ms));
+            let (name, first_seen_at) = ("good-0".to_string(), seen.into());
+            serving.strikes = vec![Strike { struck_ms, ..Strike::new(None, name.clone(), Action::Kill) }];
+            serving.nodes = vec![Record { name, first_seen_at, ..Record::default() }];
+        });
+        (report.serving_timely_share, report.serving_root_seconds.max)
+    };
+    assert_eq!(delays(None), (Some(0.5), Some(10.0)));
+    assert_eq!(delays(Some(CLOCK_MS + 11_000)), (Some(0.75), Some(2.5)));
+}
+
+#[test]
+fn the_busiest_tenth_is_of_the_honest_peers() {
+    let report = merged(|parts| {
+        parts.iter_mut().for_each(|part| part.run.scenario.peers[0].count = 20);
+        let record = |n| Record {
+            name: format!("good-{n}"),
+            figures: Figures { bytes_out: if n % 10 == 3 { 9 } else { 1 }, ..Figures::default() },
+            ..Record::default()
+        };
+        parts[0].nodes = (0..20).map(record).collect();
+    });
+    assert_eq!(report.serving_busiest_tenth_share, Some(0.5));
+}
+
+#[test]
 fn a_data_folder_is_held_against_the_largest_state_of_the_thousand_roots_before() {
     let ratio_at = |number: u64| {
         let report = merged(|parts| {

@@ -160,6 +160,13 @@ impl fmt::Display for Report {
             f,
             "Honest peers: {cpu:.1} s of CPU, {memory} at most; their greatest lag in roots was {lag}"
         )?;
+        if let Some(timely) = self.serving_timely_share {
+            let (timely, p99) = (100.0 * timely, figure(self.serving_root_seconds.p99, 2));
+            writeln!(f, "  {timely:.2}% of roots reached them within an interval, 99% in {p99} s")?;
+        }
+        if let Some(share) = self.serving_busiest_tenth_share {
+            writeln!(f, "  the busiest tenth sent {:.1}% of their bytes", 100.0 * share)?;
+        }
         if let Some(lag) =
             self.joiners.iter().filter(|it| it.synced).map(|it| it.max_lag_roots).max()
         {

@@ -280,6 +280,9 @@ fn measure(stage: &mut Stage) -> Result<()> {
         if let Some(sight) = node.sight().filter(|_| untouched) {
             let last_ms = part.last_seen_at.entry(sight.number.unwrap_or_default()).or_default();
             *last_ms = sight.at_ms.max(*last_ms);
+            if let Some(number) = sight.number {
+                node.record.first_seen_at.entry(number).or_insert(sight.number_since_ms);
+            }
         }
     }
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);

@@ -26,6 +26,9 @@ pub(super) struct Sight {
     /// When it was asked for.
     #[serde(skip)]
     pub(super) at_ms: u64,
+    /// When the first answer came that had this number.
+    #[serde(skip)]
+    pub(super) number_since_ms: u64,
     state: String,
     pub(super) reason: String,
     pub(super) number: Option<u64>,
@@ -103,7 +106,10 @@ fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, alike: usize, mut awaited: 
         let ready = awaits_read && client.ready() == Some(true);
         if ready || now_ms() >= asked_ms + status_interval.as_millis() as u64 {
             asked_ms = now_ms();
-            if let Some(sight) = client.status().map(|sight| Sight { at_ms: asked_ms, ..sight }) {
+            if let Some(sight) = client.status::<Sight>() {
+                let same = seen.lock().latest.clone().filter(|last| last.number == sight.number);
+                let number_since_ms = same.map_or_else(now_ms, |last| last.number_since_ms);
+                let sight = Sight { at_ms: asked_ms, number_since_ms, ..sight };
                 seen.lock().latest = Some(sight.clone());
                 if let Some(arrival) = arrival(&client, sight, &awaited) {
                     seen.lock().arrival = Some(arrival);
