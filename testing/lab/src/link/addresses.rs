@@ -4,6 +4,8 @@
 //! lab knows it. Other nodes see only its *public* address, as if it were behind NAT. The two are
 //! the same unless the scenario makes nodes share an address or a subnet. No two private addresses
 //! are in one /24, and as few as possible are in one /16.
+//!
+//! In a *direct* run a node's door is a port of its machine's real address, and it listens there itself.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -25,6 +27,7 @@ pub struct Addresses {
     token: u64,
     /// The doors of the first nodes. Any later node has its door at its private address.
     doors: Arc<[SocketAddr]>,
+    is_direct: bool,
 }
 
 /// Which public address a node has.
@@ -46,7 +49,17 @@ impl Addresses {
 
     /// The addresses of the run that `token` stands for, if every node has a subnet to itself.
     pub fn new(token: u64) -> Self {
-        Self { token, doors: Arc::default() }
+        Self { token, doors: Arc::default(), is_direct: false }
+    }
+
+    /// The addresses of a run whose nodes listen at these `doors` themselves.
+    pub fn direct(token: u64, doors: Vec<SocketAddr>) -> Self {
+        Self { token, doors: doors.into(), is_direct: true }
+    }
+
+    /// Whether nodes reach each other without the lab.
+    pub fn is_direct(&self) -> bool {
+        self.is_direct
     }
 
     /// The same, with the given public address for each node in turn.
@@ -96,7 +109,20 @@ impl Addresses {
 
     /// Where the node itself listens.
     pub fn listen(&self, node: usize) -> SocketAddr {
-        SocketAddr::new(self.private_ip(node), self.port(0))
+        let door = self.door(node);
+        if !self.is_direct {
+            SocketAddr::new(self.private_ip(node), self.port(0))
+        } else if door.ip().is_loopback() {
+            // Several labs play the machines on one host.
+            door
+        } else {
+            SocketAddr::new(Ipv4Addr::UNSPECIFIED.into(), door.port())
+        }
+    }
+
+    /// Where the lab reaches the node past its link.
+    pub fn back_door(&self, node: usize) -> SocketAddr {
+        if self.is_direct { self.door(node) } else { self.listen(node) }
     }
 
     /// Where the node answers HTTP.

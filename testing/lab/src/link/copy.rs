@@ -51,9 +51,17 @@ impl Links {
         Ok(())
     }
 
-    /// Plays `node` as it copies from `source` for `length`, and waits for the result.
-    pub fn copy(&self, source: usize, node: usize, length: Duration) -> io::Result<PlainCopy> {
-        self.runtime.block_on(self.start_copy(source, node, length))?
+    /// Plays `node` as it copies from all `sources` at once for `length`, and waits for the result.
+    pub fn copy(&self, sources: &[usize], node: usize, length: Duration) -> io::Result<PlainCopy> {
+        let copies: Vec<_> =
+            sources.iter().map(|source| self.start_copy(*source, node, length)).collect();
+        let (mut bytes, mut bytes_per_second) = (0, 0.0);
+        for copy in copies {
+            let copy = self.runtime.block_on(copy)??;
+            bytes += copy.bytes;
+            bytes_per_second += copy.bytes_per_second();
+        }
+        Ok(PlainCopy { bytes, seconds: bytes as f64 / bytes_per_second })
     }
 
     pub(super) fn start_copy(
@@ -66,7 +74,7 @@ impl Links {
         self.runtime.spawn(async move {
             let began = Instant::now();
             let socket = TcpSocket::new_v4()?;
-            socket.bind(SocketAddr::new(addresses.private_ip(node), 0))?;
+            socket.bind(SocketAddr::new(addresses.listen(node).ip(), 0))?;
             let mut stream = socket.connect(addresses.door(source)).await?;
             let mut buffer = vec![0; BUFFER_BYTES];
             timeout(FIRST_BYTE_WAIT, stream.read(&mut buffer)).await??;

@@ -77,10 +77,11 @@ impl Links {
             .enable_all()
             .build()?;
         let routes = Arc::new(Routes::new(addresses, shapes, machines));
-        let inside = runtime.enter();
-        streams::start(&routes)?;
-        datagrams::start(&routes)?;
-        drop(inside);
+        if !routes.addresses.is_direct() {
+            let _inside = runtime.enter();
+            streams::start(&routes)?;
+            datagrams::start(&routes)?;
+        }
         Ok(Self { routes, runtime })
     }
 

@@ -148,7 +148,7 @@ fn traffic_between_machines_passes_both_links() {
 
     labs[0].offer_copies(0, PATIENCE).unwrap();
     let began = Instant::now();
-    let copy = labs[1].copy(0, 1, Duration::from_secs(1)).unwrap();
+    let copy = labs[1].copy(&[0], 1, Duration::from_secs(1)).unwrap();
     assert!(copy.bytes as f64 <= 1_000_000.0 * began.elapsed().as_secs_f64());
     assert!(labs[1].bytes_in(1) >= copy.bytes);
 }

@@ -80,7 +80,8 @@ fn a_root_is_late_until_it_is_seen_and_a_peer_counts_only_until_a_fault() {
         let report = merged(|[serving, _]| {
             let seen = [(1, 2_500), (3, 6_500), (4, 9_000)].map(|(n, ms)| (n, CLOCK_MS + ms));
             let (name, first_seen_at) = ("good-0".to_string(), seen.into());
-            serving.strikes = vec![Strike { struck_ms, ..Strike::new(None, name.clone(), Action::Kill) }];
+            serving.strikes =
+                vec![Strike { struck_ms, ..Strike::new(None, name.clone(), Action::Kill) }];
             serving.nodes = vec![Record { name, first_seen_at, ..Record::default() }];
         });
         (report.serving_timely_share, report.serving_root_seconds.max)

@@ -95,7 +95,8 @@ impl Launcher {
     pub(super) fn network(&self, topology: &[Member]) -> Network {
         let mut honest = topology.iter().filter(|member| member.is_honest_peer());
         let mut bad = topology.iter().filter(|member| member.is_bad_peer());
-        let count = BOOTNODES + topology.len() / NODES_PER_BOOTNODE;
+        let usual = BOOTNODES + topology.len() / NODES_PER_BOOTNODE;
+        let count = self.scenario.bootnodes.map_or(usual, |count| count as usize);
         let turns = (0..count).flat_map(|_| [honest.next(), bad.next()]).flatten();
         let bootnodes = turns.take(count).map(|member| self.record(member)).collect();
         Network { bootnodes, ..crate::chain::network(&self.scenario) }
@@ -128,12 +129,20 @@ impl Launcher {
     }
 
     pub(super) fn command(&self, member: &Member) -> Command {
+        // On a real address a node needs to be told neither that address nor how many slots to have.
+        let is_on_its_own = self.addresses.is_direct() && member.is_larkspur();
+        let advertise = (!is_on_its_own).then(|| self.addresses.door(member.place).to_string());
         let mut line = match &member.role {
             Role::Chain => self.chain(),
             Role::Peer(group) if member.is_bad_peer() => self.bad_peer(member, group),
             Role::Peer(group) => {
                 let line = self.node(member, self.scenario.node.checkpoint_bytes);
-                self.serving(line, group).words(&group.args)
+                let line = if is_on_its_own {
+                    line.maybe("--retained-roots", group.retained_roots.map(|n| n.to_string()))
+                } else {
+                    self.serving(line, group)
+                };
+                line.words(&group.args)
             }
             Role::Joiner(group, _) => self
                 .node(member, self.scenario.checkpoint_bytes(group))
@@ -144,7 +153,7 @@ impl Launcher {
             .flag("--network", self.folder.own("network.toml"))
             .flag("--datadir", self.datadir(member))
             .flag("--listen", self.addresses.listen(member.place).to_string())
-            .flag("--advertise", self.addresses.door(member.place).to_string());
+            .maybe("--advertise", advertise);
         line.0
     }
 

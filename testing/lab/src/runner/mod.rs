@@ -10,6 +10,7 @@
 mod audit;
 mod backup;
 mod base;
+mod copy;
 mod cores;
 mod folder;
 mod launch;

@@ -7,7 +7,7 @@ use super::folder::publish;
 use super::node::Node;
 use super::stage::Stage;
 use super::topology::{Role, wire_rate};
-use super::{Error, Result, Trying, audit, now_ms, strikes};
+use super::{Error, Result, audit, copy, now_ms, strikes};
 use crate::report::count;
 use crate::report::following;
 use crate::scenario::Expect;
@@ -71,8 +71,8 @@ pub(super) fn stand_by(stage: &mut Stage) -> Result<()> {
 
 /// Starts the peers and then the chain, so that no peer misses a block. Returns once all follow.
 fn raise(stage: &mut Stage, plain_copy: Duration) -> Result<u64> {
-    offer_copy(stage, plain_copy)?;
-    take_copy(stage, plain_copy);
+    copy::offer(stage, plain_copy)?;
+    copy::take(stage, plain_copy);
     start_where(stage, |node| matches!(node.member.role, Role::Peer(_)))?;
     await_peers(stage, "did not come up", |stage, node| {
         node.sight().is_some() || stage.crew.launcher.tally(&node.member).exists()
@@ -94,7 +94,7 @@ fn raise_share(stage: &mut Stage, start_ms: u64, plain_copy: Duration) -> Result
     stage.part.clock_ms = clock_ms;
     strikes::note_outage(stage);
     stage.save()?;
-    offer_copy(stage, plain_copy)?;
+    copy::offer(stage, plain_copy)?;
     start_where(stage, |node| matches!(node.member.role, Role::Peer(_)) || node.record.starts > 0)?;
     strikes::restore(stage)?;
     let early = start_ms as f64 / 1e3 - now_ms() as f64 / 1e3;
@@ -103,7 +103,7 @@ fn raise_share(stage: &mut Stage, start_ms: u64, plain_copy: Duration) -> Result
     stage.view.say(&format!("{nodes} here; the start time is {off:.0} s {when}"));
 
     wait_until(stage, start_ms)?;
-    take_copy(stage, Duration::from_millis(chain_ms.saturating_sub(now_ms())));
+    copy::take(stage, Duration::from_millis(chain_ms.saturating_sub(now_ms())));
     wait_until(stage, chain_ms)?;
     start_where(stage, |node| matches!(node.member.role, Role::Chain) && node.record.starts == 0)?;
     wait_until(stage, clock_ms)?;
@@ -146,26 +146,6 @@ fn await_peers(
             }
             Some(_) => {}
         }
-    }
-}
-
-fn offer_copy(stage: &Stage, length: Duration) -> Result<()> {
-    if stage.part.machine != 0 || length.is_zero() {
-        return Ok(());
-    }
-    stage.crew.links.offer_copies(stage.copy_ends().0, 2 * length).trying("offer a plain copy")
-}
-
-/// Measures the plain copy, if the first joiner is here. The report shows whether there was one.
-fn take_copy(stage: &mut Stage, length: Duration) {
-    let first = stage.topology.iter().find(|member| member.is_joiner());
-    if length.is_zero() || first.is_none_or(|joiner| joiner.machine != stage.part.machine) {
-        return;
-    }
-    let (source, sink) = stage.copy_ends();
-    match stage.crew.links.copy(source, sink, length) {
-        Ok(copy) => stage.part.plain_copy = Some(copy),
-        Err(error) => stage.view.say(&format!("The plain copy failed: {error}")),
     }
 }
 

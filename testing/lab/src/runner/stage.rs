@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
@@ -26,9 +27,9 @@ use super::view::View;
 use super::{Error, Fleet, Result, Setting, Trying, now_ms};
 use crate::chain;
 use crate::checker::{Checker, Target};
-use crate::link::{Addresses, Links, Machines, Public, Shape};
+use crate::link::{Addresses, Links, Machines, Shape};
 use crate::report::{Identity, Part};
-use crate::scenario::Scenario;
+use crate::scenario::{Addressing, Scenario};
 
 /// How often the lab looks at its nodes and faults. This is the error of a fault's time.
 const TICK: Duration = Duration::from_millis(10);
@@ -104,8 +105,7 @@ impl Stage {
             folder.begin(&scenario.to_toml())?;
         }
         let mut part = saved.unwrap_or_else(|| Part::new(run, machines.here));
-        let shapes = shapes(&topology);
-        let public: Vec<_> = topology.iter().map(|member| member.public).collect();
+        let everyone = topology.clone();
         topology.retain(|member| joiners == Joiners::Started || !member.is_joiner());
         let local: Vec<_> =
             topology.iter().filter(|member| member.machine == part.machine).collect();
@@ -119,7 +119,7 @@ impl Stage {
         let flat_bytes = part.base.as_ref().map_or_else(estimate, |base| base.flat_bytes);
 
         let cores = Cores::deal(&core_wants(&local)).trying("choose cores")?;
-        let (addresses, links) = open_links(&part.run, &shapes, &public, &machines)?;
+        let (addresses, links) = open_links(&part.run, &everyone, &machines)?;
         let aimed_at_joiners = |group: &str| scenario.joiners.iter().any(|j| j.name == group);
         let log_requests = setting.log_requests
             || joiners == Joiners::Started
@@ -143,12 +143,6 @@ impl Stage {
 
     pub(super) fn scenario(&self) -> &Scenario {
         &self.part.run.scenario
-    }
-
-    /// The places of the two ends of the plain copy, which come after the topology's.
-    pub(super) fn copy_ends(&self) -> (usize, usize) {
-        let after = self.topology.last().map_or(0, |chain| chain.place + 1);
-        (after, after + 1)
     }
 
     /// Writes `nodes.json`. A node that is not running has no pid.
@@ -262,8 +256,7 @@ fn generate(
 /// own.
 fn open_links(
     run: &Identity,
-    shapes: &[Shape],
-    public: &[Public],
+    topology: &[Member],
     machines: &Machines,
 ) -> Result<(Addresses, Links)> {
     let common = run.start_ms.map(|start| {
@@ -272,9 +265,13 @@ fn open_links(
     });
     let mut tries = 1;
     loop {
-        let addresses = Addresses::new(common.unwrap_or_else(rand::random));
-        let addresses = addresses.with_public(public.iter().copied());
-        match Links::start(addresses.clone(), shapes, machines.clone()) {
+        let token = common.unwrap_or_else(rand::random);
+        let addresses = if run.scenario.addressing == Addressing::Direct {
+            Addresses::direct(token, real_doors(topology, &machines.tunnels)?)
+        } else {
+            Addresses::new(token).with_public(topology.iter().map(|member| member.public))
+        };
+        match Links::start(addresses.clone(), &shapes(topology), machines.clone()) {
             Err(error) if error.kind() == ErrorKind::AddrInUse && tries < ADDRESS_TRIES => {
                 tries += 1
             }
@@ -283,11 +280,27 @@ fn open_links(
     }
 }
 
+/// Each node of a machine has one of the ports after its lab's. The labs come last, as the ends of
+/// the plain copy.
+fn real_doors(topology: &[Member], labs: &[SocketAddr]) -> Result<Vec<SocketAddr>> {
+    let (mut last, mut doors) = (labs.to_vec(), Vec::new());
+    for member in topology {
+        let door = last.get_mut(member.machine).filter(|door| door.port() < u16::MAX);
+        let why =
+            "addressing = \"direct\" needs --hosts, and a port after each host's for each node";
+        let door = door.ok_or_else(|| Error::Input(why.into()))?;
+        door.set_port(door.port() + 1);
+        doors.push(*door);
+    }
+    doors.extend(labs);
+    Ok(doors)
+}
+
 fn start_checker(launcher: &Launcher, local: &[&Member]) -> Result<Checker> {
     let targets = local.iter().filter(|member| member.is_larkspur()).map(|member| Target {
         name: member.name.clone(),
         http: launcher.addresses.http(member.place),
-        enode: launch::enode(member, launcher.addresses.listen(member.place)),
+        enode: launch::enode(member, launcher.addresses.back_door(member.place)),
         joiner: member.is_joiner(),
     });
     Checker::start(&launcher.scenario, targets.collect()).trying("start the checker")

@@ -147,7 +147,7 @@ fn public_address(scenario: &Scenario, place: usize) -> Public {
         Some(places.start + (place - places.start) % addresses as usize)
     });
     match scenario.addressing {
-        Addressing::Subnets => Public::Of(owner.unwrap_or(place)),
+        Addressing::Subnets | Addressing::Direct => Public::Of(owner.unwrap_or(place)),
         Addressing::OneSubnet => Public::InOneSubnet(owner.unwrap_or(place)),
         Addressing::OneAddress => Public::Of(0),
     }

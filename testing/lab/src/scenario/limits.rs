@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use larkspur_chain::MAX_VALIDATORS;
 
-use super::{Addressing, Behaviour, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State};
+use super::{
+    Action, Addressing, Behaviour, CHAIN, Chain, Error, Fault, MAX_CODE_BYTES, Scenario, State,
+};
 use crate::link::Addresses;
 
 /// Leaves are numbered in 32 bits, and a quarter of the numbers is left for those that blocks add.
@@ -54,8 +56,35 @@ impl Scenario {
             not_zero(Some(group.max_peers), &format!("joiners[{index}].max_peers"))?;
             not_zero(group.cores, &format!("joiners[{index}].cores"))?;
         }
+        not_zero(self.bootnodes, "bootnodes")?;
         self.check_room()?;
+        if self.addressing == Addressing::Direct {
+            self.check_needs_no_relay()?;
+        }
         self.faults.iter().enumerate().try_for_each(|(index, fault)| fault.check(index, &names))
+    }
+
+    /// Refuses what only the lab's links can do, which a direct run does not have.
+    fn check_needs_no_relay(&self) -> Result<(), Error> {
+        let refuse = |is_used: bool, table: &str, index: usize, key: &str| {
+            let why = "needs the lab's links, and with addressing = \"direct\" there are none";
+            require(!is_used, &format!("{table}[{index}].{key}"), why)
+        };
+        for (index, group) in self.peers.iter().enumerate() {
+            let is_sybil = matches!(group.behaviour, Behaviour::Sybil | Behaviour::Noisy);
+            refuse(is_sybil, "peers", index, "behaviour")?;
+            refuse(group.uplink.is_some(), "peers", index, "uplink")?;
+            refuse(!group.rtt.is_zero(), "peers", index, "rtt")?;
+            refuse(group.addresses.is_some(), "peers", index, "addresses")?;
+        }
+        for (index, group) in self.joiners.iter().enumerate() {
+            refuse(group.uplink.is_some(), "joiners", index, "uplink")?;
+            refuse(group.downlink.is_some(), "joiners", index, "downlink")?;
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            refuse(fault.action == Action::Cut, "faults", index, "do")?;
+        }
+        Ok(())
     }
 
     /// Refuses more nodes than there are addresses or ports for.
@@ -67,7 +96,7 @@ impl Scenario {
             // The two ends of the plain copy need addresses too.
             Addressing::Subnets => ("count", Addresses::CAPACITY - 2),
             Addressing::OneSubnet => ("addressing", Addresses::PER_SUBNET),
-            Addressing::OneAddress => ("addressing", Addresses::PER_ADDRESS),
+            Addressing::OneAddress | Addressing::Direct => ("addressing", Addresses::PER_ADDRESS),
         };
         let why = format!("with the chain there are {nodes} nodes, and room for {room}");
         require(nodes <= room as u64, key, why)

@@ -59,6 +59,8 @@ pub struct Scenario {
     pub client_reads: bool,
     /// How the nodes' addresses relate to each other.
     pub addressing: Addressing,
+    /// How many bootnodes there are, if not as many as the size of the network calls for.
+    pub bootnodes: Option<u32>,
     /// The first state.
     pub state: State,
     /// How the state changes.
@@ -82,6 +84,7 @@ impl Default for Scenario {
             linger: Duration::ZERO,
             client_reads: true,
             addressing: Addressing::Subnets,
+            bootnodes: None,
             state: State::default(),
             chain: Chain::default(),
             node: Node::default(),
@@ -157,4 +160,6 @@ pub enum Addressing {
     OneSubnet,
     /// All nodes have the same address, as on a laptop.
     OneAddress,
+    /// Each node has the real address of its machine, and the lab relays nothing.
+    Direct,
 }

@@ -48,3 +48,29 @@ fn machines_run_their_shares_one_resumes_after_dying_and_only_all_parts_make_a_p
     let (code, report) = merge("1.json 2.json lost.json");
     assert_eq!((code, &report["missing_machines"][0]), (Some(1), &3.into()));
 }
+
+#[test]
+fn nodes_on_their_machines_own_addresses_join_from_one_bootnode_without_the_labs_links() {
+    let (_room, folder) = (room(), tempfile::tempdir().unwrap());
+    let (folder, scenario) = (folder.path(), scenario("direct"));
+    assert!(lab(folder, "prepare", &scenario, "--cache cache").status().unwrap().success());
+
+    let subnet = rand::random_range(2..255);
+    let hosts = [5, 6, 7].map(|host| format!("127.0.{subnet}.{host}")).join(",");
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+    let mut labs = [0, 1, 2].map(|index| {
+        let flags = format!(
+            "--hosts {hosts} --index {index} --start {start} --plain-copy 1s --cache cache \
+             --dir {index} --report {index}.json"
+        );
+        Started::new(&mut lab(folder, "run", &scenario, &flags))
+    });
+    assert!(labs[2].end().success());
+    assert!(labs[0].stop(Signal::TERM).success() && labs[1].stop(Signal::TERM).success());
+
+    let merged = lab(folder, "merge", "0.json", "1.json 2.json --report all.json").status();
+    let report = json(folder.join("all.json")).unwrap();
+    assert!(merged.unwrap().success(), "{report:#}");
+    assert_eq!(report["joiners"][0]["bytes_in"], 0, "nothing passed the lab");
+    assert!(report["plain_copy"]["bytes"].as_u64().unwrap() > 0);
+}
