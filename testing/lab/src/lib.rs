@@ -17,3 +17,9 @@ pub mod scenario;
 fn now_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
+
+/// How many times more rarely the lab makes its costly looks at this machine's nodes. A single core
+/// has no time to spare: what the lab takes, the nodes lose, and the run would measure the lab.
+pub(crate) fn thrift() -> u32 {
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() == 1) { 8 } else { 1 }
+}

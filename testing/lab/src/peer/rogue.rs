@@ -135,10 +135,17 @@ impl Rogue {
             self.harass(tick.is_multiple_of(5));
             let next_tick = Instant::now() + TICK;
             while Instant::now() < next_tick {
-                let wait = if self.serve_one() { Duration::ZERO } else { POLL };
+                let has_served = self.serve_one();
                 self.poll_gang();
                 self.poll_boasts();
                 self.act_due()?;
+                let wait = if has_served {
+                    Duration::ZERO
+                } else if self.has_timers() {
+                    POLL
+                } else {
+                    next_tick.saturating_duration_since(Instant::now())
+                };
                 match events.recv_timeout(wait) {
                     Ok(event) => self.hear(event)?,
                     Err(RecvTimeoutError::Timeout) => {}
@@ -147,6 +154,13 @@ impl Rogue {
             }
         }
         Ok(())
+    }
+
+    /// Whether it may have something to do before the next tick, even if no message comes.
+    fn has_timers(&self) -> bool {
+        matches!(self.liar.behaviour(), Behaviour::Gang | Behaviour::Laggard)
+            || !self.pending.is_empty()
+            || !self.waiting.is_empty()
     }
 
     fn hear(&mut self, event: Event) -> Result<(), Error> {

@@ -49,6 +49,7 @@ pub(super) fn perform(stage: &mut Stage, plain_copy: Duration) -> Result<()> {
     }
 
     measure(stage)?;
+    measure_folders(stage);
     stage.view.clear();
     audit::audit(stage)?;
     stage.part.finished = true;
@@ -201,6 +202,7 @@ fn is_recovering(node: &Node) -> bool {
 #[derive(Default)]
 struct Rounds {
     measure_ms: u64,
+    folders_ms: u64,
     save_ms: u64,
 }
 
@@ -221,6 +223,10 @@ impl Rounds {
             self.measure_ms = now_ms + MEASURE_MS;
             measure(stage)?;
         }
+        if now_ms >= self.folders_ms {
+            self.folders_ms = now_ms + MEASURE_MS * u64::from(crate::thrift());
+            measure_folders(stage);
+        }
         if now_ms >= self.save_ms && stage.part.run.machines > 1 {
             self.save_ms = now_ms + SAVE_MS;
             stage.save()?;
@@ -238,15 +244,22 @@ fn notice_crashes(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
+/// This asks the kernel about every file of every node.
+fn measure_folders(stage: &mut Stage) {
+    let now_ms = now_ms();
+    let honest = stage.nodes.iter().filter(|node| node.member.is_larkspur());
+    let disk_bytes = honest.map(Node::disk_bytes).max().unwrap_or(0);
+    stage.part.largest_folder.push((now_ms, disk_bytes));
+}
+
 fn measure(stage: &mut Stage) -> Result<()> {
     let Stage { nodes, part, crew, flat_bytes, .. } = stage;
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
-    let (minute, mut disk_bytes) = (now_ms.saturating_sub(part.clock_ms) / 60_000, 0);
+    let minute = now_ms.saturating_sub(part.clock_ms) / 60_000;
     let mut peer_is_ready = false;
     for node in nodes.iter_mut().filter(|node| node.member.is_larkspur()) {
         node.measure(crew);
         node.sample_memory(minute as usize);
-        disk_bytes = node.disk_bytes().max(disk_bytes);
         node.sample(now_ms);
         if node.member.is_joiner() {
             node.note_standing(now_ms);
@@ -267,7 +280,6 @@ fn measure(stage: &mut Stage) -> Result<()> {
     }
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
     part.serving_cpu.push((now_ms, cpu_seconds));
-    part.largest_folder.push((now_ms, disk_bytes));
     if !progress.is_empty() {
         publish(&crew.launcher.progress(), &serde_json::Value::Object(progress).to_string())?;
     }
