@@ -144,6 +144,11 @@ fn folder_bytes(disk: &SimFs) -> u64 {
 
 #[test]
 fn a_store_that_is_backed_up_again_and_again_stays_within_its_bound_at_every_moment() {
+    follow_through_backups(|_| 100);
+    follow_through_backups(|number| 50 + 2 * number);
+}
+
+fn follow_through_backups(changes: fn(usize) -> usize) {
     let (disk, options) = (SimFs::default(), tight_options());
     let (mut world, mut store) = joined_store(&disk, options.clone());
     for number in 0..100 {
@@ -154,7 +159,7 @@ fn a_store_that_is_backed_up_again_and_again_stays_within_its_bound_at_every_mom
             .filter(|it| it.starts_with(&before))
             .for_each(|it| disk.replace(it, None));
 
-        let block = world.large_block(50, 50 + 2 * number as usize, 0);
+        let block = world.large_block(50, changes(number as usize), 0);
         let ((), moments) = disk.record(|| world.commit(&mut store, block).unwrap());
         let limit_bytes = options.disk_limit_bytes(world.state.leaf_bytes());
         let most_bytes = moments.iter().map(folder_bytes).max().unwrap();

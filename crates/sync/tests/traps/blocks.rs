@@ -76,6 +76,15 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 
 #[test]
 fn a_half_healed_node_is_never_synced_at_a_root_before_a_block_that_it_has_confirmed() {
+    for (mut joiner, chain) in (1..).map_while(half_healed) {
+        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+        assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
+        joiner.crash();
+        let reader = joiner.store().reader();
+        let holds_first = reader.latest().is_some_and(|(header, _)| header.number == 0);
+        assert!(!holds_first || reader.has_passed_held_roots());
+    }
+
     let mut chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     // Few enough changes for the heal to keep its root.

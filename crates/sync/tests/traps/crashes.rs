@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use larkspur_sync::RollForward;
 use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Response};
 
@@ -159,5 +160,23 @@ fn a_crash_loses_no_block_that_was_fetched_to_roll_a_download_forward() {
         });
         let sent: Vec<_> = sent.map(|(signed, _)| signed.header.number).collect();
         assert!((1..=12).all(|number| sent.contains(&number)), "{sent:?}");
+    }
+}
+
+#[test]
+fn a_download_that_is_not_to_roll_forward_takes_no_block_though_they_are_on_offer() {
+    for roll_forward in [RollForward::Always, RollForward::Never] {
+        let mut chain = Chain::new();
+        chain.offers_blocks = true;
+        let mut joiner = Joiner::with(&chain, 2, |config| config.roll_forward = roll_forward);
+        joiner.answers_per_turn = 1;
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(SMALL)) > 0);
+        for _ in 0..12 {
+            chain.change_every(100);
+            joiner.turn(&chain, |_| true);
+        }
+        joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_some());
+        let took = joiner.answered.iter().any(|it| matches!(it.response, Response::Blocks(_)));
+        assert_eq!(took, roll_forward == RollForward::Always);
     }
 }

@@ -6,7 +6,7 @@ use larkspur_sync::Reputation;
 use larkspur_wire::{Encoding, Gossip};
 
 use crate::chain::Chain;
-use crate::joiner::Joiner;
+use crate::joiner::{Joiner, TURN};
 
 /// The peer that passes on what the validators should not have signed.
 const CARRIER: u64 = 9;
@@ -42,7 +42,9 @@ fn a_header_from_long_ago_or_from_the_future_does_not_displace_a_fresh_one() {
     // The peer that sent those needs the real ones more than any other.
     let next = chain.sign(fresh.child(LATER_MS, fresh.root, &[]));
     joiner.gossip(0, &Gossip::Headers(vec![next.signed().clone()]));
-    joiner.run(&chain, |_| true, |joiner| joiner.announced.contains(&(CARRIER, *next)));
+    // A header whose block does not come is passed on after half a root interval.
+    joiner.run_for(&chain, chain.network.root_interval / 2 + TURN, |_| true);
+    assert!(joiner.announced.contains(&(CARRIER, *next)));
     assert!(!joiner.has_judged(Reputation::Liar));
 }
 

@@ -229,6 +229,7 @@ impl Shared {
         window: Window,
         rng: &mut SplitMix,
     ) -> Vec<Probe> {
+        let is_thorough = status.state == State::Synced || rng.below(THOROUGH_EVERY) == 0;
         let mut plans = Vec::new();
         {
             let judge = self.judge.lock();
@@ -242,13 +243,16 @@ impl Shared {
                 held.into_iter().chain(newest_before(window.oldest)).chain([invented])
             {
                 let leaf = plan::leaf(&judge.model, window, rng);
-                let requests = ranges::requests(&judge.model, leaf, root, number.unwrap_or(0));
+                let mut requests = ranges::requests(&judge.model, leaf, root, number.unwrap_or(0));
+                if !is_thorough {
+                    // Each of the three kinds that name a root takes its turn as the one that is always sent.
+                    requests.insert(0, requests[rng.below(3) as usize].clone());
+                }
                 plans.push((number, root, requests));
             }
         }
         let Some(mut call) = self.prober.call(contact) else { return Vec::new() };
         let encoding = if rng.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
-        let is_thorough = status.state == State::Synced || rng.below(THOROUGH_EVERY) == 0;
         let probe = |(number, root, requests)| Probe {
             number,
             root,

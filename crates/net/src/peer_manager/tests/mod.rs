@@ -150,6 +150,20 @@ fn a_useful_peer_that_was_lost_is_back_within_two_seconds_of_its_return() {
 }
 
 #[test]
+fn the_only_useful_peer_is_back_within_two_seconds_however_many_useless_nodes_claim_state() {
+    for seed in 0..20 {
+        let mut world = World::with_seed(3, true, seed);
+        world.discover([0], true);
+        world.run(2, |_| Some(Useful));
+        world.discover(1..20, true);
+        let behaviour = |n| Some(if n == 0 { Useful } else { Useless });
+        world.run(40, |n| behaviour(n).filter(|_| n != 0));
+        world.run(2, behaviour);
+        assert!(world.connected().contains(&0), "seed {seed}");
+    }
+}
+
+#[test]
 fn inbound_peers_cannot_take_the_slots_that_a_joiner_dials_for() {
     let mut world = World::new(10, true);
     assert_eq!((100..200).filter(|&n| world.inbound(n).is_ok()).count(), 5);
