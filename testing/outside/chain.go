@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -53,10 +54,13 @@ type block struct {
 }
 
 type chain struct {
-	sets   sync.Map // the validators' keys, by epoch
-	blobs  sync.Map // trie nodes and code, by hash
-	mu     sync.Mutex
-	blocks []block
+	file     string     // the name of its network file
+	halt     sync.Mutex // held while it stands still
+	restarts sync.Map   // the epoch that a restart began, by the hash of the header that it went on from
+	sets     sync.Map   // the validators' keys, by epoch
+	blobs    sync.Map   // trie nodes and code, by hash
+	mu       sync.Mutex
+	blocks   []block
 }
 
 func address(i int) common.Address { return common.BigToAddress(big.NewInt(int64(i) + 1)) }
@@ -186,15 +190,15 @@ func (c *chain) write(state *trie.Trie, key hash, wipe bool, code []byte, slots 
 	return change
 }
 
-// newChain makes block 0, and the genesis file from which `larkspur init` must get the same.
-func newChain() (*chain, []byte) {
-	c := &chain{}
+// newChain makes block 0, the network file, and the genesis from which `larkspur init` must get the same.
+func newChain(file string, trustPeriod time.Duration, accounts, largeTree int) (*chain, []byte) {
+	c := &chain{file: file}
 	state, alloc := c.open(types.EmptyRootHash), types.GenesisAlloc{}
 	for i := range accounts {
 		entry, slots := types.Account{Nonce: 1, Storage: map[hash]hash{}}, map[hash][]byte{}
 		if i < contracts {
 			entry.Code = bytes.Repeat([]byte{byte(i % 100)}, 1+i%100*40)
-			for j := range slotsOf(i) {
+			for j := range min(slotsOf(i), 12+largeTree) {
 				value := noise(1 + rand.N(32))
 				entry.Storage[slot(i, j)] = common.BytesToHash(value)
 				slots[keccak(slot(i, j).Bytes())] = value
@@ -208,6 +212,7 @@ func newChain() (*chain, []byte) {
 	first := header{Network: networkID, TimeMs: uint64(now()), Root: c.commit(state), Block: keccak(encode([]any{}, []any{})), Size: 3}
 	first.Genesis = keccak(binary.BigEndian.AppendUint64(nil, networkID), binary.BigEndian.AppendUint64(nil, first.TimeMs), first.Root[:])
 	c.blocks = []block{{header: first}}
+	writeNetwork(c, file, trustPeriod)
 	return c, must(json.Marshal(map[string]any{"alloc": alloc}))
 }
 
@@ -217,6 +222,9 @@ func (c *chain) child(parent header) header {
 	h.Number, h.Parent, h.TimeMs, h.Next = parent.Number+1, parent.hash(), uint64(now()), hash{}
 	if parent.Next != (hash{}) {
 		h.Epoch, h.Handover = parent.Epoch+1, parent.hash()
+	}
+	if epoch, ok := c.restarts.Load(parent.hash()); ok {
+		h.Epoch, h.Handover = epoch.(uint64), parent.hash()
 	}
 	if h.Number%epochSize == 0 {
 		var joined []byte
@@ -228,10 +236,17 @@ func (c *chain) child(parent header) header {
 	return h
 }
 
+func (c *chain) keepGrowing() {
+	repeat(intervalMs, func() {
+		c.halt.Lock()
+		defer c.halt.Unlock()
+		c.grow()
+	})
+}
+
 // grow adds a block that makes, changes, wipes and deletes accounts, slots and code.
 func (c *chain) grow() {
-	parent := c.head()
-	state, changes, codes := c.open(parent.Root), map[hash][]any{}, [][]byte{}
+	state, changes, codes := c.open(c.head().Root), map[hash][]any{}, [][]byte{}
 	for range 20 {
 		i := skewed(2 * accounts)
 		key := keccak(address(i).Bytes())
@@ -258,12 +273,17 @@ func (c *chain) grow() {
 		}
 		changes[key] = c.write(state, key, small && rand.N(8) == 0, code, slots)
 	}
+	c.add(state, changes, codes)
+}
+
+// add makes the next block of the changes that have been written to the head's state.
+func (c *chain) add(state *trie.Trie, changes map[hash][]any, codes [][]byte) {
 	var sorted []any
 	for _, key := range slices.SortedFunc(maps.Keys(changes), hash.Cmp) {
 		sorted = append(sorted, changes[key])
 	}
 	body := encode(sorted, codes)
-	next := c.child(parent.header)
+	next := c.child(c.head().header)
 	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()

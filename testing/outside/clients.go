@@ -51,6 +51,7 @@ func (n *node) load(c *chain) {
 			for n.askOnce(c, p) {
 				sleep(20)
 			}
+			ip = newIP() // a node that is syncing bans an address that keeps asking
 		}
 	})
 }
@@ -108,16 +109,18 @@ func (s *served) path() []byte { return []byte{0, s.First[0]} }
 
 // audit rebuilds the root of all that the node exports, and has it verify its disk. The node may be
 // up or down, and has claimed block `claimed`.
-func (n *node) audit(c *chain, claimed uint64) {
-	said, err := n.command("verify").CombinedOutput()
-	n.expect("stored", err == nil, "verify passes: %s", bytes.TrimSpace(said))
-	dump, _ := n.command("export").Output()
+func (n *node) audit(c *chain, claimed uint64) { n.auditFolder("stored", n.folder(), c, claimed) }
+
+func (n *node) auditFolder(claim, folder string, c *chain, claimed uint64) {
+	said, err := n.commandOn(folder, "verify").CombinedOutput()
+	n.expect(claim, err == nil, "verify passes: %s", bytes.TrimSpace(said))
+	dump, _ := n.commandOn(folder, "export").Output()
 	root, err := rootOf(dump)
 	found := false
 	for _, b := range c.all()[claimed:] {
 		found = found || b.Root == root
 	}
-	n.expect("stored", found, "its export is all of block %d or a later one: root %x, %v", claimed, root, err)
+	n.expect(claim, found, "its export is all of block %d or a later one: root %x, %v", claimed, root, err)
 }
 
 func rootOf(dump []byte) (root hash, err error) {

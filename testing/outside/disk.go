@@ -76,6 +76,10 @@ func (d *disk) fill() {
 // makeRoom syncs the folder, or the next power cut would bring the ballast back.
 func (d *disk) makeRoom() {
 	os.Remove(filepath.Join(d.path, "ballast"))
+	d.syncFolder()
+}
+
+func (d *disk) syncFolder() {
 	folder := must(os.Open(d.path))
 	defer folder.Close()
 	check(folder.Sync())

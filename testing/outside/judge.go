@@ -22,6 +22,13 @@ var claims = map[string]string{
 	"repair":    "damage to the disk costs only what was damaged",
 	"heals":     "3: it heals by diffs and rolls forward through crashes, and can do without blocks",
 	"trust":     "4: it follows handovers, trusts a set for one period, and stops at two histories",
+	"held":      "1: a root that it answers at while it heals is whole on the disk",
+	"backup":    "1: the backup of a synced node verifies, at the root that it claimed or a later one",
+	"rolled":    "3: a crash while it rolls forward loses no block that it has had for 2 s",
+	"applies":   "no valid block stops it, however cleaning has left its pages",
+	"bounded":   "its folder stays within 128 MiB and 1.5 times the state, though backups share it",
+	"misdated":  "4: a header with a wrong time is not applied, and halts nobody at a handover",
+	"revived":   "4: a halted network goes on from the chosen block under a new file, in the same processes",
 	"refetch":   "3: an outage costs at most one checkpoint interval of bytes",
 	"durable":   "3: verified data waits at most 2 s to be durable",
 	"resumes":   "3: it downloads again within 3 s of a restart",
@@ -38,7 +45,6 @@ var claims = map[string]string{
 }
 
 type verdict struct {
-	chain   *chain
 	events  []event          // in the order of their ends
 	started map[string]int64 // when each node last started, as far as the record has been read
 	marks   map[string]*marks
@@ -52,9 +58,9 @@ type marks struct {
 	latest, atStart struct{ confirmed, claimed uint64 }
 }
 
-func judge(c *chain, events []event) *verdict {
+func judge(events []event) *verdict {
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Got, b.Got) })
-	v := &verdict{c, events, map[string]int64{}, map[string]*marks{}, map[string]int{}, map[string][]string{}}
+	v := &verdict{events, map[string]int64{}, map[string]*marks{}, map[string]int{}, map[string][]string{}}
 	for i, e := range events {
 		v.remember(e)
 		switch e.Kind {
@@ -74,6 +80,8 @@ func judge(c *chain, events []event) *verdict {
 			v.hold("refetch", e, e.Value <= e.Limit)
 		case "repaired":
 			v.hold("repair", e, e.Value <= e.Limit)
+		case "weighed":
+			v.hold("bounded", e, e.Value <= e.Limit)
 		case "span":
 			v.hold(e.Claim, e, e.Value <= e.Limit+v.hiccups(event{Sent: e.Sent, Got: e.Sent + e.Value}))
 		}
@@ -113,7 +121,7 @@ func (v *verdict) remember(e event) {
 
 // fresh lists the blocks that existed and were fresh at some moment of a call.
 func (v *verdict) fresh(e event) (found []block) {
-	for _, b := range v.chain.all() {
+	for _, b := range e.node().chain.all() {
 		if made := int64(b.TimeMs); made <= e.Got && e.Sent-made <= freshMs {
 			found = append(found, b)
 		}
@@ -131,7 +139,7 @@ func (v *verdict) hiccups(during event) (ms int64) {
 }
 
 func (v *verdict) status(e event) {
-	s, blocks := e.Status, v.chain.all()
+	s, blocks := e.Status, e.node().chain.all()
 	made := func(number *uint64) bool {
 		return number != nil && *number < uint64(len(blocks)) && int64(blocks[*number].TimeMs) <= e.Got
 	}
@@ -140,7 +148,9 @@ func (v *verdict) status(e event) {
 		v.hold("root", e, made(s.Number) && s.Root != nil && blocks[*s.Number].Root == *s.Root)
 	}
 	if s.State == "synced" {
-		v.hold("trust", e, made(s.Number) && s.Epoch >= blocks[*s.Number].Epoch)
+		if !slices.Contains(e.node().flags, "--root-source") {
+			v.hold("trust", e, made(s.Number) && s.Epoch >= blocks[*s.Number].Epoch)
+		}
 		v.hold("fresh", e, made(s.Number) && e.Sent-int64(blocks[*s.Number].TimeMs) <= freshMs)
 	} else {
 		v.hold("says why", e, s.State == "syncing" && s.Reason != "")
@@ -154,14 +164,14 @@ func (v *verdict) read(e event) {
 		return
 	}
 	if v.hold("fresh", e, len(candidates) > 0); r.Block != latest {
-		candidates = v.chain.all()[r.Block:][:1]
+		candidates = e.node().chain.all()[r.Block:][:1]
 	}
 	slices.Reverse(candidates)
-	v.hold("read", e, slices.ContainsFunc(candidates, func(b block) bool { return r.trueAt(v.chain, b.Root) }))
+	v.hold("read", e, slices.ContainsFunc(candidates, func(b block) bool { return r.trueAt(e.node().chain, b.Root) }))
 }
 
 func (v *verdict) served(i int, e event) {
-	s, blocks := e.Served, v.chain.all()
+	s, blocks := e.Served, e.node().chain.all()
 	before, after := v.around(i)
 	if s.Block == invented || before != nil && *before >= uint64(s.Block+retained) {
 		v.hold("expired", e, s.refused())
@@ -169,7 +179,7 @@ func (v *verdict) served(i int, e event) {
 	if s.refused() || s.Block == invented {
 		return
 	}
-	v.hold("served", e, attempt(func() { s.checkAt(v.chain, blocks[s.Block].Root) }) == nil)
+	v.hold("served", e, attempt(func() { s.checkAt(e.node().chain, blocks[s.Block].Root) }) == nil)
 	if after != nil && *after < uint64(len(blocks)) {
 		v.hold("restarted", e, v.started[e.Node]-int64(blocks[*after].TimeMs) <= freshMs)
 	}
@@ -226,7 +236,7 @@ func changed(e event, applies bool, change func(*event)) (copied event, ok bool)
 func (v *verdict) notices(claim string) bool {
 	for _, e := range v.events {
 		if forged, ok := forgeries[claim](e); ok {
-			return len(judge(v.chain, []event{forged}).broken[claim]) > 0
+			return len(judge([]event{forged}).broken[claim]) > 0
 		}
 	}
 	return false
@@ -243,6 +253,8 @@ func (v *verdict) report() (failed int) {
 			figures[e.What] = append(figures[e.What], e.Value)
 		case "repaired":
 			figures["fetched after "+e.What+", KiB"] = append(figures["fetched after "+e.What+", KiB"], e.Value>>10)
+		case "weighed":
+			figures["the data folder, MiB"] = append(figures["the data folder, MiB"], e.Value>>20)
 		case "refetched":
 			figures["refetched after an outage, KiB"] = append(figures["refetched after an outage, KiB"], e.Value>>10)
 		}

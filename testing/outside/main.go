@@ -2,8 +2,8 @@
 // processes through their public interfaces, and shares no code with them or with the lab.
 //
 // It signs its own chain (chain.go), keeps clients busy on every node (clients.go), does harm
-// (stories.go, power.go, repairs.go, handovers.go, attacks.go), writes all of it down (record.go),
-// and then judges the record (judge.go).
+// (stories.go, power.go, repairs.go, handovers.go, heals.go, ageing.go, halts.go, attacks.go), writes
+// all of it down (record.go), and then judges the record (judge.go).
 package main
 
 import (
@@ -47,10 +47,9 @@ func main() {
 	go func() { abandon(<-interrupted) }()
 	go watchMachine()
 
-	c, genesis := newChain()
-	together(func() { play(c, genesis) })
+	together(play)
 	cleanUp()
-	failed := judge(c, readRecord()).report()
+	failed := judge(readRecord()).report()
 	if failed > 0 || *keep {
 		fmt.Println("The record and the logs are in", work)
 		os.Exit(min(failed, 1))
@@ -58,20 +57,15 @@ func main() {
 	os.RemoveAll(work)
 }
 
-func play(c *chain, genesis []byte) {
-	writeNetwork(c, "network.toml", time.Hour)
+func play() {
+	c, genesis := newChain("network.toml", time.Hour, accounts, giant)
 	found := func(name string, peers ...*node) *node {
 		n := founder(c, genesis, name, peers)
 		n.load(c)
 		return n
 	}
 	anchor := found("anchor") // the one server to which nothing is done
-	var halted atomic.Bool
-	go repeat(intervalMs, func() {
-		if !halted.Load() {
-			c.grow()
-		}
-	})
+	go c.keepGrowing()
 	go feed(c, anchor)
 	if !anchor.disk.own {
 		fmt.Println("SKIPPED, as mounting a file system needs root: power loss, a stalled disk and a full disk.")
@@ -100,6 +94,11 @@ func play(c *chain, genesis []byte) {
 		func() { serveThroughCrashes(c, crashed) },
 		func() { serveThroughDamage(c, rotted) },
 		func() { attack(c, attacked) },
+		func() { followRootSource(newJoiner(c, "sourced"), anchor) },
+		func() { followWithoutBlocks(newJoiner(c, "blockless"), anchor) },
+		func() { rollForwardThroughCrashes(newJoiner(c, "forward", "--download-rate", "250KB"), anchor) },
+		age,
+		haltAndRestart,
 		func() { signNonsense(c, founder(c, genesis, "lone", nil)) },
 	)
 	nodes := []*node{anchor, crashed, rotted, attacked, packed.joiner, plain.joiner, misled.joiner,
@@ -121,9 +120,9 @@ func play(c *chain, genesis []byte) {
 		each(func(n *node) { sleep(rand.N(100)); n.losePower() })
 		each(func(n *node) { n.start(); n.recovers(c, "a power cut of the whole network") })
 	}
-	halted.Store(true)
+	c.halt.Lock()
 	each(func(n *node) { goStale(c, n) })
-	halted.Store(false)
+	c.halt.Unlock()
 	each(func(n *node) { n.audit(c, number(n.recovers(c, "the chain stood still"))) })
 	each(stop)
 }
@@ -140,7 +139,7 @@ func writeNetwork(c *chain, name string, trustPeriod time.Duration) {
 
 // founder starts a node on the first state.
 func founder(c *chain, genesis []byte, name string, peers []*node) *node {
-	n := newNode(name)
+	n := newNode(c, name)
 	for _, peer := range peers {
 		n.flags = append(n.flags, "--peer", peer.enode())
 	}

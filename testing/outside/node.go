@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -23,6 +24,7 @@ import (
 
 type node struct {
 	name, ip string
+	chain    *chain // the truth by which it is judged
 	network  string // the name of its network file
 	disk     *disk
 	flags    []string
@@ -49,6 +51,7 @@ var (
 	subnet  = freeSubnet()
 	hosts   atomic.Uint32
 	hasHung atomic.Bool
+	named   sync.Map // every node, by its name
 )
 
 // freeSubnet takes a part of the loopback range for good, so that two checks can share a machine.
@@ -67,8 +70,9 @@ func newIP() string {
 	return fmt.Sprintf("%s.%d.%d", subnet, n%250, 1+n/250%250)
 }
 
-func newNode(name string, flags ...string) *node {
-	n := &node{name: name, ip: newIP(), network: "network.toml", disk: newDisk(name), flags: flags}
+func newNode(c *chain, name string, flags ...string) *node {
+	n := &node{name: name, ip: newIP(), chain: c, network: c.file, disk: newDisk(name), flags: flags}
+	named.Store(name, n)
 	atExit(func() { n.disk.thaw(); n.end(syscall.SIGKILL) })
 	return n
 }
@@ -78,8 +82,10 @@ func (n *node) addr() string   { return n.ip + ":30311" }
 func (n *node) url() string    { return "http://" + n.ip + ":8511" }
 func (n *node) enode() string  { return fmt.Sprintf("enode://%x@%s", n.id, n.addr()) }
 
-func (n *node) command(args ...string) *exec.Cmd {
-	cmd := exec.Command(*program, append(args, "--datadir", n.folder())...)
+func (n *node) command(args ...string) *exec.Cmd { return n.commandOn(n.folder(), args...) }
+
+func (n *node) commandOn(folder string, args ...string) *exec.Cmd {
+	cmd := exec.Command(*program, append(args, "--datadir", folder)...)
 	cmd.Dir = work
 	cmd.Env = append(os.Environ(), "LARKSPUR_NETWORK="+n.network, "LARKSPUR_LISTEN="+n.addr(),
 		"LARKSPUR_HTTP="+n.ip+":8511", "LARKSPUR_MEMORY=256MiB", "RAYON_NUM_THREADS=2", "TOKIO_WORKER_THREADS=2")

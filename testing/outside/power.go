@@ -155,9 +155,8 @@ func (l *link) crashWhileHealing(after string) (crashes int) {
 func confirmWhileHealing(l *link) {
 	n, c := l.joiner, l.chain
 	bar := func(barred bool) {
-		for _, id := range []byte{getBlocks, getPackedCode, getCode} {
-			l.barred[id].Store(barred)
-		}
+		l.barred[getBlocks].Store(barred)
+		l.barCode(barred)
 	}
 	n.fault("cut")
 	l.withheld.Store(true)

@@ -23,6 +23,11 @@ type event struct {
 	Served       *served `json:",omitempty"`
 }
 
+func (e event) node() *node {
+	n, _ := named.Load(e.Node)
+	return n.(*node)
+}
+
 var (
 	recording sync.Mutex
 	recorder  *json.Encoder

@@ -21,6 +21,7 @@ type link struct {
 	joiner        *node
 	chain         *chain
 	cut, withheld atomic.Bool       // nothing passes; no request for state or blocks passes
+	hidesBlocks   bool              // its peers say that they have none
 	delivered     atomic.Int64      // when an honest relay last passed leaves on
 	barred        [256]atomic.Bool  // by their id, the requests that do not pass
 	answers       [256]atomic.Int64 // by their request's id, the bytes of the answers that honest relays passed on
@@ -29,6 +30,12 @@ type link struct {
 	outages int
 	seen    map[string]int // for each leaf, the number of outages before it was last delivered
 	again   int64          // bytes of leaves from before the last outage, delivered since
+	blocks  []delivery     // in the order in which honest relays passed them on
+}
+
+type delivery struct {
+	number uint64
+	at     int64
 }
 
 // relay adds a peer to the joiner's flags. It alters one answer in `lieEvery`, or none for 0.
@@ -65,6 +72,9 @@ func (l *link) pass(from, to *peer, lieEvery int) {
 		asks := id >= getBlocks && id%2 == 1
 		for l.cut.Load() {
 			sleep(10)
+		}
+		if id == holding && l.hidesBlocks {
+			message = encode(decode[[]rlp.RawValue](message)[0], []uint64{})
 		}
 		switch lies := lieEvery > 0 && rand.N(lieEvery) == 0; {
 		case asks && id != getHandovers && l.withheld.Load(), l.barred[id].Load():
@@ -155,6 +165,11 @@ func (l *link) count(id byte, message []byte) {
 	defer l.mu.Unlock()
 	if id > getBlocks && id%2 == 0 {
 		l.answers[id-1].Add(int64(len(message)))
+	}
+	if id == getBlocks+1 {
+		for _, pair := range decode[[][2]rlp.RawValue](decode[[2]rlp.RawValue](message)[1]) {
+			l.blocks = append(l.blocks, delivery{decode[header](decode[[3]rlp.RawValue](pair[0])[0]).Number, now()})
+		}
 	}
 	for _, name := range leaves(id, message) {
 		if before, ok := l.seen[name]; ok && before < l.outages {

@@ -29,7 +29,7 @@ func (n *node) stuck(code string) {
 }
 
 func newJoiner(c *chain, name string, flags ...string) *link {
-	return &link{joiner: newNode(name, flags...), chain: c, seen: map[string]int{}}
+	return &link{joiner: newNode(c, name, flags...), chain: c, seen: map[string]int{}}
 }
 
 // joinThroughFaults strikes a joiner each time that it has stored a little more.

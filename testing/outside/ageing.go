@@ -1,0 +1,126 @@
+package main
+
+// A small network of one node, whose store is aged in seconds by blocks that each replace a large code.
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+const (
+	fillerBytes = 1 << 20
+	// The bound of docs/store.md. Besides the filler, this state has less than another MiB.
+	mostFolderBytes = 128<<20 + 3*(fillerBytes+1<<20)/2
+)
+
+func age() {
+	c, genesis := newChain("ageing.toml", time.Hour, 300, 0)
+	n := founder(c, genesis, "aged", nil)
+	n.load(c)
+	if n.deleteAfterCleaning() {
+		n.followThroughBackups()
+	}
+	stop(n)
+}
+
+// apply makes a block that changes one account, and hands it in. Clients read no account from 2*accounts on.
+func (n *node) apply(account int, code []byte, slots map[hash][]byte) (taken bool) {
+	c, key := n.chain, keccak(address(2*accounts+account).Bytes())
+	state, codes := c.open(c.head().Root), [][]byte{}
+	if code != nil {
+		codes = append(codes, code)
+	}
+	sleep(1) // no two blocks have one time
+	c.add(state, map[hash][]any{key: c.write(state, key, false, code, slots)}, codes)
+	n.until("applies", "it takes a valid block", func(status) bool {
+		taken = n.offer(c, c.head())
+		return taken
+	})
+	c.forgetBody(code)
+	return taken
+}
+
+// forgetBody keeps hundreds of fillers out of our memory.
+func (c *chain) forgetBody(code []byte) {
+	c.blobs.Delete(keccak(code))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocks = slices.Clone(c.blocks)
+	c.blocks[len(c.blocks)-1].body = nil
+}
+
+func (n *node) applyFiller() bool {
+	code := make([]byte, fillerBytes)
+	rand.Read(code)
+	return n.apply(0, code, nil)
+}
+
+// deleteAfterCleaning fills sixteen pages under one branch, and deletes nearly all of them. When the cleaner
+// has rewritten what is left, it deletes that branch's only sibling.
+func (n *node) deleteAfterCleaning() bool {
+	ofEachPage := func(from, to int, value []byte) map[hash][]byte {
+		slots := map[hash][]byte{}
+		for page := range 16 {
+			for i := from; i < to; i++ {
+				key := keccak([]byte{byte(page), byte(i)})
+				key[0] = byte(page)
+				slots[key] = value
+			}
+		}
+		return slots
+	}
+	sibling, all := hash{0x80}, ofEachPage(0, 33, noise(32))
+	all[sibling] = noise(32)
+	going := n.apply(1, nil, all) && n.apply(1, nil, ofEachPage(8, 33, nil)) && n.apply(1, nil, ofEachPage(1, 8, nil))
+	written := slices.Max(n.files("*.log"))
+	isCleaned := func() bool { return !slices.Contains(n.files("*.log"), written) }
+	for blocks := 0; going && !isCleaned() && blocks < 200; blocks++ {
+		going = n.applyFiller()
+	}
+	n.expect("applies", isCleaned(), "the file with those pages is cleaned")
+	if !going || !n.apply(1, nil, map[hash][]byte{sibling: nil}) {
+		return false
+	}
+	n.audit(n.chain, n.chain.head().Number)
+	return true
+}
+
+// followThroughBackups writes twice the bound, all of it in files that a backup shares. Each backup is
+// made while blocks are applied and files are cleaned.
+func (n *node) followThroughBackups() {
+	c, previous, going := n.chain, "", true
+	for round := 0; going && round < 2*mostFolderBytes/fillerBytes/3; round++ {
+		claimed, copied := c.head().Number, ""
+		together(func() { copied = n.backUp(fmt.Sprint("backup-", round)) }, func() {
+			for range 3 {
+				going = going && n.applyFiller()
+				record(event{Node: n.name, Kind: "weighed", Value: n.folderBytes(), Limit: mostFolderBytes})
+			}
+		})
+		if round%20 == 19 {
+			n.crashAtRandom()
+			n.start()
+		}
+		n.auditFolder("backup", copied, c, claimed)
+		check(os.RemoveAll(previous))
+		n.disk.syncFolder()
+		previous = copied
+	}
+	n.losePower()
+	n.audit(c, c.head().Number)
+	n.start()
+}
+
+func (n *node) folderBytes() (sum int64) {
+	filepath.Walk(n.folder(), func(_ string, info os.FileInfo, err error) error {
+		if err == nil {
+			sum += info.Size()
+		}
+		return nil
+	})
+	return sum
+}
