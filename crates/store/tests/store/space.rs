@@ -60,6 +60,33 @@ fn the_flat_size_stays_exact_however_long_the_store_follows() {
 }
 
 #[test]
+fn the_flat_size_is_exact_after_a_join_from_many_roots() {
+    for seed in 0..6 {
+        let mut world = World::sized(seed, 200, 400);
+        let mut source = world.import(&SimFs::default(), options());
+        let mut store = SimFs::default().open_store(options()).unwrap();
+        for _ in 0..30 {
+            let block = world.block();
+            world.commit(&mut source, block.clone()).unwrap();
+            store.roll_forward(&[block], 0).unwrap();
+            let has_slots = |key: &B256| !world.state.leaves(Tree::Storage(*key)).is_empty();
+            let owed = store.debts().map(|(key, _)| *key);
+            let owed = Vec::from_iter(owed.filter(has_slots).take(5));
+            for tree in owed.into_iter().map(Tree::Storage).chain([Tree::Accounts]) {
+                let span = world.span(tree);
+                store.write(&world.range(&source, tree, span, 60)).unwrap();
+            }
+            world.follow(&mut source).unwrap();
+        }
+        store.write(&world.heal(&source, &store)).unwrap();
+        store.write(&Proven::from_codes(world.codes.clone())).unwrap();
+        assert!(store.is_whole_at(source.root()));
+        let code_bytes: u64 = world.codes.iter().map(|code| code.len() as u64).sum();
+        assert_eq!(store.stored_bytes(), world.state.leaf_bytes() + code_bytes, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_destroyed_tree_stays_readable_at_held_roots_and_then_gives_its_room_back() {
     let (mut world, disk) = (World::new(0), SimFs::default());
     let giant = world.large_block(30_000, 0, 0).accounts[0].key;
