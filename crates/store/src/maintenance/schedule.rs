@@ -31,6 +31,8 @@ const RELEASED_CODE_SHARE: u64 = 64;
 /// The maintenance of one store.
 pub(crate) struct Maintenance {
     snapshot: Snapshot,
+    /// What [`next_snapshot_bytes`] was when that was written.
+    expected_snapshot_bytes: u64,
     next_snapshot: Option<SnapshotDraft>,
     cleaning: Option<Cleaning>,
     collection: Option<Collection>,
@@ -48,6 +50,7 @@ impl Maintenance {
         let log = &writer.shared().log;
         Ok(Self {
             snapshot,
+            expected_snapshot_bytes: snapshot.bytes,
             next_snapshot: None,
             cleaning: None,
             collection: None,
@@ -197,6 +200,7 @@ impl Maintenance {
                 None => std::thread::yield_now(),
             }
         };
+        self.expected_snapshot_bytes = next_snapshot_bytes(writer);
         Ok(())
     }
 
@@ -225,7 +229,10 @@ impl Maintenance {
         let mut draft =
             self.next_snapshot.take().map_or_else(|| SnapshotDraft::begin(writer), Ok)?;
         match draft.step(writer, bytes, (writer.meta(), writer.debts().iter()))? {
-            Some(snapshot) => self.snapshot = snapshot,
+            Some(snapshot) => {
+                self.snapshot = snapshot;
+                self.expected_snapshot_bytes = next_snapshot_bytes(writer);
+            }
             None => self.next_snapshot = Some(draft),
         }
         Ok(true)
@@ -251,7 +258,10 @@ impl Maintenance {
             Pressure::None | Pressure::High => TAIL_GARBAGE_SNAPSHOTS,
             Pressure::Critical => URGENT_TAIL_GARBAGE_SNAPSHOTS,
         };
-        self.tail_bytes(writer) > TAIL_SNAPSHOTS * size + 4 * least
+        // After a giant tree has gone, the snapshot may be the largest thing in the folder.
+        let has_shrunk = self.expected_snapshot_bytes > 2 * next_snapshot_bytes(writer) + least;
+        has_shrunk
+            || self.tail_bytes(writer) > TAIL_SNAPSHOTS * size + 4 * least
             || garbage > snapshots * size + least / 2
     }
 
@@ -309,7 +319,7 @@ impl Maintenance {
         let largest = own.map(|file| file.bytes).max().unwrap_or(0);
         let most = (own_bytes(writer) / 2).min(space.file_bytes(options) + options.slack_bytes / 8);
         let wanted = largest.min(most) + next_snapshot_bytes(writer);
-        if wanted < options.file_bytes / 2 {
+        if wanted < options.file_bytes / 2 && self.reserve.bytes() < options.file_bytes {
             return Ok(());
         }
         self.reserve.keep(writer.shared().log.folder(), wanted)

@@ -197,6 +197,25 @@ fn follow_through_backups(changes: fn(usize) -> usize) {
 }
 
 #[test]
+fn a_store_that_loses_nearly_all_its_state_is_within_its_new_bound_long_before_a_thousand_roots() {
+    let (mut world, disk) = (World::sized(0, 0, 0), SimFs::default());
+    let giant = world.large_block(50_000, 0, 0).accounts[0].key;
+    let options = Options { slack_bytes: 100_000, ..options() };
+    let mut store = world.import(&disk, options.clone());
+    let block = world.set(&[], &[]);
+    world.commit(&mut store, block).unwrap();
+    store.reader().clone_to(Path::new("/backup")).unwrap();
+    let block = world.set(&[(giant, None)], &[]);
+    world.commit(&mut store, block).unwrap();
+    for number in 0..1_000 {
+        let block = world.set(&[], &[]);
+        world.commit(&mut store, block).unwrap();
+        let is_within = folder_bytes(&disk) <= options.disk_limit_bytes(0);
+        assert!(number < 600 || is_within, "{number}: {:?}", store.reader().sizes());
+    }
+}
+
+#[test]
 fn a_store_cleans_harder_when_its_disk_is_smaller_than_it_would_otherwise_grow() {
     let peak_bytes = |capacity| {
         let disk = SimFs::default();
