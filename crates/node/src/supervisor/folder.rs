@@ -51,8 +51,11 @@ impl Folder {
         if self.fs.free_bytes(&self.path).is_some_and(|free| free < self.room_bytes) {
             return false;
         }
-        let taken = self.fs.create(&probe).and_then(|file| file.allocate(self.room_bytes));
-        self.fs.remove(&probe).ok();
+        let taken = self.fs.create(&probe).and_then(|file| {
+            // It loses its name first, so that a kill cannot leave the room taken.
+            self.fs.remove(&probe)?;
+            file.allocate(self.room_bytes)
+        });
         // Any other failure is for the store to meet and to report.
         !taken.is_err_and(|error| Error::from(error) == Error::Full)
     }
