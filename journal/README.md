@@ -38,6 +38,7 @@ Figures are of the code as it was then.
 - [A heal over a held root is provisional](provisional-heals.md)
 - [Damage costs a page, and a synced mark tells it from a torn write](damage-costs-a-page.md)
 - [Cleaning, and collecting code](cleaning.md)
+- [One bound on the data folder, which the cleaner enforces](a-bound-on-the-disk.md)
 - [From 76 ms a root to 44: where a change's time went](cost-of-a-change.md)
 - [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md) (the first store, on RocksDB)
 - [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md) (the first store, on RocksDB)

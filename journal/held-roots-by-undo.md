@@ -15,7 +15,7 @@ a set of old pointers. But the disk may be at most 1.5 times the state, also for
 **Chosen.** Slots are changed in place. Each write keeps in memory the hashes that it replaced, and for each page a *revert*
 with the leaves that it had, in the same encoding as a delta. An old root reads the newest records and applies the reverts.
 The cleaner may move a page without telling any version. Only a page that is split, merged or dropped whole is kept by its
-old pointer, which pins its file until that version expires.
+old pointer, until that version expires. At first that pinned its file; now [the cleaner moves it](a-bound-on-the-disk.md).
 
 A branch links to its latest change and each change to the one before, so a reader stops at the first link that is old
 enough. Expiry drops the oldest layer and touches no branch.
