@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep_until};
+
 use crate::connection;
 use crate::hub::Hub;
 use crate::peer_manager::Action;
@@ -16,8 +18,9 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs until the network stops.
 pub(crate) async fn run(hub: Arc<Hub>) {
-    let mut ticks = hub.ticks(POLL_INTERVAL);
+    let mut ticks = hub.ticks_by_demand(POLL_INTERVAL);
     loop {
+        let polled = Instant::now();
         for action in hub.poll() {
             match action {
                 Action::Dial(contact) => {
@@ -26,10 +29,13 @@ pub(crate) async fn run(hub: Arc<Hub>) {
                 Action::Disconnect(peer, reason) => hub.disconnect(peer, reason),
             }
         }
-        tokio::time::sleep(MIN_POLL_INTERVAL).await;
+        let changed = async {
+            hub.manager_changed().await;
+            sleep_until(polled + MIN_POLL_INTERVAL).await;
+        };
         tokio::select! {
-            _ = ticks.tick() => {}
-            () = hub.manager_changed() => {}
+            () = ticks.tick() => {}
+            () = changed => {}
         }
     }
 }

@@ -27,6 +27,9 @@ use crate::rlpx::DisconnectReason;
 /// peers, dials and handshakes, this stays well under the usual limit of 1,024 descriptors.
 const MAX_LINGERING: usize = 64;
 
+/// How often a node that has its peers goes through all the nodes that it knows.
+const RESTING_TICK: Duration = Duration::from_secs(2);
+
 pub(crate) struct Hub {
     pub(crate) config: Config,
     /// The eth Status for new connections, which starts as the configured one.
@@ -93,6 +96,11 @@ impl Hub {
         let mut ticks = interval_at(self.started, period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         ticks
+    }
+
+    /// The same while we want more peers, and otherwise less often.
+    pub(crate) fn ticks_by_demand(&self, period: Duration) -> DemandTicks<'_> {
+        DemandTicks { hub: self, searching: self.ticks(period), resting: self.ticks(RESTING_TICK) }
     }
 
     /// Calls `change` with the peer manager and the time, and then has the peer manager polled.
@@ -177,6 +185,24 @@ impl Hub {
 
     pub(crate) fn peers(&self) -> Vec<(PeerId, PeerInfo)> {
         self.links.read().iter().map(|(peer, link)| (*peer, link.info.clone())).collect()
+    }
+}
+
+/// See [`Hub::ticks_by_demand`].
+pub(crate) struct DemandTicks<'a> {
+    hub: &'a Hub,
+    searching: Interval,
+    resting: Interval,
+}
+
+impl DemandTicks<'_> {
+    pub(crate) async fn tick(&mut self) {
+        let wants_peers = self.hub.inspect(PeerManager::wanted_nodes) > 0;
+        if wants_peers {
+            self.searching.tick().await
+        } else {
+            self.resting.tick().await
+        };
     }
 }
 

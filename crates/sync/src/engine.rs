@@ -1,12 +1,13 @@
 //! The engine: it routes each event to the part that owns it, and gathers the parts' actions.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
 use crate::chain::{Announcer, Chain, ChainReader, Handovers, Offer};
-use crate::clock::{Clock, Now};
+use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Checkpoint, Verdict, Verified};
@@ -19,6 +20,10 @@ use crate::task::Task;
 /// A complete node looks for more peers when its newest header is this many root intervals old, or
 /// when it has waited as long for its next block.
 const QUIET_ROOTS: u32 = 3;
+
+/// The longest between two steps. What is due by the clock alone, such as a lazy announcement or
+/// looking for more peers, can be late by this much.
+const MAX_REST: Duration = Duration::from_secs(1);
 
 /// Takes a store from wherever it is to the network's newest root, and keeps it there.
 #[derive(Debug)]
@@ -76,7 +81,7 @@ impl Engine {
 
     /// Takes in all that has happened since the last step, and returns what to do next.
     ///
-    /// Call it whenever there are events, and at least once every [`TICK`](crate::TICK).
+    /// Call it whenever there are events, and otherwise after [`Self::next_step_in`].
     pub fn step(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
         let passed = self.clock.advance(now);
         self.recorder.on_time_passed(passed, self.syncer.as_ref().map(Syncer::snap));
@@ -87,9 +92,27 @@ impl Engine {
         self.advance_store();
         self.finish_submissions();
         self.announce();
-        self.run_pipeline();
+        if self.has_work() {
+            self.run_pipeline();
+        }
         self.review_peers();
+        let may_rest = !self.has_work() && !self.announcer.has_line();
+        let rest = MAX_REST.min(self.config.network.root_interval / 2);
+        self.clock.set_rest(if may_rest { rest } else { Duration::ZERO });
         std::mem::take(&mut self.actions)
+    }
+
+    /// How long after the last step the next is due, if nothing happens. A node that follows spends
+    /// most of its time between roots, and there every step only costs.
+    pub fn next_step_in(&self) -> Duration {
+        self.clock.rest().max(TICK / 2)
+    }
+
+    /// Whether it has anything to ask for, to wait for or to write.
+    fn has_work(&self) -> bool {
+        let is_at_head =
+            self.syncer.as_ref().zip(self.head()).is_some_and(|(it, head)| it.is_at(head));
+        !is_at_head || !self.requests.is_empty() || self.chain.claims() > 0
     }
 
     /// The engine as of the last step.

@@ -88,10 +88,11 @@ impl Service {
     pub(super) async fn run(mut self) -> Result<(), discv5::Error> {
         let mut events = self.start().await?;
         let mut located = self.bootnodes.locate(self.hub.config.listen);
-        let mut ticks = self.hub.ticks(schedule::SHORTEST_PAUSE);
+        let hub = self.hub.clone();
+        let mut ticks = hub.ticks_by_demand(schedule::SHORTEST_PAUSE);
         loop {
             tokio::select! {
-                _ = ticks.tick() => {
+                () = ticks.tick() => {
                     if self.update_local_node() {
                         events = self.restart(events).await?;
                     }

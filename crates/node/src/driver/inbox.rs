@@ -51,6 +51,7 @@ struct Waiting {
     messages: Queue<(Raw, Permit)>,
     /// Peers that have disconnected, and whose last messages wait.
     leaving: BTreeSet<PeerId>,
+    is_closed: bool,
 }
 
 impl Waiting {
@@ -66,12 +67,19 @@ impl Inbox {
             own: VecDeque::new(),
             messages: Queue::unbounded(),
             leaving: BTreeSet::new(),
+            is_closed: false,
         };
         Self { waiting: Mutex::new(waiting), filled: Condvar::new() }
     }
 
     pub(super) fn send(&self, input: Input) {
         self.waiting.lock().own.push_back(input);
+        self.filled.notify_one();
+    }
+
+    /// Ends the engine's wait for input, now and from now on.
+    pub(super) fn close(&self) {
+        self.waiting.lock().is_closed = true;
         self.filled.notify_one();
     }
 
@@ -103,8 +111,9 @@ impl Inbox {
     /// Waits up to `timeout` for input, and returns the next batch. Each item must be handled before
     /// the next is taken, because the time in between is what its sender is charged.
     pub(super) fn batch(&self, timeout: Duration) -> Batch<'_> {
-        let is_empty =
-            |waiting: &mut Waiting| waiting.own.is_empty() && waiting.messages.is_empty();
+        let is_empty = |waiting: &mut Waiting| {
+            waiting.own.is_empty() && waiting.messages.is_empty() && !waiting.is_closed
+        };
         self.filled.wait_while_for(&mut self.waiting.lock(), is_empty, timeout);
         Batch { inbox: self, deadline: None, in_hand: None }
     }

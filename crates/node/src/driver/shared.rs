@@ -77,6 +77,8 @@ impl Shared {
 
     pub(super) fn stop(&self) {
         self.stopping.store(true, SeqCst);
+        self.inbox.close();
+        self.store.end_waits();
     }
 
     pub(super) fn is_stopping(&self) -> bool {

@@ -4,8 +4,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, RecvTimeoutError};
-use larkspur_sync::TICK;
+use crossbeam_channel::{Receiver, RecvTimeoutError, select_biased};
 use parking_lot::Mutex;
 
 use super::abort_on_panic::AbortOnPanic;
@@ -18,6 +17,12 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(1);
 
 /// The pause between its passes, so that it does not read a small store over and over.
 const SCRUB_REST: Duration = Duration::from_secs(30);
+
+/// When no write has come for this long, the store catches up on its own work.
+const QUIET_TIME: Duration = Duration::from_millis(200);
+
+/// With none left it looks again after this, since readers, backups and free room come and go.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Keeps the store open until the node stops.
 pub(super) fn run(shared: &Shared, mut supervisor: Supervisor) {
@@ -40,60 +45,68 @@ fn run_store(shared: &Shared, supervisor: &mut Supervisor, Opened { resume, read
     let (writes, write_queue) = crossbeam_channel::unbounded();
     let (checkpoints, checkpoint_queue) = crossbeam_channel::unbounded();
     shared.inbox.send(Input::Opened(resume, StoreChannels { writes, checkpoints, ready }));
+    let opening = Opening { shared, ending: shared.store.ending() };
     thread::scope(|scope| {
         scope.spawn(|| {
             let _abort = AbortOnPanic;
-            shared.store.check_files(|| goes_on(shared));
-            while pause(shared, SCRUB_REST) {
-                shared.store.scrub(|| pause(shared, SCRUB_PAUSE));
+            shared.store.check_files(|| opening.goes_on());
+            while opening.pause(SCRUB_REST) {
+                shared.store.scrub(|| opening.pause(SCRUB_PAUSE));
             }
         });
         scope.spawn(|| {
-            work_off(shared, &shared.checkpointing_since, checkpoint_queue, |checkpoint| {
+            opening.work_off(&shared.checkpointing_since, checkpoint_queue, |checkpoint| {
                 if let Some(checkpoint) = checkpoint {
                     shared.store.checkpoint(checkpoint);
                 }
-                false
+                Duration::MAX
             });
         });
-        work_off(shared, &shared.writing_since, write_queue, |write| {
-            let Some(write) = write else { return supervisor.maintain() };
-            supervisor.write(write);
-            false
+        opening.work_off(&shared.writing_since, write_queue, |write| match write {
+            Some(write) => {
+                supervisor.write(write);
+                QUIET_TIME
+            }
+            None if supervisor.maintain() => Duration::ZERO,
+            None => MAINTENANCE_INTERVAL,
         });
     });
 }
 
-fn goes_on(shared: &Shared) -> bool {
-    !shared.is_stopping() && shared.store.is_open()
+/// One opening of the store, as its threads see it.
+struct Opening<'a> {
+    shared: &'a Shared,
+    ending: Receiver<()>,
 }
 
-/// Runs each job in `queue`, and notes when it began. While there is none, `run` is called without
-/// one. It returns whether it has more work of its own, and is then called again at once.
-fn work_off<T>(
-    shared: &Shared,
-    busy_since: &Mutex<Option<Instant>>,
-    queue: Receiver<T>,
-    mut run: impl FnMut(Option<T>) -> bool,
-) {
-    let (_abort, mut wait) = (AbortOnPanic, TICK * 2);
-    while goes_on(shared) {
-        let job = match queue.recv_timeout(wait) {
-            Ok(job) => Some(job),
-            Err(RecvTimeoutError::Timeout) => None,
-            Err(RecvTimeoutError::Disconnected) => return,
-        };
-        *busy_since.lock() = Some(Instant::now());
-        wait = if run(job) { Duration::ZERO } else { TICK * 2 };
-        *busy_since.lock() = None;
+impl Opening<'_> {
+    fn goes_on(&self) -> bool {
+        !self.shared.is_stopping() && self.shared.store.is_open()
     }
-}
 
-/// Waits, unless the store is to be closed. Returns whether it stays open.
-fn pause(shared: &Shared, time: Duration) -> bool {
-    let end = Instant::now() + time;
-    while goes_on(shared) && Instant::now() < end {
-        thread::sleep(TICK * 2);
+    /// Runs each job in `queue`, and notes when it began. `run` returns how long to wait for the next
+    /// one, and is called without one after that.
+    fn work_off<T>(
+        &self,
+        busy_since: &Mutex<Option<Instant>>,
+        queue: Receiver<T>,
+        mut run: impl FnMut(Option<T>) -> Duration,
+    ) {
+        let (_abort, mut wait) = (AbortOnPanic, QUIET_TIME);
+        while self.goes_on() {
+            let job = select_biased! {
+                recv(self.ending) -> _ => return,
+                recv(queue) -> job => if let Ok(job) = job { Some(job) } else { return },
+                default(wait) => None,
+            };
+            *busy_since.lock() = Some(Instant::now());
+            wait = run(job);
+            *busy_since.lock() = None;
+        }
     }
-    goes_on(shared)
+
+    /// Waits, unless the store is to be closed. Returns whether it stays open.
+    fn pause(&self, time: Duration) -> bool {
+        self.goes_on() && self.ending.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
+    }
 }

@@ -12,13 +12,16 @@ use super::shared::Shared;
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Shared, net: &Network, engine: Engine) {
     let mut sync_loop = SyncLoop { shared, net, engine, store: None };
+    let mut was_resting = false;
     while !shared.is_stopping() {
-        let events =
-            shared.inbox.batch(TICK / 2).map(|input| to_event(input, &mut sync_loop.store));
+        let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
+        let events = batch.map(|input| to_event(input, &mut sync_loop.store));
         for action in sync_loop.engine.step(shared.now(), events) {
             sync_loop.act(action);
         }
-        if shared.reported_at.lock().elapsed() >= TICK {
+        let is_resting = sync_loop.engine.next_step_in() > TICK;
+        let begins_to_rest = !std::mem::replace(&mut was_resting, is_resting) && is_resting;
+        if begins_to_rest || shared.reported_at.lock().elapsed() >= TICK {
             sync_loop.report();
         }
     }
@@ -62,6 +65,9 @@ impl SyncLoop<'_> {
     fn act(&self, action: Action) {
         match (action, &self.store) {
             (Action::Send(peer, raw), _) => self.net.send(peer, raw),
+            (Action::Run(Job::Verify(verify)), _) if verify.is_quick() => {
+                self.shared.store.verify(verify);
+            }
             (Action::Run(Job::Verify(verify)), _) => {
                 let access = self.shared.store.clone();
                 rayon::spawn_fifo(move || access.verify(verify));

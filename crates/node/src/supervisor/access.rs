@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use crossbeam_channel::{Receiver, Sender};
 use larkspur_chain::TrustedHeader;
 use larkspur_serve::answer_within;
 use larkspur_store::{Error, Reader, Result, View};
@@ -27,6 +28,8 @@ struct State {
     is_checked: bool,
     /// The engine's permission to answer from this opening of it.
     ready: Arc<OnceLock<Ready>>,
+    /// Dropped to wake those who wait on [`Access::ending`].
+    waiters: Vec<Sender<()>>,
 }
 
 impl Access {
@@ -40,7 +43,20 @@ impl Access {
         self.state.read().reader.is_some()
     }
 
-    /// Why it is not, unless it has yet to be opened.
+    /// A channel that is disconnected when the store fails, or at [`Self::end_waits`]. Take it before
+    /// you look whether either has happened.
+    pub fn ending(&self) -> Receiver<()> {
+        let (sender, receiver) = crossbeam_channel::bounded(0);
+        self.state.write().waiters.push(sender);
+        receiver
+    }
+
+    /// Disconnects every such channel.
+    pub fn end_waits(&self) {
+        self.state.write().waiters.clear();
+    }
+
+    /// Why it is not open, unless it has yet to be opened.
     pub fn failure(&self) -> Option<Error> {
         self.state.read().failure.clone()
     }
@@ -158,6 +174,7 @@ impl Access {
         let mut state = self.state.write();
         if let Some(reader) = state.reader.take() {
             state.failure = Some(error);
+            state.waiters.clear();
             // Closing the last handle can wait for the disk, so the lock goes first.
             drop(state);
             drop(reader);

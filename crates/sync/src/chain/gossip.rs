@@ -217,6 +217,11 @@ impl Announcer {
         messages
     }
 
+    /// Whether any peer is waiting for its turn.
+    pub(crate) fn has_line(&self) -> bool {
+        self.next_turn.is_some()
+    }
+
     /// Those in `line` whose turn has come.
     fn take_turns(
         &mut self,

@@ -18,6 +18,9 @@ use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
 use crate::task::{Assignment, Task, storage_span};
 
+/// See [`Verify::is_quick`].
+const QUICK_BYTES: usize = 256 << 10;
+
 /// A reply that is waiting to be verified.
 #[derive(Debug)]
 pub struct Verify {
@@ -61,6 +64,13 @@ impl Verify {
         chain: ChainReader,
     ) -> Self {
         Self { id, assignment, known, reply, chain }
+    }
+
+    /// Whether it is of one ordinary block. That is hashed in under a millisecond, which is less than it
+    /// costs to wake a pool of threads that has nothing else to do.
+    pub fn is_quick(&self) -> bool {
+        let is_one_block = matches!(&self.assignment.task, Task::Blocks(numbers) if numbers.end - numbers.start == 1);
+        is_one_block && self.reply.unpacked_bytes() <= QUICK_BYTES
     }
 
     /// Verifies the reply.

@@ -132,6 +132,10 @@ impl Submissions {
         }
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.writing.is_none()
+    }
+
     /// Finishes those that cannot be applied, and returns the block after `base` if it is among the
     /// rest. The caller must write it. `next_is_coming` says whether a peer has that block.
     pub(super) fn next(

@@ -140,6 +140,12 @@ impl Syncer {
         matches!(self.mode, Mode::Complete(_) | Mode::Committing { .. })
     }
 
+    /// Whether the store is complete at `header`, and no submitted block is waiting.
+    pub(crate) fn is_at(&self, header: &TrustedHeader) -> bool {
+        matches!(&self.mode, Mode::Complete(head) if head.hash() == header.hash())
+            && self.submissions.is_empty()
+    }
+
     /// How long a complete store has been waiting for its next block.
     pub(crate) fn behind_for(&self, now: Duration) -> Duration {
         self.follower.behind_for(now)

@@ -89,6 +89,13 @@ impl Scheduler {
         self.table.has_waiting()
     }
 
+    /// Whether no task is under way, and no reply is expected or being verified.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.attempts.iter().next().is_none()
+            && self.table.unanswered().next().is_none()
+            && self.table.replies().next().is_none()
+    }
+
     /// Whether a reply to any task that is `wanted` is worth waiting for.
     pub(crate) fn expects(&self, wanted: &dyn Fn(&Assignment) -> bool) -> bool {
         self.attempts.iter().any(|it| it.is_promising() && wanted(it.assignment()))

@@ -33,6 +33,9 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 /// Often enough for the bars to look alive.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Once the node is synced there is no bar that moves.
+const SYNCED_REDRAW_INTERVAL: Duration = Duration::from_secs(1);
+
 /// How often a node that is stuck looks at its network file.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -126,7 +129,11 @@ async fn run(args: Args) -> Result<()> {
     loop {
         let new_network = tokio::select! {
             _ = redraw.tick() => {
-                display.show(&running.monitor.report());
+                let report = running.monitor.report();
+                display.show(&report);
+                if report.status.synced() {
+                    redraw.reset_after(SYNCED_REDRAW_INTERVAL);
+                }
                 continue;
             }
             _ = poll.tick() => file.poll(&running.node.status().reason, &network),
