@@ -22,16 +22,12 @@ use crate::jobs::{Usage, Verdict, Verify};
 use crate::peers::{Peer, Peers};
 use crate::task::{Assignment, Task, TaskSource};
 
-/// A request that is this late, by its peer's own usual speed, counts as failed. Its task is then
-/// freed even though every peer is busy.
-const LATE_RELEASE: Duration = Duration::from_secs(3);
+/// A task that is this far past its deadline is freed even though every peer is busy, since rolling
+/// forward waits for it. It is about the time that fifty first requests take on 2 Mbit/s.
+const LATE_RELEASE: Duration = Duration::from_secs(5);
 
 /// How long after it became late a reply is still taken.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// So does a request for blocks that is late after one part in this many of the window. Its peer may
-/// be as slow as it likes, but other peers keep those blocks only for the window.
-const BLOCK_WAIT_PARTS: u32 = 4;
 
 /// A reply that leaves its task unfinished has failed, unless it has half of what was expected or
 /// this much, beside which its proof is small.
@@ -50,7 +46,6 @@ const VERIFIED_PER_CHANCE_FAILURE: usize = 6;
 pub(crate) struct Scheduler {
     chain: ChainReader,
     lark_encoding: Encoding,
-    block_wait: Duration,
     attempts: Attempts,
     table: Table,
     link: Link,
@@ -66,8 +61,6 @@ impl Scheduler {
         Self {
             chain,
             lark_encoding: if config.packed { Encoding::Packed } else { Encoding::Snap },
-            block_wait: config.network.root_interval * config.network.retained_roots
-                / BLOCK_WAIT_PARTS,
             attempts: Attempts::default(),
             table: Table::default(),
             link: Link::default(),
@@ -116,10 +109,7 @@ impl Scheduler {
             late_since.entry(request.peer).or_insert(request.late_at);
         }
         for request in self.table.unanswered() {
-            let may_expire = matches!(request.assignment.task, Task::Blocks(_))
-                && now > request.sent + self.block_wait
-                && self.attempts.is_late(request.attempt, now);
-            if may_expire || now > request.late_at + LATE_RELEASE {
+            if self.attempts.is_late(request.attempt, now.saturating_sub(LATE_RELEASE)) {
                 self.attempts.on_ended(request.attempt, request.peer, Ending::Failed);
             }
         }
