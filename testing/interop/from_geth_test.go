@@ -87,6 +87,31 @@ func TestWeJoinFromGethWhileItMakesBlocksAndThenAnswerAsItDoes(tt *testing.T) {
 	}
 }
 
+// The gossiping node is neither a static peer nor the only useful one, so nothing but its allowance keeps it.
+func TestGethKeepsItsSlotWhileItAnnouncesAFullPoolAndNewTransactions(tt *testing.T) {
+	t := begin(tt)
+	source, gossiper := t.startGeth(littleState), t.startGeth(littleState)
+	head := t.mine(source, 1)
+	node := t.startNode(t.followerOf(source, source.URL()))
+	url := t.await(node, larkspur.SyncedAt(head.Root)).Enode
+
+	t.check(gossiper.Pool(4500))
+	t.check(gossiper.Dial(url))
+	t.await(node, func(status larkspur.Status) bool { return len(status.Peers) == 2 })
+	// Each hash of the pool has 32 bytes, and each new transaction is sent whole.
+	for received := uint64(0); received < 4500*32+400*100; {
+		t.check(t.ctx.Err())
+		t.check(gossiper.Pool(1))
+		status := t.await(node, larkspur.Open)
+		t.equal("the number of peers", len(status.Peers), 2)
+		for _, peer := range status.Peers {
+			if peer.Inbound {
+				received = peer.Bytes
+			}
+		}
+	}
+}
+
 func TestReadsGoOnAtTheLastWholeRootWhileWeHeal(tt *testing.T) {
 	t := begin(tt)
 	chain := t.startGeth(littleState)

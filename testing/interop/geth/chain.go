@@ -4,6 +4,7 @@
 package geth
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -15,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/p2p"
+	"github.com/ethereum/go-ethereum/p2p/enode"
 )
 
 // Chain is a full go-ethereum node on loopback, with p2p and JSON-RPC on, whose blocks are made
@@ -125,6 +127,24 @@ func (c *Chain) mine(txs []*types.Transaction) (*types.Header, error) {
 		}
 	}
 	return c.Head(), c.Eth.TxPool().Sync()
+}
+
+// Dial has the node connect to a peer.
+func (c *Chain) Dial(url string) error {
+	peer, err := enode.ParseV4(url)
+	if err == nil {
+		c.stack.Server().AddPeer(peer)
+	}
+	return err
+}
+
+// Pool adds so many payments to the pool of transactions, which the node gossips to its peers.
+func (c *Chain) Pool(count int) error {
+	txs, first := make([]*types.Transaction, count), c.Eth.TxPool().PoolNonce(c.Sender())
+	for i := range txs {
+		txs[i] = c.traffic.sign(c.Genesis.Config, first+uint64(i), &giant, 1, nil)
+	}
+	return errors.Join(c.Eth.TxPool().Add(txs, true)...)
 }
 
 // Rewind drops the newest blocks, so that the next one mined starts another branch.

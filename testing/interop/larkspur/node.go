@@ -83,7 +83,10 @@ type Status struct {
 	Number    *uint64
 	Root      *common.Hash
 	HealBytes uint64 `json:"heal_bytes"`
-	Peers     []struct{ Lies uint64 }
+	Peers     []struct {
+		Lies, Bytes uint64
+		Inbound     bool
+	}
 }
 
 // Start runs a node. It dies with this process at the latest.

@@ -71,6 +71,8 @@ pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
 }
 
 pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> larkspur_net::Config {
+    // A root source gives us an eth Status too.
+    let speaks_eth = network.eth.is_some() || settings.root_source.is_some();
     larkspur_net::Config {
         max_peers: settings.max_peers.into(),
         bootnodes: network.bootnodes.clone(),
@@ -79,8 +81,8 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         upload_rate: settings.serving_rate,
         memory_bytes: (settings.memory_bytes / MESSAGES_SHARE) as usize,
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
-        max_gossip_bytes: network.eth.map_or(MAX_GOSSIP_BYTES, |_| MAX_ETH_GOSSIP_BYTES),
-        unasked: Some(network.eth.map_or(Floor::LEAST, |_| ETH_GOSSIP)),
+        max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
+        unasked: Some(if speaks_eth { ETH_GOSSIP } else { Floor::LEAST }),
         eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its
         // address for 30 s. The root source tells us what the Status should be.
