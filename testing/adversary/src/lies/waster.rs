@@ -26,6 +26,9 @@ const LEAVES_PER_PART: u8 = 8;
 /// What it sends unasked until some node has dropped it for that: a largest header every two seconds.
 const GREEDY: Floor = Floor { burst_bytes: 80_000, bytes_per_second: 8_500 };
 
+/// Each claim starts a search of a few answers, and this is about how long a fast one takes.
+const CLAIM_INTERVAL: Duration = Duration::from_millis(60);
+
 /// What a node adds to a message's size when it counts it, at most.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 
@@ -40,7 +43,10 @@ pub fn unknown_header(newest: &Header, epoch: u64, signatures: usize) -> SignedH
 
 /// The gossip for one connection.
 #[derive(Debug, Default)]
-pub struct Chatter(Allowance);
+pub struct Chatter {
+    allowance: Allowance,
+    next_claim: Duration,
+}
 
 impl Chatter {
     /// A claim of unknown validators, which earns a request for handovers, padded to the size that
@@ -52,6 +58,10 @@ impl Chatter {
         now: Duration,
         rng: &mut SeededRng,
     ) -> Option<Raw> {
+        if now < self.next_claim {
+            return None;
+        }
+        self.next_claim = now + CLAIM_INTERVAL;
         let floor = if is_wary { Floor::LEAST } else { GREEDY };
         let epoch = rng.random_range(1..=newest.epoch + 1);
         let claim = |signatures| {
@@ -59,10 +69,10 @@ impl Chatter {
             (raw.payload.len() + MESSAGE_OVERHEAD_BYTES, raw)
         };
         // A quarter is left for its true gossip, and for messages that arrive closer than they left.
-        let room = floor.burst_bytes as f64 * 0.75 - self.0.owed_bytes(floor, now);
+        let room = floor.burst_bytes as f64 * 0.75 - self.allowance.owed_bytes(floor, now);
         let padding = (room.max(0.0) as usize).checked_sub(claim(0).0)?;
         let (bytes, raw) = claim(padding / (size_of::<Signature>() + 3));
-        self.0.spend(bytes, floor, now);
+        self.allowance.spend(bytes, floor, now);
         Some(raw)
     }
 }

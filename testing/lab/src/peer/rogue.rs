@@ -64,6 +64,8 @@ struct Peer {
     is_ally: bool,
     /// Whether it has asked for trie nodes, as a joiner does near its end.
     heals: bool,
+    /// Whether it asked for accounts before that, as an empty node does.
+    downloads: bool,
     /// How many of a leech's requests it has not answered.
     owes: usize,
     /// A laggard's and a waster's dealings with it.
@@ -138,6 +140,7 @@ impl Rogue {
                 let has_served = self.serve_one();
                 self.poll_gang();
                 self.poll_boasts();
+                self.chatter();
                 self.act_due()?;
                 let wait = if has_served {
                     Duration::ZERO
@@ -172,7 +175,16 @@ impl Rogue {
                 let (lag, boast, chatter) = Default::default();
                 self.peers.insert(
                     peer,
-                    Peer { info, is_ally, heals: false, owes: 0, lag, boast, chatter },
+                    Peer {
+                        info,
+                        is_ally,
+                        heals: false,
+                        downloads: false,
+                        owes: 0,
+                        lag,
+                        boast,
+                        chatter,
+                    },
                 );
                 self.announce(peer);
             }
@@ -207,6 +219,7 @@ impl Rogue {
         } else if let Ok((number, encoding, request)) = Request::decode(raw) {
             peer.heals |=
                 matches!(request, Request::GetTrieNodes { .. } | Request::GetTrieDiffs { .. });
+            peer.downloads |= !peer.heals && matches!(request, Request::GetAccountRange { .. });
             let asked = Asked { id: number, encoding, request };
             let boasts = self.liar.behaviour() == Behaviour::Laggard
                 && self.character.is_outrun
@@ -244,9 +257,27 @@ impl Rogue {
             true => vec![Gossip::Headers(newest.into_iter().collect())],
             false if self.liar.behaviour() == Behaviour::Gang => Vec::new(),
             false if self.liar.behaviour() == Behaviour::Laggard => self.late_news(peer),
+            false if self.has_no_use_for_state(peer) => {
+                let mut news = self.liar.announce(self.follower.replica());
+                if let Some(Gossip::Holding { roots, .. }) = news.last_mut() {
+                    *roots = None;
+                }
+                news
+            }
             false => self.liar.announce(self.follower.replica()),
         };
         gossip.iter().for_each(|gossip| self.network.send(peer, gossip.encode()));
+    }
+
+    /// Whether it is a waster, and true ranges would only take the place of junk on its connection to
+    /// `peer`. A node that limits junk allows more of it to a peer that delivers.
+    fn has_no_use_for_state(&self, peer: PeerId) -> bool {
+        let Peer { info, downloads, .. } = &self.peers[&peer];
+        let is_far_from_done = self.records.progress(info.node).is_some_and(|it| it < 1.0);
+        self.liar.behaviour() == Behaviour::Waster
+            && !self.is_wary
+            && *downloads
+            && is_far_from_done
     }
 
     fn late_news(&mut self, id: PeerId) -> Vec<Gossip> {
@@ -318,7 +349,6 @@ impl Rogue {
         {
             flood.sustain(newest.signed(), &mut self.liar);
         }
-        self.chatter();
         if pester {
             self.dial_victims();
         }

@@ -193,6 +193,17 @@ fn a_joiner_that_is_unready_for_thirty_seconds_beside_a_ready_peer_fails_unless_
 fn a_joiners_lag_counts_from_when_it_was_synced_and_not_under_a_fault() {
     assert_eq!(stuck(21, 99, None).joiners[0].max_lag_roots, 3);
     assert_eq!(stuck(21, 99, Some(("new-0", 15, 20))).joiners[0].max_lag_roots, 1);
+
+    let lag_after_arriving_at_block_3 = |left_at_ms: u64| {
+        let stretch = |from_ms, until_ms, number| Stretch {
+            from_ms: CLOCK_MS + from_ms,
+            until_ms: CLOCK_MS + until_ms,
+            seen: Standing { is_ready: true, number: Some(number) },
+        };
+        let following = vec![stretch(13_000, left_at_ms, 3), stretch(left_at_ms, 19_000, 9)];
+        merged(|[_, joining]| joining.nodes[0].following = following).joiners[0].max_lag_roots
+    };
+    assert_eq!([13_500, 17_000].map(lag_after_arriving_at_block_3), [0, 5]);
 }
 
 #[test]

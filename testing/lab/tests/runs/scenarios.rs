@@ -139,6 +139,17 @@ fn a_gang_that_never_lies_neither_stalls_a_join_nor_starves_a_server_of_blocks()
 }
 
 #[test]
+fn bytes_that_prove_nothing_get_little_of_a_thin_link_and_every_honest_peer_serves_on_it() {
+    let report = withstand("waster", &["claims of unknown validators", "other histories"]);
+    let (flat, received) =
+        (number(&report["flat_bytes"]), number(&report["joiners"][0]["bytes_in"]));
+    assert!(received < 1.35 * flat, "{received}");
+    let sent =
+        report["peers"].as_array().unwrap().iter().filter_map(|peer| peer["bytes_out"].as_f64());
+    sent.for_each(|bytes| assert!(bytes > flat / 12.0 / 4.0, "{bytes}"));
+}
+
+#[test]
 fn many_leeches_on_one_address_get_one_share_of_a_servers_uplink() {
     let report = pass("leeches");
     let peers = report["peers"].as_array().unwrap();
