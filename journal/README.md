@@ -53,9 +53,10 @@ Figures are of the code as it was then.
 - [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md)
-- [Who is connected is one ranking, and one rule for giving way](peers-roster.md)
-- [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md)
-- [Memory and processor time are charged to addresses](budgets-by-address.md)
+- [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly overturned)
+- [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly overturned)
+- [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md)
+- [Memory and processor time are charged to addresses](budgets-by-address.md) (partly overturned)
 - [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md)
 - [A node follows one report of its address, and asks to be dialled back](own-address.md)
@@ -65,7 +66,7 @@ Figures are of the code as it was then.
 
 - [Two costs of serving that only small machines showed](cold-disks-and-old-roots.md)
 - [Blocks do not wait behind ranges](blocks-before-ranges.md)
-- [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md)
+- [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (overturned)
 
 ## Running a node
 

@@ -1,4 +1,6 @@
-# Who is connected is one ranking, and one rule for giving way
+# Partly overturned: who is connected is one ranking, and one rule for giving way
+
+[Since then](tenure-and-waste.md), having been useful no longer earns a dial or a slot.
 
 **Problem.** The wishes pull apart. A joiner wants every slot filled with good servers at once; a
 server must leave room for joiners; bad nodes must not hold places, yet none may be shut out for

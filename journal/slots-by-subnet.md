@@ -1,4 +1,6 @@
-# A newcomer displaces a peer of the most crowded subnet
+# Partly overturned: a newcomer displaces a peer of the most crowded subnet
+
+[Since then](tenure-and-waste.md), peers are swapped at random and not by rate, and a subnet has no record.
 
 **Problem.** Three addresses held all 138 inbound slots of a server, and none of five joiners got in until they left. And
 220 identities on one address, answering rightly at 1 kB a second, held all 150 slots of a joiner, which had 7% of the state

@@ -1,4 +1,6 @@
-# A crowd is spread by dialling the nearest nodes first
+# Overturned: a crowd is spread by dialling the nearest nodes first
+
+[Since then](tenure-and-waste.md), nodes are dialled in random order, and swapped now and then.
 
 **Problem.** Every joiner hears first of the same few dozen nodes, those in the bootnodes' tables, and it
 dialled in the order in which it had heard. A useful peer is never given up, so the crowd stayed there.

@@ -20,8 +20,9 @@ const PAUSE: Duration = Duration::from_millis(1200);
 /// Enough to count as a fair part of any task, and little enough for a socket's buffer.
 const REPLY_BYTES: u64 = 68_000;
 
-/// How long a request waits for a second one.
+/// How long a request waits for a second one, and a pair for any more that were sent with it.
 const PAIRING_TIME: Duration = Duration::from_millis(2500);
+const GATHERING_TIME: Duration = Duration::from_millis(50);
 
 /// After this many answers the node's average has forgotten the truth.
 const ANSWERS_NEEDED: u32 = 8;
@@ -51,7 +52,8 @@ impl Boast {
         let is_paired = self.held.len() > 1;
         // A node sends one request at a time until it has a first measurement.
         let is_due = |(since, _): &mut (Instant, Asked)| {
-            is_paired || self.answers == 0 || since.elapsed() > PAIRING_TIME
+            self.answers == 0
+                || since.elapsed() > if is_paired { GATHERING_TIME } else { PAIRING_TIME }
         };
         let Some((_, mut last)) = self.held.pop_if(is_due) else { return Vec::new() };
         if self.is_done() && !is_paired {
