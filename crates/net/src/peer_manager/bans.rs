@@ -2,7 +2,7 @@
 //!
 //! A new key costs nothing, so the wait belongs to the host, and to its subnet once several hosts
 //! there are waiting. It is waived for an address that at least half of our useful peers are at. So it
-//! never shuts out a network that lives on one address, nor anyone at all while no peer is useful.
+//! never shuts out a network that lives on one address, and while no peer is useful we dial anyone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -66,9 +66,14 @@ impl Bans {
         record.waits_until = record.waits_until.max(now + floor.time_for(overdraft));
     }
 
-    pub(super) fn banned(&self, now: Duration, table: &Table) -> Banned {
+    /// Who gets no slot by our dial, or if `inbound` by its own.
+    pub(super) fn banned(&self, now: Duration, table: &Table, inbound: bool) -> Banned {
         let useful = table.connections().filter(|(_, it)| it.reputation == Reputation::Useful);
-        let useful: Vec<Host> = useful.map(|(_, it)| it.host).collect();
+        let mut useful: Vec<Host> = useful.map(|(_, it)| it.host).collect();
+        // A flood could keep every peer from becoming useful, and so lift its own ban.
+        if useful.is_empty() && inbound {
+            useful.extend(table.connections().map(|(_, it)| it.host));
+        }
         let (total, useful) = (useful.len() as u64, Census::count(useful));
         let waiting = self.0.iter().filter(|(_, record)| now < record.waits_until);
         let waiting: Vec<Host> = waiting.map(|(host, _)| *host).collect();

@@ -154,7 +154,7 @@ impl PeerManager {
         if id == self.local {
             return Err(DisconnectReason::SELF_CONNECTION);
         }
-        let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table));
+        let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table, inbound));
         let node = self.table.entry(now, id);
         let newcomer = Newcomer::new(node, host);
         let must_wait = (inbound && node.is_liar() && now < node.due(starving))
@@ -272,7 +272,7 @@ impl PeerManager {
             demand: self.demand,
             table: &self.table,
             slots: self.slots(now),
-            banned: self.bans.banned(now, &self.table),
+            banned: self.bans.banned(now, &self.table, false),
             lot: self.lot,
             starving: self.is_starving(),
             // Otherwise they are mostly joiners, whose own dial ours would only cross.
@@ -302,7 +302,7 @@ impl PeerManager {
 
     /// Whether `host` would be refused a slot for what it has sent.
     pub fn is_banned(&self, now: Duration, host: Host) -> bool {
-        self.bans.banned(now, &self.table).contains(host)
+        self.bans.banned(now, &self.table, true).contains(host)
     }
 
     /// What was last reported of `peer`, if it has a slot.

@@ -178,11 +178,9 @@ impl Slots {
             (self.starving || newcomer.holds_state || slot.initial_rank < Rank::Server)
                 && !(has_all_dials && slot.connection.inbound)
         };
-        // A new peer is given work before it is found out, so a doubtful one waits for a swap.
-        let is_promising = self.starving || !self.is_doubtful(newcomer);
         let is_outranked = |slot: &Slot| {
-            is_promising
-                && slot.is_outranked_by(newcomer)
+            slot.is_outranked_by(newcomer)
+                && (self.starving || self.is_promising(newcomer, slot))
                 && (!has_all_dials || slot.rank == Rank::Useless)
         };
         let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
@@ -193,13 +191,18 @@ impl Slots {
             .or_else(|| self.for_swap(newcomer, eligible))
     }
 
-    /// Whether it has disappointed us, or more servers of its subnet are useless now than useful.
-    fn is_doubtful(&self, newcomer: Newcomer) -> bool {
+    /// Whether `newcomer` may have `slot` without waiting for a swap. A new peer is given work before it
+    /// is found out, and identities never run out, so it is judged by the servers that its subnet has.
+    /// To take from a less crowded subnet most of those must be useful.
+    fn is_promising(&self, newcomer: Newcomer, slot: &Slot) -> bool {
         let servers = self.occupied.iter().filter(|slot| {
             slot.connection.host.subnet() == newcomer.host.subnet() && slot.holds_state()
         });
         let count = |rank| servers.clone().filter(|slot| slot.rank == rank).count();
-        newcomer.rank == Rank::Useless || count(Rank::Useless) > count(Rank::Useful)
+        let is_fair = slot.is_as_crowded_as(newcomer.host, self.census.share(newcomer.host));
+        newcomer.rank > Rank::Useless
+            && count(Rank::Useless) <= count(Rank::Useful)
+            && (is_fair || 2 * count(Rank::Useful) >= servers.clone().count())
     }
 
     /// The peer that is swapped for `newcomer`, if a swap is due or no peer is useful. It leaves the
@@ -323,7 +326,6 @@ impl Slots {
             let is_needed = self.demand.needs_peers || !slot.connection.inbound;
             slot.has_more_than(newcomer.host, share, 2)
                 && !slot.is_protected
-                && newcomer.rank > Rank::Useless
                 && (newcomer.holds_state || !(is_needed && slot.holds_state()))
                 && eligible(slot)
         };

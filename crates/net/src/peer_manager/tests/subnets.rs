@@ -91,6 +91,36 @@ fn a_subnet_of_useless_servers_is_seldom_tried_and_cannot_displace_a_busy_honest
 }
 
 #[test]
+fn honest_servers_that_were_late_keep_their_slots_or_get_them_back_from_sybils_not_yet_judged() {
+    let mut world = world(50, true, sybils_in::<3>);
+    world.discover(SYBILS.chain(0..12), true);
+    world.run(10, |n| {
+        Some(if n == 0 {
+            Useful
+        } else if n < 12 {
+            Useless
+        } else {
+            Unknown
+        })
+    });
+    assert_eq!(honest_peers(&world), 12);
+
+    world.run(5, |_| Some(Useless));
+    world.run(20, |n| Some(if n < 12 { Useful } else { Unknown }));
+    assert_eq!(honest_peers(&world), 12);
+}
+
+#[test]
+fn a_liar_cannot_dial_us_again_because_our_other_peers_are_not_useful_yet() {
+    let mut world = world(50, true, sybils_in::<1>);
+    world.discover(0..3, true);
+    world.run(1, |_| Some(Unknown));
+    let liar = world.arrive(1000, 7 << 8, true).unwrap();
+    world.manager.report_peer(world.now, liar, Liar);
+    assert!(world.arrive(1001, 7 << 8, true).is_err());
+}
+
+#[test]
 fn bad_peers_whose_records_name_another_subnet_do_not_get_that_one_banned() {
     let mut world = world(50, true, honest_on_one_address);
     world.discover(0..10, true);
