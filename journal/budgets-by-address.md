@@ -1,6 +1,6 @@
 # Partly overturned: memory and processor time are charged to addresses
 
-[Since then](tenure-and-waste.md), there is no fine for a lie, and a peer that gossips too much is dropped.
+[Since then](tenure-and-waste.md), a peer that gossips too much is dropped, and not read slowly.
 
 **Problem.** One address, sending at 300 Mbit/s, took a synced node from 99 MiB to 5,957 MiB in 21 s. The node
 stopped following at once, and blamed its clock. Forged headers kept the engine's thread checking signatures,

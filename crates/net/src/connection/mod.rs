@@ -81,6 +81,9 @@ async fn run(hub: Arc<Hub>, established: Established) {
         hub.report_peer(peer, Reputation::Liar);
     }
     let has_lied = link.has_lied.load(Ordering::SeqCst);
+    if has_lied || matches!(end, End::Overdrawn) {
+        link.account.charge_offence();
+    }
     hub.endings.lock().record(link.info.node, if has_lied { Ending::Lied } else { end.ending() });
     drop(admission);
     hub.emit(Event::Disconnected { peer });

@@ -19,6 +19,10 @@ const HANDSHAKE_COST: Duration = Duration::from_millis(1);
 /// sent a round trip's worth of bytes by then, so all of them together get only 25 tries a second.
 const HANDSHAKE_DEPOSIT: Duration = Duration::from_millis(9);
 
+/// The fine for a lie, or for too many unasked bytes. The address is banned too, but a ban is waived
+/// where honest peers share it, and then this is what keeps new keys from coming 250 times a second.
+const OFFENCE_COST: Duration = Duration::from_millis(100);
+
 /// The price of reading a message and handing it to another thread.
 const MESSAGE_COST: Duration = Duration::from_micros(5);
 
@@ -44,7 +48,7 @@ const MAX_WAITING_GOSSIP: usize = 32;
 /// The budgets that all connections share.
 pub(crate) struct Budgets {
     memory: Arc<MemoryBudget>,
-    /// It is apart so that handshakes do not slow the peers that are connected.
+    /// For handshakes and fines. It is apart so that neither slows the peers that are connected.
     handshakes: Mutex<CpuBudget>,
     messages: Mutex<CpuBudget>,
     started: Instant,
@@ -162,6 +166,10 @@ impl Account {
         self.budgets.handshakes.lock().refund(self.host, HANDSHAKE_DEPOSIT);
     }
 
+    pub(crate) fn charge_offence(&self) {
+        self.charge(&self.budgets.handshakes, OFFENCE_COST);
+    }
+
     /// Charges the processor time of a message of `bytes` that has been read.
     pub(crate) fn charge_message(&self, kind: MessageKind, bytes: usize) {
         let byte_cost = match kind {
@@ -245,6 +253,19 @@ mod tests {
         let start = Instant::now();
         work.await;
         start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_liar_waits_for_its_next_handshakes_and_no_other_address_does() {
+        let budgets = Budgets::new(usize::MAX);
+        let ten_lies = async {
+            for account in (0..10).map(|_| open(&budgets, 1)) {
+                account.pay_for_handshake().await;
+                account.charge_offence();
+            }
+        };
+        assert!(time_of(ten_lies).await > Duration::from_secs(2));
+        assert_eq!(time_of(open(&budgets, 2).pay_for_handshake()).await, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

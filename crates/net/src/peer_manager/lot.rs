@@ -9,6 +9,9 @@ use super::demand::Demand;
 /// after it. A swap costs a second or two of one peer's work, which is under 1% of a download.
 const TURNOVER: Duration = Duration::from_secs(300);
 
+/// A node with few slots that is surrounded must still find another peer soon.
+const MAX_SWAP_INTERVAL: Duration = Duration::from_secs(30);
+
 /// One draw, which holds until a peer has been swapped.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lot {
@@ -27,7 +30,7 @@ impl Lot {
     }
 
     pub(super) fn is_swap_due(self, now: Duration, demand: Demand) -> bool {
-        now >= self.drawn_at + TURNOVER / demand.dials().max(1) as u32
+        now >= self.drawn_at + MAX_SWAP_INTERVAL.min(TURNOVER / demand.dials().max(1) as u32)
     }
 
     pub(super) fn on_swap(&mut self, now: Duration) {

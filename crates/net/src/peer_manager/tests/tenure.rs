@@ -61,6 +61,16 @@ fn a_synced_node_whose_peers_are_all_of_a_gang_soon_has_others() {
 }
 
 #[test]
+fn a_node_with_few_slots_that_needs_peers_tries_another_within_half_a_minute() {
+    let mut world = World::new(3, true);
+    world.discover(0..3, true);
+    world.run(1, |_| Some(Useful));
+    world.discover([3], true);
+    world.run(30, |_| Some(Useful));
+    assert!(world.connected().contains(&3));
+}
+
+#[test]
 fn joiners_that_heard_of_the_same_nodes_in_the_same_order_spread_evenly_over_them() {
     let mut load = [0; 200];
     for seed in 0..60 {
