@@ -10,7 +10,7 @@ use super::reserve::Reserve;
 use super::snapshot::{Snapshot, SnapshotDraft, next_snapshot_bytes};
 use crate::Result;
 use crate::debts::Debts;
-use crate::files::{HEADER_BYTES, Position};
+use crate::files::{HEADER_BYTES, Name, Position};
 use crate::meta::Meta;
 use crate::write::{Changes, Durability, FileUse, Writer};
 
@@ -149,9 +149,9 @@ impl Maintenance {
         if self.tail(writer).map(|file| file.garbage_bytes()).sum::<u64>()
             > self.snapshot.bytes + writer.options().file_bytes
         {
+            let limit_bytes = limit_bytes.saturating_add(self.own_snapshot_bytes(writer)?);
             writer.start_file()?;
             self.finish_snapshot(writer)?;
-            // The room of the snapshot before does not come back if a clone shares it.
             self.clean_within(writer, limit_bytes.saturating_sub(self.snapshot.bytes))?;
         }
         self.keep_reserve(writer)
@@ -311,14 +311,24 @@ impl Maintenance {
         empty.into_iter().try_for_each(|number| writer.remove_file(number)).map(|()| true)
     }
 
-    /// Keeps room for a snapshot and for the live records of any one file. It keeps less for those in
-    /// a store that has little of its own to clean, or a file that one huge write has made.
+    /// The room that comes back when the snapshot is replaced: none if a clone shares it.
+    fn own_snapshot_bytes(&self, writer: &Writer) -> Result<u64> {
+        match writer.shared().log.folder().open(Name::Snapshot)? {
+            Some(file) if file.links()? == 1 => Ok(self.snapshot.bytes),
+            _ => Ok(0),
+        }
+    }
+
+    /// Keeps room for a snapshot, and then for the live records of any one file. It keeps less for
+    /// those in a store that has little of its own to clean, or a file that one huge write has made.
     fn keep_reserve(&mut self, writer: &Writer) -> Result<()> {
         let (space, options) = (writer.space(), writer.options());
         let own = space.files().map(|(_, file)| file).filter(|file| !file.is_shared);
         let largest = own.map(|file| file.bytes).max().unwrap_or(0);
         let most = (own_bytes(writer) / 2).min(space.file_bytes(options) + options.slack_bytes / 8);
-        let wanted = largest.min(most) + next_snapshot_bytes(writer);
+        let snapshot_bytes = next_snapshot_bytes(writer);
+        let returned_bytes = self.own_snapshot_bytes(writer)?.min(snapshot_bytes);
+        let wanted = snapshot_bytes + largest.min(most).saturating_sub(returned_bytes);
         if wanted < options.file_bytes / 2 && self.reserve.bytes() < options.file_bytes {
             return Ok(());
         }
