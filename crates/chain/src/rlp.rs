@@ -13,13 +13,18 @@ pub fn put_string(out: &mut Vec<u8>, content: impl FnOnce(&mut Vec<u8>)) {
 }
 
 fn put(out: &mut Vec<u8>, list: bool, content: impl FnOnce(&mut Vec<u8>)) {
+    // Whoever writes much has made room for it. So if the header is given the length that it has
+    // when the room is filled, only short contents have to be moved.
     let start = out.len();
+    let guess = Header { list, payload_length: out.capacity() - start }.length();
+    out.resize(start + guess, 0);
     content(out);
-    if !list && matches!(out[start..], [..EMPTY_STRING_CODE]) {
-        // Such a byte is its own RLP.
-        return;
+    let mut header = [0; 9];
+    let mut unused = &mut header[..];
+    // Such a byte is its own RLP.
+    if list || !matches!(out[start + guess..], [..EMPTY_STRING_CODE]) {
+        Header { list, payload_length: out.len() - start - guess }.encode(&mut unused);
     }
-    let header = Header { list, payload_length: out.len() - start };
-    header.encode(out);
-    out[start..].rotate_right(header.length());
+    let len = 9 - unused.len();
+    out.splice(start..start + guess, header[..len].iter().copied());
 }

@@ -15,6 +15,9 @@ const MAX_BYTES: u64 = 2 << 20;
 /// times as long as a range of `MAX_BYTES`.
 const MAX_LOOKUPS: usize = 4096;
 
+/// The clock is read at least once in this many lookups.
+const CLOCK_LOOKUPS: usize = 16;
+
 /// The most codes, nodes or diffs that one answer looks for. Other snap/1 servers stop there too.
 pub(crate) const MAX_BLOBS: usize = 1024;
 
@@ -71,6 +74,15 @@ impl Budget {
         self.lookups += 1;
         let late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
         self.tired = late || self.lookups >= MAX_LOOKUPS;
+    }
+
+    /// Counts a lookup in a page that has been read already. The clock takes longer to read.
+    pub(crate) fn looked_beside(&mut self) {
+        if self.lookups.is_multiple_of(CLOCK_LOOKUPS) {
+            return self.looked_up();
+        }
+        self.lookups += 1;
+        self.tired |= self.lookups >= MAX_LOOKUPS;
     }
 
     /// Whether the answer must end. It never must before its first item, and as in other snap/1

@@ -5,7 +5,7 @@
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Cursor, Error, InlineSlots, View};
-use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree, precedes};
 use larkspur_wire::{Encoding, Inline, Response};
 
 use crate::budget::Budget;
@@ -23,11 +23,13 @@ pub(crate) fn accounts(
     mut budget: Budget,
 ) -> Result<Response, Error> {
     let mut cursor = view.cursor();
-    let mut small = SmallTrees { cursor: view.cursor(), slots: Leaves::default() };
-    let (mut accounts, mut inline) = (Leaves::default(), Vec::new());
-    let mut failure = None;
-    cursor.scan_accounts(&span.first, |key, slim, beside| {
-        let wanted = encoding == Encoding::Packed && *key <= span.last;
+    let room = || Leaves::with_capacity(budget.bytes_left());
+    let (mut accounts, mut inline) = (room(), Vec::new());
+    let mut small = SmallTrees { cursor: view.cursor(), slots: room() };
+    let (mut failure, mut rootless) = (None, Vec::new());
+    cursor.scan_accounts(&span.first, |key, value, beside| {
+        let slim = value.as_slice();
+        let wanted = encoding == Encoding::Packed && !precedes(&span.last, key);
         let mut count = 0;
         if wanted && Account::links(slim).0 != EMPTY_ROOT {
             match small.take(key, beside, &mut budget) {
@@ -37,12 +39,13 @@ pub(crate) fn accounts(
         }
         if count > 0 {
             inline.push(Inline { account: accounts.len() as u32, slots: count as u32 });
-            accounts.push(*key, &without_storage_root(slim));
+            Account::with_storage_root(slim, &EMPTY_ROOT, &mut rootless);
+            accounts.push(*key, &rootless);
         } else {
-            accounts.push(*key, slim);
+            accounts.push_value(*key, value);
         }
         budget.add(key.len() + accounts.value(accounts.len() - 1).len());
-        *key < span.last && !budget.is_spent() && failure.is_none()
+        precedes(key, &span.last) && !budget.is_spent() && failure.is_none()
     })?;
     if let Some(error) = failure {
         return Err(error);
@@ -69,24 +72,20 @@ impl SmallTrees<'_> {
         let (start, start_bytes) = (self.slots.len(), self.slots.bytes());
         if let Some(slots) = beside {
             slots.append_to(&mut self.slots)?;
+            budget.looked_beside();
         } else {
-            self.cursor.scan(Tree::Storage(*account), &B256::ZERO, |key, value| {
-                self.slots.push(*key, value);
+            self.cursor.scan_values(Tree::Storage(*account), &B256::ZERO, |key, value| {
+                self.slots.push_value(*key, value);
                 self.slots.len() - start <= MAX_INLINE_SLOTS
             })?;
+            budget.looked_up();
         }
         if self.slots.len() - start > MAX_INLINE_SLOTS {
             self.slots.truncate(start);
         }
-        budget.looked_up();
         budget.add(self.slots.bytes() - start_bytes);
         Ok(self.slots.len() - start)
     }
-}
-
-fn without_storage_root(slim: &[u8]) -> Vec<u8> {
-    let account = Account::from_slim(slim).expect("the store holds only well-formed accounts");
-    Account { storage_root: EMPTY_ROOT, ..account }.slim()
 }
 
 /// The storage of the first of `accounts`. `span` and `known` are of the first tree, and only the
@@ -99,19 +98,20 @@ pub(crate) fn storage(
     mut budget: Budget,
 ) -> Result<Response, Error> {
     let mut cursor = view.cursor();
-    let (mut slots, mut counts, mut proof) = (Leaves::default(), Vec::new(), Vec::new());
+    let mut slots = Leaves::with_capacity(budget.bytes_left());
+    let (mut counts, mut proof) = (Vec::new(), Vec::new());
     for account in accounts {
         let (tree, start) = (Tree::Storage(*account), slots.len());
         let mut cut = false;
-        cursor.scan(tree, &span.first, |key, value| {
+        cursor.scan_values(tree, &span.first, |key, value| {
             // Looking at one slot more than is sent spares the proof of a tree that just fits.
             if budget.is_overdrawn() {
                 cut = true;
                 return false;
             }
-            slots.push(*key, value);
-            budget.add(key.len() + value.len());
-            cut = *key >= span.last;
+            slots.push_value(*key, value);
+            budget.add(key.len() + value.as_slice().len());
+            cut = !precedes(key, &span.last);
             !cut
         })?;
         budget.looked_up();

@@ -378,7 +378,7 @@ impl Engine {
         self.actions.extend(stalls.map(|(peer, held)| Action::Blame(peer, Offence::Stall(held))));
 
         let replies_wait = self.requests.replies_wait();
-        let behind = backlog.plus(self.requests.verifying_bytes()).is_behind();
+        let behind = backlog.plus_queued(self.requests.verifying_bytes()).is_behind();
         self.recorder.set_held_back(replies_wait || (dispatched.out_of_room && behind));
         if syncer.begin_checkpoint(now, replies_wait) {
             self.actions.push(Action::Run(Job::Checkpoint(Checkpoint(()))));

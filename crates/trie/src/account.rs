@@ -7,7 +7,7 @@ use alloy_primitives::{B256, U256, b256};
 use alloy_rlp::{Decodable, Encodable, Header};
 
 use crate::Malformed;
-use crate::node::{LONG_LIST, STRING};
+use crate::node::{HASH, LIST, LONG_LIST, STRING};
 
 /// The longest encoding of an account.
 const MAX_BYTES: usize = 110;
@@ -54,18 +54,33 @@ impl Account {
 
     /// Whether [`Self::from_slim`] would succeed. It is asked of every account that a peer sends,
     /// and decodes no number.
-    pub(crate) fn is_slim(mut slim: &[u8]) -> bool {
-        let Ok(mut fields) = Header::decode_bytes(&mut slim, true) else { return false };
-        let mut is_number = |max_bytes| {
-            let digits = Header::decode_bytes(&mut fields, false);
-            digits.is_ok_and(|digits| digits.len() <= max_bytes && digits.first() != Some(&0))
+    #[inline]
+    pub(crate) fn is_slim(slim: &[u8]) -> bool {
+        let fields = match slim {
+            [header @ LIST..LONG_LIST, rest @ ..] if rest.len() == (header - LIST).into() => rest,
+            [LONG_LIST, len @ 56..=255, rest @ ..] if rest.len() == (*len).into() => rest,
+            _ => return false,
         };
-        is_number(size_of::<u64>())
-            && is_number(U256::BYTES)
-            && hash_or(&mut fields, EMPTY_ROOT).is_ok()
-            && hash_or(&mut fields, EMPTY_CODE).is_ok()
-            && fields.is_empty()
-            && slim.is_empty()
+        let rest = skip_number(fields, size_of::<u64>())
+            .and_then(|rest| skip_number(rest, U256::BYTES))
+            .and_then(|rest| skip_hash(rest, &EMPTY_ROOT))
+            .and_then(|rest| skip_hash(rest, &EMPTY_CODE));
+        rest.is_some_and(<[u8]>::is_empty)
+    }
+
+    /// Replaces what is in `out` by a well-formed slim account with another storage root.
+    pub fn with_storage_root(slim: &[u8], storage_root: &B256, out: &mut Vec<u8>) {
+        let Fields { numbers, code_hash, .. } = Fields::of(slim);
+        let root: &[u8] = if *storage_root == EMPTY_ROOT { &[] } else { &storage_root.0 };
+        let code: &[u8] = if *code_hash == EMPTY_CODE.0 { &[] } else { code_hash };
+        out.clear();
+        Header { list: true, payload_length: numbers.len() + 2 + root.len() + code.len() }
+            .encode(out);
+        out.extend_from_slice(numbers);
+        for hash in [root, code] {
+            out.push(STRING + hash.len() as u8);
+            out.extend_from_slice(hash);
+        }
     }
 
     /// Decodes the full encoding, as found in a leaf node.
@@ -91,6 +106,7 @@ impl Account {
     }
 
     /// The storage root and code hash of a well-formed slim account, without decoding the rest.
+    #[inline]
     pub fn links(slim: &[u8]) -> (B256, B256) {
         let fields = Fields::of(slim);
         (B256::from(*fields.storage_root), B256::from(*fields.code_hash))
@@ -105,6 +121,28 @@ fn hash_or(fields: &mut &[u8], empty: B256) -> Result<B256, Malformed> {
     }
 }
 
+/// What follows the shortest encoding of a number of up to `max_bytes`, if `rlp` starts with one.
+#[inline]
+fn skip_number(rlp: &[u8], max_bytes: usize) -> Option<&[u8]> {
+    let [first, second, ..] = *rlp else { return None };
+    let len = usize::from(first.saturating_sub(STRING));
+    let least = [0, STRING, 1][len.min(2)];
+    let is_shortest = (first != 0) & (len <= max_bytes) & (second >= least);
+    rlp.get(1 + len..).filter(|_| is_shortest)
+}
+
+/// What follows a hash other than `empty`, or the empty string that stands for that.
+#[inline]
+fn skip_hash<'a>(rlp: &'a [u8], empty: &B256) -> Option<&'a [u8]> {
+    match rlp {
+        [STRING, rest @ ..] => Some(rest),
+        [HASH, rest @ ..] => {
+            rest.split_first_chunk().filter(|(hash, _)| **hash != empty.0).map(|(_, rest)| rest)
+        }
+        _ => None,
+    }
+}
+
 /// A well-formed slim account, cut where the full encoding differs from it.
 pub(crate) struct Fields<'a> {
     /// The encoded nonce and balance.
@@ -114,6 +152,7 @@ pub(crate) struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
+    #[inline]
     pub(crate) fn of(slim: &'a [u8]) -> Self {
         // No field is longer than 33 bytes, so its first byte gives its length.
         let field_len = |first: u8| 1 + usize::from(first.saturating_sub(STRING));

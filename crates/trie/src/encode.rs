@@ -21,12 +21,13 @@ const VALUE_AT: usize = CONTENTS_AT + 32;
 #[inline(always)]
 pub(crate) fn slot(leaves: &Leaves, index: usize, depth: usize, out: &mut Buffer) -> Range<usize> {
     // The value is a string inside a string, unless it is one byte that stands for itself.
-    let value = leaves.value(index);
+    let within = leaves.value_within(index);
+    let value = within.as_slice();
     let len = value.len();
     out[VALUE_AT..][..2].copy_from_slice(&[STRING + len as u8 + 1, STRING + len as u8]);
     let at = VALUE_AT + 2 * usize::from((len > 1) | (value[0] >= STRING));
-    match leaves.values_from(index).first_chunk::<32>() {
-        Some(more) => out[at..][..32].copy_from_slice(more),
+    match within.padded() {
+        Some(padded) => out[at..][..32].copy_from_slice(padded),
         None => out[at..][..len].copy_from_slice(value),
     }
     leaf(&leaves.keys()[index], depth, at + len, out)

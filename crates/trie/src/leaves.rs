@@ -71,11 +71,57 @@ pub enum Kind {
 
 impl Kind {
     /// Whether `value` is well formed. An empty value never is: it would act as a deletion.
+    #[inline]
     pub fn admits(self, value: &[u8]) -> bool {
         match self {
             Self::Account => Account::is_slim(value),
             Self::Slot => matches!(value, [1..=255, rest @ ..] if rest.len() < 32),
         }
+    }
+}
+
+/// A value at the start of a longer run of bytes.
+///
+/// Most values have up to 32 bytes, and their lengths are random. Copying exactly so many is a call
+/// and a mispredicted branch, which cost more than all else in moving a leaf. From here 32 can be copied.
+#[derive(Clone, Copy, Debug)]
+pub struct Value<'a> {
+    bytes: &'a [u8],
+    len: usize,
+}
+
+impl<'a> Value<'a> {
+    /// The value that lies `at` these indexes of `buffer`.
+    #[inline]
+    pub fn within(buffer: &'a [u8], at: Range<usize>) -> Self {
+        Self { bytes: &buffer[at.start..], len: at.len() }
+    }
+
+    /// The value alone.
+    #[inline]
+    pub fn as_slice(self) -> &'a [u8] {
+        &self.bytes[..self.len]
+    }
+
+    /// The value and whatever follows it, if 32 bytes hold it and there are as many.
+    #[inline]
+    pub(crate) fn padded(self) -> Option<&'a [u8; 32]> {
+        self.bytes.first_chunk().filter(|_| self.len <= 32)
+    }
+
+    #[inline(always)]
+    pub(crate) fn append_to(self, out: &mut Vec<u8>) {
+        let Some(padded) = self.padded() else { return out.extend_from_slice(self.as_slice()) };
+        let end = out.len() + self.len;
+        out.extend_from_slice(padded);
+        out.truncate(end);
+    }
+}
+
+impl<'a> From<&'a [u8]> for Value<'a> {
+    #[inline]
+    fn from(bytes: &'a [u8]) -> Self {
+        Self { bytes, len: bytes.len() }
     }
 }
 
@@ -112,8 +158,14 @@ impl Leaves {
     /// Adds a leaf at the end.
     #[inline]
     pub fn push(&mut self, key: B256, value: &[u8]) {
+        self.push_value(key, value.into());
+    }
+
+    /// The same, and faster.
+    #[inline(always)]
+    pub fn push_value(&mut self, key: B256, value: Value<'_>) {
         self.keys.push(key);
-        self.values.extend_from_slice(value);
+        value.append_to(&mut self.values);
         self.ends.push(u32::try_from(self.values.len()).expect("a list of leaves is under 4 GiB"));
     }
 
@@ -158,10 +210,10 @@ impl Leaves {
         &self.values[self.start(index)..self.ends[index] as usize]
     }
 
-    /// The value at `index` and all after it.
+    /// The same, for copying.
     #[inline]
-    pub(crate) fn values_from(&self, index: usize) -> &[u8] {
-        &self.values[self.start(index)..]
+    pub fn value_within(&self, index: usize) -> Value<'_> {
+        Value::within(&self.values, self.start(index)..self.ends[index] as usize)
     }
 
     /// The values at these indexes, one after another.

@@ -23,7 +23,7 @@ pub use account::{Account, EMPTY_CODE, EMPTY_ROOT};
 pub use diff::{Diff, Entry, Fingerprints, ReadTrie, Sketch};
 pub use hasher::{Hashed, Hasher, Parts, SMALL_SUBTREE, Subtree, root};
 pub use keccak::keccak_all;
-pub use leaves::{Kind, Leaves, Tree};
+pub use leaves::{Kind, Leaves, Tree, Value};
 pub use node::{Node, NodeRef, encode_branch, encode_extension};
 pub use packed::{Malformed, Packer, Unpacker};
 pub use path::{Path, Span, nibble, precedes, shared_nibbles};

@@ -6,9 +6,9 @@
 
 use alloy_primitives::B256;
 
-use crate::Kind;
 use crate::node::{LIST, LONG_LIST};
-use crate::path::{append_key, head};
+use crate::path::head;
+use crate::{Kind, Value};
 
 /// The most key bytes that a tag can mark as shared. Hashed keys rarely share more than four.
 const MAX_SHARED: usize = 7;
@@ -44,18 +44,23 @@ impl Packer {
 
     /// Appends a leaf to `out`. A slot must have 1 to 32 bytes, and an account must be one RLP
     /// list.
-    #[inline]
-    pub fn pack(&mut self, key: &B256, value: &[u8], out: &mut Vec<u8>) {
+    #[inline(always)]
+    pub fn pack(&mut self, key: &B256, value: Value<'_>, out: &mut Vec<u8>) {
         let head = head(key);
         let shared = ((head ^ self.previous).leading_zeros() as usize / 8).min(MAX_SHARED);
         self.previous = head;
         let length = match self.kind {
-            Kind::Slot => value.len().wrapping_sub(1) & 0x1f,
+            Kind::Slot => value.as_slice().len().wrapping_sub(1) & 0x1f,
             Kind::Account => 0,
         };
-        out.push((shared << 5 | length) as u8);
-        append_key(key, shared, out);
-        out.extend_from_slice(value);
+        // Copies of fixed length are inlined, where one that varies would be a call.
+        let start = out.len();
+        out.extend_from_slice(&[(shared << 5 | length) as u8; 33]);
+        let suffix = &mut out[start + 1..][..32];
+        suffix[..8].copy_from_slice(&(head << (8 * shared)).to_be_bytes());
+        suffix[8 - shared..][..24].copy_from_slice(&key[8..]);
+        out.truncate(start + 33 - shared);
+        value.append_to(out);
     }
 }
 
@@ -78,7 +83,7 @@ impl Unpacker {
     }
 
     /// Takes the next leaf off the front of `input`.
-    #[inline]
+    #[inline(always)]
     pub fn unpack<'a>(&mut self, input: &mut &'a [u8]) -> Result<(B256, &'a [u8]), Malformed> {
         let (&tag, rest) = input.split_first().ok_or(Malformed)?;
         let shared = usize::from(tag >> 5);

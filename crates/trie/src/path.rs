@@ -57,18 +57,6 @@ pub fn precedes(a: &B256, b: &B256) -> bool {
     head(a) < head(b) || (head(a) == head(b) && a < b)
 }
 
-/// Appends `key` without its first `skipped` bytes.
-#[inline(always)]
-pub(crate) fn append_key(key: &B256, skipped: usize, out: &mut Vec<u8>) {
-    if skipped >= 8 {
-        return out.extend_from_slice(&key[skipped..]);
-    }
-    // Copies of fixed length are inlined, where one that varies would be a call.
-    out.extend_from_slice(&(head(key) << (8 * skipped)).to_be_bytes());
-    out.truncate(out.len() - skipped);
-    out.extend_from_slice(&key[8..]);
-}
-
 /// Appends the nibbles `from..to` of `key` in Ethereum's hex-prefix encoding, as an extension has them.
 pub(crate) fn hex_prefix(key: &B256, from: usize, to: usize, out: &mut Vec<u8>) {
     let odd = (to - from) % 2;

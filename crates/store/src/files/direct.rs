@@ -15,6 +15,10 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
+/// What the device is given at a time. It is copied to an aligned address first, and should still be
+/// in the processor's cache then. Less would leave the device idle more often.
+const BUFFER_BYTES: usize = 4 << 20;
+
 /// The direct appends to one file, of which one at a time is under way.
 #[derive(Default)]
 pub(super) struct DirectAppends {
@@ -30,28 +34,25 @@ struct State {
     failure: Option<Errno>,
 }
 
-/// Bytes whose addresses are aligned where their offsets in the file are.
-struct Append {
-    buffer: Vec<u8>,
-    start: usize,
-    offset: u64,
-}
+/// The parts of an append, each with its offset in the file.
+struct Append(Vec<(u64, Vec<u8>)>);
 
 impl DirectAppends {
     /// Starts to write `parts` at `offset` of `file`, which is at `path`.
     pub(super) fn begin(
         &self,
         (file, path): (&fs::File, &Path),
-        parts: &[Vec<u8>],
+        parts: Vec<Vec<u8>>,
         offset: u64,
     ) -> io::Result<()> {
         let append = Arc::new(Append::new(parts, offset));
+        let buffer = Vec::with_capacity(BUFFER_BYTES);
         let cached = file.try_clone()?;
         let direct = fs::File::options().write(true).custom_flags(DIRECT).open(path).ok();
         let mut state = self.state.lock();
         state.wait()?;
         *self.last.write() = Some(append.clone());
-        let write = move || append.write(&cached, direct.as_ref());
+        let write = move || append.write(buffer, &cached, direct.as_ref());
         state.thread = Some(thread::Builder::new().name("store-append".into()).spawn(write)?);
         Ok(())
     }
@@ -67,13 +68,14 @@ impl DirectAppends {
     /// Fills `buffer` and returns true, unless the file itself has those bytes.
     pub(super) fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
         let end = offset + buffer.len() as u64;
-        let Some(last) = self.last.read().clone().filter(|last| end > last.offset) else {
+        let Some(last) = self.last.read().clone().filter(|last| end > last.start()) else {
             return Ok(false);
         };
-        if offset < last.offset || end > last.end() {
+        // No record lies in two parts, so only a scan has to wait.
+        let Some(bytes) = last.get(offset, buffer.len()) else {
             return self.finish().map(|()| false);
-        }
-        buffer.copy_from_slice(&last.bytes()[(offset - last.offset) as usize..][..buffer.len()]);
+        };
+        buffer.copy_from_slice(bytes);
         Ok(true)
     }
 
@@ -107,41 +109,67 @@ const DIRECT: i32 = OFlags::DIRECT.bits() as i32;
 const DIRECT: i32 = OFlags::empty().bits() as i32;
 
 impl Append {
-    fn new(parts: &[Vec<u8>], offset: u64) -> Self {
-        let block = rustix::param::page_size();
-        let mut buffer = Vec::with_capacity(block + parts.iter().map(Vec::len).sum::<usize>());
-        let start = (offset as usize).wrapping_sub(Vec::<u8>::as_ptr(&buffer).addr()) % block;
-        buffer.resize(start, 0);
-        for part in parts {
-            buffer.extend_from_slice(part);
-        }
-        Self { buffer, start, offset }
+    fn new(parts: Vec<Vec<u8>>, mut offset: u64) -> Self {
+        let place = |part: Vec<u8>| {
+            offset += part.len() as u64;
+            (offset - part.len() as u64, part)
+        };
+        Self(parts.into_iter().map(place).collect())
     }
 
-    fn bytes(&self) -> &[u8] {
-        &self.buffer[self.start..]
+    fn start(&self) -> u64 {
+        self.0.first().map_or(0, |(offset, _)| *offset)
     }
 
     fn end(&self) -> u64 {
-        self.offset + self.bytes().len() as u64
+        self.0.last().map_or(0, |(offset, part)| offset + part.len() as u64)
+    }
+
+    /// The `len` bytes at `offset`, if one part has them all.
+    fn get(&self, offset: u64, len: usize) -> Option<&[u8]> {
+        let (start, part) = self.0[..self.0.partition_point(|(at, _)| *at <= offset)].last()?;
+        part.get((offset - start) as usize..)?.get(..len)
     }
 
     /// Only whole pages can bypass the cache. The two at the ends, which other writes share, go
     /// through it, and so no page is ever written in both ways.
-    fn write(&self, cached: &fs::File, direct: Option<&fs::File>) -> io::Result<()> {
-        let (block, bytes) = (rustix::param::page_size(), self.bytes());
-        let aligned = self.offset.next_multiple_of(block as u64).min(self.end());
-        let (head, rest) = bytes.split_at((aligned - self.offset) as usize);
-        let (middle, tail) = rest.split_at(rest.len() / block * block);
-        cached.write_all_at(head, self.offset)?;
-        match direct.unwrap_or(cached).write_all_at(middle, aligned) {
-            // Some file systems refuse only now, and some need larger blocks.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                cached.write_all_at(middle, aligned)?
+    fn write(
+        &self,
+        mut buffer: Vec<u8>,
+        cached: &fs::File,
+        direct: Option<&fs::File>,
+    ) -> io::Result<()> {
+        let page = rustix::param::page_size();
+        let skipped = buffer.as_ptr().addr().wrapping_neg() % page;
+        let most = (buffer.capacity() - skipped) / page * page;
+        let mut parts = self.0.iter().map(|(_, part)| &part[..]);
+        let (mut offset, mut part) = (self.start(), &[][..]);
+        while offset < self.end() {
+            let (left, in_page) = ((self.end() - offset) as usize, offset as usize % page);
+            let is_whole = in_page == 0 && left >= page;
+            let len =
+                if is_whole { most.min(left / page * page) } else { left.min(page - in_page) };
+            buffer.clear();
+            buffer.resize(skipped, 0);
+            while buffer.len() < skipped + len {
+                if part.is_empty() {
+                    part = parts.next().expect("the parts reach the end");
+                }
+                let taken;
+                (taken, part) = part.split_at(part.len().min(skipped + len - buffer.len()));
+                buffer.extend_from_slice(taken);
             }
-            written => written?,
+            let (file, bytes) = (direct.filter(|_| is_whole).unwrap_or(cached), &buffer[skipped..]);
+            match file.write_all_at(bytes, offset) {
+                // Some file systems refuse only now, and some need larger blocks.
+                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                    cached.write_all_at(bytes, offset)?
+                }
+                written => written?,
+            }
+            offset += len as u64;
         }
-        cached.write_all_at(tail, aligned + middle.len() as u64)
+        Ok(())
     }
 }
 
@@ -155,19 +183,23 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("log");
         let (file, mut all) = (OsFileSystem.create(&path).unwrap(), Vec::new());
-        for (step, len) in [48, 100, 3948, 8192, 1, 70_001, 4096, 9_000, 1 << 20].iter().enumerate()
+        for (step, len) in [48, 100, 3948, 8192, 1, 70_001, 4096, 9_000, 9 << 20].iter().enumerate()
         {
             let bytes = Vec::from_iter((0..*len).map(|at| (at % 251 + step) as u8));
             let (offset, (first, second)) = (all.len(), bytes.split_at(len / 3));
             if step % 4 == 0 && step < 8 {
                 file.write_at(&bytes, offset as u64).unwrap();
             } else {
-                file.append_uncached(&[first.to_vec(), second.to_vec()], offset as u64).unwrap();
+                file.append_uncached(
+                    vec![first.to_vec(), Vec::new(), second.to_vec()],
+                    offset as u64,
+                )
+                .unwrap();
             }
-            all.extend(bytes);
+            all.extend(&bytes);
             assert_eq!(file.size().unwrap(), all.len() as u64);
-            // From memory, and then across the start of the append.
-            for from in [offset, offset.saturating_sub(step % 2 * 20)] {
+            // From memory, and then across two parts or the start of the append.
+            for from in [offset + first.len(), offset.saturating_sub(step % 2 * 20)] {
                 let mut read = vec![0; all.len() - from];
                 file.read_at(&mut read, from as u64).unwrap();
                 assert!(read == all[from..]);
@@ -181,10 +213,10 @@ mod tests {
     fn an_append_that_fails_stays_readable_and_fails_every_later_call() {
         let (appends, full) = (DirectAppends::default(), Path::new("/dev/full"));
         let file = fs::File::options().write(true).open(full).unwrap();
-        appends.begin((&file, full), &[vec![7; 10_000]], 0).unwrap();
+        appends.begin((&file, full), vec![vec![7; 10_000]], 0).unwrap();
         for _ in 0..2 {
             assert_eq!(appends.finish().unwrap_err().kind(), io::ErrorKind::StorageFull);
-            assert!(appends.begin((&file, full), &[vec![8]], 10_000).is_err());
+            assert!(appends.begin((&file, full), vec![vec![8]], 10_000).is_err());
         }
         let mut read = [0; 100];
         assert!(appends.read(&mut read, 9_000).unwrap() && read == [7; 100]);

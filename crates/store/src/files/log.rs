@@ -115,7 +115,7 @@ impl Log {
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
         let written = if uncached {
-            head.append_uncached(&records.seal_in_parts(self.salt, start), start.offset.into())
+            head.append_uncached(records.seal_in_parts(self.salt, start), start.offset.into())
         } else {
             head.write_at(&records.seal(self.salt, start), start.offset.into())
         };

@@ -131,7 +131,7 @@ impl File for OsFile {
         self.file.write_all_at(bytes, offset)
     }
 
-    fn append_uncached(&self, parts: &[Vec<u8>], offset: u64) -> io::Result<()> {
+    fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
         self.direct.begin((&self.file, &self.path), parts, offset)
     }
 

@@ -9,6 +9,7 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
 pub(super) const FRAME_BYTES: usize = 16;
@@ -154,22 +155,35 @@ impl Records {
     }
 
     /// The same, in parts that follow each other.
-    pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Vec<u8>> {
+    pub(super) fn seal_in_parts(self, salt: u64, start: Position) -> Vec<Vec<u8>> {
         let mut parts = self.earlier;
         parts.push(self.last);
-        for part in &mut parts {
-            let mut rest = &mut part[..];
-            while let Some(&len) = rest.first_chunk() {
-                let len = u32::from_le_bytes(len);
-                let record;
-                (record, rest) = rest.split_at_mut(len as usize);
-                let (frame, payload) = record.split_at_mut(FRAME_BYTES);
-                frame[4..8].copy_from_slice(&length_check(salt, start, len).to_le_bytes());
-                frame[8..].copy_from_slice(&checksum(salt, start, payload).to_le_bytes());
-                start.offset += len;
-            }
+        let mut next = start;
+        let placed = Vec::from_iter(parts.iter_mut().map(|part| {
+            let start = next;
+            next.offset += part.len() as u32;
+            (part, start)
+        }));
+        let seal_part = |(part, start): (&mut Vec<u8>, _)| seal(part, salt, start);
+        if placed.len() == 1 || rayon::current_num_threads() == 1 {
+            placed.into_iter().for_each(seal_part);
+        } else {
+            placed.into_par_iter().for_each(seal_part);
         }
         parts
+    }
+}
+
+/// Fills in the frames of the records in `bytes`, which are to be written at `start`.
+fn seal(mut bytes: &mut [u8], salt: u64, mut start: Position) {
+    while let Some(&len) = bytes.first_chunk() {
+        let len = u32::from_le_bytes(len);
+        let record;
+        (record, bytes) = bytes.split_at_mut(len as usize);
+        let (frame, payload) = record.split_at_mut(FRAME_BYTES);
+        frame[4..8].copy_from_slice(&length_check(salt, start, len).to_le_bytes());
+        frame[8..].copy_from_slice(&checksum(salt, start, payload).to_le_bytes());
+        start.offset += len;
     }
 }
 

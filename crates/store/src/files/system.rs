@@ -86,7 +86,7 @@ pub trait File: Send + Sync {
 
     /// Writes `parts` one after another at `offset`, which is the end of a file that still has the
     /// name that it was made with. They are large, and need not be kept in the cache.
-    fn append_uncached(&self, parts: &[Vec<u8>], offset: u64) -> io::Result<()> {
+    fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
         self.write_at(&parts.concat(), offset)
     }
 

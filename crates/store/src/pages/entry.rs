@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, Packer, Path, Unpacker, precedes};
+use larkspur_trie::{Kind, Leaves, Malformed, Packer, Path, Unpacker, Value, precedes};
 
 use crate::codec::{put_bytes, require, take_bytes};
 
@@ -53,6 +53,12 @@ impl Extent {
     #[inline]
     pub(super) fn of(self, buffer: &[u8]) -> &[u8] {
         &buffer[self.range()]
+    }
+
+    /// The same, for copying.
+    #[inline]
+    pub(super) fn within(self, buffer: &[u8]) -> Value<'_> {
+        Value::within(buffer, self.range())
     }
 
     pub(super) fn is_empty(self) -> bool {
@@ -132,18 +138,17 @@ pub(super) fn pack(
 ) {
     let mut packer = Packer::after(kind, path.first_key());
     for Entry { key, value, slots } in entries {
-        packer.pack(key, value.of(buffer), out);
+        packer.pack(key, value.within(buffer), out);
         if kind == Kind::Account {
             put_bytes(slots.of(buffer), out);
         }
     }
 }
 
-/// Appends slots to `out` as inline storage.
-pub(crate) fn pack_leaves<'a>(
-    slots: impl Iterator<Item = (&'a B256, &'a [u8])>,
-    out: &mut Vec<u8>,
-) {
+/// Appends the slots at these indexes to `out` as inline storage.
+pub(crate) fn pack_leaves(slots: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
     let mut packer = Packer::new(Kind::Slot);
-    slots.for_each(|(key, value)| packer.pack(key, value, out));
+    for index in at {
+        packer.pack(&slots.keys()[index], slots.value_within(index), out);
+    }
 }

@@ -4,7 +4,7 @@ use std::mem;
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Leaves, Malformed, NodeRef, Path, Span, Subtree, Tree, precedes};
+use larkspur_trie::{Kind, Leaves, Malformed, NodeRef, Path, Span, Subtree, Tree, Value, precedes};
 
 use super::changes::apply_changes;
 use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
@@ -98,6 +98,12 @@ impl Page {
         entry.value.of(&self.buffer)
     }
 
+    /// The same, for copying.
+    #[inline]
+    pub(crate) fn value_within(&self, entry: &Entry) -> Value<'_> {
+        entry.value.within(&self.buffer)
+    }
+
     /// An account's inline storage, packed.
     pub(crate) fn inline(&self, entry: &Entry) -> &[u8] {
         entry.slots.of(&self.buffer)
@@ -118,7 +124,9 @@ impl Page {
 
     /// Appends the leaves at these indexes to `leaves`.
     pub(crate) fn copy_leaves(&self, at: Range<usize>, leaves: &mut Leaves) {
-        self.entries[at].iter().for_each(|entry| leaves.push(entry.key, self.value(entry)));
+        for entry in &self.entries[at] {
+            leaves.push_value(entry.key, self.value_within(entry));
+        }
     }
 
     /// Appends the leaves at these indexes, which lie under `path`, to `out`, packed.

@@ -1,7 +1,7 @@
 //! Reading the leaves of one version of the state.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Account, Kind, Leaves, Path, Span, Tree, Unpacker, precedes};
+use larkspur_trie::{Account, Kind, Leaves, Path, Span, Tree, Unpacker, Value, precedes};
 
 use super::nodes;
 use super::trail::{Place, Trail};
@@ -20,10 +20,12 @@ impl InlineSlots<'_> {
     pub fn append_to(mut self, leaves: &mut Leaves) -> Result<()> {
         let (mut unpacker, mut last) = (Unpacker::new(Kind::Slot), None);
         while !self.0.is_empty() {
+            let before = self.0;
             let (key, value) = unpacker.unpack(&mut self.0)?;
             let ascends = last.replace(key).is_none_or(|last| precedes(&last, &key));
             require(ascends && Kind::Slot.admits(value))?;
-            leaves.push(key, value);
+            let end = before.len() - self.0.len();
+            leaves.push_value(key, Value::within(before, end - value.len()..end));
         }
         Ok(())
     }
@@ -83,19 +85,34 @@ impl<'a> Cursor<'a> {
         self.scan_entries(tree, span, |page, entry| visit(&entry.key, page.value(entry)))
     }
 
-    /// Like [`Self::scan`] of the account tree, but shows with each account the slots that lie
+    /// Like [`Self::scan`], with values that are quicker to copy.
+    pub fn scan_values(
+        &mut self,
+        tree: Tree,
+        from: &B256,
+        mut visit: impl FnMut(&B256, Value<'_>) -> bool,
+    ) -> Result<bool> {
+        let span = Span { first: *from, ..Span::ALL };
+        self.scan_entries(tree, span, |page, entry| visit(&entry.key, page.value_within(entry)))
+    }
+
+    /// Like [`Self::scan_values`] of the account tree, but shows with each account the slots that lie
     /// beside it. Those come at no cost, where a scan of each small tree would look them up again.
     pub fn scan_accounts(
         &mut self,
         from: &B256,
-        mut visit: impl FnMut(&B256, &[u8], Option<InlineSlots<'_>>) -> bool,
+        mut visit: impl FnMut(&B256, Value<'_>, Option<InlineSlots<'_>>) -> bool,
     ) -> Result<bool> {
         let (index, version) = (&self.shared.index, self.version);
         self.scan_entries(Tree::Accounts, Span { first: *from, ..Span::ALL }, |page, entry| {
             // After a repair, pages may have taken the place of inline slots that are still there.
             let is_inline = entry.inline_bytes() > 0
                 && index.read().root_at(Tree::Storage(entry.key), version).is_none();
-            visit(&entry.key, page.value(entry), is_inline.then(|| InlineSlots(page.inline(entry))))
+            visit(
+                &entry.key,
+                page.value_within(entry),
+                is_inline.then(|| InlineSlots(page.inline(entry))),
+            )
         })
     }
 

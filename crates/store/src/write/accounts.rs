@@ -236,7 +236,7 @@ impl<'a> Touched<'a> {
         let Some(at) = self.at else { return Ok(None) };
         // Most trees of a download are new, small and whole, and their roots are known.
         if let [Edit { span: Span::ALL, root: Some(root), leaves, at: slots, .. }] = self.storage {
-            draft.page.set_inline(at, |out| pack_leaves(leaves.slice(slots.clone()), out));
+            draft.page.set_inline(at, |out| pack_leaves(leaves, slots.clone(), out));
             (self.local_root, out.added_bytes) = (*root, out.added_bytes + new_bytes as i64);
             return Ok(None);
         }

@@ -6,7 +6,7 @@ use larkspur_trie::Tree;
 use super::accounts::update_accounts;
 use super::changes::Changes;
 use super::locate::Target;
-use super::planner::{Planner, in_chunks};
+use super::planner::{PARALLEL_BYTES, Planner, in_chunks};
 use super::set::{StorageRoots, WriteSet};
 use super::top::rehash_top;
 use super::writer::Writer;
@@ -57,8 +57,12 @@ fn plan_merging_below(
 
 fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let (mut changes, mut targets) = (Changes::default(), Vec::new());
-    let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
-    changes.records.reserve(bytes.sum());
+    let (mut edits, mut bytes) = (set.edits.iter(), 0);
+    // A larger write is made in parts.
+    while let Some(edit) = edits.next().filter(|_| bytes < 2 * PARALLEL_BYTES) {
+        bytes += edit.bytes() * 5 / 4 + EDIT_BYTES;
+    }
+    changes.records.reserve(bytes.min(2 * PARALLEL_BYTES));
     let (edits, storage) = set.split();
     if !set.edits.is_empty() {
         planner.index.warm(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);

@@ -24,7 +24,7 @@ use crate::{Error, Options, Result};
 const PARALLEL_PAGES: usize = 4096;
 
 /// So it is with this many bytes of new leaves, which is more than one reply has.
-const PARALLEL_BYTES: usize = 3 << 20;
+pub(super) const PARALLEL_BYTES: usize = 3 << 20;
 
 /// The records and new leaves of the pages that are changed together. They should stay in the
 /// processor's second cache.
@@ -132,15 +132,21 @@ pub(super) fn in_chunks<'a>(
     let chunks = chunks(targets);
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
     let is_large = targets.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;
-    if !is_large || chunks.len() == 1 || rayon::current_num_threads() == 1 {
+    if !is_large || chunks.len() == 1 {
         return chunks.into_iter().try_for_each(|(chunk, _)| work(chunk, out));
     }
-    let parts = chunks.into_par_iter().with_max_len(1).map(|(chunk, new_bytes)| {
+    // Each chunk has a buffer of its own even on one core. The allocator would return a single large
+    // one to the kernel each time, and faulting it in again costs as much as filling it.
+    let work_apart = |(chunk, new_bytes): (&[Target<'a>], usize)| {
         let mut part = Changes::default();
         part.records.reserve(new_bytes + new_bytes / 4);
         work(chunk, &mut part).map(|()| part)
-    });
-    for part in parts.collect::<Result<Vec<_>>>()? {
+    };
+    let parts: Result<Vec<_>> = match rayon::current_num_threads() {
+        1 => chunks.into_iter().map(work_apart).collect(),
+        _ => chunks.into_par_iter().with_max_len(1).map(work_apart).collect(),
+    };
+    for part in parts? {
         out.append(part);
     }
     Ok(())

@@ -18,6 +18,11 @@ const CHECKPOINT_SHARE: usize = 4;
 const SLACK_SHARE: usize = 3;
 const MAX_SLACK_BYTES: usize = 12 << 20;
 
+/// Nothing is asked for while this much waits to be verified or written, however large the limit is.
+/// It keeps every thread busy. More would only delay the code that accounts wait for, and each account
+/// that is written meanwhile becomes a debt, which slows the writer further.
+const MAX_QUEUED_BYTES: usize = 128 << 20;
+
 /// The writes and checkpoints of one opening of the store.
 #[derive(Debug)]
 pub(crate) struct Backlog {
@@ -48,6 +53,8 @@ struct Undurable {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Usage {
     bytes: usize,
+    /// The part of that which has arrived and is not written yet.
+    queued_bytes: usize,
     limit_bytes: usize,
 }
 
@@ -72,7 +79,7 @@ impl Backlog {
         let writing: usize = self.writes.iter().map(|write| write.bytes).sum();
         let undurable = self.undurable.map_or(0, |undurable| undurable.bytes);
         let bytes = writing + undurable + self.checkpoint_bytes.unwrap_or(0);
-        Usage { bytes, limit_bytes: self.limit_bytes }
+        Usage { bytes, queued_bytes: writing, limit_bytes: self.limit_bytes }
     }
 
     /// The number that the next write will have, counting from one.
@@ -147,6 +154,11 @@ impl Usage {
         Self { bytes: self.bytes + bytes, ..self }
     }
 
+    /// Like [`Self::plus`], for replies that have arrived.
+    pub(crate) fn plus_queued(self, bytes: usize) -> Self {
+        Self { queued_bytes: self.queued_bytes + bytes, ..self.plus(bytes) }
+    }
+
     /// Whether a reply of `bytes` may be verified. One that is larger than the whole limit may go
     /// alone.
     pub(crate) fn may_verify(self, bytes: usize) -> bool {
@@ -156,13 +168,14 @@ impl Usage {
     /// Whether replies of `bytes` more may be asked for.
     pub(crate) fn may_request(self, bytes: usize) -> bool {
         let slack = (self.limit_bytes / SLACK_SHARE).min(MAX_SLACK_BYTES);
-        self.bytes + bytes + slack <= self.limit_bytes
+        self.bytes + bytes + slack <= self.limit_bytes && self.queued_bytes < MAX_QUEUED_BYTES
     }
 
     /// Whether there is more than one checkpoint being written and one gathering, which means that
     /// the disk or the processor is slower than the link.
     pub(crate) fn is_behind(self) -> bool {
         self.bytes > self.limit_bytes / CHECKPOINT_SHARE * 2
+            || self.queued_bytes >= MAX_QUEUED_BYTES
     }
 }
 
@@ -182,6 +195,16 @@ mod tests {
         assert!(!backlog.usage().may_verify(501));
         backlog.end_checkpoint();
         assert_eq!(backlog.usage().bytes(), 0);
+    }
+
+    #[test]
+    fn a_large_limit_lets_much_wait_for_a_checkpoint_and_little_for_the_writer() {
+        let mut backlog = Backlog::new(8 * MAX_QUEUED_BYTES, 2 * SECOND);
+        backlog.begin_write(MAX_QUEUED_BYTES, None);
+        assert!(!backlog.usage().may_request(1));
+        backlog.end_write(false, Duration::ZERO);
+        assert!(backlog.usage().may_request(MAX_QUEUED_BYTES));
+        assert!(!backlog.usage().plus_queued(MAX_QUEUED_BYTES).may_request(1));
     }
 
     #[test]

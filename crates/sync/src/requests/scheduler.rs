@@ -222,7 +222,7 @@ impl Scheduler {
     ) -> Dispatched {
         let expected_bytes = self.table.expected_bytes(now);
         let dispatch = Dispatch {
-            backlog: backlog.plus(expected_bytes + self.table.reply_bytes()),
+            backlog: backlog.plus(expected_bytes).plus_queued(self.table.reply_bytes()),
             link_is_full: self.link.is_full(expected_bytes, now),
             lark_encoding: self.lark_encoding,
             attempts: &mut self.attempts,

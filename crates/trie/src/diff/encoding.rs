@@ -104,7 +104,7 @@ impl Part for Entry {
             Self::Leaves(leaves) => {
                 out.push(u8::try_from(leaves.len()).expect("an entry has at most 255 leaves"));
                 let mut packer = Packer::new(kind);
-                leaves.iter().for_each(|(key, value)| packer.pack(key, value, out));
+                leaves.iter().for_each(|(key, value)| packer.pack(key, value.into(), out));
             }
         }
     }

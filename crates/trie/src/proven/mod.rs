@@ -100,7 +100,10 @@ impl ProvenRange {
         self.root = Some(hashed.root(index));
         if self.at.len() > SMALL_SUBTREE {
             let inside = |subtree: &Subtree| self.span.encloses(&subtree.path.span());
-            self.subtrees = hashed.small_subtrees(index).filter(inside).collect();
+            self.subtrees = hashed.small_subtrees(index).collect();
+            while self.subtrees.pop_if(|last| !inside(last)).is_some() {}
+            let outside = self.subtrees.iter().take_while(|first| !inside(first)).count();
+            self.subtrees.drain(..outside);
         }
         self
     }

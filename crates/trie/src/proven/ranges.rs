@@ -41,16 +41,19 @@ pub fn verify_accounts(
     let mut pending = inline.iter().map(|(owner, _)| *owner).zip(trees).enumerate().peekable();
     let mut whole = Leaves::with_capacity(accounts.bytes() + inline.len() * 64);
     let mut storage = Vec::with_capacity(inline.len());
-    for (index, (key, slim)) in (0..).zip(accounts.iter()) {
-        let Some((tree, (_, at))) = pending.next_if(|(_, (owner, _))| *owner == index) else {
-            whole.push(*key, slim);
+    let mut rooted = Vec::new();
+    for (index, key) in accounts.keys().iter().enumerate() {
+        let is_owner = |(_, (owner, _)): &(_, (u32, _))| *owner as usize == index;
+        let Some((tree, (_, at))) = pending.next_if(is_owner) else {
+            whole.push_value(*key, accounts.value_within(index));
             continue;
         };
-        let account = Account::from_slim(slim)?;
-        if account.storage_root != EMPTY_ROOT || at.is_empty() {
+        let slim = accounts.value(index);
+        if !Kind::Account.admits(slim) || Account::links(slim).0 != EMPTY_ROOT || at.is_empty() {
             return Err(Forgery::Malformed);
         }
-        whole.push(*key, &Account { storage_root: hashed.root(tree), ..account }.slim());
+        Account::with_storage_root(slim, &hashed.root(tree), &mut rooted);
+        whole.push(*key, &rooted);
         if span.contains(key) {
             let range = ProvenRange::new(Tree::Storage(*key), Span::ALL, at);
             storage.push(range.hashed(&hashed, tree));

@@ -17,6 +17,10 @@ pub(super) struct BitWriter {
 }
 
 impl BitWriter {
+    pub(super) fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     /// Appends the low `width` bits of `value`.
     #[inline]
     pub(super) fn put(&mut self, value: u64, width: u32) {
@@ -42,6 +46,18 @@ impl BitWriter {
             count -= u64::from(MAX_WIDTH);
         }
         self.put(1 << count, count as u32 + 1);
+    }
+
+    /// Appends `value` in a Rice code: all but its low `width` bits in unary, and then those.
+    #[inline(always)]
+    pub(super) fn put_rice(&mut self, value: u64, width: u32) {
+        let high = value >> width;
+        if high + u64::from(width) < MAX_WIDTH.into() {
+            self.put((value << 1 | 1) << high, high as u32 + 1 + width);
+        } else {
+            self.put_unary(high);
+            self.put(value, width);
+        }
     }
 
     /// Appends the Elias gamma code of `number + 1`, in which small numbers take few bits.

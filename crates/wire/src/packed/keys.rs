@@ -56,8 +56,7 @@ impl KeyCoder {
             return out.bytes.extend_from_slice(key.as_slice());
         };
         let gap = gap(previous, head(key));
-        out.bits.put_unary(gap >> self.width);
-        out.bits.put(gap, self.width);
+        out.bits.put_rice(gap, self.width);
         out.bytes.extend_from_slice(&key[HEAD_BYTES..]);
     }
 

@@ -21,6 +21,9 @@ use crate::Malformed;
 use crate::leaves::runs;
 use crate::reader::Reader;
 
+/// What a leaf of a large tree takes in the string of bits, rounded up.
+const USUAL_BIT_BYTES: usize = 4;
+
 /// Appends the three strings that hold `accounts`, and `slots` in runs of these sizes.
 pub(crate) fn put(
     accounts: &Leaves,
@@ -30,7 +33,8 @@ pub(crate) fn put(
 ) {
     let mut bits = Vec::new();
     put_string(out, |bytes| {
-        let mut out = Output { bytes, bits: BitWriter::default() };
+        let bit_bytes = USUAL_BIT_BYTES * (accounts.len() + slots.len());
+        let mut out = Output { bytes, bits: BitWriter::with_capacity(bit_bytes) };
         accounts::put(accounts, &mut out);
         runs(counts, slots.len()).for_each(|tree| slots::put_run(slots, tree, &mut out));
         bits = out.bits.finish();
