@@ -1,7 +1,7 @@
 //! The thin shell around the engine: the threads that run its actions, and the way between them.
 //!
 //! ```text
-//!   net ──replies, gossip──▶ sync loop (the engine) ──checks──▶ rayon ──▶ sync loop
+//!   net ──replies, gossip──▶ sync loop (the engine) ──checks──▶ checkers ─▶ sync loop
 //!    │                          └──writes, checkpoints──▶ store writer ──▶ sync loop
 //!    └───requests──▶ server (fair queues, and readers of the store) ──▶ net
 //! ```

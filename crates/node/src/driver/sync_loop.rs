@@ -5,13 +5,16 @@ use std::time::Instant;
 use alloy_rlp::Encodable;
 use larkspur_net::{Network, PeerId};
 use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::inbox::{Input, StoreChannels};
 use super::shared::Shared;
 
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Shared, net: &Network, engine: Engine) {
-    let mut sync_loop = SyncLoop { shared, net, engine, store: None };
+    let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+    let checkers = checkers.thread_name(|_| "checker".into()).build().expect("threads can start");
+    let mut sync_loop = SyncLoop { shared, net, engine, checkers, store: None };
     let mut was_resting = false;
     while !shared.is_stopping() {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
@@ -31,6 +34,9 @@ struct SyncLoop<'a> {
     shared: &'a Shared,
     net: &'a Network,
     engine: Engine,
+    /// The store's writer has rayon's own threads. If it shared these, each step of a write would wait
+    /// for the replies that were queued before it.
+    checkers: ThreadPool,
     /// Present while the store is open.
     store: Option<StoreChannels>,
 }
@@ -70,11 +76,11 @@ impl SyncLoop<'_> {
             }
             (Action::Run(Job::Verify(verify)), _) => {
                 let access = self.shared.store.clone();
-                rayon::spawn_fifo(move || access.verify(verify));
+                self.checkers.spawn_fifo(move || access.verify(verify));
             }
             (Action::Run(Job::Sketch(sketch)), _) => {
                 let access = self.shared.store.clone();
-                rayon::spawn_fifo(move || access.sketch(sketch));
+                self.checkers.spawn_fifo(move || access.sketch(sketch));
             }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
             (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),

@@ -42,10 +42,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Reads that were under way keep a closed store locked for a moment, and no longer than a call lasts.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Each thread that verifies and packs keeps a heap of its own, so there is one for this much of
-/// `--memory`. Twelve keep up with ten gigabits a second even without AVX-512.
-const MEMORY_PER_CHECKER: u64 = 128 << 20;
-const CHECKERS: RangeInclusive<u64> = 4..=16;
+/// Replies are verified on this many threads, and packed on as many. Each keeps a heap of its own, so
+/// within those bounds there is one for this much of `--memory`.
+const WORKERS: RangeInclusive<u64> = 4..=16;
+const MEMORY_PER_WORKER: u64 = 128 << 20;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -79,10 +79,10 @@ pub(crate) struct Args {
 
 pub(crate) fn main(args: Args) -> Result<()> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    let most = args.settings.memory_bytes / MEMORY_PER_CHECKER;
-    let threads = cores.min(most.clamp(*CHECKERS.start(), *CHECKERS.end()) as usize);
-    let checkers = rayon::ThreadPoolBuilder::new().num_threads(threads);
-    checkers.thread_name(|_| "checker".into()).build_global()?;
+    let most = args.settings.memory_bytes / MEMORY_PER_WORKER;
+    let threads = cores.min(most.clamp(*WORKERS.start(), *WORKERS.end()) as usize);
+    let workers = rayon::ThreadPoolBuilder::new().num_threads(threads);
+    workers.thread_name(|_| "store-worker".into()).build_global()?;
     // It only waits for signals: the node and its HTTP interface have threads of their own.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(run(args));
