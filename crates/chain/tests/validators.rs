@@ -185,3 +185,10 @@ fn without_a_trust_period_the_first_validators_are_trusted_for_ever_and_no_other
     assert_eq!(history.distrust(60), Some(Distrust::NoTrustPeriod));
     assert!(history.verify(chain()[1].clone(), 60).is_err());
 }
+
+#[test]
+fn the_handovers_of_a_network_that_was_reset_are_not_restored() {
+    let genesis = Some(larkspur_chain::Genesis::new(0, 0, B256::repeat_byte(1)));
+    let reset = restored(&history(network(), &chain()), Network { genesis, ..network() });
+    assert_eq!(reset.epoch().number, 0);
+}

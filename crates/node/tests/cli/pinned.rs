@@ -1,8 +1,11 @@
 //! `larkspur pin` reads a backup at one root, and cannot be taken for a node.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use alloy_primitives::B256;
+use larkspur_store::{Options, Store};
 use serde_json::json;
 
 use crate::RUN;
@@ -71,4 +74,19 @@ fn pinning_needs_the_right_root_an_address_of_its_own_and_a_backup_that_verifies
 
     place.flip_a_bit("backup");
     place.refuses(&line, 1, &["damaged"]);
+}
+
+#[test]
+fn a_backup_with_rot_that_an_opening_does_not_read_is_not_pinned() {
+    let (place, _, line) = backed_up();
+    let options = Options { network: 7, file_bytes: 1 << 10, ..Options::default() };
+    Store::open(place.path("backup/state"), options).unwrap().close().unwrap();
+    place.flip_a_bit("backup");
+    Store::open(place.path("backup/state"), Options::default()).unwrap();
+
+    let mut pin = place.command(&line).stdout(Stdio::piped()).spawn().unwrap();
+    let mut printed = BufReader::new(pin.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let serves = printed.any(|line| line.contains("http://"));
+    pin.kill().ok();
+    assert!(!pin.wait().unwrap().success() && !serves);
 }

@@ -119,3 +119,24 @@ fn a_root_source_replaces_the_validators_and_the_data_folder_serves_with_and_wit
     node.wait_for_block(3);
     assert_eq!(node.call("eth_getBalance", json!([KEPT]))["result"], "0x29a");
 }
+
+#[test]
+fn an_abandoned_block_with_a_root_of_its_own_is_not_read_by_its_number() {
+    let (place, ours, theirs) = (Place::new(), Source::start(), Source::start());
+    place.write("network.toml", "id = 7\nroot_interval = '10s'\nretained_roots = 8");
+    let first = common::genesis(&place.path("data/state")).root();
+    let second = common::advance(&mut common::genesis(&place.path("peer/state"))).0.root;
+    theirs.add(&[(0xa2, 0xa1, second)]);
+    let peer = place.start(&format!("{RUN} --datadir peer --root-source {}", theirs.url));
+    let enode = peer.wait_for("following")["enode"].as_str().unwrap().to_owned();
+
+    ours.add(&[(0xa1, 0xa0, first)]);
+    let node = place.start(&format!("{RUN} --root-source {} --peer {enode}", ours.url));
+    node.wait_for_block(1);
+    ours.add(&[(0xa2, 0xa1, second)]);
+    node.wait_for_block(2);
+    ours.add(&[(0xb2, 0xa1, B256::repeat_byte(1))]);
+    node.wait_until("B2", |status| status["number"] == 1);
+    let read = node.call("eth_getBalance", json!([common::USER, "0x2"]));
+    assert_eq!(read["error"]["code"], -32001, "{read}");
+}
