@@ -77,6 +77,9 @@ impl Joiner {
         }
         env.links.set_read_limit(link, End::Joiner(self.index), network.read_limit(link));
         let Some(asked) = asked else {
+            if env.setup.timed.is_none() && self.is_honest(link, env) {
+                self.refetch.on_message(&raw, env)?;
+            }
             self.tell(EngineEvent::Message(link, raw), env);
             return Ok(());
         };

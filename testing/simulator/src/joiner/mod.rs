@@ -6,6 +6,7 @@ mod faults;
 mod network;
 mod operator;
 mod process;
+mod refetch;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use self::faults::{Ailments, Rot};
 use self::network::Network;
 use self::operator::Operator;
 use self::process::{Process, Thread};
+use self::refetch::Refetch;
 use self::watch::{Subject, Watch};
 use crate::links::End;
 use crate::promises::{self, Verdict, Violation};
@@ -57,6 +59,7 @@ pub(crate) struct Joiner {
     process: Option<Process>,
     ailments: Ailments,
     watch: Watch,
+    refetch: Refetch,
     /// When its writer last had work.
     wrote_at: Duration,
     poll_at: Duration,
@@ -77,9 +80,21 @@ impl Joiner {
                 time.at(fault.at / 2, Event::Joiner(index, JoinerEvent::Remember(number)));
             }
         }
-        let (disk, operator, process, ailments, watch, wrote_at, poll_at, copies, backups) =
+        let (disk, operator, process, ailments, watch, refetch, wrote_at, poll_at, copies, backups) =
             Default::default();
-        Self { index, disk, operator, process, ailments, watch, wrote_at, poll_at, copies, backups }
+        Self {
+            index,
+            disk,
+            operator,
+            process,
+            ailments,
+            watch,
+            refetch,
+            wrote_at,
+            poll_at,
+            copies,
+            backups,
+        }
     }
 
     /// Gives it a disk to start from.
@@ -439,6 +454,7 @@ impl Joiner {
     /// Ends its process for a while. With `survives` the power goes too, and the disk keeps that much
     /// of what was not synced.
     fn end_process(&mut self, lasts: Duration, survives: Option<Survives>, env: &mut Env<'_>) {
+        self.refetch.on_stopped(self.ailments.until(), env);
         self.ailments.keep_down((env.time.now() + lasts).min(env.setup.calm));
         self.ailments.on_store_closed(env.time.now());
         self.count_work(env);
@@ -460,6 +476,7 @@ impl Joiner {
     fn on_data_destroyed(&mut self) {
         self.operator.on_data_destroyed();
         self.watch.on_data_destroyed();
+        self.refetch = Refetch::default();
     }
 
     /// Makes a backup beside the store, and deletes the one before. That of a synced node must verify.
