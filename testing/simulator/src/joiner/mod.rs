@@ -418,8 +418,16 @@ impl Joiner {
         self.ailments.add(fault, env.time.now());
         match fault.kind {
             Kind::CrashInWrite(writes, _) => self.disk.die_after(writes),
-            Kind::IoError(calls) => self.disk.fail_after(calls, Errno::IO),
-            Kind::ReadErrors(first, count) => self.disk.fail_reads(first..first + count),
+            // Each takes the place of the other. Together they could fail one read again after a pause, while
+            // the rest succeed, and that is how a node knows a bad sector.
+            Kind::IoError(calls) => {
+                self.disk.fail_reads(0..0);
+                self.disk.fail_after(calls, Errno::IO);
+            }
+            Kind::ReadErrors(first, count) => {
+                self.disk.fail_after(u32::MAX.into(), Errno::IO);
+                self.disk.fail_reads(first..first + count);
+            }
             Kind::Backup => return self.back_up(env),
             Kind::Kill => self.end_process(fault.lasts, None, env),
             Kind::PowerLoss => self.end_process(fault.lasts, Some(Survives::Some), env),
