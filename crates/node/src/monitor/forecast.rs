@@ -25,14 +25,26 @@ const PRIOR_SHARE: f64 = 0.1;
 /// has seen this share of the state.
 const SAMPLE_SHARE: f64 = 0.1;
 
-/// One figure is given while its doubt is at most this share of the whole join.
-const MAX_DOUBT: f64 = 0.2;
+/// One figure is given while it can be wrong by at most this share of the whole join.
+const MAX_DOUBT: f64 = 0.15;
+
+/// A rate that has been seen for only this long may be twice what is to come, as when a crowd arrives.
+/// That doubt falls with the square of the time.
+const YOUNG_SECONDS: f64 = 8.0;
+
+/// An open node of a heal stands for about this many: itself, and those that it will open.
+const NODES_PER_PENDING: f64 = 2.0;
 
 /// What has been learned about this join.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pace {
     /// Bytes stored a second, lately.
     rate: f64,
+    /// The same for the replies that brought them, and the most that `rate` has been.
+    #[serde(default)]
+    reply_rate: f64,
+    #[serde(default)]
+    best_rate: f64,
     /// Time spent downloading, over all restarts.
     seconds: f64,
     /// The size of the state, as last estimated.
@@ -51,6 +63,8 @@ struct Pass {
     number: u64,
     seconds: f64,
     share: f64,
+    /// The nodes that it has open, for each that it has fetched.
+    pending_per_fetched: f64,
     /// How long it was expected to take.
     expected_seconds: f64,
     /// How long the stage before it took, or would have taken to finish.
@@ -62,6 +76,13 @@ impl Pass {
     fn whole_seconds(&self) -> f64 {
         let prior = PRIOR_SHARE * (1.0 - self.share);
         (self.seconds + self.expected_seconds * prior) / (self.share + prior)
+    }
+
+    /// Its share counts only accounts, and so runs ahead of the storage that they leave to heal.
+    /// The open nodes make up for that, and matter more the further it has come.
+    fn seconds_left(&self) -> f64 {
+        let pending_seconds = self.seconds * self.pending_per_fetched * NODES_PER_PENDING;
+        self.whole_seconds() * (1.0 - self.share) + pending_seconds * self.share
     }
 
     /// Unknown while it is too young to be judged, or if nothing came before it.
@@ -119,6 +140,9 @@ impl Forecast {
         let memory = (self.pace.seconds * MEMORY_PART).clamp(MEMORY_SECONDS.0, MEMORY_SECONDS.1);
         let weight = (seconds / memory.min(self.pace.seconds)).min(1.0);
         self.pace.rate += (rate - self.pace.rate) * weight;
+        let reply_rate = now.reply_bytes.saturating_sub(before.reply_bytes) as f64 / seconds;
+        self.pace.reply_rate += (reply_rate - self.pace.reply_rate) * weight;
+        self.pace.best_rate = self.pace.best_rate.max(self.pace.rate);
     }
 
     fn heal(&mut self, now: &Progress, seconds: f64) {
@@ -126,6 +150,7 @@ impl Forecast {
             number: now.heal_passes,
             seconds: 0.0,
             share: 0.0,
+            pending_per_fetched: 0.0,
             expected_seconds,
             previous_seconds,
         };
@@ -135,7 +160,9 @@ impl Forecast {
             None => begun(self.pace.seconds * HEAL_PART, self.pace.seconds),
         };
         let share = now.heal_share.clamp(0.0, 1.0);
-        self.pass = Some(Pass { seconds: pass.seconds + seconds, share, ..pass });
+        let pending_per_fetched = now.heal_pending as f64 / now.heal_fetched.max(1) as f64;
+        self.pass =
+            Some(Pass { seconds: pass.seconds + seconds, share, pending_per_fetched, ..pass });
         self.healed = self.healed.max(share);
     }
 
@@ -183,7 +210,7 @@ impl Forecast {
             Phase::Download => None,
             Phase::Heal => match self.pass {
                 Some(pass) if pass.gaining() == Some(false) => None,
-                Some(pass) => Some(pass.whole_seconds() * (1.0 - pass.share)),
+                Some(pass) => Some(pass.seconds_left()),
                 None => Some(self.pace.seconds * HEAL_PART).filter(|seconds| *seconds > 0.0),
             },
             // What remains is at most a window of blocks, which takes moments.
@@ -191,16 +218,37 @@ impl Forecast {
         }
     }
 
-    /// The least and the most time that may be left, if they are too far apart for one figure to be
-    /// honest. That is when no peer has said how large the state is, or the rate has been changing.
+    /// The least and the most time that may be left, if they are too far from the estimate for one
+    /// figure to be honest.
     pub(crate) fn seconds_left_range(&self, status: &Status) -> Option<(f64, f64)> {
-        let progress = &status.progress;
-        let left = self.seconds_left(status).filter(|_| progress.phase == Phase::Download)?;
+        let (progress, left) = (&status.progress, self.seconds_left(status)?);
+        let (least, most) = match progress.phase {
+            Phase::Download => self.download_range(progress, left)?,
+            // A pass cannot know how much differs in the storage that it has not reached.
+            Phase::Heal => (left / 2.0, left * 2.0),
+            Phase::Follow => return None,
+        };
+        let whole = self.pace.seconds + progress.heal_seconds + left;
+        ((left - least).max(most - left) > whole * MAX_DOUBT).then_some((least, most))
+    }
+
+    /// The bounds on a download that should take `left` seconds more, by its size and by its rate.
+    fn download_range(&self, progress: &Progress, left: f64) -> Option<(f64, f64)> {
         let (likely, (least, most)) = progress.remaining_bytes.zip(progress.remaining_range)?;
-        let (rate, mean_rate) = (self.pace.rate, progress.stored_bytes as f64 / self.pace.seconds);
-        let seconds = |bytes: u64, at: f64| left * bytes as f64 / likely.max(1) as f64 * rate / at;
-        let range = (seconds(least, rate.max(mean_rate)), seconds(most, rate.min(mean_rate)));
-        (range.1 - range.0 > (self.pace.seconds + left) * MAX_DOUBT).then_some(range)
+        let Pace { rate, reply_rate, best_rate, seconds, .. } = self.pace;
+        let mean_rate = progress.stored_bytes as f64 / seconds;
+        // A rate that has been falling may fall as far again, and one that has risen may fall back.
+        let mut slowest = mean_rate.min(rate * rate / mean_rate);
+        // Small contracts pack well, and the giant that is still to come may not.
+        if reply_rate > 0.0 {
+            slowest *= (reply_rate / rate).min(1.0);
+        }
+        let youth = 1.0 + (YOUNG_SECONDS / seconds).powi(2);
+        let time = |bytes: u64, at: f64| left * bytes as f64 / likely.max(1) as f64 * rate / at;
+        Some((
+            time(least, best_rate.max(rate) * youth.sqrt()),
+            time(most, slowest.max(1.0) / youth),
+        ))
     }
 
     /// Whether healing repairs the tree faster than the chain changes it, once that can be told.
@@ -277,11 +325,36 @@ mod tests {
                 .seconds_left_range(&join.status)
                 .map(|(least, most)| (least as u32, most as u32))
         };
-        join.download(20, 1_000_000);
+        join.download(5, 1_000_000);
+        assert!(matches!(range(&mut join, 1), Some((35..=55, 300..=650))), "it has only begun");
+        join.download(25, 1_000_000);
         assert_eq!(range(&mut join, 1), None);
-        assert!(matches!(range(&mut join, 3), Some((70..=85, 235..=255))));
+        assert!(matches!(range(&mut join, 3), Some((65..=75, 210..=245))));
         join.download(30, 300_000);
-        assert!(matches!(range(&mut join, 1), Some((115..=135, 220..=245))));
+        assert!(matches!(range(&mut join, 1), Some((55..=70, 400..=440))));
+    }
+
+    #[test]
+    fn the_range_allows_for_a_rest_that_packs_less_well() {
+        let mut join = Join::default();
+        join.run(30, Reason::Downloading, |progress| {
+            progress.verified_bytes += 1_000_000;
+            progress.reply_bytes += 700_000;
+            progress.stored_bytes += 1_000_000;
+            let left = 100_000_000 - progress.stored_bytes;
+            (progress.remaining_bytes, progress.remaining_range) = (Some(left), Some((left, left)));
+        });
+        join.assert_left(72.0);
+        let (least, most) = join.forecast.seconds_left_range(&join.status).unwrap();
+        assert!(least < 72.0 && most > 100.0, "{least} to {most}");
+    }
+
+    #[test]
+    fn a_heal_that_is_through_the_accounts_still_has_its_open_nodes_to_fetch() {
+        let mut join = Join::default();
+        (join.status.progress.heal_fetched, join.status.progress.heal_pending) = (1000, 100);
+        join.heal(20, 1.0);
+        join.assert_left(4.0);
     }
 
     #[test]

@@ -91,6 +91,7 @@ impl Recorder {
             self.on_healed(reply.bytes());
         }
         self.progress.verified_bytes += bytes as u64;
+        self.progress.reply_bytes += reply.sent_bytes() as u64;
         self.progress.verified_accounts += accounts as u64;
         self.progress.verified_slots += slots as u64;
         self.progress.verified_codes += codes as u64;
@@ -202,6 +203,7 @@ impl Recorder {
             debts: snap.debts().len() as u64,
             heal_passes: self.progress.heal_passes + heal.passes(),
             heal_share: heal.pivot().map_or(0.0, |_| heal.share_done()),
+            heal_fetched: heal.fetched(),
             heal_pending: heal.pending() as u64,
             map: (0..=255).map(|byte| self.cell(snap, byte)).collect(),
             giants: giants(snap),

@@ -67,11 +67,13 @@ pub struct Progress {
     pub phase: Phase,
     /// Verified leaves and code.
     pub verified_bytes: u64,
-    /// The accounts among them. One that is fetched again counts again.
+    /// The size of the replies that brought those.
+    pub reply_bytes: u64,
+    /// The accounts among the leaves. One that is fetched again counts again.
     pub verified_accounts: u64,
-    /// The storage slots among them.
+    /// The storage slots among the leaves.
     pub verified_slots: u64,
-    /// The contracts' codes among them.
+    /// The contracts' codes.
     pub verified_codes: u64,
     /// Verified leaves and code in the store, those from before a restart included.
     pub stored_bytes: u64,
@@ -91,6 +93,8 @@ pub struct Progress {
     pub heal_passes: u64,
     /// The share of the account keys that the current pass has reconciled, from 0 to 1.
     pub heal_share: f64,
+    /// Trie nodes that the current pass has fetched.
+    pub heal_fetched: u64,
     /// Trie nodes that the current pass knows it still has to fetch.
     pub heal_pending: u64,
     /// The account keys in 256 equal parts, in order; empty while the store is not open.

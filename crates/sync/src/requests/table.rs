@@ -53,6 +53,10 @@ impl Reply {
         &self.request.assignment
     }
 
+    pub(crate) fn sent_bytes(&self) -> usize {
+        self.sent_bytes
+    }
+
     pub(crate) fn bytes(&self) -> usize {
         self.bytes
     }

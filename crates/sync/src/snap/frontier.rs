@@ -37,6 +37,7 @@ pub(super) struct Frontier {
     free: BTreeSet<Place>,
     /// The same for disputed nodes, which cannot share a request with the others.
     disputed: BTreeSet<Place>,
+    closed: u64,
 }
 
 #[derive(Debug)]
@@ -48,6 +49,10 @@ enum Open {
 impl Frontier {
     pub(super) fn len(&self) -> usize {
         self.open.len()
+    }
+
+    pub(super) fn closed(&self) -> u64 {
+        self.closed
     }
 
     /// The paths of the open nodes of the account tree, in order.
@@ -75,6 +80,7 @@ impl Frontier {
             Open::Sketched(node) => {
                 let set = if node.dispute.is_some() { &mut self.disputed } else { &mut self.free };
                 set.remove(&place);
+                self.closed += 1;
                 Some(node)
             }
             Open::Unsketched(_) => {

@@ -96,6 +96,11 @@ impl Heal {
         self.pass.as_ref().map(|pass| pass.scope)
     }
 
+    /// How many nodes the pass has closed.
+    pub(crate) fn fetched(&self) -> u64 {
+        self.pass.as_ref().map_or(0, |pass| pass.frontier.closed())
+    }
+
     /// How many nodes are open.
     pub(crate) fn pending(&self) -> usize {
         self.pass.as_ref().map_or(0, |pass| pass.frontier.len())
