@@ -27,8 +27,17 @@ Times are from signing a root until a node reads at it.
 
 So a fast network pays a tenth of a second. On it the network's threads and the engine went from 11.5 and 6.2 ms a root to 8.2 and 4.5.
 
+**That was not enough** on `giant.toml --scale 0.7`, where a joiner also fills the uplinks. The request logs showed why. The servers' lag stayed at 4.
+
+| | replies for each block, to 47 nodes | the servers' lag |
+|---|--:|--:|
+| as above. Peers that had just connected were told at once, the first blocks were sent five times, and the network took half a minute to recover | 49 to 267 | 4 |
+| the newest block is left out of every message that is not a turn; and a block is not asked for again before it has had the time that it takes at 100 kB/s | 47 to 164 | 2 |
+| those whose wait ends just as the next block comes are told only of the one before | 46 to 50 | 2 |
+
 **Against peers who think.** Those that pose as followers lengthen the line, and those that deliver slowly lengthen a turn. But the order
 is random, a turn takes at most an eighth of a root interval, and nobody waits in line for longer than one. Nothing waits for an answer.
+The longer patience is the price: a peer that offers a block first and sits on it holds it up for as much as three quarters of an interval, in each of two rounds.
 
 **The wrong guess** was that a turn drawn by the receiver is the same as one given by the sender. It is on average, but a block
 spreads by doubling, and what is lost at the first hop is never made up.

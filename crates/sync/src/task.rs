@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
@@ -164,6 +165,8 @@ pub(crate) struct Assignment {
     pub expected_bytes: usize,
     /// Where the peer is told to stop.
     pub budget_bytes: usize,
+    /// It is not asked of others before this long, however fast peers usually are.
+    pub patience: Duration,
 }
 
 impl Assignment {
@@ -171,7 +174,13 @@ impl Assignment {
     pub(crate) fn new(task: Task, pivot: Pivot, expected_bytes: usize, size: usize) -> Self {
         // With room to spare most answers are complete, and leave no crumbs to ask for.
         let budget_bytes = (size * 3 / 2).min(expected_bytes * MAX_SURPRISE + MIN_BUDGET_BYTES);
-        Self { task, pivot, expected_bytes: expected_bytes.min(budget_bytes), budget_bytes }
+        Self {
+            task,
+            pivot,
+            expected_bytes: expected_bytes.min(budget_bytes),
+            budget_bytes,
+            patience: Duration::ZERO,
+        }
     }
 
     /// The room to keep for its answer. A block or a very large code cannot be cut to fit: were

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::LARGE_ITEM_BYTES;
@@ -13,6 +14,13 @@ use crate::task::{Assignment, Capacity, Pivot, Task};
 
 /// A guess at a block whose header is not known, until one has arrived: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
+
+/// A block is given the time that it takes from a thin uplink that many share, in bytes a second. All
+/// nodes want it at once, so when they ask twice because it is late, they only make it later.
+const CROWDED_RATE: f64 = 100_000.0;
+
+/// But it is given at most this share of a root interval, for which a gang can then hold it up.
+const MAX_PATIENCE_SHARE: f64 = 0.75;
 
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
@@ -34,6 +42,7 @@ pub(crate) struct Fetcher {
     max_bytes: usize,
     /// The most that the wanted blocks may take. They are in memory alone until they are applied.
     lookahead_bytes: usize,
+    max_patience: Duration,
     wanted: Range<u64>,
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
@@ -51,6 +60,7 @@ impl Fetcher {
             chain: chain.reader().clone(),
             max_bytes: config.block_cache_bytes,
             lookahead_bytes: config.block_lookahead_bytes(),
+            max_patience: config.network.root_interval.mul_f64(MAX_PATIENCE_SHARE),
             wanted: 0..0,
             asked: BTreeSet::new(),
             block_bytes: Ewma::default(),
@@ -116,6 +126,7 @@ impl Fetcher {
             expected_bytes: HANDOVER_BYTES,
             // The search for where two histories part needs only one at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },
+            patience: Duration::ZERO,
         })
     }
 
@@ -139,7 +150,12 @@ impl Fetcher {
             (numbers.end, bytes) = (number + 1, bytes + size);
         }
         self.asked.extend(numbers.clone());
-        Some(Assignment::new(Task::Blocks(numbers), Pivot::default(), bytes, peer.bytes.max(bytes)))
+        let task = Task::Blocks(numbers);
+        let patience = Duration::from_secs_f64(bytes as f64 / CROWDED_RATE).min(self.max_patience);
+        Some(Assignment {
+            patience,
+            ..Assignment::new(task, Pivot::default(), bytes, peer.bytes.max(bytes))
+        })
     }
 
     /// Frees what is still open of a task.

@@ -4,11 +4,11 @@
 //! for, and of all else along with that, or after a while. So a link between two followers carries
 //! about one announcement for each root, from the end that had the block first.
 //!
-//! Followers that lack our newest block hear of it one at a time, in random order, about as fast as we could
+//! Peers that lack our newest block hear of it one at a time, followers first, about as fast as we could
 //! send it. Told at once, they would all ask at once, every reply would be late, and each would be asked
 //! for again elsewhere. Nothing that a peer does keeps another waiting for more than a root interval.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -63,6 +63,11 @@ impl Offer {
         self.blocks.as_ref().map(|blocks| *blocks.end())
     }
 
+    fn without_newest_block(&self) -> Self {
+        let several = self.blocks.clone().filter(|blocks| blocks.start() < blocks.end());
+        Self { blocks: several.map(|blocks| *blocks.start()..=blocks.end() - 1), ..self.clone() }
+    }
+
     fn encode(&self) -> Raw {
         let Self { roots, blocks, state_bytes } = self.clone();
         Gossip::Holding { roots, blocks, state_bytes }.encode()
@@ -74,8 +79,9 @@ impl Offer {
 pub(crate) struct Announcer {
     listeners: BTreeMap<PeerId, Listener>,
     root_interval: Duration,
-    /// When the next follower may be told of our newest block, while any is waiting.
-    next_turn: Option<Duration>,
+    /// When the next peer may be told of our newest block, and whether any is waiting for that.
+    next_turn: Duration,
+    has_line: bool,
     rng: ChaCha8Rng,
 }
 
@@ -92,49 +98,39 @@ struct Listener {
     in_line_since: Option<Duration>,
 }
 
-/// How soon a peer should hear of what we offer.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Urgency {
-    Now,
-    /// It will ask for a block as soon as it hears of it.
-    InTurn,
-    Later,
-}
-
 impl Listener {
-    fn urgency(&self, ours: &Offer) -> Urgency {
-        let (Some(told), theirs) = (&self.told, &self.theirs) else { return Urgency::Now };
-        let is_follower = theirs.roots.is_some()
-            && (theirs.newest_block().zip(ours.newest_block()))
-                .is_none_or(|(theirs, ours)| theirs.saturating_add(FOLLOWING_LAG) >= ours);
-        let known = told.newest_block().max(theirs.newest_block()).max(theirs.newest_root());
-        let lacks_block = ours.newest_block() > known;
-        let lacks_root = ours.roots != told.roots && ours.newest_root() > theirs.newest_root();
-        let gets_root_by_block =
-            is_follower && theirs.blocks.is_some() && ours.newest_block() >= ours.newest_root();
-        if told.roots.is_some() != ours.roots.is_some() {
-            Urgency::Now
-        } else if lacks_block && (is_follower || ours.roots.is_none()) {
-            Urgency::InTurn
-        } else if lacks_root && !gets_root_by_block {
-            Urgency::Now
-        } else {
-            Urgency::Later
-        }
+    /// Whether it may ask for our newest block as soon as it hears of that.
+    fn lacks_block(&self, ours: &Offer) -> bool {
+        let told = self.told.as_ref().and_then(Offer::newest_block);
+        ours.newest_block() > told.max(self.theirs.newest_block()).max(self.theirs.newest_root())
     }
 
-    /// Sends it the headers that it lacks and our offer, as far as it does not know them.
-    fn tell(&mut self, headers: &Headers, ours: &Offer, mut send: impl FnMut(Raw)) {
+    /// Whether it holds roots, and gets the next ones by applying blocks.
+    fn is_follower(&self, ours: &Offer) -> bool {
+        let newest = self.theirs.newest_block().zip(ours.newest_block());
+        self.theirs.roots.is_some()
+            && newest.is_some_and(|(theirs, ours)| theirs.saturating_add(FOLLOWING_LAG) >= ours)
+    }
+
+    /// Whether it needs to know now which roots we hold.
+    fn awaits_roots(&self, ours: &Offer) -> bool {
+        let Some(told) = &self.told else { return true };
+        let lacks_root = ours.roots != told.roots && ours.newest_root() > self.theirs.newest_root();
+        let gets_it_by_block = self.is_follower(ours) && ours.newest_block() >= ours.newest_root();
+        told.roots.is_some() != ours.roots.is_some() || (lacks_root && !gets_it_by_block)
+    }
+
+    /// Sends it the headers that it lacks and an `offer`, as far as it does not know them.
+    fn tell(&mut self, headers: &Headers, offer: Offer, mut send: impl FnMut(Raw)) {
         let newest = newest_signed(headers);
         if self.newest_header < newest {
             send(newest_after(self.newest_header, headers).encode());
             (self.newest_header, self.lacks_header_since) = (newest, None);
         }
-        if self.told.as_ref() != Some(ours) {
-            send(ours.encode());
-            self.told = Some(ours.clone());
+        if self.told.as_ref() != Some(&offer) {
+            send(offer.encode());
+            (self.told, self.outdated_since) = (Some(offer), None);
         }
-        (self.outdated_since, self.in_line_since) = (None, None);
     }
 }
 
@@ -143,7 +139,13 @@ impl Announcer {
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         rng.set_stream(1);
         let root_interval = config.network.root_interval;
-        Self { listeners: BTreeMap::new(), root_interval, next_turn: None, rng }
+        Self {
+            listeners: BTreeMap::new(),
+            root_interval,
+            next_turn: Duration::ZERO,
+            has_line: false,
+            rng,
+        }
     }
 
     pub(crate) fn add_peer(&mut self, peer: PeerId) {
@@ -186,66 +188,88 @@ impl Announcer {
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
         let (newest, interval) = (newest_signed(headers), self.root_interval);
-        let (mut due, mut line) = (Vec::new(), Vec::new());
+        let without_newest = ours.without_newest_block();
+        let (mut due, mut line) = (BTreeSet::new(), Vec::new());
         for (peer, listener) in &mut self.listeners {
             // The head goes down when a fresh header displaces one with an impossible time.
             listener.newest_header.take_if(|known| Some(*known) > newest);
-            let urgency = listener.urgency(ours);
+            let lacks_block = listener.lacks_block(ours);
             let (lacks_header, is_outdated) =
                 (listener.newest_header < newest, listener.told.as_ref() != Some(ours));
             let lacked_for = lasted(&mut listener.lacks_header_since, lacks_header, now);
             let outdated_for = lasted(&mut listener.outdated_since, is_outdated, now);
-            let in_line_for = lasted(&mut listener.in_line_since, urgency == Urgency::InTurn, now);
+            // Its wait for the block before is over, and that for the newest begins.
+            let lacks_older_block = listener.lacks_block(&without_newest);
+            if lacks_older_block {
+                listener.in_line_since = None;
+            }
+            if let Some(waited) = lasted(&mut listener.in_line_since, lacks_block, now) {
+                let is_follower = listener.is_follower(ours);
+                line.push(InLine { peer: *peer, is_follower, is_overdue: waited >= interval });
+            }
             let is_overdue = lacked_for >= Some(MAX_HEADER_DELAY.min(interval / 2))
                 || outdated_for >= Some(interval * LAZY_ROOTS);
-            match urgency {
-                Urgency::InTurn if in_line_for < Some(interval) => line.push(*peer),
-                Urgency::Later if !is_overdue => {}
-                _ => due.push(*peer),
+            if listener.awaits_roots(ours) || lacks_older_block || (is_overdue && !lacks_block) {
+                due.insert(*peer);
             }
         }
         let newest_block = ours.newest_block().and_then(|number| headers.get(number));
         let block_bytes = newest_block.map_or(0, |header| header.block_bytes);
-        due.extend(self.take_turns(line, || turn_time(block_bytes, peer_rate()), now));
+        let turns = self.take_turns(line, || turn_time(block_bytes, peer_rate()), now);
 
         let mut messages = Vec::new();
-        for peer in due {
-            if let Some(listener) = self.listeners.get_mut(&peer) {
-                listener.tell(headers, ours, |raw| messages.push((peer, raw)));
-            }
+        for &peer in due.union(&turns) {
+            let listener = self.listeners.get_mut(&peer).expect("it was listed above");
+            let offer = if listener.lacks_block(ours) && !turns.contains(&peer) {
+                without_newest.clone()
+            } else {
+                listener.in_line_since = None;
+                ours.clone()
+            };
+            listener.tell(headers, offer, |raw| messages.push((peer, raw)));
         }
         messages
     }
 
     /// Whether any peer is waiting for its turn.
     pub(crate) fn has_line(&self) -> bool {
-        self.next_turn.is_some()
+        self.has_line
     }
 
     /// Those in `line` whose turn has come.
     fn take_turns(
         &mut self,
-        mut line: Vec<PeerId>,
+        mut line: Vec<InLine>,
         turn_time: impl FnOnce() -> Duration,
         now: Duration,
-    ) -> Vec<PeerId> {
-        let mut next_turn = self.next_turn.take().unwrap_or(now);
-        let mut chosen = Vec::new();
-        if !line.is_empty() && next_turn <= now {
+    ) -> BTreeSet<PeerId> {
+        let overdue = line.extract_if(.., |it| it.is_overdue);
+        let mut chosen: BTreeSet<_> = overdue.map(|it| it.peer).collect();
+        // Turns that nobody waited for are not saved up.
+        if !self.has_line {
+            self.next_turn = self.next_turn.max(now);
+        }
+        if !line.is_empty() && self.next_turn <= now {
             let turn_time = turn_time().min(self.root_interval / MIN_TURNS);
             line.shuffle(&mut self.rng);
-            while next_turn <= now
-                && let Some(peer) = line.pop()
+            line.sort_by_key(|it| it.is_follower);
+            while self.next_turn <= now
+                && let Some(next) = line.pop()
             {
-                chosen.push(peer);
-                next_turn += turn_time;
+                chosen.insert(next.peer);
+                self.next_turn += turn_time;
             }
         }
-        if !line.is_empty() {
-            self.next_turn = Some(next_turn);
-        }
+        self.has_line = !line.is_empty();
         chosen
     }
+}
+
+/// A peer that is waiting to hear of our newest block.
+struct InLine {
+    peer: PeerId,
+    is_follower: bool,
+    is_overdue: bool,
 }
 
 /// About how long we take to send a block of `bytes`.
@@ -328,13 +352,35 @@ mod tests {
     }
 
     #[test]
+    fn those_who_still_wait_when_the_next_block_comes_hear_only_of_the_one_before() {
+        let mut node = Node::new(50);
+        node.told(&offer(10, 11), 0);
+        node.announcer.next_turn = Duration::MAX;
+        assert_eq!(node.told(&offer(11, 12), INTERVAL_MS).len(), 49);
+        let mut listeners = node.announcer.listeners.values();
+        assert!(listeners.all(|it| it.told.as_ref().and_then(Offer::newest_block) == Some(11)));
+    }
+
+    #[test]
     fn a_follower_that_has_the_block_is_told_later_and_a_joiner_as_soon_as_the_root_is_held() {
-        let mut node = Node::new(2);
+        let mut node = Node::new(3);
         node.announcer.on_offer(0, offer(10, 11));
         node.announcer.on_offer(1, Offer::default());
-        assert!(node.told(&offer(10, 11), 0).is_empty());
+        assert_eq!(node.told(&offer(10, 11), 0), [2]);
         assert_eq!(node.told(&offer(11, 11), 60), [1]);
+        assert_eq!(node.told(&offer(11, 11), 100), [1]);
         assert_eq!(node.told(&offer(11, 11), INTERVAL_MS * u64::from(LAZY_ROOTS)), [0]);
+    }
+
+    #[test]
+    fn peers_that_connect_together_hear_of_our_roots_at_once_and_of_our_newest_block_in_turn() {
+        let mut node = Node::new(0);
+        let offered = [0, 1, 2].map(|peer| {
+            node.announcer.add_peer(peer);
+            assert_eq!(node.told(&offer(11, 11), peer * 10), [peer]);
+            node.announcer.listeners[&peer].told.clone()
+        });
+        assert_eq!(offered, [offer(11, 11), offer(11, 10), offer(11, 10)].map(Some));
     }
 
     #[test]

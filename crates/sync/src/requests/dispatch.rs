@@ -33,6 +33,9 @@ use crate::task::{Assignment, Capacity, TaskSource};
 /// A request is late after twice its expected time and this much more.
 const LATE_SLACK: Duration = Duration::from_millis(150);
 
+/// An assignment's own patience holds for the first two rounds. After those, a peer must be found quickly.
+const PATIENT_FAILURES: usize = 1;
+
 /// How many peers get a small task at once. If a third are bad, the two that are drawn are both
 /// bad once in nine times.
 const SMALL_TASK_COPIES: usize = 3;
@@ -211,7 +214,11 @@ impl Dispatch<'_> {
         // A retry's copies all share our own link.
         let bytes = assignment.expected_bytes * (1 + history.failures);
         let holders_time = self.peers[holder].pace().due(bytes, now) - now;
-        let deadline = now + late_after(holders_time.min(reference_time(bytes, self.peers)));
+        let mut allowed = late_after(holders_time.min(reference_time(bytes, self.peers)));
+        if history.failures <= PATIENT_FAILURES {
+            allowed = allowed.max(assignment.patience);
+        }
+        let deadline = now + allowed;
         let id = self.attempts.begin(assignment, history, now, deadline);
         self.send(id, holder);
     }
