@@ -26,6 +26,10 @@ in a block that had arrived before the fault.
 | the twin's peak memory | 308 MB | 97 MB |
 | the twin's CPU | 6.3 s | 6.2 s |
 
+**The end of a join.** No block is fetched ahead of the pivot any more, so a joiner said `synced` as many as five roots behind the head:
+fresh, but a poor start for its clients. Now the pivot moves with every root during the last four, and a join that is still two behind
+fetches those blocks first, for a second at most.
+
 **What went wrong.** The first version gave each of the two waits a quarter of the window, whatever else was going on. On `home.toml`,
 where a request takes a quarter of the window, it gave up on blocks that were on their way, and healed 1.5 MB. A wait costs nothing while
 the download runs. So time now counts only once a heal is waiting, and the same join heals 0.2 MB.

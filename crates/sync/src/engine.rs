@@ -342,12 +342,13 @@ impl Engine {
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
         let unix_ms = self.clock.unix_ms();
-        syncer.advance(Surroundings { chain, peers, requests, now, unix_ms });
+        let around = Surroundings { chain, peers, requests, now, unix_ms };
+        syncer.advance(around);
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
         let writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
-        self.actions.extend(syncer.update_readiness(chain, unix_ms).map(Action::Ready));
+        self.actions.extend(syncer.update_readiness(around).map(Action::Ready));
     }
 
     fn announce(&mut self) {

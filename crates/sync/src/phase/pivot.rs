@@ -24,7 +24,8 @@ const QUORUM_TO_MOVE: f64 = 0.6;
 const QUORUM_TO_STAY: f64 = 0.5;
 
 /// The pivot advances by at least this many roots, or a quarter of the window if that is less. Each move
-/// costs a sync and a descent to the debts. But it should still be fresh when the download ends.
+/// costs a sync and a descent to the debts. Within the last stride of the download it moves with every root, so that the
+/// join ends near the head.
 const STRIDE_ROOTS: u32 = 4;
 
 /// It advances to a root that has this share of its own votes, since peers that lag would be left
@@ -42,6 +43,7 @@ const MARGIN_ROOTS: u64 = 2;
 pub(super) struct PivotSelector {
     /// The greatest age of a young root.
     youth: Duration,
+    root_interval: Duration,
     stride: u64,
     half_window: u64,
     /// Whether anything that the choice rests on has changed.
@@ -60,6 +62,8 @@ pub(super) struct Situation<'a> {
     pub passes_lost: u32,
     /// Whether blocks would make up for a move.
     pub may_advance: bool,
+    /// About how long the download has to go.
+    pub seconds_left: f64,
     pub headers: &'a Headers,
     pub peers: &'a Peers,
     pub now: Duration,
@@ -79,7 +83,14 @@ impl PivotSelector {
         let youth = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
         let stride = STRIDE_ROOTS.min(network.retained_roots.div_ceil(YOUNG_PARTS)).into();
         let half_window = network.retained_roots.div_ceil(2).into();
-        Self { youth, stride, half_window, in_doubt: true, provisional: false }
+        Self {
+            youth,
+            root_interval: network.root_interval,
+            stride,
+            half_window,
+            in_doubt: true,
+            provisional: false,
+        }
     }
 
     /// Notes that the headers, the peers' holdings or their credibility have changed.
@@ -98,19 +109,21 @@ impl PivotSelector {
             candidates = self.count_votes(situation, |_| true);
         }
         let advanced = situation.pivot.filter(|_| situation.may_advance);
-        let advanced = advanced.and_then(|current| self.advance(current, &candidates));
+        let stride_seconds = self.root_interval.as_secs_f64() * self.stride as f64;
+        let stride = if situation.seconds_left < stride_seconds { 1 } else { self.stride };
+        let advanced = advanced.and_then(|current| self.advance(current, stride, &candidates));
         advanced.or_else(|| self.choose(situation.pivot, situation.passes_lost, &candidates))
     }
 
     /// The newer root to move to from a pivot that is still held, if it is time.
-    fn advance(&self, current: Pivot, candidates: &[Candidate]) -> Option<Pivot> {
+    fn advance(&self, current: Pivot, stride: u64, candidates: &[Candidate]) -> Option<Pivot> {
         let at = candidates.iter().position(|candidate| candidate.pivot == current)?;
         let newest_with = |votes: f64, roots: u64| {
             let newest = candidates.iter().rfind(|it| it.is_young && it.votes >= votes)?.pivot;
             (newest.number >= current.number.saturating_add(roots)).then_some(newest)
         };
         let best = most_votes(candidates[at..].iter());
-        newest_with(QUORUM_TO_ADVANCE * best, self.stride)
+        newest_with(QUORUM_TO_ADVANCE * best, stride)
             .or_else(|| newest_with(QUORUM_TO_MOVE * best, self.half_window))
     }
 
@@ -204,7 +217,7 @@ mod tests {
     fn the_pivot_advances_a_stride_at_a_time_and_waits_half_a_window_for_peers_that_lag() {
         let advance = |current, lagging_at| {
             let candidates = candidates(&[(34, 100..=115), (17, 100..=lagging_at)]);
-            selector().advance(pivot(current), &candidates).map(|pivot| pivot.number)
+            selector().advance(pivot(current), 4, &candidates).map(|pivot| pivot.number)
         };
         assert_eq!([112, 111].map(|current| advance(current, 115)), [None, Some(115)]);
         assert_eq!([111, 109].map(|current| advance(current, 113)), [None, Some(113)]);

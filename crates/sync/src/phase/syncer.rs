@@ -30,6 +30,9 @@ use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
 
+/// For at most this long a finished join fetches the blocks after its pivot before it answers.
+const CATCH_UP_TIME: Duration = Duration::from_secs(1);
+
 /// What the store is, given the writes that have been handed out.
 ///
 /// ```text
@@ -81,6 +84,8 @@ pub(crate) struct Syncer {
     backlog: Backlog,
     held: Held,
     readiness: Readiness,
+    /// When ranges and healing last made the store complete.
+    declared_at: Option<Duration>,
     outbox: Outbox,
 }
 
@@ -104,6 +109,7 @@ impl Syncer {
             follower: Follower::new(config.network.root_interval, base),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             held,
+            declared_at: None,
             readiness: Readiness::new(Freshness(config.max_age())),
             outbox: Outbox::default(),
         }
@@ -128,10 +134,20 @@ impl Syncer {
     }
 
     /// The permission to answer, at the step in which it is earned.
-    pub(crate) fn update_readiness(&mut self, chain: &Chain, unix_ms: u64) -> Option<Ready> {
+    pub(crate) fn update_readiness(&mut self, around: Surroundings<'_>) -> Option<Ready> {
+        let Surroundings { chain, now, unix_ms, .. } = around;
         let heard = chain.headers().newest().map(|header| &**header);
         let held = self.held.newest.as_ref().filter(|held| !chain.is_abandoned(held));
-        let freshness = self.readiness.update(heard, held.map(|held| &**held), unix_ms)?;
+        let mut held = held.map(|held| &**held);
+        // A join ends at its pivot, which may be some roots old. Clients should not see it start behind.
+        if let (Some(ours), Some(head)) = (held, heard)
+            && self.declared_at.is_some_and(|at| now < at + CATCH_UP_TIME)
+            && ours.number.saturating_add(1) < head.number
+            && first_block_offered(ours.number + 1, around) == Some(ours.number + 1)
+        {
+            held = None;
+        }
+        let freshness = self.readiness.update(heard, held, unix_ms)?;
         Some(Ready::new(freshness, chain.reader().clone()))
     }
 
@@ -275,6 +291,9 @@ impl Syncer {
         self.backlog.end_write(true, now);
         assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
         self.snap.on_complete(header.root);
+        if matches!(self.mode, Mode::Committing { from: None }) {
+            self.declared_at = Some(now);
+        }
         self.mode = Mode::Complete(header);
     }
 
@@ -348,6 +367,7 @@ impl Syncer {
             lowest,
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, around),
+            seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
             headers: chain.headers(),
             peers,
             now,
@@ -378,9 +398,11 @@ impl Syncer {
     fn may_advance_pivot(&self, lead_bytes: f64, around: Surroundings<'_>) -> bool {
         let (Some(roller), Some(pivot)) = (&self.roller, self.snap.pivot()) else { return false };
         let next = pivot.number.saturating_add(1);
+        // A roll that outlasted the download would keep the join waiting.
+        let roll_bytes = around.peers.total_rate() * roller.last_time().as_secs_f64();
         roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
-            && self.snap.can_change_pivot(lead_bytes)
+            && self.snap.can_change_pivot(lead_bytes + roll_bytes)
             && first_block_offered(next, around) == Some(next)
     }
 

@@ -33,6 +33,9 @@ pub(crate) struct Roller {
     /// In step 2, when that began or last applied a block.
     progress_at: Option<Duration>,
     heal_waits_since: Option<Duration>,
+    /// When the roll that is under way began, and how long the last one took.
+    began_at: Option<Duration>,
+    last_time: Duration,
 }
 
 /// All that the next step in rolling forward depends on.
@@ -74,17 +77,25 @@ impl Roller {
             next_block,
             progress_at: None,
             heal_waits_since: None,
+            began_at: None,
+            last_time: Duration::ZERO,
         }
     }
 
     /// Forgets how far it had come, once the store is complete.
     pub(crate) fn reset(&mut self) {
         (self.next_block, self.progress_at, self.heal_waits_since) = (None, None, None);
+        self.began_at = None;
     }
 
     /// Whether all blocks up to number `pivot` have been applied or given up on.
     pub(crate) fn has_reached(&self, pivot: u64) -> bool {
         self.next_block.is_some_and(|next| next > pivot)
+    }
+
+    /// How long the last roll took, from the move of the pivot.
+    pub(crate) fn last_time(&self) -> Duration {
+        self.last_time
     }
 
     /// Rolls toward the pivot.
@@ -93,7 +104,7 @@ impl Roller {
         let end = pivot.saturating_add(1);
         let Some(next) = self.next_block else {
             if inputs.heal_waits {
-                return self.finish(end);
+                return self.finish(end, now);
             }
             // A download must know where to roll on from, should there be a crash before the first move.
             self.next_block = Some(end);
@@ -102,8 +113,9 @@ impl Roller {
         // After a long outage a heal has to visit nearly all that the remaining blocks change.
         let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block);
         if next >= end || are_most_gone {
-            return self.finish(end);
+            return self.finish(end, now);
         }
+        self.began_at.get_or_insert(now);
         if inputs.heal_waits {
             self.heal_waits_since.get_or_insert(now);
         }
@@ -126,14 +138,17 @@ impl Roller {
         {
             return Roll::Fetch(first..end);
         }
-        let Some(first) = first_here else { return self.finish(end) };
+        let Some(first) = first_here else { return self.finish(end, now) };
         let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
         (self.next_block, self.progress_at) = (Some(next_block), Some(now));
         Roll::Apply { blocks: run.into_iter().map(|(_, block)| block).collect(), next_block }
     }
 
-    fn finish(&mut self, end: u64) -> Roll {
+    fn finish(&mut self, end: u64, now: Duration) -> Roll {
+        if let Some(began_at) = self.began_at {
+            self.last_time = now - began_at;
+        }
         self.reset();
         self.next_block = Some(end);
         Roll::Done

@@ -210,3 +210,20 @@ fn what_older_pivots_left_is_healed_while_the_last_accounts_are_still_on_their_w
         joiner.finish(&chain);
     }
 }
+
+#[test]
+fn a_join_that_ends_some_roots_behind_fetches_their_blocks_first_unless_they_are_withheld() {
+    for (is_withheld, expected) in [(false, 3), (true, 0)] {
+        let mut chain = Chain::new();
+        chain.offers_blocks = true;
+        let mut joiner = Joiner::new(&chain, Encoding::Packed);
+        let is_code = |exchange: &Exchange| matches!(exchange.response, Response::ByteCodes(_));
+        joiner.run(&chain, |exchange| !is_code(exchange), |joiner| joiner.has_all_leaves(&chain));
+        (0..3).for_each(|_| chain.change_every(50));
+        chain.window = 0..=3;
+        joiner.deliver_withheld();
+        let send = |it: &mut Exchange| !(is_withheld && matches!(it.response, Response::Blocks(_)));
+        joiner.run(&chain, send, |joiner| joiner.synced_at().is_some());
+        assert_eq!(joiner.synced_at().unwrap().number, expected);
+    }
+}
