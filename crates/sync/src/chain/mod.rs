@@ -123,6 +123,13 @@ impl Chain {
             && !self.freshness.admits(header, self.known.unix_ms)
     }
 
+    /// Whether validators have given `header` a time that no successor of `base` can have.
+    pub(crate) fn is_misdated(&self, header: &TrustedHeader, base: &Header) -> bool {
+        header.is_signed()
+            && !self.freshness.admits(header, self.known.unix_ms)
+            && !(base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
+    }
+
     pub(crate) fn take_conflicts(&mut self) -> Vec<Conflict> {
         std::mem::take(&mut self.untold)
     }

@@ -103,12 +103,17 @@ impl Follower {
     }
 
     /// Whether a complete store should give up waiting for the next block.
-    pub(super) fn must_heal(&mut self, headers: &Headers, peers: &Peers, now: Duration) -> bool {
+    pub(super) fn must_heal(&mut self, chain: &Chain, peers: &Peers, now: Duration) -> bool {
         let Some(head) = &self.base else {
             self.behind_since.get_or_insert(now);
             return true;
         };
-        let Some(newest) = headers.newest().filter(|newest| newest.number > head.number) else {
+        // While no root is fresh, a misdated header can be the newest. If every node left its base
+        // for that one, none could take the chain's next block.
+        let is_ahead =
+            |it: &&TrustedHeader| it.number > head.number && !chain.is_misdated(it, head);
+        let headers = chain.headers();
+        let Some(newest) = headers.newest().filter(is_ahead) else {
             (self.behind_since, self.least_lag, self.caught_up) = (None, None, true);
             return false;
         };

@@ -318,7 +318,7 @@ impl Syncer {
         match (self.next_blocks(around), head) {
             (Some((blocks, last)), None) => self.replay(blocks, last),
             (Some((blocks, last)), head) => self.commit(Change::Blocks(blocks, last), head),
-            (None, Some(_)) if !self.follower.must_heal(chain.headers(), peers, now) => {
+            (None, Some(_)) if !self.follower.must_heal(chain, peers, now) => {
                 self.snap.cancel();
             }
             (None, head) => match reached {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Header, MAX_BLOCK_BYTES, TrustedHeader};
+use larkspur_chain::{Block, Header, MAX_BLOCK_BYTES, TrustedHeader};
 use larkspur_sync::{Event, Rejection, Submission};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
@@ -20,6 +20,32 @@ fn submit(joiner: &mut Joiner, chain: &Chain, header: TrustedHeader) -> Result<(
 
 fn submit_real(joiner: &mut Joiner, chain: &Chain, number: usize) -> Result<(), Rejection> {
     submit(joiner, chain, chain.headers[number].clone())
+}
+
+#[test]
+fn a_misdated_header_while_no_root_is_fresh_does_not_make_a_node_refuse_the_next_block() {
+    for timestamp_ms in [0, u64::MAX] {
+        let chain = Chain::new();
+        let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+        let extend = |joiner: &mut Joiner, parent: &Header| {
+            let block = Block::default().encode();
+            let header = chain.sign(parent.child(joiner.unix_ms, parent.root, &block));
+            let (submission, answer) = Submission::new(header.clone(), block).unwrap();
+            joiner.handle(Event::Submitted(submission));
+            joiner.turn(&chain, |_| false);
+            assert_eq!(answer.try_recv(), Ok(Ok(())));
+            assert_eq!(joiner.synced_at().as_ref(), Some(&header));
+            header
+        };
+        joiner.unix_ms = 1_000;
+        let last = extend(&mut joiner, chain.head());
+
+        joiner.unix_ms = 100_000;
+        let stray = chain.sign(Header { number: 5_000, timestamp_ms, ..*last });
+        joiner.gossip(0, &Gossip::Headers(vec![stray.signed().clone()]));
+        joiner.run_for(&chain, Duration::from_secs(10), |_| true);
+        extend(&mut joiner, &last);
+    }
 }
 
 /// A node that is complete at block 0 and has no peers, and a chain that has gone on to block 4.

@@ -54,9 +54,11 @@ fn a_fresh_header_displaces_one_with_an_impossible_time_that_came_first_and_was_
         let mut chain = Chain::new();
         let mut joiner = synced(&chain);
         let from_the_future = Header { number: 5_000, timestamp_ms: u64::MAX, ..**chain.head() };
-        joiner.unix_ms = LATER_MS;
+        // Only a node whose own clock is as wrong leaves its root for such a header.
+        joiner.unix_ms = from_the_future.timestamp_ms;
         let wrong = hear(&mut joiner, &chain, from_the_future);
         joiner.run(&chain, |_| true, |joiner| joiner.store().head().as_ref() == Some(&wrong));
+        joiner.unix_ms = LATER_MS;
         if restarts {
             joiner.crash();
         }
