@@ -1,6 +1,6 @@
 # The promises, checked from outside
 
-`make outside` runs [outside/](../outside). It was designed and written from the README and docs/ alone,
+`make outside` runs [testing/outside/](../testing/outside). It was designed and written from the README and docs/ alone,
 before its author had read the node or the lab's checker, and shares no code with them.
 
 - **The truth is its own:** a state of 30,000 accounts and a giant on go-ethereum's trie, four validators,

@@ -96,6 +96,8 @@ func (n *node) followThroughBackups() {
 	for round := 0; going && round < 2*mostFolderBytes/fillerBytes/3; round++ {
 		claimed, copied := c.head().Number, ""
 		together(func() { copied = n.backUp(fmt.Sprint("backup-", round)) }, func() {
+			// A small code that stays leaves no file all garbage, so that none can simply be removed.
+			going = n.apply(2+round, noise(100), nil)
 			for range 3 {
 				going = going && n.applyFiller()
 				record(event{Node: n.name, Kind: "weighed", Value: n.folderBytes(), Limit: mostFolderBytes})

@@ -57,6 +57,7 @@ type chain struct {
 	file     string     // the name of its network file
 	halt     sync.Mutex // held while it stands still
 	restarts sync.Map   // the epoch that a restart began, by the hash of the header that it went on from
+	strays   sync.Map   // the numbers of misdated headers that its validators have signed
 	sets     sync.Map   // the validators' keys, by epoch
 	blobs    sync.Map   // trie nodes and code, by hash
 	mu       sync.Mutex

@@ -54,13 +54,14 @@ func allGoOn(c *chain, nodes []*node, claim, after string) {
 	}
 }
 
-// misdate has the validators sign headers far above their handover with impossible times, both before and after
-// that handover, and a block of next year. One node crashes with them on its mind.
+// misdate has the validators sign a block of next year, and headers with impossible times far above their
+// handover, both before and after it. The first come while no root is fresh, so that there is none to prefer.
 func misdate(c *chain, nodes []*node) {
 	stray := func(like header) {
 		for i, timeMs := range []uint64{0, uint64(now()) + 3_600_000, math.MaxUint64} {
 			h := like
 			h.Number, h.TimeMs, h.Next = like.Number+5000+uint64(i), timeMs, hash{}
+			c.strays.Store(h.Number, true)
 			for _, n := range nodes {
 				n.fault("a misdated header")
 				(&attacker{node: n}).once(headers, encode(c.sign(h)))
@@ -69,14 +70,17 @@ func misdate(c *chain, nodes []*node) {
 	}
 	c.await(3)
 	standStill(c, nodes)
+	for _, n := range nodes {
+		n.stuck("no_fresh_root")
+	}
 	empty := encode([]any{}, []any{})
 	early := c.child(c.head().header)
 	early.TimeMs, early.Block, early.Size = early.TimeMs+365*86_400_000, keccak(empty), uint64(len(empty))
 	nodes[0].expect("misdated", nodes[0].submit(c.sign(early), empty).Result == nil, "a block of next year is refused")
+	stray(c.head().header)
 	c.halt.Unlock()
-	allGoOn(c, nodes, "misdated", "a block of next year")
+	allGoOn(c, nodes, "misdated", "misdated headers")
 
-	stray(c.await(epochSize - 3).header)
 	nodes[1].crashAtRandom()
 	nodes[1].start()
 	handover := c.await(epochSize).header

@@ -143,7 +143,11 @@ func (v *verdict) status(e event) {
 	made := func(number *uint64) bool {
 		return number != nil && *number < uint64(len(blocks)) && int64(blocks[*number].TimeMs) <= e.Got
 	}
-	v.hold("signed", e, s.Head == nil || made(s.Head))
+	isStray := func(number uint64) bool {
+		_, ok := e.node().chain.strays.Load(number)
+		return ok
+	}
+	v.hold("signed", e, s.Head == nil || made(s.Head) || s.State == "syncing" && isStray(*s.Head))
 	if s.Root != nil || s.State == "synced" {
 		v.hold("root", e, made(s.Number) && s.Root != nil && blocks[*s.Number].Root == *s.Root)
 	}
