@@ -71,12 +71,15 @@ func repairInPlace(l *link, server *node) {
 		from, before, destroyed := c.head().Number, l.stateBytes(), harm.do()
 		n.disk.sync()
 		n.stumble()
+		// A quick repair is followed by a heal, and the crash may cost all of that. So each process is judged by itself.
+		beforeCrash := l.stateBytes() - before
 		n.start()
 		synced := n.recovers(c, harm.what)
 		claimed := number(synced)
 		n.expect("repair", max(synced.Stored-stored, stored-synced.Stored) < stored/10, "it says that it stores %d bytes, and said %d before", synced.Stored, stored)
-		record(event{Node: n.name, Kind: "repaired", What: harm.what, Value: l.stateBytes() - before,
+		record(event{Node: n.name, Kind: "repaired", What: harm.what, Value: max(beforeCrash, l.stateBytes()-before-beforeCrash),
 			Limit: destroyed + int64(claimed-from+1)*bytesPerBlock})
+		n.measure("fetched after damage and before a crash, KiB", beforeCrash>>10)
 		n.audit(c, claimed)
 	}
 	if n.disk.own {
