@@ -43,3 +43,9 @@ and 1.3 MB after.
 
 With that and [the last fixes to the engine](bounded-harm.md), at commit `8cde01a`, all 40 runs passed with no violation, while the
 tests ran on the same machine. At 4 MiB the most fetched again after one fault was 2.8 MB.
+
+## After the pivot, the peer manager and the writer were changed
+
+Someone who had not written them ran half of the runs of `scripts/faults` at `545a406`: odd seeds with 4 MiB, and even seeds with
+128 MiB. Each ran both by default and with `LARKSPUR_ROLL_FORWARD=never`, four at a time on eight cores. **All 40 passed**, as did eight more
+of `gauntlet.toml` at `eaffcb3`. The most fetched again after one fault was 2.4 MB under 4 MiB, and 37.1 MB under 128 MiB.

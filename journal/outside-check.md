@@ -228,3 +228,65 @@ Seen once, and its record is gone. In 198 more restarts of nodes with peers, the
 applies to a static peer lasts five seconds. Two in the check do: after a crash it keeps the joiner's link cut until `/status` shows
 stored bytes, for five seconds at most, and it gives one call of `/status` five seconds. So the check probably kept the headers away
 itself, after a `/status` that hung or showed an empty store. Why that would be is not known. The length of the cut is now among its figures.
+
+## After held roots, the bound on the disk and restarts of a network
+
+Someone who had not written the code listed the promises again, from the README, promises.md, operating.md, store.md and
+rpc.md. The 22 claims above still apply, and seven were missing. The last column is a run with `-larkspur` set to the
+program of `1eaf856`, which had the defects that these promises rule out.
+
+| claim | how it is pressed | at `1eaf856` |
+|---|---|---|
+| A root that a node answers at while it heals is whole on the disk | One node under `--root-source`, and one whose peers have no blocks. 12 crashes in a heal, half of them after code was withheld for longer than a checkpoint. Each is audited before the restart | 28 of 36 wrong |
+| The backup of a synced node verifies, at the root claimed or a later one | One in each of those heals, and 87 while blocks are applied and files cleaned | 20 of 24 |
+| A crash while rolling forward loses no block | Four crashes. A relay sees at which block the joiner goes on | 4 of 13 |
+| No valid block stops a node | Sixteen pages are nearly emptied and then cleaned, and their only sibling is deleted | it aborts |
+| The folder stays within its bound | Twice the bound is written, under rotating backups | 264 MiB, where 131 are allowed |
+| A header with a wrong time halts nobody | Times of zero, an hour ahead and 2^64, while no root is fresh and around a handover; a block of next year | 9 of 10 |
+| A halted network is restarted, in the same processes | Three nodes. Two histories, whose proof is shown again afterwards; then a halt past the trust period | it has no such command |
+
+Two first versions could not fail, or not always. With only large codes written, every old file was all garbage and was simply
+removed, so the old program kept the bound. And it passed one run of the misdated headers, which then came only while a root was fresh.
+
+### What it found
+
+**One misdated header could halt a network that had stood still for eight intervals.** With no fresh root to prefer, every node took
+header 5005 for the head, found that it had that root, and declared it. Each then refused block 4 as passed, until the trust period ran out.
+A follower recovers from this when a peer shows it a fresh header, which is all that the tests had tried; but here nobody could make one.
+A complete store now stays at its root rather than heal toward a header that is not fresh and is dated ahead, or before its own.
+
+With that fix **all 29 claims held**, on four cores of a virtual machine. None was wrong of 49,755 reads and 13,774 answers to peers,
+and the aged folder had 53 MiB at most. The run took 153 s, and the check as it was before took 151 s beside it.
+
+Seen, and left:
+
+- A header now takes 550 ms to pass a node with a stalled disk, where it took 7: it waits half an interval for its block.
+- A peer that drops only requests for blocks is rested for all requests. With two such peers and no other, a follower said
+  `not_served` for 14 s at a time.
+
+**Still not checked from outside,** besides the lists above: reorganisations under a root source, a heal too large to keep its root,
+a moment of read errors, a twin's files, SIGHUP, roots given up for memory, and block filters.
+
+### Fault tests that were changed
+
+Reviewed against `1eaf856`, up to `6c66e8c`, by someone who wrote neither version.
+
+| test | as strict? |
+|---|---|
+| `a_header_from_long_ago_or_from_the_future…` | **Looser, tightened.** It allowed 300 s for 20 ms. It now allows the half interval that lark-1.md names. |
+| `a_store_that_is_backed_up_again_and_again…` | **Its workload changed** together with a fix. It now runs both. |
+| `a_half_healed_node_is_never_synced…` | **Looser, restored:** one point of a heal, where there had been all. |
+| The tests of rolling forward | **Looser, restored:** nothing was left to say that `never` takes no blocks. |
+| `assert_recovers` | Stricter for the root under a heal, but it looked at the newest held root only. It now demands that there is no other. |
+| `a_useful_peer_that_was_lost…` | **Looser,** as the other nodes no longer claim state. A new test has them claim it, and be useless. |
+| The fine for a lie | **Deleted** with the fine, though a ban can be waived. Its author has put both back. |
+| The lab's probes of a syncing node that refuses | **Looser, and only partly restored.** Such a node bans a prober that asks much. Storage and nodes were asked for in one probe of 16; now each of the three kinds that name a root is in over a third. The outside check changes its address instead. On one core the lab also visits an eighth as often. |
+| The other tests of the peer manager and of unasked bytes | They follow the new rules, with exact counts. Keeping every useful peer became keeping half, on purpose. |
+| The simulator on the real supervisor | Yes: the same seeds, patience, convergence and checks, and more checks. A crash may cost a 64th of the trust period, as promises.md says. |
+| Wrong clocks, misdated validators, two headers, forged pages, the clone's removal | Yes, or stricter. |
+
+The reviewer changed two tests, which are for someone else to review:
+
+- `a_fresh_header_displaces_one_with_an_impossible_time…` had its header declared by way of the defect above. The node's clock is now as wrong as the header meanwhile.
+- The cost of a repair failed once, with 5.80 MB where 5.36 were allowed. The repair took 120 ms, so the planned crash came 200 ms into
+  the heal, which promise 3 lets a node lose. The same limit now holds for each of the two processes, and not for their sum.
