@@ -261,8 +261,10 @@ and the aged folder had 53 MiB at most. The run took 153 s, and the check as it 
 Seen, and left:
 
 - A header now takes 550 ms to pass a node with a stalled disk, where it took 7: it waits half an interval for its block.
-- A peer that drops only requests for blocks is rested for all requests. With two such peers and no other, a follower said
-  `not_served` for 14 s at a time.
+- **Peers that offer blocks and never send them can keep a node from becoming fresh,** if it has no others, though they would serve a heal.
+  A later run, at a load of 550, broke two claims so: the joiner with `--roll-forward never` was not synced for 90 s. It went round every 21 s:
+  it asked for blocks, said `not_served`, and then ended its heal at a root that was 15 s old. The likely cause is that a peer with a
+  late request gets no other work until that times out, after 20 s. No answer was wrong. The check has not been changed for it.
 
 **Still not checked from outside,** besides the lists above: reorganisations under a root source, a heal too large to keep its root,
 a moment of read errors, a twin's files, SIGHUP, roots given up for memory, and block filters.
