@@ -8,6 +8,7 @@
 //! that the store accepts from the network.
 
 mod account;
+mod branches;
 mod diff;
 mod encode;
 mod hasher;
@@ -20,6 +21,7 @@ mod proof;
 mod proven;
 
 pub use account::{Account, EMPTY_CODE, EMPTY_ROOT};
+pub use branches::Branches;
 pub use diff::{Diff, Entry, Fingerprints, ReadTrie, Sketch};
 pub use hasher::{Hashed, Hasher, Parts, SMALL_SUBTREE, Subtree, root};
 pub use keccak::keccak_all;

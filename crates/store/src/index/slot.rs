@@ -22,9 +22,14 @@ const _: () = assert!(size_of::<Slot>() == 56);
 impl Slot {
     #[inline]
     pub(crate) fn node(&self) -> Option<NodeRef> {
+        self.node_ref().copied()
+    }
+
+    #[inline]
+    pub(crate) fn node_ref(&self) -> Option<&NodeRef> {
         match self {
             Self::Empty => None,
-            Self::Page { node, .. } | Self::Branch { node, .. } => Some(*node),
+            Self::Page { node, .. } | Self::Branch { node, .. } => Some(node),
         }
     }
 

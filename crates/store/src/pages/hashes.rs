@@ -5,10 +5,9 @@
 
 use std::ops::Range;
 
-use alloy_primitives::B256;
 use larkspur_trie::{
-    Hasher, Kind, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch, keccak_all,
-    nibble, shared_nibbles,
+    Branches, Hasher, Kind, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, nibble,
+    shared_nibbles,
 };
 use rayon::prelude::*;
 
@@ -157,11 +156,7 @@ pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
         }
         // Most pages are one branch, of which the small subtrees are the children.
         if subtrees.iter().all(|subtree| subtree.path.depth() == path.depth() + 1) {
-            let mut children = [None; 16];
-            for subtree in subtrees {
-                children[usize::from(subtree.path.nibble(path.depth()))] = Some(subtree.node);
-            }
-            branches.push(|out| encode_branch(&children, out));
+            branches.add(subtrees.iter().map(|it| (it.path.nibble(path.depth()), &it.node)));
             flat.push(at);
         } else {
             hasher.add(Parts { subtrees, ..Parts::of(Kind::Slot, &no_leaves) }, path.depth());
@@ -169,36 +164,9 @@ pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
         }
     }
     let mut nodes = Vec::from_iter(outlines.iter().map(|outline| outline.subtrees[0].node));
-    let computed = branches.take_nodes().into_iter().chain(tops(hasher, deep.len()));
+    let computed = branches.nodes().iter().copied().chain(tops(hasher, deep.len()));
     for (at, node) in flat.into_iter().chain(deep).zip(computed) {
         nodes[at] = node;
     }
     nodes
-}
-
-/// Encoded nodes that are to be hashed together.
-#[derive(Debug, Default)]
-pub(crate) struct Branches {
-    encoded: Vec<u8>,
-    places: Vec<Range<usize>>,
-}
-
-impl Branches {
-    /// Adds the node that `encode` appends.
-    pub(crate) fn push(&mut self, encode: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.encoded.len();
-        encode(&mut self.encoded);
-        self.places.push(start..self.encoded.len());
-    }
-
-    /// The references to the nodes so far, which it then forgets.
-    pub(crate) fn take_nodes(&mut self) -> Vec<NodeRef> {
-        let nodes = Vec::from_iter(self.places.drain(..).map(|at| &self.encoded[at]));
-        let refer = |(node, hash): (&&[u8], B256)| {
-            if node.len() < 32 { NodeRef::from_slice(node) } else { hash.into() }
-        };
-        let nodes = nodes.iter().zip(keccak_all(&nodes)).map(refer).collect();
-        self.encoded.clear();
-        nodes
-    }
 }

@@ -14,9 +14,7 @@ mod stored;
 
 pub(crate) use self::changes::encode_changes;
 pub(crate) use self::entry::{Entry, pack_leaves};
-pub(crate) use self::hashes::{
-    Branches, PageHashes, Piece, hash_leaves, page_hashes, small_subtrees,
-};
+pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small_subtrees};
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, read_delta};

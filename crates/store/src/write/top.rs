@@ -6,15 +6,11 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, encode_branch, encode_extension};
+use larkspur_trie::{Branches, EMPTY_ROOT, NodeRef, Path, Tree};
 
 use super::changes::{Changes, Content, PageChange};
 use super::planner::Planner;
 use crate::index::{Index, Slot};
-use crate::pages::Branches;
-
-/// Branches that are encoded before they are hashed, which is as many as stay in the cache.
-const HASHED_TOGETHER: usize = 64;
 
 /// The branches above this many pages are loaded into the processor's cache together, and are hashed
 /// before they have left it.
@@ -90,7 +86,7 @@ pub(super) fn rehash_top(
     top.hash();
     out.branches.extend(top.branches.iter().map(|branch| (branch.tree, branch.path, branch.node)));
     out.merges.append(&mut top.merges);
-    let hash = |root| top.node(root).map_or(EMPTY_ROOT, |node| node.hash());
+    let hash = |root| top.node(&root).map_or(EMPTY_ROOT, |node| node.hash());
     roots.into_iter().map(|(tree, root)| (tree, hash(root))).collect()
 }
 
@@ -151,11 +147,11 @@ impl<'a> Top<'a> {
         Outcome::Branch(self.branches.len() - 1)
     }
 
-    fn node(&self, outcome: Outcome) -> Option<NodeRef> {
+    fn node<'s>(&'s self, outcome: &'s Outcome) -> Option<&'s NodeRef> {
         match outcome {
             Outcome::Empty => None,
             Outcome::Page { node, .. } => Some(node),
-            Outcome::Branch(at) => Some(self.branches[at].node),
+            Outcome::Branch(at) => Some(&self.branches[*at].node),
         }
     }
 
@@ -165,26 +161,26 @@ impl<'a> Top<'a> {
         let mut order =
             Vec::from_iter(self.branches[first..].iter().map(|it| it.height).zip(first..));
         order.sort_unstable();
-        let (heights, mut encoded) = (order.chunk_by(|a, b| a.0 == b.0), Branches::default());
-        for together in heights.flat_map(|all| all.chunks(HASHED_TOGETHER)) {
-            together
-                .iter()
-                .for_each(|(_, at)| encoded.push(|out| self.encode(&self.branches[*at], out)));
-            for ((_, at), node) in together.iter().zip(encoded.take_nodes()) {
-                self.branches[*at].node = node;
+        let mut done = 0;
+        let mut hashed = Branches::default();
+        for level in order.chunk_by(|a, b| a.0 == b.0) {
+            level.iter().for_each(|(_, at)| self.add_to(&mut hashed, &self.branches[*at]));
+            for ((_, at), node) in level.iter().zip(&hashed.nodes()[done..]) {
+                self.branches[*at].node = *node;
             }
+            done += level.len();
         }
     }
 
-    fn encode(&self, branch: &Pending<'_>, out: &mut Vec<u8>) {
+    fn add_to(&self, hashed: &mut Branches, branch: &Pending<'_>) {
         if let Some(Pending { path, node, .. }) = branch.extends_to.map(|at| &self.branches[at]) {
-            return encode_extension(branch.path.depth(), path, node, out);
+            return hashed.add_extension(branch.path.depth(), path, node);
         }
-        let mut children = std::array::from_fn(|nibble| branch.old[nibble].node());
+        let mut children: [_; 16] = std::array::from_fn(|nibble| branch.old[nibble].node_ref());
         for (nibble, outcome) in &self.changed[branch.changed.clone()] {
-            children[*nibble] = self.node(*outcome);
+            children[*nibble] = self.node(outcome);
         }
-        encode_branch(&children, out);
+        hashed.add((0..).zip(children).filter_map(|(nibble, child)| Some((nibble, child?))));
     }
 }
 

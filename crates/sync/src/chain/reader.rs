@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use larkspur_chain::{Distrust, TrustedHeader, ValidatorHistory};
+use larkspur_chain::{Distrust, SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Request, Response};
 use parking_lot::RwLock;
 
@@ -78,6 +78,13 @@ impl ChainReader {
     /// By how much a fresh header's time may differ from our clock.
     pub(crate) fn freshness(&self) -> Freshness {
         self.freshness
+    }
+
+    /// `signed` as it has been verified before, if it has, with the very same signatures.
+    pub(crate) fn known_header(&self, signed: &SignedHeader) -> Option<TrustedHeader> {
+        let snapshot = self.snapshot.read();
+        let known = snapshot.headers.get(signed.header.number)?;
+        (known.is_signed() && known.signed() == signed).then(|| known.clone())
     }
 
     /// The size of block `number`, if its header is known.

@@ -52,7 +52,12 @@ fn verify_in_order(
     let (mut validators, unix_ms) = chain.validators_with_time();
     let mut trusted = Vec::with_capacity(headers.len());
     for signed in headers {
-        match validators.verify(signed, unix_ms) {
+        // A block's header has usually been announced before, and its signatures checked then.
+        let verified = match chain.known_header(&signed) {
+            Some(known) => validators.signers(&known, unix_ms).map(|_| known.clone()),
+            None => validators.verify(signed, unix_ms),
+        };
+        match verified {
             Ok(header) => {
                 validators.record(&header, unix_ms, chain.freshness().0);
                 trusted.push(header);

@@ -136,7 +136,7 @@ async fn run(args: Args) -> Result<()> {
                 }
                 continue;
             }
-            _ = poll.tick() => file.poll(&running.node.status().reason, &network),
+            _ = poll.tick() => running.node.readable().err().and_then(|reason| file.poll(&reason, &network)),
             _ = hangup.recv() => {
                 // The signal also comes when the terminal is closed, and nobody could stop us then.
                 if had_terminal && !io::stderr().is_terminal() {

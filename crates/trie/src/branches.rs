@@ -1,0 +1,32 @@
+//! Hashing inner nodes whose children's references are known, many at a time.
+
+use crate::encode;
+use crate::keccak::NodeBatch;
+use crate::{NodeRef, Path};
+
+/// Inner nodes that are hashed together. They are numbered from zero as they are added.
+#[derive(Debug, Default)]
+pub struct Branches(NodeBatch);
+
+impl Branches {
+    /// Adds the branch that has these children, each with its nibble, ascending.
+    #[inline]
+    pub fn add<'a>(&mut self, children: impl Iterator<Item = (u8, &'a NodeRef)>) {
+        self.0.push(|out, _| {
+            let mut branch = encode::Branch::new(out);
+            children.for_each(|(nibble, child)| branch.add(nibble, child));
+            branch.finish()
+        });
+    }
+
+    /// Adds the extension that leads from `depth` to the `branch` at `path`.
+    pub fn add_extension(&mut self, depth: usize, path: &Path, branch: &NodeRef) {
+        self.0.push(|out, _| encode::extension(depth, path, branch, out));
+    }
+
+    /// The references to all nodes so far.
+    pub fn nodes(&mut self) -> &[NodeRef] {
+        self.0.flush();
+        self.0.refs()
+    }
+}
