@@ -55,6 +55,8 @@ impl Cleaning {
     /// Moves about `bytes` of records, durably.
     pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
         let mut changes = Changes::default();
+        // A buffer that grew by doubling would leave the allocator as much again in smaller ones.
+        changes.records.reserve(bytes as usize + READ_TOGETHER * writer.options().page_bytes);
         while !self.pages.is_empty() && (changes.records.len() as u64) < bytes {
             let places = self.pages.split_off(self.pages.len().saturating_sub(READ_TOGETHER));
             self.move_pages(writer, &places, &mut changes)?;

@@ -73,6 +73,14 @@ impl SnapshotDraft {
         self.len.into()
     }
 
+    /// Records are written one by one, so that a step of megabytes needs no buffer of that size.
+    fn append(&mut self, records: Records) -> Result<()> {
+        let sealed = records.seal(self.header.salt, Position { file: 0, offset: self.len });
+        self.file.write_at(&sealed, self.len.into())?;
+        self.len += sealed.len() as u32;
+        Ok(())
+    }
+
     /// Writes about `bytes` more. If that is all, and no clone is being made, it ends the snapshot
     /// with `meta` and `debts`, and puts it in the place of the last one.
     pub(super) fn step<'a>(
@@ -82,17 +90,20 @@ impl SnapshotDraft {
         (meta, debts): (&Meta, impl Iterator<Item = (&'a alloy_primitives::B256, &'a Debt)>),
     ) -> Result<Option<Snapshot>> {
         let (log, index) = (&writer.shared().log, writer.shared().index.read());
-        let mut records = Records::default();
-        while !self.walk.is_done() && (records.len() as u64) < bytes {
+        let end = u64::from(self.len) + bytes;
+        while !self.walk.is_done() && u64::from(self.len) < end {
+            let mut records = Records::default();
             let pages = self.walk.next_pages(&index, PER_RECORD.min(bytes as usize / 64 + 1));
             records.push(RecordKind::PageLocations, |out| {
                 pages.iter().for_each(|page| put_page(page, out))
             });
+            self.append(records)?;
         }
         let names = self.walk.is_done().then(|| log.try_lock_names()).flatten();
         if names.is_some() {
             // It names records up to the end of the log, which must outlast any crash that it does.
             log.sync()?;
+            let mut records = Records::default();
             put_codes(&index, &mut records);
             let debts = debts
                 .map(|(account, debt)| AccountDebt { account: *account, debt: Some(debt.clone()) });
@@ -103,11 +114,9 @@ impl SnapshotDraft {
                 meta: meta.clone(),
             }
             .put(&mut records);
+            self.append(records)?;
         }
-        let sealed = records.seal(self.header.salt, Position { file: 0, offset: self.len });
-        self.file.write_at(&sealed, self.len.into())?;
         self.file.sync()?;
-        self.len += sealed.len() as u32;
         if names.is_none() {
             return Ok(None);
         }
