@@ -11,10 +11,9 @@ use std::time::Duration;
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, cost};
 use larkspur_wire::{Host, Raw, Request, Response};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 
 use super::shared::Shared;
-use crate::allocator::release_spare_memory;
 
 /// One thread fills gigabits from memory. The others are for when it waits for the disk.
 const MAX_THREADS: usize = 4;
@@ -27,9 +26,6 @@ const UNSENT_BYTES: u64 = 256 << 10;
 
 /// How often peers that had too much unsent are looked at again.
 const RECHECK: Duration = Duration::from_millis(10);
-
-/// A thread that has had no request for this long is not in the middle of serving a join.
-const IDLE_TIME: Duration = Duration::from_millis(500);
 
 /// Serving state yields the processor to following and to reads, so that a flood delays neither.
 /// Beside one busy thread it still gets a tenth.
@@ -134,17 +130,11 @@ impl Server {
     }
 
     fn next(&self, pending: &Pending, net: &Network) -> Option<(Turn, (Raw, Permit))> {
-        let (mut queue, mut is_idle) = (pending.queue.lock(), false);
+        let mut queue = pending.queue.lock();
         while !self.shared.is_stopping() {
             match queue.pop(|peer| net.unsent(peer) < UNSENT_BYTES) {
                 Some(next) => return Some(next),
-                None if queue.is_empty() && is_idle => pending.wake.wait(&mut queue),
-                None if queue.is_empty() => {
-                    is_idle = pending.wake.wait_for(&mut queue, IDLE_TIME).timed_out();
-                    if is_idle {
-                        MutexGuard::unlocked(&mut queue, release_spare_memory);
-                    }
-                }
+                None if queue.is_empty() => pending.wake.wait(&mut queue),
                 None => {
                     pending.wake.wait_for(&mut queue, RECHECK);
                 }
