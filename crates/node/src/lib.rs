@@ -1,6 +1,7 @@
 //! The Larkspur node: joins a network, follows it, serves other nodes and answers reads.
 
 mod advertised;
+mod allocator;
 mod backend;
 pub mod changes;
 mod datadir;

@@ -11,9 +11,10 @@ use std::time::Duration;
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, cost};
 use larkspur_wire::{Host, Raw, Request, Response};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use super::shared::Shared;
+use crate::allocator::release_spare_memory;
 
 /// One thread fills gigabits from memory. The others are for when it waits for the disk.
 const MAX_THREADS: usize = 4;
@@ -26,6 +27,9 @@ const UNSENT_BYTES: u64 = 256 << 10;
 
 /// How often peers that had too much unsent are looked at again.
 const RECHECK: Duration = Duration::from_millis(10);
+
+/// A thread that has had no request for this long is not in the middle of serving a join.
+const IDLE_TIME: Duration = Duration::from_millis(500);
 
 /// Serving state yields the processor to following and to reads, so that a flood delays neither.
 /// Beside one busy thread it still gets a tenth.
@@ -130,11 +134,17 @@ impl Server {
     }
 
     fn next(&self, pending: &Pending, net: &Network) -> Option<(Turn, (Raw, Permit))> {
-        let mut queue = pending.queue.lock();
+        let (mut queue, mut is_idle) = (pending.queue.lock(), false);
         while !self.shared.is_stopping() {
             match queue.pop(|peer| net.unsent(peer) < UNSENT_BYTES) {
                 Some(next) => return Some(next),
-                None if queue.is_empty() => pending.wake.wait(&mut queue),
+                None if queue.is_empty() && is_idle => pending.wake.wait(&mut queue),
+                None if queue.is_empty() => {
+                    is_idle = pending.wake.wait_for(&mut queue, IDLE_TIME).timed_out();
+                    if is_idle {
+                        MutexGuard::unlocked(&mut queue, release_spare_memory);
+                    }
+                }
                 None => {
                     pending.wake.wait_for(&mut queue, RECHECK);
                 }

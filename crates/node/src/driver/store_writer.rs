@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::abort_on_panic::AbortOnPanic;
 use super::inbox::{Input, StoreChannels};
 use super::shared::Shared;
+use crate::allocator::release_spare_memory;
 use crate::supervisor::{Opened, RETRY, Supervisor};
 
 /// The pause of the background scrub after each megabyte or so. It gets through 180 GB in two days.
@@ -68,7 +69,10 @@ fn run_store(shared: &Shared, supervisor: &mut Supervisor, Opened { resume, read
                 QUIET_TIME
             }
             None if supervisor.maintain() => Duration::ZERO,
-            None => MAINTENANCE_INTERVAL,
+            None => {
+                release_spare_memory();
+                MAINTENANCE_INTERVAL
+            }
         });
     });
 }
@@ -107,6 +111,7 @@ impl Opening<'_> {
 
     /// Waits, unless the store is to be closed. Returns whether it stays open.
     fn pause(&self, time: Duration) -> bool {
+        release_spare_memory();
         self.goes_on() && self.ending.recv_timeout(time) == Err(RecvTimeoutError::Timeout)
     }
 }
