@@ -10,7 +10,7 @@ use larkspur_adversary::SeededRng;
 use larkspur_adversary::lies::Asked;
 use larkspur_chain::ValidatorHistory;
 use larkspur_store::{Repair, Result, Store};
-use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, Write};
+use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, TICK, Write};
 use larkspur_wire::Response;
 use rand::Rng;
 
@@ -48,6 +48,10 @@ pub(super) struct Process {
     /// Present from when the store is opened until it is closed.
     opening: Option<Opening>,
     retry_at: Duration,
+    /// When the engine wants its next step if nothing happens, and whether it has had one since the peer
+    /// manager was last told of it.
+    step_due: Duration,
+    has_news: bool,
 }
 
 struct Opening {
@@ -82,6 +86,8 @@ impl Process {
             pool: Vec::new(),
             opening: None,
             retry_at: Duration::ZERO,
+            step_due: Duration::ZERO,
+            has_news: false,
         })
     }
 
@@ -98,7 +104,9 @@ impl Process {
     }
 
     pub(super) fn report_to_network(&mut self, now: Duration) {
-        self.network.report(&self.engine, now);
+        if std::mem::take(&mut self.has_news) {
+            self.network.report(&self.engine, now);
+        }
     }
 
     pub(super) fn trust(&self) -> &Trust {
@@ -190,10 +198,16 @@ impl Process {
         false
     }
 
-    /// Gives the engine its events. Returns a thread for each new job, and what concerns the network.
+    /// Gives the engine its events, unless it has none and is resting. Returns a thread for each new job, and what concerns the network.
     pub(super) fn think(&mut self, now: Now) -> (Vec<Thread>, Vec<Action>) {
         let (mut threads, mut rest) = (Vec::new(), Vec::new());
-        for action in self.engine.step(now, self.inbox.1.try_iter()) {
+        let mut events = self.inbox.1.try_iter().peekable();
+        if events.peek().is_none() && now.monotonic + TICK <= self.step_due {
+            return (threads, rest);
+        }
+        let actions = self.engine.step(now, events);
+        (self.step_due, self.has_news) = (now.monotonic + self.engine.next_step_in(), true);
+        for action in actions {
             match (action, &mut self.opening) {
                 (Action::Run(job @ (Job::Verify(_) | Job::Sketch(_))), _) => {
                     self.pool.push(job);

@@ -11,6 +11,7 @@ use larkspur_net::Contact;
 use larkspur_state::{SplitMix, Topic};
 use larkspur_sync::PeerId;
 use larkspur_wire::{Host, Protocol, Raw};
+use parking_lot::Mutex;
 
 use self::downlink::Downlink;
 use crate::joiner::JoinerEvent;
@@ -52,8 +53,12 @@ impl End {
     }
 
     pub(crate) fn contact(self) -> Contact {
-        let key = SplitMix::new(0, Topic::Address, self.ip().to_bits(), 0).key();
-        Contact::new(key.public_key(), (self.ip(), 30303).into())
+        // Working a public key out at every dial would take a tenth of a run.
+        static CONTACTS: Mutex<BTreeMap<Ipv4Addr, Contact>> = Mutex::new(BTreeMap::new());
+        *CONTACTS.lock().entry(self.ip()).or_insert_with(|| {
+            let key = SplitMix::new(0, Topic::Address, self.ip().to_bits(), 0).key();
+            Contact::new(key.public_key(), (self.ip(), 30303).into())
+        })
     }
 
     pub(crate) fn at(contact: Contact) -> Self {
