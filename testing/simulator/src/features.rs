@@ -68,6 +68,12 @@ pub(crate) enum Feature {
     Freeloaders,
     /// Joiners have fewer places than there are peers
     FewPlaces,
+    /// Sectors go bad under a running node
+    BadSectors,
+    /// Disks have little room left for a while
+    NearlyFull,
+    /// Joiners are started from their backups
+    Restores,
 }
 
 impl Setup {
@@ -160,6 +166,13 @@ impl Setup {
             }),
             Feature::Rot => {
                 self.add_faults(4, rng, |rng| either(Kind::BitRot, Kind::RotAtRest, rng))
+            }
+            Feature::BadSectors => self.add_faults(5, rng, |_| Kind::BadSector),
+            Feature::NearlyFull => {
+                self.add_faults(6, rng, |rng| Kind::NearlyFull(spread(1..100_000, rng).into()))
+            }
+            Feature::Restores => {
+                self.add_faults(12, rng, |rng| either(Kind::Backup, Kind::Restore, rng))
             }
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {

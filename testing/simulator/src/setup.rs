@@ -149,7 +149,13 @@ pub(crate) enum Kind {
     IoError(u64),
     /// After the first number of reads from its disk, the second number of them fail.
     ReadErrors(u64, u64),
+    /// Some bytes of one of its files can never be read again.
+    BadSector,
+    /// Its disk has only so many bytes more than are in use.
+    NearlyFull(u64),
     Backup,
+    /// It is stopped, and started from its last backup.
+    Restore,
     /// Its clock is ahead by so many milliseconds.
     WrongClock(i64),
 }
@@ -174,6 +180,9 @@ impl Kind {
             Self::RotAtRest => "faults: rot at rest",
             Self::IoError(_) => "faults: I/O error",
             Self::ReadErrors(..) => "faults: read errors",
+            Self::BadSector => "faults: bad sector",
+            Self::NearlyFull(_) => "faults: disk nearly full",
+            Self::Restore => "faults: restored from a backup",
             Self::Backup => "faults: backup",
             Self::WrongClock(_) => "faults: wrong clock",
         }

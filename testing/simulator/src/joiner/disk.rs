@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use larkspur_adversary::SeededRng;
+use larkspur_adversary::{SeededRng, spread};
 use larkspur_simfs::{SimFs, Survives};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -42,4 +42,20 @@ pub(super) fn rot(disk: &SimFs, rng: &mut SeededRng) {
         _ => bytes[at] ^= rng.random_range(1..=u8::MAX),
     }
     disk.replace(path, Some(bytes));
+}
+
+/// Makes some bytes of one file of the store unreadable.
+pub(super) fn break_sector(disk: &SimFs, rng: &mut SeededRng) {
+    let Some(path) = files_in(disk, SimFs::STORE).choose(rng).cloned() else { return };
+    let first = rng.random_range(0..=disk.read(&path).len());
+    disk.make_unreadable(&path, first..first + spread(1..4_096, rng) as usize);
+}
+
+/// Gives the store the files of `backup` in the place of its own, as an operator's copy does.
+pub(super) fn restore(disk: &SimFs, backup: &str) {
+    files_in(disk, SimFs::STORE).iter().for_each(|path| disk.replace(path, None));
+    for path in files_in(disk, backup) {
+        let name = path.strip_prefix(backup).expect("it is in that folder");
+        disk.replace(&Path::new(SimFs::STORE).join(name), Some(disk.read(&path)));
+    }
 }

@@ -17,12 +17,15 @@ pub(super) struct Ailments {
     stalled: Duration,
     flush_stalled: Duration,
     full: Duration,
+    nearly_full: Duration,
     /// By how many milliseconds its clock is ahead, and until when.
     wrong_clock: (i64, Duration),
     /// The crash that its disk is set to cause: how long it lasts, and what the disk keeps.
     doom: Option<(Duration, Survives)>,
     has_had_io_errors: bool,
     closed_at: Duration,
+    /// One may lie in a record that only the next opening reads, so this is never taken back.
+    has_bad_sectors: bool,
     rot: Rot,
 }
 
@@ -47,6 +50,8 @@ impl Ailments {
             Kind::DiskStall => extend(&mut self.stalled),
             Kind::FlushStall => extend(&mut self.flush_stalled),
             Kind::DiskFull => extend(&mut self.full),
+            Kind::NearlyFull(_) => extend(&mut self.nearly_full),
+            Kind::BadSector => self.has_bad_sectors = true,
             Kind::WrongClock(ahead_ms) => self.wrong_clock = (ahead_ms, now + fault.lasts),
             Kind::CrashInWrite(_, survives) => self.doom = Some((fault.lasts, survives)),
             Kind::IoError(_) | Kind::ReadErrors(..) => self.has_had_io_errors = true,
@@ -66,6 +71,15 @@ impl Ailments {
         now < self.full
     }
 
+    pub(super) fn is_nearly_full(&self, now: Duration) -> bool {
+        now < self.nearly_full
+    }
+
+    /// Whether all of its disk can be read, and is as it was written.
+    pub(super) fn is_sound(&self) -> bool {
+        self.rot == Rot::None && !self.has_bad_sectors
+    }
+
     /// What its wall clock shows.
     pub(super) fn clock_ms(&self, now: Duration) -> u64 {
         let (ahead_ms, until) = self.wrong_clock;
@@ -75,7 +89,7 @@ impl Ailments {
     /// When the last of them ends.
     pub(super) fn until(&self) -> Duration {
         let (disk, (_, wrong_clock)) = (self.working_from(Thread::Checkpointer), self.wrong_clock);
-        disk.max(self.cut).max(self.full).max(wrong_clock).max(self.closed_at)
+        disk.max(self.cut).max(self.full).max(self.nearly_full).max(wrong_clock).max(self.closed_at)
     }
 
     pub(super) fn on_store_closed(&mut self, now: Duration) {
@@ -116,9 +130,9 @@ impl Ailments {
     /// Whether a fault accounts for a failure of the store.
     pub(super) fn explain(&self, failure: &Error) -> bool {
         match failure {
-            Error::Full => !self.full.is_zero(),
-            Error::Damaged(_) => self.rot != Rot::None || self.has_had_io_errors,
-            Error::Io(_) => self.has_had_io_errors,
+            Error::Full => !self.full.max(self.nearly_full).is_zero(),
+            Error::Damaged(_) => !self.is_sound() || self.has_had_io_errors,
+            Error::Io(_) => self.has_had_io_errors || self.has_bad_sectors,
             _ => false,
         }
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 use larkspur::supervisor::{Folder, Trust};
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{FileSystem, Options, Store};
+use larkspur_store::{Options, Store};
 use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
 use rand::Rng;
 
@@ -65,7 +65,8 @@ pub(crate) struct Joiner {
     poll_at: Duration,
     /// The disks that rollbacks will bring back.
     copies: BTreeMap<usize, (SimFs, Rot)>,
-    backups: u32,
+    /// The folder of its last backup that was completed.
+    backup: Option<(String, Rot)>,
 }
 
 /// What the world asks of it, and tells it.
@@ -80,7 +81,7 @@ impl Joiner {
                 time.at(fault.at / 2, Event::Joiner(index, JoinerEvent::Remember(number)));
             }
         }
-        let (disk, operator, process, ailments, watch, refetch, wrote_at, poll_at, copies, backups) =
+        let (disk, operator, process, ailments, watch, refetch, wrote_at, poll_at, copies, backup) =
             Default::default();
         Self {
             index,
@@ -93,7 +94,7 @@ impl Joiner {
             wrote_at,
             poll_at,
             copies,
-            backups,
+            backup,
         }
     }
 
@@ -269,6 +270,9 @@ impl Joiner {
     fn tend(&mut self, env: &mut Env<'_>) -> Verdict {
         let now = env.time.now();
         self.disk.set_full(self.ailments.is_full(now));
+        if !self.ailments.is_nearly_full(now) {
+            self.disk.set_capacity(None);
+        }
         if self.process.is_none() {
             self.start(env)?;
         }
@@ -296,7 +300,7 @@ impl Joiner {
     }
 
     fn open(&mut self, env: &mut Env<'_>) -> Verdict {
-        let had_rot = self.may_be_rotten();
+        let had_rot = !self.ailments.is_sound();
         let Some(process) = &mut self.process else { return Ok(()) };
         let is_opened = process.open(env.time.now(), env.time.some_millis(1..4_000));
         if let Some(repair) = process.take_repair() {
@@ -358,7 +362,7 @@ impl Joiner {
         env: &mut Env<'_>,
         check: impl FnOnce(&mut Watch, &Subject<'_>, &mut Env<'_>) -> Verdict,
     ) -> Verdict {
-        let (synced, is_sound) = (self.synced(env.time.now()), !self.may_be_rotten());
+        let (synced, is_sound) = (self.synced(env.time.now()), self.ailments.is_sound());
         if let Some(process) = &self.process
             && let Some(store) = process.store().filter(|_| env.setup.timed.is_none())
         {
@@ -428,7 +432,17 @@ impl Joiner {
                 self.disk.fail_after(u32::MAX.into(), Errno::IO);
                 self.disk.fail_reads(first..first + count);
             }
-            Kind::Backup => return self.back_up(env),
+            Kind::BadSector => disk::break_sector(&self.disk, env.time.rng()),
+            Kind::NearlyFull(bytes) => self.disk.set_capacity(Some(self.disk.used_bytes() + bytes)),
+            Kind::Restore => {
+                if let Some((backup, rot)) = self.backup.clone() {
+                    self.end_process(fault.lasts, None, env);
+                    disk::restore(&self.disk, &backup);
+                    self.ailments.set_rot(rot);
+                    self.on_data_destroyed();
+                }
+            }
+            Kind::Backup => return self.back_up(index, env),
             Kind::Kill => self.end_process(fault.lasts, None, env),
             Kind::PowerLoss => self.end_process(fault.lasts, Some(Survives::Some), env),
             Kind::Restart | Kind::RotAtRest => {
@@ -451,6 +465,7 @@ impl Joiner {
                 self.end_process(fault.lasts, Some(Survives::Some), env);
                 let (files, rot) = self.copies.remove(&index).unwrap_or_default();
                 self.disk.restore(&files);
+                self.backup = None;
                 self.ailments.set_rot(rot);
                 self.on_data_destroyed();
             }
@@ -488,14 +503,15 @@ impl Joiner {
     }
 
     /// Makes a backup beside the store, and deletes the one before. That of a synced node must verify.
-    fn back_up(&mut self, env: &mut Env<'_>) -> Verdict {
-        let [old, new] = [0, 1].map(|age| format!("/backup-{}", self.backups + age));
-        self.backups += 1;
-        self.check(env, |_, it, env| {
+    fn back_up(&mut self, fault: usize, env: &mut Env<'_>) -> Verdict {
+        let (new, mut last) = (format!("/backup-{fault}"), self.backup.take());
+        // A node that starts from it takes its files for sound.
+        let rot = if self.may_be_rotten() { Rot::AtRest } else { Rot::None };
+        let verdict = self.check(env, |_, it, env| {
             let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE)?;
             frozen.reader().clone_to(Path::new(&new))?;
-            for file in disk::files_in(it.disk, old) {
-                it.disk.remove(&file).map_err(larkspur_store::Error::from)?;
+            if let Some((old, _)) = last.replace((new.clone(), rot)) {
+                disk::files_in(it.disk, old).iter().for_each(|file| it.disk.replace(file, None));
             }
             if it.synced.is_none() || !it.is_sound {
                 return Ok(());
@@ -503,7 +519,9 @@ impl Joiner {
             let options = Options { read_only: true, ..env.setup.store.clone() };
             let backup = Store::open_on(Arc::new(it.disk.copy()), &new, options);
             promises::verifies(backup, env.chain).map(drop)
-        })
+        });
+        self.backup = last;
+        verdict
     }
 }
 

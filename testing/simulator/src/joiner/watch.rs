@@ -206,7 +206,7 @@ impl Watch {
         for header in held.first().into_iter().chain(held.last()) {
             promises::reads_truly(&reader, header, env.chain)?;
         }
-        match held.last() {
+        match held.last().filter(|_| it.is_sound) {
             Some(latest) => promises::is_stored(it.disk, &env.setup.store, latest.root, env.chain),
             None => Ok(()),
         }
