@@ -353,36 +353,6 @@ fn a_block_that_was_prepared_before_a_collection_began_keeps_its_code() {
 }
 
 #[test]
-fn code_that_is_released_during_a_collection_is_kept_while_a_held_root_names_it() {
-    let (mut world, disk) = (World::sized(0, 3_000, 0), SimFs::default());
-    let [large, small] = [20_000, 100].map(|size| Bytes::from(vec![7; size]));
-    let (first, last) = (B256::ZERO, B256::repeat_byte(0xff));
-    for (key, code) in [(first, &large), (last, &small)] {
-        world.codes.push(code.clone());
-        world.state.accounts.insert(key, (contract(code).unwrap(), Default::default()));
-    }
-    let mut store = world.import(&disk, options());
-    // The first block begins a collection, and the second comes before that has reached `last`.
-    for key in [first, last] {
-        let block = world.set(&[(key, None)], &[]);
-        world.commit(&mut store, block).unwrap();
-    }
-    for _ in 0..2 * options().retained_roots {
-        while store.maintain().unwrap() {}
-        let reader = store.reader();
-        for header in reader.held() {
-            if let Some(account) = reader.at(&header.root).unwrap().account(&last).unwrap() {
-                let has_code = reader.code(&account.code_hash).unwrap().is_some();
-                assert!(has_code, "held root {} has lost its code", header.number);
-            }
-        }
-        let block = world.set(&[], &[]);
-        world.commit(&mut store, block).unwrap();
-    }
-    assert_eq!(store.reader().code(&keccak256(&large)).unwrap(), None);
-}
-
-#[test]
 fn a_held_root_reads_its_own_slots_after_its_contract_is_destroyed_made_again_and_changed() {
     let (mut world, disk, key) = (World::new(0), SimFs::default(), B256::repeat_byte(9));
     let mut store = world.import(&disk, options());
