@@ -74,6 +74,8 @@ pub(crate) enum Feature {
     NearlyFull,
     /// Joiners are started from their backups
     Restores,
+    /// The state is large for the links, so that a download lasts many roots and meets the faults
+    LongJoin,
 }
 
 impl Setup {
@@ -136,7 +138,7 @@ impl Setup {
                 self.store.page_bytes = self.store.page_bytes.max(4_000);
                 self.store.heal_bytes = self.store.heal_bytes.min(50_000);
                 self.store.slack_bytes =
-                    self.store.file_bytes * 8 + u64::from(spread(200_000..400_000, rng));
+                    self.store.file_bytes * 8 + u64::from(spread(100_000..400_000, rng));
             }
             Feature::Crowd => self.add_crowd(rng),
             Feature::Freeloaders => {
@@ -173,6 +175,16 @@ impl Setup {
             }
             Feature::Restores => {
                 self.add_faults(12, rng, |rng| either(Kind::Backup, Kind::Restore, rng))
+            }
+            Feature::LongJoin => {
+                self.shape.accounts += spread(200..800, rng);
+                self.shape.changes *= rng.random_range(1..4);
+                self.checkpoint_bytes =
+                    self.checkpoint_bytes.min(spread(32_000..200_000, rng) as usize);
+                let rate = spread(30_000..60_000, rng);
+                self.peers
+                    .iter_mut()
+                    .for_each(|peer| peer.bytes_per_second = peer.bytes_per_second.min(rate));
             }
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
