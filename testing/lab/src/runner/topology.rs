@@ -9,6 +9,10 @@ use larkspur_chain::SecretKey;
 use crate::link::{Public, Shape};
 use crate::scenario::{Addressing, Behaviour, CHAIN, Joiners, Peers, Rate, Scenario};
 
+/// With this many serving machines, one can be spared for the chain. Among overloaded peers it would
+/// make its roots late, and so make the run easier for all.
+const CHAIN_ALONE_FROM: usize = 10;
+
 /// What a node is there for.
 #[derive(Clone, Debug)]
 pub(crate) enum Role {
@@ -99,7 +103,7 @@ impl Member {
 /// The peers, the joiners and the chain, in that order.
 ///
 /// Peers are dealt in turn to the machines at the start of the list, and joiners to the last
-/// `joiner_machines`. The chain is on the first, which is dealt to last.
+/// `joiner_machines`. The chain is on the first, which is dealt to last, or in a large run not at all.
 pub(crate) fn topology(
     scenario: &Scenario,
     machines: usize,
@@ -115,8 +119,11 @@ pub(crate) fn topology(
     let joining = joiner_machines.unwrap_or(joiners.clone().count().min(machines / 2));
     let serving = machines - joining;
     let joiner_machine = |n: usize| if joining == 0 { 0 } else { serving + n % joining };
+    let peer_machine = |n: usize| {
+        if serving < CHAIN_ALONE_FROM { (n + 1) % serving } else { 1 + n % (serving - 1) }
+    };
 
-    let peers = peers.enumerate().map(|(n, node)| (node, (n + 1) % serving));
+    let peers = peers.enumerate().map(|(n, node)| (node, peer_machine(n)));
     let joiners = joiners.enumerate().map(|(n, node)| (node, joiner_machine(n)));
     let all = peers.chain(joiners).chain([((CHAIN.to_string(), Role::Chain), 0)]).enumerate();
     let all = all.map(|(place, ((name, role), machine))| Member {
@@ -193,6 +200,13 @@ mod tests {
         assert_eq!(machines(4, None), [1, 0, 1, 0, 1, 2, 3, 2, 0]);
         assert_eq!(machines(7, None), [1, 2, 3, 0, 1, 4, 5, 6, 0]);
         assert_eq!(machines(4, Some(3)), [0, 0, 0, 0, 0, 1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn in_a_large_run_the_chain_has_a_machine_to_itself() {
+        let all = topology(&scenario("peers = [{ count = 10 }]"), 10, None);
+        let machines: Vec<_> = all.iter().map(|member| member.machine).collect();
+        assert_eq!(machines, [1, 2, 3, 4, 5, 6, 7, 8, 9, 1, 0]);
     }
 
     #[test]
