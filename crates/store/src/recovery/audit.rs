@@ -82,18 +82,25 @@ pub(super) struct Contents {
     pub bytes: u64,
 }
 
+impl Contents {
+    /// Fails if the inline slots of `page` do not decode.
+    pub(super) fn of(page: &Page) -> Result<Self> {
+        let bytes_of =
+            |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
+        let (mut inline_slots, mut bytes) = (0, bytes_of(page));
+        for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
+            let slots = Page::of_inline(page.inline(entry))?;
+            inline_slots += slots.entries().len() as u64;
+            bytes += bytes_of(&slots);
+        }
+        Ok(Self { leaves: page.entries().len() as u64, inline_slots, bytes })
+    }
+}
+
 /// Checks that a page decodes, and that its leaves have every hash that is kept of them.
 pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents> {
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
-    let bytes_of =
-        |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
-    let (mut inline_slots, mut bytes) = (0, bytes_of(&page));
-    for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
-        let slots = Page::of_inline(page.inline(entry))?;
-        inline_slots += slots.entries().len() as u64;
-        bytes += bytes_of(&slots);
-    }
     let kept = page.forget_hashes();
     let small =
         Vec::from_iter(kept.iter().copied().filter(|it| it.path != path || kept.len() == 1));
@@ -108,7 +115,7 @@ pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents
         if page_hashes(&[Piece::whole(&page)])[0].node == node
             && kept[0] == (Subtree { path, node })
         {
-            return Ok(Contents { leaves: page.entries().len() as u64, inline_slots, bytes });
+            return Contents::of(&page);
         }
     }
     Err(Error::Damaged(match tree {

@@ -1,4 +1,4 @@
-//! Repairing a damaged store in place.
+//! Repairing a damaged store in place, when it does not open or cannot be [mended](super::mend).
 //!
 //! The records that cannot be read are dropped from the index, the hashes above them and all debts
 //! are worked out again, and a new snapshot makes that last. The invariant then holds whatever the
@@ -10,7 +10,7 @@ use std::{fmt, io};
 use alloy_primitives::{B256, keccak256};
 use larkspur_trie::{Path, Tree};
 
-use super::audit::check_page;
+use super::audit::{Contents, check_page};
 use super::debts::{interrupted, list_debts};
 use super::replay::{OnDamage, Replayed, renew_mark, replay};
 use crate::debts::Debts;
@@ -131,7 +131,11 @@ fn drop_damage(
     if torn.mark {
         repair.log_damage.push("its mark cannot be read".into());
     }
-    repair.kept_bytes = drop_bad_pages(shared, go_on, &mut repair, &mut lost)?;
+    // A page may have been wrong when it was written, which only its hashes show. They take most of
+    // the time, so they are left out if the log has damage that explains why a repair is wanted.
+    let check: Check =
+        if damage.is_empty() { check_page } else { |_, raw| Contents::of(&raw.decode()?) };
+    repair.kept_bytes = drop_bad_pages(shared, check, go_on, &mut repair, &mut lost)?;
     for hash in shared.code_hashes() {
         let code = unless_damaged(shared.code(&hash))?.flatten();
         if let Some(code) = code.filter(|code| keccak256(code) == hash) {
@@ -169,11 +173,14 @@ fn refuse_to_drop_much(Replayed { shared, unreadable, .. }: &Replayed) -> Result
     )))
 }
 
-/// Reads and rehashes every page. One whose delta is bad goes back to its base, and one whose base
-/// is bad is dropped. Checksums are not enough, as a page may have been wrong when it was written.
+type Check = fn(&IndexedPage, RawPage) -> Result<Contents>;
+
+/// Reads and checks every page. One whose delta is bad goes back to its base, and one whose base is
+/// bad is dropped.
 /// Adds the records that go to `lost`, and returns the size of the leaves that are left.
 fn drop_bad_pages(
     shared: &Shared,
+    check: Check,
     go_on: &dyn Fn() -> bool,
     repair: &mut Repair,
     lost: &mut Vec<Location>,
@@ -182,10 +189,10 @@ fn drop_bad_pages(
         let stored = Stored::new(page.stored.base(), None);
         let node = Heading::take(&mut RawPage::read_unchecked(&shared.log, &stored)?.base())?.node;
         let page = IndexedPage { node, stored, ..*page };
-        check_page(&page, RawPage::read(&shared.log, &page)?).map(|contents| (page, contents.bytes))
+        check(&page, RawPage::read(&shared.log, &page)?).map(|contents| (page, contents.bytes))
     };
     let salvage = |page: &IndexedPage, raw: Result<RawPage>| {
-        if let Some(contents) = unless_damaged(raw.and_then(|raw| check_page(page, raw)))? {
+        if let Some(contents) = unless_damaged(raw.and_then(|raw| check(page, raw)))? {
             return Ok((contents.bytes, None));
         }
         let left =
