@@ -135,3 +135,40 @@ pub(crate) fn take_location(input: &mut &[u8]) -> Result<Option<Location>, Malfo
     let start = Position { file: take_number(input)?, offset: take_number(input)? };
     Ok(Some(Location { start, len }))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_come_back_whether_their_length_was_written_before_or_after_them() {
+        for len in [0, 1, 127, 128, (1 << 14) - 1, 1 << 14, 1 << 21] {
+            let (bytes, mut out) = (vec![7; len], Vec::new());
+            put_bytes(&bytes, &mut out);
+            put_bytes_with(&mut out, |out| out.extend(&bytes));
+            let mut input = &out[..];
+            assert!(take_bytes(&mut input).unwrap() == bytes);
+            assert!(take_bytes(&mut &input[..input.len() - 1]).is_err());
+            assert!(take_bytes(&mut input).unwrap() == bytes && input.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_path_comes_back_below_any_path_that_leads_to_it() {
+        let key = alloy_primitives::keccak256("any");
+        for depth in 0..=64 {
+            for above in (0..=depth).map(|depth| Path::new(&key, depth)) {
+                let (path, mut out) = (Path::new(&key, depth), Vec::new());
+                put_path(&path, &above, &mut out);
+                let mut input = &out[..];
+                assert_eq!((take_path(&mut input, &above), input), (Ok(path), &[][..]));
+            }
+        }
+    }
+
+    #[test]
+    fn a_path_that_is_longer_than_a_key_or_shorter_than_its_parent_is_refused() {
+        assert!(take_path(&mut &[65; 40][..], &Path::ROOT).is_err());
+        assert!(take_path(&mut &[1; 40][..], &Path::new(&B256::ZERO, 2)).is_err());
+    }
+}

@@ -104,3 +104,40 @@ impl Debts {
         self.waiting.range(all).map(|(_, account)| (*account, &self.open[account]))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkspur_trie::Span;
+
+    use super::*;
+
+    const NAMED: B256 = B256::repeat_byte(1);
+    const OTHER: B256 = B256::repeat_byte(2);
+
+    #[test]
+    fn a_tree_is_downloaded_if_none_of_it_is_there_and_is_otherwise_healed() {
+        assert_eq!(Debt::owed((NAMED, NAMED), None, None), None);
+        assert_eq!(Debt::owed((NAMED, EMPTY_ROOT), None, None).unwrap().gaps, Gaps::all());
+        assert!(Debt::owed((NAMED, OTHER), None, None).unwrap().gaps.is_empty());
+    }
+
+    #[test]
+    fn a_download_goes_on_where_it_was_until_the_roots_are_equal() {
+        let mut begun = Debt::owed((NAMED, EMPTY_ROOT), None, None).unwrap();
+        begun.gaps.remove(Span::only(OTHER));
+        assert_eq!(Debt::owed((NAMED, OTHER), None, Some(&begun)).unwrap().gaps, begun.gaps);
+        let only_code = Debt::owed((NAMED, NAMED), Some(OTHER), Some(&begun)).unwrap();
+        assert!(only_code.gaps.is_empty() && !only_code.owes_storage());
+    }
+
+    #[test]
+    fn an_account_waits_only_for_the_code_of_its_latest_debt() {
+        let mut debts = Debts::default();
+        for code in [NAMED, OTHER] {
+            debts.set(B256::ZERO, Debt::owed((EMPTY_ROOT, EMPTY_ROOT), Some(code), None));
+        }
+        assert_eq!([NAMED, OTHER].map(|code| debts.waiting_for(code).count()), [0, 1]);
+        debts.set(B256::ZERO, None);
+        assert!(debts.is_empty() && !debts.owes_code());
+    }
+}

@@ -73,3 +73,36 @@ impl Decodable for Gaps {
         Ok(Self(ends.as_chunks().0.iter().map(|&[first, last]| Span { first, last }).collect()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn key(number: usize) -> B256 {
+        B256::with_last_byte(number as u8)
+    }
+
+    #[test]
+    fn gaps_have_the_keys_that_a_list_of_flags_has_in_as_few_spans_as_can_be() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let (mut gaps, mut flags) = (Gaps::default(), [false; 40]);
+        for _ in 0..2_000 {
+            let (first, is_added) = (rng.random_range(0..40), rng.random());
+            let last = rng.random_range(first..40.min(first + 6));
+            let span = Span { first: key(first), last: key(last) };
+            if is_added {
+                gaps.insert(span)
+            } else {
+                gaps.remove(span)
+            }
+            flags[first..=last].fill(is_added);
+
+            assert!((0..40).all(|at| gaps.contains(&key(at)) == flags[at]));
+            let runs = flags.chunk_by(|a, b| a == b).filter(|run| run[0]).count();
+            assert_eq!(gaps.spans().len(), runs);
+            assert_eq!(alloy_rlp::decode_exact(alloy_rlp::encode(&gaps)).as_ref(), Ok(&gaps));
+        }
+    }
+}

@@ -210,3 +210,41 @@ pub(super) fn open(salt: u64, at: Position, bytes: &[u8]) -> Option<(RecordKind,
     }
     Some((RecordKind::from_byte(payload[0])?, &payload[1..]))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const AT: Position = Position { file: 3, offset: 48 };
+
+    fn one(body: &[u8]) -> Records {
+        let mut records = Records::default();
+        records.push(RecordKind::Code, |out| out.extend(body));
+        records
+    }
+
+    #[test]
+    fn a_record_opens_only_unchanged_in_its_own_store_and_place() {
+        let bytes = one(b"body").seal(7, AT);
+        assert_eq!(open(7, AT, &bytes), Some((RecordKind::Code, &b"body"[..])));
+        assert_eq!(open(8, AT, &bytes), None);
+        assert_eq!(open(7, Position { file: 4, ..AT }, &bytes), None);
+        assert_eq!(open(7, Position { offset: 49, ..AT }, &bytes), None);
+        for bit in 0..bytes.len() * 8 {
+            let mut flipped = bytes.clone();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(open(7, AT, &flipped), None);
+            assert_eq!(open(7, AT, &bytes[..bit / 8]), None);
+        }
+    }
+
+    #[test]
+    fn records_from_several_threads_are_sealed_for_where_they_end_up() {
+        let mut records = one(b"first");
+        records.append(one(b"second"));
+        let at = records.push(RecordKind::Commit, |out| out.extend(b"third"));
+        let bytes = records.seal(7, AT);
+        let third = open(7, AT.locate(at.clone()).start, &bytes[at]);
+        assert_eq!(third, Some((RecordKind::Commit, &b"third"[..])));
+    }
+}

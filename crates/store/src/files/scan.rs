@@ -98,3 +98,41 @@ impl<'a> Scanner<'a> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::OsFileSystem;
+    use crate::files::{Name, Records};
+
+    const START: Position = Position { file: 1, offset: 0 };
+
+    /// The length of each record's body, or none for garbage.
+    fn scan(bytes: &[u8]) -> Vec<Option<usize>> {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(Arc::new(OsFileSystem), dir.path());
+        folder.create(Name::Log(1)).unwrap().write_at(bytes, 0).unwrap();
+        let (file, mut found) = (folder.open(Name::Log(1)).unwrap().unwrap(), Vec::new());
+        let mut scanner = Scanner::new(&folder, &file, 7, START, bytes.len() as u32);
+        while let Some(next) = scanner.next().unwrap() {
+            found.push(if let Found::Record(.., body) = next { Some(body.len()) } else { None });
+        }
+        found
+    }
+
+    #[test]
+    fn a_scan_finds_the_next_record_after_damage_and_none_inside_another() {
+        let mut inner = Records::default();
+        inner.push(RecordKind::Commit, |_| {});
+        let (look_alike, mut records) = (inner.seal(7, START), Records::default());
+        for body in [&look_alike[..], &vec![1; WINDOW_BYTES + 1], &[2; 9]] {
+            records.push(RecordKind::Code, |out| out.extend(body));
+        }
+        let mut bytes = records.seal(7, START);
+        assert_eq!(scan(&bytes), [Some(look_alike.len()), Some(WINDOW_BYTES + 1), Some(9)]);
+
+        bytes[0] ^= 1;
+        assert_eq!(scan(&bytes), [None, Some(WINDOW_BYTES + 1), Some(9)]);
+        assert_eq!(scan(&bytes[..bytes.len() - 1]), [None, Some(WINDOW_BYTES + 1), None]);
+    }
+}

@@ -19,3 +19,6 @@ pub(crate) use self::slot::Slot;
 pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
 pub(crate) use self::walk::{Walk, pages_under};
 pub(crate) use crate::pages::IndexedPage;
+
+#[cfg(test)]
+mod tests;

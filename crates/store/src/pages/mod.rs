@@ -19,3 +19,6 @@ pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, read_delta};
 pub(crate) use self::stored::{IndexedPage, Stored};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,63 @@
+//! Pages in memory: edits, the changes between two states, and the packed form.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::B256;
+use larkspur_trie::{Kind, Leaves, Path, Span, Tree, root};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+fn leaves_of(page: &Page) -> Leaves {
+    let mut leaves = Leaves::default();
+    page.copy_leaves(0..page.entries().len(), &mut leaves);
+    leaves
+}
+
+fn key(rng: &mut ChaCha8Rng) -> B256 {
+    B256::repeat_byte(rng.random())
+}
+
+#[test]
+fn edits_keep_no_stale_hash_and_can_be_reverted() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let (mut page, mut model) = (Page::empty(Kind::Slot, Path::ROOT), BTreeMap::new());
+    for _ in 0..500 {
+        let (a, b, was) = (key(&mut rng), key(&mut rng), leaves_of(&page));
+        let span = Span { first: a.min(b), last: a.max(b) };
+        let mut new = BTreeMap::from_iter((0..80).map(|at| (key(&mut rng), vec![1 + at % 3; 9])));
+        new.retain(|key, _| span.contains(key));
+        model.retain(|key, _| !span.contains(key));
+        model.extend(new.clone());
+        let leaves = &Leaves::from_iter(new);
+        let (tree, at) = (Tree::Storage(a), 0..leaves.len());
+        let before = page.edit(&[Edit { tree, span, leaves, at, subtrees: &[], root: None }]);
+        assert_eq!(leaves_of(&page), Leaves::from_iter(model.clone()));
+
+        let (mut revert, mut packed) = (Vec::new(), Vec::new());
+        encode_changes(Kind::Slot, page.buffer(), (page.entries(), &before), &mut revert).unwrap();
+        page.pack(&Path::ROOT, 0..model.len(), &mut packed);
+        let mut copy = Page::of_inline(&packed).unwrap();
+        copy.apply(&revert).unwrap();
+        assert_eq!(leaves_of(&copy), was);
+
+        if !model.is_empty() {
+            let PageHashes { node, subtrees } = page_hashes(&[Piece::whole(&page)]).remove(0);
+            assert_eq!(node.hash(), root(Kind::Slot, &leaves_of(&page)));
+            page.learn(subtrees);
+        }
+    }
+}
+
+#[test]
+fn packed_slots_that_do_not_ascend_or_have_a_leading_zero_are_refused() {
+    let decodes = |slots: &[(u8, u8)]| {
+        let leaves = Leaves::from_iter(slots.iter().map(|it| (B256::repeat_byte(it.0), [it.1])));
+        let mut packed = Vec::new();
+        pack_leaves(leaves.iter(), &mut packed);
+        Page::of_inline(&packed).is_ok()
+    };
+    assert!(decodes(&[(1, 1), (2, 1)]));
+    assert!(!decodes(&[(2, 1), (1, 1)]) && !decodes(&[(1, 1), (1, 1)]) && !decodes(&[(1, 0)]));
+}
