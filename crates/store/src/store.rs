@@ -164,7 +164,6 @@ impl Store {
             self.reader.publish(self.writer.view());
             self.writer.expire();
             self.maintenance.skip_in_replay(&mut self.writer, &suspects)?;
-            recovery::list_unlisted_debts(&mut self.writer)?;
             self.drop_orphans_if_whole()?;
             self.reader.publish(self.writer.view());
             if let Some(head) = self.head() {

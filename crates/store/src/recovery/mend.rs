@@ -10,7 +10,7 @@ use alloy_primitives::{B256, keccak256};
 use larkspur_trie::Tree;
 
 use super::audit::check_page;
-use super::debts::list_page;
+use super::debts::{list_debts, list_page};
 use super::repair::Repair;
 use crate::error::unless_damaged;
 use crate::files::{Location, Position};
@@ -20,7 +20,7 @@ use crate::pages::RawPage;
 use crate::scrub::Live;
 use crate::shared::Shared;
 use crate::write::{Changes, Durability, Writer, plan_loss};
-use crate::{Debt, DebtChange, Gaps, Result};
+use crate::{Debt, DebtChange, Result};
 
 /// Bad sectors come in runs, so all that lies this close to a bad record is checked with it.
 const NEARBY_BYTES: u32 = 1 << 20;
@@ -96,8 +96,10 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     }
     drop(index);
     if !repair.lost_codes.is_empty() {
-        // Only the accounts themselves say which of them name a code.
-        meta.unlisted = Gaps::all();
+        // Only the accounts themselves say which of them name a code, so all are read.
+        let listing = list_debts(writer.shared(), B256::ZERO, writer.debts(), &|| true)?;
+        debts.extend(listing.debts.into_iter().map(|(account, debt)| (account, Some(debt))));
+        meta.unlisted = listing.unlisted;
     }
     let debts =
         debts.into_iter().map(|(account, debt)| DebtChange { account, debt, proven: false });
