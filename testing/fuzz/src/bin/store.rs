@@ -1,6 +1,6 @@
 //! The store's files: the log, the snapshot and the mark, edited and then given valid checksums.
 //!
-//! Opening, reading and auditing them ends in an answer or in an error, and never in a panic.
+//! Opening, reading and auditing them, and planning a block, end in an answer or in an error, and never in a panic.
 //! Whatever is damaged can be repaired, and the store then takes a block.
 
 #![no_main]
@@ -138,9 +138,12 @@ fn forge(sound: &SimFs, forgeries: &[(u8, Forgery)]) -> SimFs {
 /// Opens the store, and decodes all that it has.
 fn read(disk: &SimFs) -> Result<Store> {
     let store = disk.open_store(options())?;
+    // A block and a proof hash what they find, and may come before any check.
+    store.prepare(&[block(10, 3)])?;
+    let view = store.reader().working();
+    view.cursor().prove(Tree::Accounts, &[key(0), key(99)])?;
     store.reader().scrub(|| true)?;
     store.reader().sizes()?;
-    let view = store.reader().working();
     for tree in [Tree::Accounts].into_iter().chain((0..40).map(|it| Tree::Storage(key(it)))) {
         view.cursor().scan(tree, &B256::ZERO, |_, _| true)?;
     }
@@ -154,7 +157,6 @@ fn mend_and_use(disk: &SimFs) -> Result<()> {
         }
         audited => audited?,
     };
-    store.reader().working().cursor().prove(Tree::Accounts, &[key(0), key(99)])?;
     let root = store.roll_forward(&[block(10, 3)], 1)?.root;
     store.reclaim()?;
     store.close()?;
