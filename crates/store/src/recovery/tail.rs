@@ -42,7 +42,7 @@ impl LogFiles {
         for number in folder.log_numbers()? {
             files.extend(folder.open(Name::Log(number))?.map(|file| (number, file)));
         }
-        if let Some(last) = files.values().next_back().filter(|_| !read_only) {
+        for last in files.values().rev().filter(|_| !read_only) {
             // After a kill the last writes are in the page cache alone. What is served from them,
             // and what is removed because of them, must not outlast them.
             last.sync()?;
@@ -50,6 +50,10 @@ impl LogFiles {
             // If an earlier sync failed, Linux has kept its bytes in the cache and calls them
             // clean. They are not on the disk, though this sync has succeeded.
             last.drop_cache()?;
+            // A file without a header may be left from an earlier crash, and be no part of the log.
+            if Header::read(folder, last)?.is_some() {
+                break;
+            }
         }
         for (number, file) in &files {
             headers.extend(Header::read(folder, file)?.map(|header| (*number, header)));

@@ -88,3 +88,19 @@ fn a_bad_header_in_the_part_of_the_log_that_is_replayed_is_reported() {
     disk.replace(path, Some(bytes));
     assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
 }
+
+/// An opening leaves out a last file that has no header, and need not be the one to replace it.
+#[test]
+fn an_opening_syncs_the_last_file_of_the_log_though_one_without_a_header_comes_after_it() {
+    let disk = SimFs::default();
+    drop(disk.open_store(options()).unwrap());
+    for path in ["/state/00000002.log", "/state/00000003.log"] {
+        disk.replace(Path::new(path), Some(Vec::new()));
+    }
+    let mut store = disk.open_store(options()).unwrap();
+    assert!(!store.write(&Proven::from_codes(vec![[1].into()])).unwrap().durable);
+
+    let killed = disk.copy();
+    let found = Summary::of(&killed.open_store(options()).unwrap());
+    assert_eq!(Summary::of(&open_checked(&without_unsynced(&killed)).unwrap()), found);
+}
