@@ -14,6 +14,7 @@ use super::life::Life;
 use crate::crashes::is_log;
 
 const SNAPSHOT: &str = "/state/index";
+const HEADER_BYTES: usize = 48;
 const SECTOR_BYTES: usize = 512;
 
 impl Life {
@@ -156,11 +157,15 @@ impl Life {
         if self.rng.random() {
             store.close().and(twin.close())?;
         }
+        let (mut files, theirs) = (self.files(), twin_disk.files());
+        files.retain(|path| {
+            let ours = self.disk.read(path);
+            let is_same = theirs.contains(path) && twin_disk.read(path) == ours;
+            is_log(path) && ours.len() > HEADER_BYTES && !is_same
+        });
         // With the twin's last write, it would simply be the twin.
-        let mut files = Vec::from_iter(self.files().into_iter().filter(|path| is_log(path)));
-        files.truncate(files.iter().rposition(|path| self.disk.read(path).len() > 48).unwrap_or(0));
-        let theirs = twin_disk.files();
-        files.retain(|path| theirs.contains(path) && twin_disk.read(path) != self.disk.read(path));
+        files.pop();
+        files.retain(|path| theirs.contains(path));
         if let Some(path) = files.choose(&mut self.rng) {
             self.disk.replace(path, Some(twin_disk.read(path)));
             self.is_harmed = true;
