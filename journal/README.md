@@ -89,6 +89,8 @@ Figures are of the code as it was then.
 - [The tests of the promises were made to fail](planted-bugs.md)
 - [The store, crashed at every call and harmed in every record](crashing-the-store.md)
 - [No block, and no moment of read errors, may cost a store](one-fault-on-every-node.md)
+- [A bad page is mended where it is, and files are checked in the order of the disk](mending.md)
+- [The store is fuzzed with a random subset of features for each seed](fuzzing-the-store.md)
 
 ## The lab
 
