@@ -42,6 +42,8 @@ than any seed has, and has its own test.
 - **A sync of the wrong file.** An opening synced the last file in the folder. That could be one without a header, left from earlier
   damage and no part of the log. The real last file was then vouched for by the mark, and lost at the next power cut. Seed 3,556
   failed in 8 of 60 runs, as its reader's thread moves the faults.
+- **A twin's delta that was right, but for one field.** It had our hash and our base's, so every read accepted it. But it named the
+  place of the twin's base, the cleaner copied that, and the next replay passed over the copy (seed 4,035).
 - **Debts that came late**, in the first version of [mending](mending.md). It left the debts for a lost code to be listed once no other
   code was owed. No root could be declared meanwhile, but the invariant did not hold as it is written.
 

@@ -269,12 +269,16 @@ impl RawPage {
     }
 }
 
-/// Reads the body of the delta of `page`, which is `at` this location.
+/// Reads the delta of `page`, which is `at` this location, and returns the body for a copy of it.
 pub(crate) fn read_delta(log: &Log, page: &IndexedPage, at: Location) -> Result<Vec<u8>> {
     let mut buffer = vec![0; at.bytes() as usize];
     let body = log.read(at, RecordKind::Delta, &mut buffer)?;
-    buffer.drain(..body.start);
-    check_delta(page, at, &buffer).map(|_| buffer)
+    let (mut rest, mut copy) = (&buffer[body], Vec::with_capacity(buffer.len()));
+    check_delta(page, at, rest)?;
+    // Replay goes by the location that it names, and a twin's equal delta may name another.
+    Heading { base: Some(page.stored.base()), ..Heading::take(&mut rest)? }.put(&mut copy);
+    copy.extend_from_slice(rest);
+    Ok(copy)
 }
 
 /// Checks that `body` is of the delta of `page`, and returns the tag that its base must have.

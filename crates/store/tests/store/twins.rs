@@ -5,11 +5,11 @@ use std::path::Path;
 
 use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{AccountChange, Block};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, Options, Result, Store};
 
 use crate::harms::leaves;
-use crate::layout::{change, commit, commit_block, key, with_code};
+use crate::layout::{self, change, commit, commit_block, follow_until_cleaned, key, with_code};
 use crate::world;
 
 fn options() -> Options {
@@ -88,4 +88,32 @@ fn a_file_of_a_twin_is_not_replayed() {
         commit(&mut store, [change(key(2), [], &[])]);
     };
     assert_noticed(live, read_all);
+}
+
+/// It has our hash and our base's, so it reads right. But replay goes by the place that it names.
+#[test]
+fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_moved() {
+    let (disk, path) = (SimFs::default(), Path::new("/state/00000002.log"));
+    let open = || disk.open_store(layout::options()).unwrap();
+    commit(
+        &mut open(),
+        [
+            change(key(1), (0..200).map(key), &[1; 32]),
+            change(key(2), (0..20_000).map(key), &[2; 32]),
+        ],
+    );
+    let mut store = open();
+    commit(&mut store, [change(key(1), [key(0)], &[9])]);
+    commit(&mut store, [change(key(3), (0..10_000).map(key), &[3; 32])]);
+    store.close().unwrap();
+    let mut file = StoreFile::read(&disk, path);
+    // The location follows the kind, the tree, the path and the hash.
+    file.records[0].payload[1 + 33 + 1 + 33] ^= 1;
+    file.write(&disk, path);
+
+    let mut store = open();
+    commit(&mut store, [AccountChange { key: key(3), ..AccountChange::default() }]);
+    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    drop(store);
+    open().audit(|_| {}).unwrap();
 }
