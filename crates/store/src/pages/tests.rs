@@ -55,7 +55,7 @@ fn packed_slots_that_do_not_ascend_or_have_a_leading_zero_are_refused() {
     let decodes = |slots: &[(u8, u8)]| {
         let leaves = Leaves::from_iter(slots.iter().map(|it| (B256::repeat_byte(it.0), [it.1])));
         let mut packed = Vec::new();
-        pack_leaves(leaves.iter(), &mut packed);
+        pack_leaves(&leaves, 0..leaves.len(), &mut packed);
         Page::of_inline(&packed).is_ok()
     };
     assert!(decodes(&[(1, 1), (2, 1)]));
