@@ -74,6 +74,13 @@ impl Following {
             let is_gaining =
                 |pair: &&[(u64, u64)]| pair[0].1 <= pair[0].0 + 1 && pair[1].1 < pair[0].1;
             let gaining = lags.windows(2).take_while(|pair| is_gaining(pair)).count();
+            if let [(at_start, at_end)] = lags[gaining..]
+                && at_end <= at_start + 1
+            {
+                // The run ended, or a fault came, before it could be seen to do anything else.
+                most = most.max(at_end - at_start);
+                continue;
+            }
             most = lags[gaining..].iter().map(|(_, at_end)| *at_end).fold(most, u64::max);
         }
         most
