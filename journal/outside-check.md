@@ -265,6 +265,7 @@ Seen, and left:
   A later run, at a load of 550, broke two claims so: the joiner with `--roll-forward never` was not synced for 90 s. It went round every 21 s:
   it asked for blocks, said `not_served`, and then ended its heal at a root that was 15 s old. The likely cause is that a peer with a
   late request gets no other work until that times out, after 20 s. No answer was wrong. The check has not been changed for it.
+  That was the cause, and it has been [mended](tenure-and-waste.md#a-late-block-is-not-work-in-hand).
 
 **Still not checked from outside,** besides the lists above: reorganisations under a root source, a heal too large to keep its root,
 a moment of read errors, a twin's files, SIGHUP, roots given up for memory, and block filters.

@@ -36,6 +36,7 @@ pub(crate) struct Peer {
     allowance: Allowance,
     /// Whether it is asked only for blocks, because it has overdrawn that allowance.
     is_suspended: bool,
+    is_late_with_blocks: bool,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
@@ -56,6 +57,7 @@ impl Peer {
             delivered_bytes: 0,
             allowance,
             is_suspended: false,
+            is_late_with_blocks: false,
             reputation: Reputation::Unknown,
         }
     }
@@ -140,6 +142,10 @@ impl Peer {
         self.allowance.is_overdrawn(Floor::LEAST, now)
     }
 
+    pub(crate) fn set_late_with_blocks(&mut self, is_late: bool) {
+        self.is_late_with_blocks = is_late;
+    }
+
     pub(super) fn set_suspended(&mut self, is_suspended: bool) {
         self.is_suspended = is_suspended;
     }
@@ -176,7 +182,7 @@ impl Peer {
         };
         Capacity {
             roots,
-            blocks: self.holdings.blocks(),
+            blocks: self.holdings.blocks().filter(|_| !self.is_late_with_blocks),
             handovers_from,
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),

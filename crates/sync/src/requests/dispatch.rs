@@ -236,8 +236,16 @@ impl Dispatch<'_> {
         };
         let message = assignment.request(encoding, known.len() as u8);
         let max_reply_bytes = message.max_reply_bytes();
-        let request =
-            Request { peer: to, attempt, assignment, known, max_reply_bytes, sent: now, late_at };
+        let request = Request {
+            peer: to,
+            attempt,
+            assignment,
+            known,
+            max_reply_bytes,
+            sent: now,
+            late_at,
+            is_set_aside: false,
+        };
         let id = self.table.insert(request);
         self.result.requests.push((to, message.encode(id, encoding)));
     }

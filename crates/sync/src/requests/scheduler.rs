@@ -1,6 +1,6 @@
 //! The life of a request after it has been sent: its reply, its verdict, or its timeout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
@@ -97,8 +97,9 @@ impl Scheduler {
 
     /// Notes which peers are late, and gives up on requests that are far too late.
     pub(crate) fn expire(&mut self, peers: &mut Peers, now: Duration) {
-        for request in self.table.remove_where(|request| now > request.late_at + REPLY_TIMEOUT) {
-            self.abandon(&request, peers, now);
+        for mut request in self.table.remove_where(|request| now > request.late_at + REPLY_TIMEOUT)
+        {
+            self.abandon(&mut request, peers, now);
             peers
                 .get_mut(request.peer)
                 .into_iter()
@@ -113,7 +114,17 @@ impl Scheduler {
                 self.attempts.on_ended(request.attempt, request.peer, Ending::Failed);
             }
         }
+        // A peer that is late with blocks is asked for no more of them. It must not count as busy, since
+        // the heal that takes their place may have nobody else to ask.
+        let mut late_with_blocks = BTreeSet::new();
+        for request in self.table.unanswered_mut() {
+            if now > request.late_at && matches!(request.assignment.task, Task::Blocks(_)) {
+                late_with_blocks.insert(request.peer);
+                set_aside(request, &mut peers[request.peer], now);
+            }
+        }
         for (id, peer) in peers.iter_mut() {
+            peer.set_late_with_blocks(late_with_blocks.contains(&id));
             peer.conduct_mut().set_late_since(late_since.get(&id).copied());
         }
     }
@@ -127,17 +138,17 @@ impl Scheduler {
 
     /// Forgets every task and reply, because the store that they were for has been closed.
     pub(crate) fn on_closed(&mut self, peers: &mut Peers, now: Duration) {
-        for request in self.table.remove_where(|_| true) {
-            self.abandon(&request, peers, now);
+        for mut request in self.table.remove_where(|_| true) {
+            self.abandon(&mut request, peers, now);
         }
         self.table.clear_replies();
         self.attempts.clear();
     }
 
-    fn abandon(&mut self, request: &Request, peers: &mut Peers, now: Duration) {
+    fn abandon(&mut self, request: &mut Request, peers: &mut Peers, now: Duration) {
         self.attempts.on_ended(request.attempt, request.peer, Ending::Failed);
         if let Some(peer) = peers.get_mut(request.peer) {
-            peer.pace_mut().on_request_ended(request.assignment.expected_bytes, now);
+            set_aside(request, peer, now);
             peer.conduct_mut().on_abandoned();
         }
     }
@@ -151,12 +162,11 @@ impl Scheduler {
         raw: Raw,
         now: Duration,
     ) -> Result<(), &'static str> {
-        let Some(request) = self.table.remove_if_sent_to(id, from) else {
+        let Some(mut request) = self.table.remove_if_sent_to(id, from) else {
             let excused = peer.conduct_mut().excuse_reply();
             return if excused { Ok(()) } else { Err("a reply that was not asked for") };
         };
-        let Assignment { task, expected_bytes, .. } = &*request.assignment;
-        peer.pace_mut().on_request_ended(*expected_bytes, now);
+        set_aside(&mut request, peer, now);
         let timing = peer.pace_mut().on_reply(request.sent, now);
         let mut bytes = raw.unpacked_bytes();
         if bytes > request.max_reply_bytes {
@@ -164,7 +174,7 @@ impl Scheduler {
             return Err("a reply far larger than was asked for");
         }
         self.attempts.on_replied(request.attempt, from);
-        if matches!(task, Task::Heal { .. }) {
+        if matches!(request.assignment.task, Task::Heal { .. }) {
             bytes += bytes / UNPACKING_GROWTH;
         }
         // By its own pace, since a fast gang can make the attempt's deadline too short for honest peers.
@@ -238,6 +248,14 @@ impl Scheduler {
             result: Dispatched::default(),
         };
         dispatch.run()
+    }
+}
+
+/// Stops counting `request` as work that its peer has in hand.
+fn set_aside(request: &mut Request, peer: &mut Peer, now: Duration) {
+    if !request.is_set_aside {
+        request.is_set_aside = true;
+        peer.pace_mut().on_request_ended(request.assignment.expected_bytes, now);
     }
 }
 

@@ -28,6 +28,8 @@ pub(super) struct Request {
     pub sent: Duration,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
+    /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
+    pub is_set_aside: bool,
 }
 
 /// A reply whose request is known.
@@ -81,6 +83,10 @@ impl Table {
 
     pub(super) fn unanswered(&self) -> impl Iterator<Item = &Request> {
         self.unanswered.values()
+    }
+
+    pub(super) fn unanswered_mut(&mut self) -> impl Iterator<Item = &mut Request> {
+        self.unanswered.values_mut()
     }
 
     /// Takes out the unanswered requests that `which` picks.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
 use larkspur_chain::{Header, Signature, SignedHeader};
-use larkspur_sync::Reputation;
+use larkspur_sync::{REPLY_TIMEOUT, Reputation};
 use larkspur_trie::{Diff, Entry, Kind, Leaves, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
@@ -144,4 +144,22 @@ fn a_synced_node_looks_for_other_peers_while_its_headers_come_steadily_but_old()
     joiner.finish(&chain);
     joiner.run_for(&chain, Duration::from_secs(1), |_| true);
     assert!(joiner.needs_peers);
+}
+
+#[test]
+fn peers_that_offer_blocks_and_never_send_them_are_still_asked_for_a_heal() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.change_every(10);
+    joiner.turn(&chain, |_| true);
+    let holding = Gossip::Holding {
+        roots: Some(chain.window.clone()),
+        blocks: Some(0..=9),
+        state_bytes: None,
+    };
+    (0..2).for_each(|peer| joiner.gossip(peer, &holding));
+    let start = joiner.now;
+    joiner.finish_with(&chain, |exchange| !matches!(exchange.request, Request::GetBlocks { .. }));
+    assert!(!joiner.withheld.is_empty());
+    assert!(joiner.now - start < REPLY_TIMEOUT, "it waited for the blocks to time out");
 }
