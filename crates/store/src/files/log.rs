@@ -17,7 +17,7 @@ use super::system::{File, Lock};
 use crate::{Error, Result};
 
 /// Asking whether a record is cached costs about as much as prefetching it, so only some are asked.
-const SAMPLE_ONE_IN: usize = 63;
+const SAMPLE_ONE_IN: usize = 15;
 
 /// Records that lie closer together than a block of the device are prefetched as one.
 const BLOCK_BYTES: u64 = 4 << 10;

@@ -186,14 +186,12 @@ impl RawPage {
         if is_ours { Ok(base) } else { Err(Error::replaced(stored.base())) }
     }
 
-    /// Asks the device for all of `pages` at once, and returns true, unless they seem to be cached.
-    pub(crate) fn prefetch(log: &Log, pages: impl Iterator<Item = Stored> + Clone) -> bool {
+    /// Asks the device for all of `pages` at once, unless they seem to be cached.
+    pub(crate) fn prefetch(log: &Log, pages: impl Iterator<Item = Stored> + Clone) {
         let records = pages.flat_map(|stored| stored.records());
-        let is_cold = !log.seems_cached(records.clone());
-        if is_cold {
+        if !log.seems_cached(records.clone()) {
             log.prefetch(records);
         }
-        is_cold
     }
 
     /// The body of its base.

@@ -13,7 +13,7 @@ use super::planner::{Planner, in_chunks};
 use super::set::StorageRoots;
 use super::top::rehash_top;
 use crate::index::{Slot, pages_under};
-use crate::pages::{Edit, Entry, Page, Piece, RawPage, hash_leaves, pack_leaves};
+use crate::pages::{Edit, Entry, Page, Piece, hash_leaves, pack_leaves};
 use crate::{Debt, DebtChange, Error, Result};
 
 /// The storage root and code hash of an account. One that does not exist names nothing.
@@ -53,6 +53,7 @@ pub(super) fn update_accounts<'a>(
     targets: &[Target<'a>],
     out: &mut Changes,
 ) -> Result<()> {
+    planner.prefetch(targets);
     let mut drafts = planner.drafts(targets, out)?;
     let mut touched = Vec::new();
     for (index, (draft, target)) in drafts.iter().zip(targets).enumerate() {
@@ -77,9 +78,7 @@ pub(super) fn update_accounts<'a>(
     for ((index, _), node) in unhashed.inline.iter().zip(hash_leaves(&pieces)) {
         touched[*index].local_root = node.hash();
     }
-    if unhashed.paged.len() > 1 {
-        RawPage::prefetch(planner.log, unhashed.paged.iter().filter_map(Target::stored));
-    }
+    planner.prefetch(&unhashed.paged);
     in_chunks(&unhashed.paged, out, |targets, out| {
         write_drafts(&mut planner.drafts(targets, out)?, planner.options, out)
     })?;

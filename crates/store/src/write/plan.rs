@@ -11,7 +11,6 @@ use super::set::{StorageRoots, WriteSet};
 use super::top::rehash_top;
 use super::writer::Writer;
 use crate::meta::Meta;
-use crate::pages::{Edit, RawPage};
 use crate::{Debt, DebtChange, Result};
 
 /// About what an edit costs in records beside its own leaves: the delta of the page that it is in.
@@ -69,23 +68,8 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
         Target { storage, ..root }.locate(planner, &mut targets);
     }
-    if RawPage::prefetch(planner.log, targets.iter().filter_map(Target::stored)) {
-        prefetch_storage(planner, storage);
-    }
     in_chunks(&targets, &mut changes, |targets, out| update_accounts(planner, targets, out))?;
     Ok(changes)
-}
-
-/// Asks the device for the pages of storage that these edits reach.
-fn prefetch_storage(planner: &Planner<'_>, edits: &[Edit<'_>]) {
-    let mut targets = Vec::new();
-    for edits in edits.chunk_by(|a, b| a.tree == b.tree) {
-        let root = Target::root(edits[0].tree, planner.index.root(edits[0].tree), edits);
-        root.locate(planner, &mut targets);
-    }
-    planner
-        .log
-        .prefetch(targets.iter().filter_map(Target::stored).flat_map(|stored| stored.records()));
 }
 
 /// Adds the new code, and settles the debts that wait for it and that nothing else has touched.

@@ -88,6 +88,14 @@ impl<'a> Planner<'a> {
         (!is_here).then_some(code)
     }
 
+    /// Asks the device for the pages of `targets` at once. This is done a chunk at a time, just before
+    /// they are read: a page cache that is short of room would drop what was fetched much earlier.
+    pub(super) fn prefetch(&self, targets: &[Target<'_>]) {
+        if targets.len() > 1 {
+            RawPage::prefetch(self.log, targets.iter().filter_map(Target::stored));
+        }
+    }
+
     /// Reads the pages of `targets`, and applies their edits.
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
         let (mut drafts, mut raw) = (Vec::with_capacity(targets.len()), RawPage::default());
