@@ -4,19 +4,20 @@ use std::collections::VecDeque;
 
 use crate::scenario::Chain;
 
-// The costs are fitted to the median joins of `quiet.toml` and `no-limits.toml` in
+// The costs are fitted to the median joins of `forty.toml` and `forty-healing.toml` in
 // `testing/scenarios/fleet`.
 
-/// What a download receives for each byte of flat state.
-const WIRE_BYTES: f64 = 0.985;
+/// What packing spares a download, for each leaf: mostly the start that its key shares with the last.
+const PACKED_AWAY_BYTES: f64 = 5.1;
 /// How long one core takes for a byte of ranges, with its network and its disk.
-const RANGE_SECONDS: f64 = 18.5e-9;
+const RANGE_SECONDS: f64 = 24.7e-9;
 /// How long a byte of healing takes. More cores get no credit: that was not measured at this size.
-const HEAL_SECONDS: f64 = 460e-9;
+const HEAL_SECONDS: f64 = 1120e-9;
 /// What a heal receives for a changed leaf, for each level of the tree that it shares with no other.
-const LEVEL_BYTES: f64 = 393.0;
-/// How long a changed leaf takes when the last blocks are applied together.
-const CHANGE_SECONDS: f64 = 170e-6;
+const LEVEL_BYTES: f64 = 115.0;
+/// The size of a changed leaf in a block, and how long it takes to apply.
+const CHANGE_BYTES: f64 = 79.0;
+const CHANGE_SECONDS: f64 = 85e-6;
 
 /// A pivot is given up this many roots before it leaves the window, as the engine does.
 const MARGIN_ROOTS: u32 = 2;
@@ -52,6 +53,7 @@ impl World {
 /// Roots count from the join's start.
 pub(super) struct Join {
     cores: f64,
+    rolls_forward: bool,
     head: u32,
     pivot: u32,
     /// The shares of the state that are still to be downloaded, and that are at the pivot.
@@ -63,9 +65,18 @@ pub(super) struct Join {
 }
 
 impl Join {
-    pub(super) fn new(cores: u32) -> Self {
+    pub(super) fn new(cores: u32, rolls_forward: bool) -> Self {
         let (cores, stale) = (cores.into(), VecDeque::new());
-        Self { cores, head: 0, pivot: 0, missing: 1.0, current: 0.0, stale, heal_bytes: 0.0 }
+        Self {
+            cores,
+            rolls_forward,
+            head: 0,
+            pivot: 0,
+            missing: 1.0,
+            current: 0.0,
+            stale,
+            heal_bytes: 0.0,
+        }
     }
 
     /// Works for one root interval with `rate` bytes a second on offer. Returns the bytes taken.
@@ -76,16 +87,28 @@ impl Join {
         }
         self.head += 1;
         let (mut seconds, mut taken) = (world.chain.root_interval.as_secs_f64(), 0.0);
+        let mut cores = self.cores;
+        if self.rolls_forward {
+            // Each block takes its part of the link, and of the cores as far as its leaves are stored.
+            let changes = f64::from(world.chain.changes_per_root);
+            taken = (changes * CHANGE_BYTES).min(rate * seconds);
+            cores = (cores - changes * self.current * CHANGE_SECONDS / seconds).max(0.0);
+            self.pivot = self.head;
+        }
+        let rate = (rate - taken / seconds).max(0.0);
         // Brings as much of `share` to the pivot as there is time for, and returns the bytes.
         let mut fetch = |share: &mut f64, whole_bytes: f64, byte_seconds: f64| {
             let whole_seconds = whole_bytes / rate.min(1.0 / byte_seconds);
+            if whole_seconds.is_infinite() {
+                return 0.0;
+            }
             let done = share.min(seconds / whole_seconds).max(0.0);
             (*share, self.current) = (*share - done, self.current + done);
             seconds -= done * whole_seconds;
             done * whole_bytes
         };
-        taken +=
-            fetch(&mut self.missing, world.flat_bytes * WIRE_BYTES, RANGE_SECONDS / self.cores);
+        let wire_bytes = world.flat_bytes - world.leaves * PACKED_AWAY_BYTES;
+        taken += fetch(&mut self.missing, wire_bytes, RANGE_SECONDS / cores);
         while self.missing == 0.0
             && let Some((pivot, share)) = self.stale.front_mut()
         {

@@ -55,6 +55,10 @@ fn rate(link: Option<Rate>) -> f64 {
     link.map_or(OPEN_LINK, |rate| rate.bytes_per_second() as f64)
 }
 
+fn rolls_forward(group: &Joiners) -> bool {
+    !group.args.join("=").contains("--roll-forward=never")
+}
+
 /// An honest peer. Rates are in bytes a second.
 #[derive(Clone, Default)]
 struct Server {
@@ -97,7 +101,7 @@ impl<'a> Projection<'a> {
                 group,
                 start: group.start_of(n),
                 servers: drawn.filter(|peer| *peer < servers.len()).collect(),
-                join: Join::new(group.cores.unwrap_or(1)),
+                join: Join::new(group.cores.unwrap_or(1), rolls_forward(group)),
                 seconds: None,
             }
         });
@@ -174,13 +178,13 @@ mod tests {
     use super::*;
 
     /// The median join of 10 GB, in seconds.
-    fn median(uplink: &str, joiners: u32, chain: &str) -> f64 {
+    fn median(uplink: &str, joiners: u32, chain: &str, roll_forward: &str) -> f64 {
         let text = format!(
             r#"timeout = "10h"
             state = {{ accounts = 200_000_000 }}
             chain = {{ {chain} }}
             peers = [{{ count = 10, uplink = "{uplink}" }}]
-            joiners = [{{ count = {joiners}, downlink = "10MB" }}]"#
+            joiners = [{{ count = {joiners}, downlink = "10MB", args = ["--roll-forward", "{roll_forward}"] }}]"#
         );
         let scenario = Scenario::parse(&text, 1.0).unwrap();
         let world = World { leaves: 2e8, flat_bytes: 1e10, chain: scenario.chain.clone() };
@@ -188,15 +192,24 @@ mod tests {
     }
 
     #[test]
-    fn a_state_that_stands_still_takes_as_long_as_its_copy_over_the_narrower_side() {
-        assert!((980.0..1020.0).contains(&median("10MB", 4, "changes_per_root = 0")));
-        assert!((1960.0..2040.0).contains(&median("2MB", 4, "changes_per_root = 0")));
+    fn a_state_that_stands_still_takes_as_long_as_its_packed_bytes_over_the_narrower_side() {
+        let still = |uplink| median(uplink, 4, "changes_per_root = 0", "always");
+        assert!((890.0..910.0).contains(&still("10MB")));
+        assert!((1780.0..1820.0).contains(&still("2MB")));
     }
 
     #[test]
     fn healing_takes_longer_the_more_changes_and_never_ends_if_it_is_outrun() {
-        let with = |changes| median("10MB", 1, &format!("changes_per_root = {changes}"));
+        let with = |changes| median("10MB", 1, &format!("changes_per_root = {changes}"), "never");
         assert!(with(0) < with(1_000) && with(1_000) < with(4_000));
         assert_eq!(with(200_000), f64::INFINITY);
+    }
+
+    #[test]
+    fn blocks_cost_less_than_healing_until_they_fill_the_link() {
+        let with = |changes, how| median("10MB", 1, &format!("changes_per_root = {changes}"), how);
+        assert!(with(0, "always") < with(2_000, "always"));
+        assert!(with(2_000, "always") < with(2_000, "never"));
+        assert_eq!(with(300_000, "always"), f64::INFINITY);
     }
 }
