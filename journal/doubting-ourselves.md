@@ -6,7 +6,7 @@ whose child has the "hash" `0x9f ‖ value`, but for one flag, and the hasher se
 The diff verified, the false hash became a node to fetch, and the cache of fetched nodes brought it back after every move of the pivot.
 
 **The fix.** The first idea was a check in the diff's verifier, that no lone part lies at depth 64. We fixed the hasher in its place:
-it is told whether it encodes a leaf. Every verifier rests on one argument, that *a tree which has the trusted hash is the trusted
+leaves and extensions have encoders of their own. Every verifier rests on one argument, that *a tree which has the trusted hash is the trusted
 tree*, and that holds only if no two trees have one encoding. A check in one caller would have left the argument false.
 
 **Other pairs with one encoding.** We went through all that the hasher can be given, and found no other.

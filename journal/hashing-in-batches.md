@@ -1,5 +1,8 @@
 # One hasher, many nodes at a time
 
+*Partly replaced by [hashing by depth](hashing-by-depth.md): there is still one hasher for everything, but it no longer encodes
+nodes with holes.*
+
 **The problem.** A leaf costs about 1.5 Keccak permutations, and a join has under a microsecond a leaf
 for everything. Hashing node by node cannot use vector lanes, and most storage trees have fewer than
 ten leaves, so batching within one tree does not fill them either.
