@@ -10,10 +10,18 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use super::inbox::{Input, StoreChannels};
 use super::shared::Shared;
 
+/// Any number of replies can be verified at once, but only one write is made at a time. So when the
+/// processor is full, verifying yields to the writer and to the engine. Serving yields to all three.
+const CHECKER_NICENESS: i32 = 7;
+
 /// Runs the engine until the node stops.
 pub(super) fn run(shared: &Shared, net: &Network, engine: Engine) {
     let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
-    let checkers = checkers.thread_name(|_| "checker".into()).build().expect("threads can start");
+    let checkers = checkers.thread_name(|_| "checker".into());
+    // On Linux this applies to the calling thread alone.
+    #[cfg(target_os = "linux")]
+    let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
+    let checkers = checkers.build().expect("threads can start");
     let mut sync_loop = SyncLoop { shared, net, engine, checkers, store: None };
     let mut was_resting = false;
     while !shared.is_stopping() {

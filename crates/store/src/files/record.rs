@@ -9,7 +9,6 @@ use std::fmt;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
-use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
 pub(super) const FRAME_BYTES: usize = 16;
@@ -127,7 +126,10 @@ impl Records {
         self.last.push(kind as u8);
         fill(&mut self.last);
         let len = u32::try_from(self.last.len() - start).expect("a record is under 4 GiB");
-        self.last[start..][..4].copy_from_slice(&len.to_le_bytes());
+        let (frame, payload) = self.last[start..].split_at_mut(FRAME_BYTES);
+        frame[..4].copy_from_slice(&len.to_le_bytes());
+        // The record is in this core's cache now. What depends on its place is mixed in later.
+        frame[8..].copy_from_slice(&XxHash3_64::oneshot(payload).to_le_bytes());
         self.earlier_bytes + start..self.len()
     }
 
@@ -155,57 +157,44 @@ impl Records {
     }
 
     /// The same, in parts that follow each other.
-    pub(super) fn seal_in_parts(self, salt: u64, start: Position) -> Vec<Vec<u8>> {
+    pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Vec<u8>> {
         let mut parts = self.earlier;
         parts.push(self.last);
-        let mut next = start;
-        let placed = Vec::from_iter(parts.iter_mut().map(|part| {
-            let start = next;
-            next.offset += part.len() as u32;
-            (part, start)
-        }));
-        let seal_part = |(part, start): (&mut Vec<u8>, _)| seal(part, salt, start);
-        if placed.len() == 1 || rayon::current_num_threads() == 1 {
-            placed.into_iter().for_each(seal_part);
-        } else {
-            placed.into_par_iter().for_each(seal_part);
+        for part in &mut parts {
+            let mut rest = &mut part[..];
+            while let Some(&len) = rest.first_chunk() {
+                let len = u32::from_le_bytes(len);
+                let (record, check) =
+                    (rest.split_off_mut(..len as usize), place_check(salt, start, len));
+                let frame = &mut record.expect("a record is whole")[..FRAME_BYTES];
+                frame[4..8].copy_from_slice(&(check as u32).to_le_bytes());
+                for (byte, mask) in frame[8..].iter_mut().zip(check.to_le_bytes()) {
+                    *byte ^= mask;
+                }
+                start.offset += len;
+            }
         }
         parts
     }
 }
 
-/// Fills in the frames of the records in `bytes`, which are to be written at `start`.
-fn seal(mut bytes: &mut [u8], salt: u64, mut start: Position) {
-    while let Some(&len) = bytes.first_chunk() {
-        let len = u32::from_le_bytes(len);
-        let record;
-        (record, bytes) = bytes.split_at_mut(len as usize);
-        let (frame, payload) = record.split_at_mut(FRAME_BYTES);
-        frame[4..8].copy_from_slice(&length_check(salt, start, len).to_le_bytes());
-        frame[8..].copy_from_slice(&checksum(salt, start, payload).to_le_bytes());
-        start.offset += len;
-    }
-}
-
-fn length_check(salt: u64, at: Position, len: u32) -> u32 {
-    XxHash3_64::oneshot_with_seed(salt ^ at.to_word(), &len.to_le_bytes()) as u32
-}
-
-fn checksum(salt: u64, at: Position, payload: &[u8]) -> u64 {
-    XxHash3_64::oneshot_with_seed(salt ^ at.to_word(), payload)
+/// What ties a record to its store and its place there.
+fn place_check(salt: u64, at: Position, len: u32) -> u64 {
+    XxHash3_64::oneshot_with_seed(salt ^ at.to_word(), &len.to_le_bytes())
 }
 
 /// The length of the record that starts with `bytes`, if one does.
 pub(super) fn framed_length(salt: u64, at: Position, bytes: &[u8]) -> Option<u32> {
     let [len, check] = bytes.as_chunks().0.first_chunk()?.map(u32::from_le_bytes);
-    (len as usize > FRAME_BYTES && check == length_check(salt, at, len)).then_some(len)
+    (len as usize > FRAME_BYTES && check == place_check(salt, at, len) as u32).then_some(len)
 }
 
 /// The kind and body of the record that `bytes` are, if it is intact.
 pub(super) fn open(salt: u64, at: Position, bytes: &[u8]) -> Option<(RecordKind, &[u8])> {
-    framed_length(salt, at, bytes).filter(|len| *len as usize == bytes.len())?;
+    let len = framed_length(salt, at, bytes).filter(|len| *len as usize == bytes.len())?;
     let (frame, payload) = bytes.split_at(FRAME_BYTES);
-    if frame[8..] != checksum(salt, at, payload).to_le_bytes() {
+    let checksum = XxHash3_64::oneshot(payload) ^ place_check(salt, at, len);
+    if frame[8..] != checksum.to_le_bytes() {
         return None;
     }
     Some((RecordKind::from_byte(payload[0])?, &payload[1..]))

@@ -9,6 +9,9 @@ use larkspur_trie::{Kind, Leaves, Malformed, NodeRef, Path, Span, Subtree, Tree,
 use super::changes::apply_changes;
 use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
 
+/// A key, and a value of middling length.
+const USUAL_LEAF_BYTES: usize = 50;
+
 /// A statement that a span of a tree holds exactly these leaves. Every write is made of them.
 #[derive(Clone, Debug)]
 pub(crate) struct Edit<'a> {
@@ -27,6 +30,11 @@ impl Edit<'_> {
     /// The size of its leaves.
     pub(crate) fn bytes(&self) -> usize {
         self.leaves.bytes_at(self.at.clone())
+    }
+
+    /// A guess at that, for which no leaf has to be brought into the processor's cache.
+    pub(crate) fn rough_bytes(&self) -> usize {
+        self.at.len() * USUAL_LEAF_BYTES
     }
 
     /// The indexes of its leaves in `span`.

@@ -53,9 +53,9 @@ impl<'a> Target<'a> {
         self.edits.iter().map(|edit| edit.leaves.bytes_at(edit.within(span))).sum()
     }
 
-    /// The size of all leaves that it brings, those of storage included.
+    /// About the size of all leaves that it brings, those of storage included.
     pub(super) fn brought_bytes(&self) -> usize {
-        self.own_bytes() + self.storage.iter().map(Edit::bytes).sum::<usize>()
+        self.own_bytes() + self.storage.iter().map(Edit::rough_bytes).sum::<usize>()
     }
 
     /// The size of the whole storage trees that it brings, most of which will lie inline.

@@ -56,17 +56,18 @@ fn plan_merging_below(
 
 fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let (mut changes, mut targets) = (Changes::default(), Vec::new());
-    let (mut edits, mut bytes) = (set.edits.iter(), 0);
     // A larger write is made in parts.
-    while let Some(edit) = edits.next().filter(|_| bytes < 2 * PARALLEL_BYTES) {
-        bytes += edit.bytes() * 5 / 4 + EDIT_BYTES;
-    }
-    changes.records.reserve(bytes.min(2 * PARALLEL_BYTES));
+    let bytes = set.edits.iter().map(|edit| edit.rough_bytes() * 5 / 4 + EDIT_BYTES);
+    changes.records.reserve(bytes.sum::<usize>().min(2 * PARALLEL_BYTES));
     let (edits, storage) = set.split();
     if !set.edits.is_empty() {
         planner.index.warm(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
         Target { storage, ..root }.locate(planner, &mut targets);
+    }
+    // Ranges read so few pages that a chunk would wait for the device with nothing to ask for at once.
+    if set.roots == StorageRoots::Named {
+        planner.prefetch(&targets);
     }
     in_chunks(&targets, &mut changes, |targets, out| update_accounts(planner, targets, out))?;
     Ok(changes)
@@ -75,6 +76,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
 /// Adds the new code, and settles the debts that wait for it and that nothing else has touched.
 fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) {
     let (settled, mut added) = (changes.debts.len(), B256Set::default());
+    changes.records.reserve(set.codes.iter().map(|(_, code)| code.len() + EDIT_BYTES).sum());
     for (hash, code) in &set.codes {
         changes.named_codes.push(*hash);
         if !planner.new_codes.contains(hash) || !added.insert(*hash) {

@@ -140,7 +140,9 @@ pub(super) fn in_chunks<'a>(
     let chunks = chunks(targets);
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
     let is_large = targets.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;
-    if !is_large || chunks.len() == 1 {
+    // The storage of a chunk of accounts may be much larger than the other chunks of its write.
+    let is_shared_out = rayon::current_thread_index().is_some();
+    if !(is_large || is_shared_out) || chunks.len() <= 1 {
         return chunks.into_iter().try_for_each(|(chunk, _)| work(chunk, out));
     }
     // Each chunk has a buffer of its own even on one core. The allocator would return a single large

@@ -68,8 +68,9 @@ impl StoreFile {
             let seed = self.header[2] ^ (number << 32 | bytes.len() as u64);
             let len = ((FRAME_BYTES + payload.len()) as u32).to_le_bytes();
             bytes.extend(len);
-            bytes.extend((XxHash3_64::oneshot_with_seed(seed, &len) as u32).to_le_bytes());
-            bytes.extend(XxHash3_64::oneshot_with_seed(seed, payload).to_le_bytes());
+            let check = XxHash3_64::oneshot_with_seed(seed, &len);
+            bytes.extend((check as u32).to_le_bytes());
+            bytes.extend((XxHash3_64::oneshot(payload) ^ check).to_le_bytes());
             bytes.extend(payload);
         }
         disk.replace(path, Some(bytes));
