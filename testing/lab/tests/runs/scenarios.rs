@@ -68,6 +68,11 @@ fn a_joiner_downloads_nothing_while_its_disk_refuses_writes() {
 }
 
 #[test]
+fn a_joiner_that_writes_past_the_page_cache_outlasts_a_full_disk_a_stall_and_crashes() {
+    pass("fast-link");
+}
+
+#[test]
 fn a_server_that_is_backed_up_while_the_state_grows_and_shrinks_keeps_its_disk_within_the_bound() {
     let report = pass("aged");
     assert!(number(&report["peak_disk_ratio"]) <= 1.5, "{}", report["peak_disk_ratio"]);
