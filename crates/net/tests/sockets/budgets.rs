@@ -4,7 +4,7 @@
 use std::io::{Read, Write};
 use std::net::IpAddr;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
@@ -162,6 +162,17 @@ fn a_liar_under_a_new_key_gets_no_handshake_until_no_other_peer_is_useful() {
     assert!(again.read(&mut [0]).is_err());
     drop(useful);
     Client::in_subnet(2, &node);
+}
+
+#[test]
+fn a_liar_whose_ban_is_waived_is_fined_and_so_cannot_come_back_at_once_again_and_again() {
+    let (node, start) = (Node::start(config()), Instant::now());
+    for _ in 0..8 {
+        let (_liar, (peer, _)) = (Client::in_subnet(1, &node), node.connected());
+        node.network.report_peer(peer, Reputation::Liar);
+        node.disconnected();
+    }
+    assert!(start.elapsed() > Duration::from_secs(1));
 }
 
 #[test]
