@@ -125,9 +125,8 @@ impl Setup {
                 (0..rng.random_range(0..3)).for_each(|_| self.gang.freeload(rng));
             }
             Feature::Reshapers => {
-                let quick = PeerSetup::draw(true, self.store.retained_roots, rng);
-                let peer = PeerSetup { behaviour: Behaviour::Reshaper, ..quick };
-                self.peers.extend(vec![peer; spread(1..5, rng) as usize]);
+                self.peers
+                    .extend(vec![self.fast_peer(Behaviour::Reshaper); spread(2..12, rng) as usize]);
             }
             Feature::TightMemory => {
                 self.store.history_bytes = spread(1_000..200_000, rng) as usize;

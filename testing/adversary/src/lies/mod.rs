@@ -147,7 +147,8 @@ pub struct Victim {
 pub struct Liar {
     behaviour: Behaviour,
     rng: SeededRng,
-    /// Whether a `refuser` also announces that it has nothing, or lures requests first.
+    /// Whether a `refuser` also announces that it has nothing, or lures requests first; and whether
+    /// a `reshaper` lies from the start, or waits for a heal.
     frank: bool,
     answers: u64,
     /// The size of its bulkiest well-framed garbage.
@@ -299,7 +300,7 @@ impl Liar {
             Behaviour::Corrupt => at_once(corrupt::alter(truth(), rng)?),
             Behaviour::Gappy => at_once(gappy::rearrange(asked, replica, rng)?),
             Behaviour::Reshaper => {
-                let (misbehaviour, raw) = reshaper::reshape(asked, truth(), rng)?;
+                let (misbehaviour, raw) = reshaper::reshape(asked, truth(), !self.frank, rng)?;
                 (misbehaviour, vec![Act::Send(raw)].into())
             }
             Behaviour::WrongRoot => at_once(from_other_root(asked, replica, rng)?),

@@ -14,29 +14,28 @@ use rand::seq::IteratorRandom;
 use super::draft::place;
 use super::{Asked, Misbehaviour, SeededRng};
 
-/// It answers all but one in this many requests for ranges honestly, so as to be there for the heal.
-const RANGE_ODDS: u32 = 8;
-
 const KEY_NIBBLES: usize = 64;
 
+/// A liar is banned at its first lie, so one that is to reach a heal must lie in `only_diffs`.
 pub(super) fn reshape(
     asked: &Asked,
     mut truth: Response,
+    only_diffs: bool,
     rng: &mut SeededRng,
 ) -> Option<(Misbehaviour, Raw)> {
     if let (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) =
         (&asked.request, &mut truth)
-        && rng.random_ratio(7, 8)
+        && (only_diffs || rng.random())
     {
-        let ((tree, sketch), encoded) = sketches.iter().zip(diffs).choose(rng)?;
+        let ((tree, sketch), encoded) =
+            sketches.iter().zip(diffs).filter(|(_, diff)| !diff.is_empty()).choose(rng)?;
         let top = Fingerprints::decode(sketch).ok()?.path();
         let mut diff = Diff::decode(tree.kind(), top, encoded).ok()?;
         let misbehaviour = reshape_diff(&mut diff, tree.kind(), rng)?;
         *encoded = diff.encode(tree.kind(), top).into();
         return Some((misbehaviour, truth.encode(asked.id, asked.encoding)));
     }
-    let is_range = matches!(truth, Response::AccountRange { .. } | Response::StorageRanges { .. });
-    if is_range && !rng.random_ratio(1, RANGE_ODDS) {
+    if only_diffs {
         return None;
     }
     let mut raw = truth.encode(asked.id, asked.encoding);
