@@ -122,6 +122,11 @@ impl Network {
         self.hub.update(|manager, now| manager.set_needs_peers(now, needs_peers));
     }
 
+    /// Says that the node has begun to offer roots, whether or not it still needs peers.
+    pub fn on_serving(&self) {
+        self.hub.update(|manager, _| manager.on_serving());
+    }
+
     /// Offers eth with this Status on every later connection.
     pub fn set_eth(&self, status: eth::Status) {
         *self.hub.eth.lock() = Some(status);

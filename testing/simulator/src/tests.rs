@@ -215,6 +215,20 @@ fn a_resumed_join_does_not_wait_for_code_that_every_peer_has_forgotten() {
     });
 }
 
+#[test]
+fn a_node_that_syncs_while_the_chain_is_late_drops_nobody_for_asking_it() {
+    passes_with(|setup| {
+        (setup.shape.accounts, setup.max_request_bytes) = (600, 400);
+        (setup.peers[0].round_trip, setup.peers[0].bytes_per_second) = (Duration::ZERO, 1 << 22);
+        (setup.root_interval, setup.calm) = (Duration::from_secs(2), Duration::from_secs(17));
+        setup.joiners = vec![Duration::from_secs(7), Duration::from_secs(11)];
+        let fault = |kind, at| Fault { at, lasts: setup.calm - at, joiner: 0, kind };
+        // The second joiner has only the first to ask.
+        let (pause, down) = (Duration::from_millis(1), Duration::from_millis(10_900));
+        setup.faults = vec![fault(Kind::ChainPause, pause), fault(Kind::HonestDown, down)];
+    });
+}
+
 /// Half of its keys share long prefixes, and a root lasts about fifteen round trips. It is run as
 /// it is drawn; as it was found, with larger requests and checkpoints and no code lost; and over
 /// snap/1 alone.

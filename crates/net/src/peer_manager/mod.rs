@@ -262,6 +262,12 @@ impl PeerManager {
         }
     }
 
+    /// Notes that we offer roots. That may come while we still need peers, as when the chain is late,
+    /// and requests for those roots are then no unasked bytes.
+    pub fn on_serving(&mut self) {
+        self.has_synced = true;
+    }
+
     /// What to do now.
     pub fn poll(&mut self, now: Duration) -> Vec<Action> {
         if !self.demand.needs_peers {

@@ -103,6 +103,7 @@ impl SyncLoop<'_> {
                 // The first report that says synced must have the final figures.
                 *self.shared.report.lock() = self.engine.report();
                 store.ready.set(ready).ok();
+                self.net.on_serving();
             }
             (Action::Run(_) | Action::Ready(_), None) => {}
         }

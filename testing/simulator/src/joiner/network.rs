@@ -111,6 +111,10 @@ impl Network {
         self.manager.set_needs_peers(now - self.started, needs_peers);
     }
 
+    pub(super) fn on_serving(&mut self) {
+        self.manager.on_serving();
+    }
+
     /// Passes on what the engine has learnt, as the driver does at each tick.
     pub(super) fn report(&mut self, engine: &Engine, now: Duration) {
         for peer in engine.report().peers {

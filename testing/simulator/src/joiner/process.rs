@@ -221,7 +221,10 @@ impl Process {
                     opening.checkpoint = Some(checkpoint);
                     threads.push(Thread::Checkpointer);
                 }
-                (Action::Ready(ready), Some(opening)) => drop(opening.ready.set(ready)),
+                (Action::Ready(ready), Some(opening)) => {
+                    opening.ready.set(ready).ok();
+                    self.network.on_serving();
+                }
                 (Action::NeedPeers(needed), _) => {
                     self.network.set_needs_peers(needed, now.monotonic)
                 }
