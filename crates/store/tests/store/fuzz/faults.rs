@@ -92,7 +92,8 @@ impl Life {
         }
         // A store of which no file can be read is taken for an outage, until its operator deletes it.
         let (files, disk) = (self.files(), &self.disk);
-        if files.iter().all(|path| disk.open(path).unwrap().read_at(&mut [0], 0).is_err()) {
+        let mut needed = files.iter().filter(|path| path.extension() != Some("draft".as_ref()));
+        if needed.all(|path| disk.open(path).unwrap().read_at(&mut [0], 0).is_err()) {
             files.iter().for_each(|path| disk.replace(path, None));
         }
     }
