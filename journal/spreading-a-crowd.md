@@ -28,3 +28,12 @@ nothing else forces a swap, might.
 **Also.** When no root comes, every node gets hungry and fills its slots. It then dropped one surplus peer
 every 2 s, so after an outage, just when the crowd comes, it would have been minutes before there was room. Now it
 drops half of the surplus each time. That was found by reading, and is covered by a test, not by a run.
+
+## Later: a crowd must not make honest servers look like wasters
+
+A reply that comes after its task has gone to others draws on its peer's allowance, and one range overdraws that for up to 90 s. When a
+crowd arrives, every server becomes late for a joiner that came early. With 50 joiners on 18 servers, the first suspended 17 of them, and
+crawled on the last for 30 s. It showed as an estimate of the time left that grew from 19 s to 209 s.
+
+Late true replies now have an allowance of their own. Once more than a third of the servers have overdrawn that, it is no gang, and all are forgiven.
+Junk is never forgiven. The slowest joiner went from 1.04 times a plain copy to 0.83, in one run each. Up to a third of the honest servers can still be suspended.

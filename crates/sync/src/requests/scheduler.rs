@@ -216,7 +216,11 @@ impl Scheduler {
         self.link.on_reply(useful_bytes, now);
         self.width.on_reply(useful_bytes);
         if let Some(peer) = peers.get_mut(reply.peer()) {
-            peer.on_answer(useful_bytes, wasted_bytes, now);
+            if reply.is_duplicate && ending != Ending::Failed && useful_bytes == 0 {
+                peer.on_late_duplicate(wasted_bytes, now);
+            } else {
+                peer.on_answer(useful_bytes, wasted_bytes, now);
+            }
             score(peer, &reply, verdict, ending, now);
         }
         Some(reply)
