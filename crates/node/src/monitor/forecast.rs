@@ -32,6 +32,9 @@ const MAX_DOUBT: f64 = 0.15;
 /// That doubt falls with the square of the time.
 const YOUNG_SECONDS: f64 = 8.0;
 
+/// However large a crowd is, its end is not taken to make us more than four times as fast.
+const MIN_SERVING_SHARE: f64 = 0.25;
+
 /// An open node of a heal stands for about this many: itself, and those that it will open.
 const NODES_PER_PENDING: f64 = 2.0;
 
@@ -244,11 +247,11 @@ impl Forecast {
             slowest *= (reply_rate / rate).min(1.0);
         }
         let youth = 1.0 + (YOUNG_SECONDS / seconds).powi(2);
+        // Other joiners take a share of our servers for now, and will then serve us too.
+        let crowd = 1.0 / (1.0 - progress.joining_share).max(MIN_SERVING_SHARE);
+        let fastest = best_rate.max(rate * crowd) * youth.sqrt();
         let time = |bytes: u64, at: f64| left * bytes as f64 / likely.max(1) as f64 * rate / at;
-        Some((
-            time(least, best_rate.max(rate) * youth.sqrt()),
-            time(most, slowest.max(1.0) / youth),
-        ))
+        Some((time(least, fastest), time(most, slowest.max(1.0) / youth)))
     }
 
     /// Whether healing repairs the tree faster than the chain changes it, once that can be told.
@@ -332,6 +335,16 @@ mod tests {
         assert!(matches!(range(&mut join, 3), Some((65..=75, 210..=245))));
         join.download(30, 300_000);
         assert!(matches!(range(&mut join, 1), Some((55..=70, 400..=440))));
+    }
+
+    #[test]
+    fn the_range_allows_for_a_crowd_that_will_become_servers() {
+        let mut join = Join::default();
+        join.download(40, 1_000_000);
+        join.status.progress.remaining_range = Some((60_000_000, 60_000_000));
+        assert_eq!(join.forecast.seconds_left_range(&join.status), None);
+        join.status.progress.joining_share = 0.5;
+        assert!(join.forecast.seconds_left_range(&join.status).unwrap().0 < 32.0);
     }
 
     #[test]

@@ -164,6 +164,8 @@ impl Recorder {
         now: Duration,
     ) -> Report {
         let state_bytes = peers.state_bytes();
+        let joining = peers.all().filter(|peer| peer.holdings().roots().is_none()).count();
+        let joining_share = joining as f64 / peers.all().count().max(1) as f64;
         let peers = peers.iter().map(|(id, peer)| PeerReport {
             id,
             reputation: peer.reputation(),
@@ -173,7 +175,9 @@ impl Recorder {
         });
         Report {
             progress: match store {
-                Some((snap, is_complete)) => self.progress(snap, is_complete, state_bytes),
+                Some((snap, is_complete)) => {
+                    Progress { joining_share, ..self.progress(snap, is_complete, state_bytes) }
+                }
                 None => self.progress.clone(),
             },
             served_ago: now - self.served_at,

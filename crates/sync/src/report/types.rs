@@ -81,6 +81,8 @@ pub struct Progress {
     pub remaining_bytes: Option<u64>,
     /// The least and the most that this may turn out to be.
     pub remaining_range: Option<(u64, u64)>,
+    /// The share of the peers that hold no state. Those are mostly joining too, and will serve when they are done.
+    pub joining_share: f64,
     /// How many different roots stored ranges were verified against.
     pub pivots: u64,
     /// Accounts whose storage or code does not match them yet.
