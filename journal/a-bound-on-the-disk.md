@@ -66,11 +66,11 @@ stayed, and was by itself over the bound; it is now written again when the index
 
 On 8 EPYC cores that is 35,951 roots, 121 backups and 38 power cuts, and it passes. The largest folder was 128 MiB and 1.30 times
 the flat size. The server that no fault touches had at most 203 MB of memory in the first twenty minutes, and 218 in the last.
-Both peaks came while it served a join.
+Both peaks came while it served a join. A second run, with later code, gave 1.31, and 215 and 217 MB.
 
 The 200-million state (`examples/following.rs` on `following.toml`, with files of its own) reaches the bound after 3,000 roots, and
 then stays at 14.5 to 15.4 GB. Its writes climb for much longer than we first measured: 4 MB a root at root 10,000, and 6.9 at 17,000.
-By root 21,000 they are back at 5.1.
+From root 22,000 to 26,000 they are 4.7 to 4.9.
 
 ## Reading a running node
 
