@@ -62,7 +62,8 @@ fn a_backup_that_fails_or_is_killed_can_be_made_again() {
     place.refuses(backup, 1, &["disk/copy", "full"]);
     assert!(!place.path("disk/copy").exists());
 
-    fs::remove_file(place.path("disk/filler")).unwrap();
+    // Removing it would free nothing while a process that another test is starting has it open.
+    File::create(place.path("disk/filler")).unwrap();
     fs::create_dir_all(place.path("disk/copy/state.partial")).unwrap();
     place.write("disk/copy/state.partial/MARK", "what a killed backup left");
     place.output(backup);
