@@ -42,6 +42,7 @@ Figures are of the code as it was then.
 - [Cleaning, and collecting code](cleaning.md)
 - [One bound on the data folder, which the cleaner enforces](a-bound-on-the-disk.md)
 - [From 76 ms a root to 44: where a change's time went](cost-of-a-change.md)
+- [Following for less: one buffer, fewer wake-ups, and prefetching late](following-for-less.md)
 - [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md) (the first store, on RocksDB)
 - [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md) (the first store, on RocksDB)
 - [Held roots are versions in memory over a snapshot](held-roots.md) (the first store, on RocksDB)
