@@ -5,7 +5,8 @@ took 77 ms a root: 57 in the writer, 10 in the network and 6 in the engine. The 
 
 Unless it says otherwise, a figure is from a virtual Xeon of 32 cores under a load of 70 to 500, where one binary varies by a
 quarter. So the binaries that are compared ran at the same time, and for the store alone on the same core.
-[What a node costs](../docs/cost.md#following) has the commands, and the figures from a quiet machine.
+[What a node costs](../docs/cost.md#following) has the commands. In all, a node went from 79 ms to 66, and from about 104 to 87 with a
+cold cache: **both aims are missed**.
 
 **The first guess was wrong.** Each change reads and checksums its whole page, 22 MB for a block of 158 kB, and that was taken to
 be the main cost. It is a sixth to a quarter of the writer. Keccak is an eighth, and no other line of the source is above 3%.
@@ -17,7 +18,7 @@ Most of the rest is waiting for memory that nothing has touched since the last r
 |---|--:|--:|
 | Read every page into one buffer, and keep only the subtrees that change (`pages/patch.rs`); the store alone | 44.4 ms | 40.7 ms |
 | Set the index's slots from where the last one was; hash its branches in step, as leaves are. With the row above | 44.0 ms | 39.0 ms |
-| Ask the device for a chunk of pages just before it is read, not for the whole block at first; a cold node | 100 ms | 73 ms |
+| Ask the device for a chunk of pages just before it is read, not for the whole block at first; a cold node | 100 ms | 73 ms, over the first 80 roots |
 | Sleep between roots; a node with 24 peers and one change a root | 19.2 ms, 211 wake-ups a second | 8.7 ms, 64 |
 
 *Prefetching.* A block's pages were all asked for at its start. A cache that is short of room dropped many before their turn,
@@ -46,6 +47,7 @@ about 8 ms cached and 18 cold. It is the next thing to try there.
 | also tried | | |
 |---|---|---|
 | huge pages for the whole heap | 45.0 ms with and without | The [earlier gain](cost-of-a-change.md) did not repeat. |
+| chunks of a third, or three times, the size | 47.1 and 52.3 ms, against 47.3 | |
 | a ping after five silent seconds, not three | 0.5 ms of 8.0 | It leaves a slow link less time to answer. |
 
 ## Memory
