@@ -26,6 +26,9 @@ use crate::task::{Assignment, Task, TaskSource};
 /// forward waits for it. It is about the time that fifty first requests take on 2 Mbit/s.
 const LATE_RELEASE: Duration = Duration::from_secs(5);
 
+/// When no peer has answered for this long though a task is waiting, our own link has failed.
+const OUTAGE: Duration = Duration::from_secs(2);
+
 /// How long after it became late a reply is still taken.
 pub const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -52,6 +55,7 @@ pub(crate) struct Scheduler {
     budget: Budget,
     width: Width,
     proof_cache: ProofCache,
+    last_reply_at: Duration,
     seed: u64,
     rng: ChaCha8Rng,
 }
@@ -67,6 +71,7 @@ impl Scheduler {
             budget: Budget::new(),
             width: Width::default(),
             proof_cache: ProofCache::default(),
+            last_reply_at: Duration::ZERO,
             seed: config.seed,
             rng: ChaCha8Rng::seed_from_u64(config.seed),
         }
@@ -109,7 +114,9 @@ impl Scheduler {
         for request in self.table.unanswered().filter(|request| now > request.late_at) {
             late_since.entry(request.peer).or_insert(request.late_at);
         }
-        for request in self.table.unanswered() {
+        for request in self.table.unanswered_mut() {
+            let is_silent = now > self.last_reply_at.max(request.sent) + OUTAGE;
+            request.met_outage |= is_silent && !self.attempts.has_ended(request.attempt);
             if self.attempts.is_late(request.attempt, now.saturating_sub(LATE_RELEASE)) {
                 self.attempts.on_ended(request.attempt, request.peer, Ending::Failed);
             }
@@ -167,6 +174,7 @@ impl Scheduler {
             return if excused { Ok(()) } else { Err("a reply that was not asked for") };
         };
         set_aside(&mut request, peer, now);
+        self.last_reply_at = now;
         let timing = peer.pace_mut().on_reply(request.sent, now);
         let mut bytes = raw.unpacked_bytes();
         if bytes > request.max_reply_bytes {
@@ -178,7 +186,8 @@ impl Scheduler {
             bytes += bytes / UNPACKING_GROWTH;
         }
         // By its own pace, since a fast gang can make the attempt's deadline too short for honest peers.
-        let is_duplicate = now > request.late_at && self.attempts.has_ended(request.attempt);
+        let is_late = now > request.late_at && !request.met_outage;
+        let is_duplicate = is_late && self.attempts.has_ended(request.attempt);
         let sent_bytes = raw.payload.len();
         self.table
             .push_waiting(Reply { id, request, bytes, sent_bytes, is_duplicate, timing }, raw);

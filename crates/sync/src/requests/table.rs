@@ -30,6 +30,9 @@ pub(super) struct Request {
     pub late_at: Duration,
     /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
     pub is_set_aside: bool,
+    /// Whether all peers fell silent while its task waited. If its reply is late, that is no waste of
+    /// its peer's: all who were working for us would be suspended at once.
+    pub met_outage: bool,
 }
 
 /// A reply whose request is known.

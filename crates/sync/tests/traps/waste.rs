@@ -8,7 +8,7 @@ use larkspur_sync::{REPLY_TIMEOUT, Reputation};
 use larkspur_trie::{Diff, Entry, Kind, Leaves, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
-use crate::chain::{Chain, Contents, hashed};
+use crate::chain::{Chain, Contents, GIANT, LONG_VALUE, hashed};
 use crate::joiner::{Exchange, Joiner, REQUEST_BYTES};
 
 /// The floor of a peer's allowance over a minute, and the one answer that overdraws it.
@@ -162,4 +162,25 @@ fn peers_that_offer_blocks_and_never_send_them_are_still_asked_for_a_heal() {
     joiner.finish_with(&chain, |exchange| !matches!(exchange.request, Request::GetBlocks { .. }));
     assert!(!joiner.withheld.is_empty());
     assert!(joiner.now - start < REPLY_TIMEOUT, "it waited for the blocks to time out");
+}
+
+#[test]
+fn replies_that_our_own_outage_made_late_do_not_leave_a_join_to_a_peer_that_trickles() {
+    const TRICKLER: u64 = 2;
+    let slots = (0..40_000).map(|number| (hashed(number), LONG_VALUE));
+    let chain = Chain::with(|state| state.get_mut(&GIANT).unwrap().slots.extend(slots));
+    let mut joiner = Joiner::with(&chain, 3, |config| config.max_request_bytes = 40_000);
+    joiner.run(&chain, |_| true, |joiner| joiner.received() > 300_000);
+    joiner.run_for(&chain, Duration::from_secs(7), |_| false);
+
+    // It alone owes nothing afterwards, and it answers just often enough to count as useful.
+    for exchange in joiner.withheld.iter_mut().filter(|it| it.peer == TRICKLER) {
+        exchange.response = Response::refusal(&exchange.request);
+    }
+    let start = joiner.now;
+    while joiner.store().head().is_none() {
+        std::mem::take(&mut joiner.withheld).into_iter().for_each(|late| joiner.deliver(late));
+        joiner.run_for(&chain, Duration::from_secs(1), |exchange| exchange.peer != TRICKLER);
+    }
+    assert!(joiner.now - start <= Duration::from_secs(3), "{:?}", joiner.now - start);
 }
