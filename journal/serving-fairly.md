@@ -1,4 +1,6 @@
-# Serving is shared by cost, and a cost is more than bytes
+# Partly overturned: serving is shared by cost, and a cost is more than bytes
+
+Measured time is now [charged too](attacking-the-bound.md), where it is more.
 
 **Problem.** A leech asks for what is costliest, and some requests take many reads and yield nothing.
 Taking turns by request, or charging by bytes sent, would give it most of a server.

@@ -52,7 +52,7 @@ fn main() -> Result<()> {
     for (name, request) in costliest(head.root) {
         let mut meter = meter(Encoding::Packed);
         let response = meter.ask(&request)?;
-        println!("{name}: {:.1?}, charged {}", meter.time, cost(&request, &response));
+        println!("{name}: {:.1?}, charged {}", meter.time, cost(&request, &response, meter.time));
     }
     Ok(())
 }

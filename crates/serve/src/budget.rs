@@ -3,7 +3,7 @@
 //! Bytes alone are no bound: a request can name thousands of things that each take a read and yield
 //! nothing. So lookups are counted as well, and on a slow disk the time is.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::{Request, Response};
@@ -34,6 +34,10 @@ const DIFF_BYTES_PER_LOOKUP: usize = 32;
 
 /// The message itself and the two edges of a proof count as a lookup each.
 const MESSAGE_LOOKUPS: usize = 3;
+
+/// What a microsecond of a thread's time costs in bytes served. It is about what the thread sends from
+/// memory in that time, so it matters for an answer that has waited for the disk.
+const BYTES_PER_MICROSECOND: u64 = 250;
 
 /// What one answer has used of what it may.
 #[derive(Debug)]
@@ -100,8 +104,8 @@ impl Budget {
     }
 }
 
-/// What it cost to answer `request` with `response`, in bytes served or their like in work.
-pub fn cost(request: &Request, response: &Response) -> u64 {
+/// What it cost to answer `request` with `response` in `time`, in bytes served or their like in work.
+pub fn cost(request: &Request, response: &Response, time: Duration) -> u64 {
     let lookups = match (request, response) {
         (Request::GetByteCodes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),
         (_, Response::TrieNodes(nodes)) => nodes.len() * NODE_LOOKUPS,
@@ -113,5 +117,6 @@ pub fn cost(request: &Request, response: &Response) -> u64 {
         (_, Response::StorageRanges { counts, .. }) => counts.len(),
         _ => 0,
     };
-    (response.bytes() + (lookups + MESSAGE_LOOKUPS) * LOOKUP_COST) as u64
+    let counted = (response.bytes() + (lookups + MESSAGE_LOOKUPS) * LOOKUP_COST) as u64;
+    counted.max(time.as_micros() as u64 * BYTES_PER_MICROSECOND)
 }

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, cost};
@@ -122,8 +122,9 @@ impl Server {
                 Ok((id, encoding, mut request)) => {
                     request.limit(net.max_answer_bytes());
                     let Shared { store, chain, .. } = &*self.shared;
+                    let began = Instant::now();
                     let response = store.answer(chain, &request, encoding, ANSWER_TIME);
-                    charge = cost(&request, &response);
+                    charge = cost(&request, &response, began.elapsed());
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
                 }

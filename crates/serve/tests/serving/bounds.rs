@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::MAX_BLOCK_BYTES;
-use larkspur_serve::{answer_within, cost};
+use larkspur_serve::{Queue, answer_within, cost};
 use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree};
-use larkspur_wire::{Encoding, LARGE_ITEM_BYTES, MAX_ITEMS, Request, Response};
+use larkspur_wire::{Encoding, Host, LARGE_ITEM_BYTES, MAX_ITEMS, Request, Response};
 
 use crate::world::{CODES, ROOMY, World, all_leaves};
 
@@ -26,7 +26,36 @@ fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
     assert_eq!((counts.len(), response.bytes()), (4096, 0));
 
     let full = Request::GetAccountRange { root, span, bytes: ROOMY, known: 0 };
+    let cost = |request, response| cost(request, response, Duration::ZERO);
     assert!(cost(&empty, &response) > cost(&full, &world.ask(&full, Encoding::Snap)));
+}
+
+#[test]
+fn lookups_that_wait_for_a_cold_disk_get_no_more_of_a_thread_than_a_joiners_ranges() {
+    let world = World::new(&[0; MAX_ITEMS]);
+    let (root, span, bytes) = (world.root(), Span::ALL, ROOMY);
+    let range = Request::GetAccountRange { root, span, bytes, known: 0 };
+    // On a disk that takes 8 ms for each read, a range needs a few and scattered trees one each.
+    let accounts = world.keys[..12].to_vec();
+    let scattered = Request::GetStorageRanges { root, accounts, span, bytes, known: 0 };
+    let peers = [(range, 32), (scattered, 96)].map(|(request, ms)| {
+        let time = Duration::from_millis(ms);
+        (time, cost(&request, &world.ask(&request, Encoding::Snap), time))
+    });
+
+    let (mut queue, mut busy) = (Queue::bounded(), [Duration::ZERO; 2]);
+    for peer in 0..2 {
+        queue.add(peer, Host::of([10, 0, peer as u8, 1].into()));
+        queue.push(peer, 0, ()).unwrap();
+    }
+    for _ in 0..1000 {
+        let (turn, ()) = queue.pop(|_| true).unwrap();
+        let (time, cost) = peers[turn.peer() as usize];
+        busy[turn.peer() as usize] += time;
+        queue.push(turn.peer(), 0, ()).unwrap();
+        queue.charge(turn, cost);
+    }
+    assert!(busy[1] < busy[0].mul_f64(1.1), "{busy:?}");
 }
 
 #[test]
@@ -49,7 +78,7 @@ fn diffs_are_cut_short_and_charged_for_the_nodes_that_they_read() {
     let response = world.ask(&request, Encoding::Packed);
     let Response::TrieDiffs(diffs) = &response else { panic!() };
     assert_eq!(diffs.len(), 4096_usize.div_ceil(17));
-    assert!(cost(&request, &response) > 4096 * 4096);
+    assert!(cost(&request, &response, Duration::ZERO) > 4096 * 4096);
 
     let sketches = vec![(Tree::Accounts, vec![0xff].into()); MAX_ITEMS];
     let malformed = Request::GetTrieDiffs { root: world.root(), salt: 0, sketches, bytes: ROOMY };
