@@ -9,6 +9,7 @@ Figures are of the code as it was then.
 - [The engine was taken apart before its rules were changed](engine-owners.md)
 - [Scheduling by lot, so that no gang can hold a task](bounded-harm.md)
 - [The worst gang is searched for, not scripted](searching-for-gangs.md)
+- [The bound was attacked by someone who had not built it](attacking-the-bound.md)
 - [A slow link is left to a few peers](slow-links.md)
 - [Healing fetches single nodes, not small ranges](healing-by-nodes.md)
 - [Healing by diffs: the joiner sends one byte for each hash that it has](healing-by-diffs.md)
@@ -55,7 +56,7 @@ Figures are of the code as it was then.
 - [Ranges travel packed, with small storage trees inside them](packed-ranges.md)
 - [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
-- [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md)
+- [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md) (partly overturned)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly overturned)
 - [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly overturned)
 - [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md)
