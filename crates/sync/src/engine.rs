@@ -391,7 +391,12 @@ impl Engine {
         let (Some(syncer), now) = (&self.syncer, self.clock.now()) else { return };
         let waited = syncer.behind_for(now).max(self.chain.head_age());
         let complete = syncer.is_complete();
-        let needs_peers = !complete || waited > self.config.network.root_interval * QUIET_ROOTS;
+        // A node that has been away is complete, and hears of a new header from the first peer to answer.
+        let oldest_fresh_ms =
+            self.clock.unix_ms().saturating_sub(self.config.max_age().as_millis() as u64);
+        let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);
+        let needs_peers =
+            !complete || is_stale || waited > self.config.network.root_interval * QUIET_ROOTS;
         if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
             self.actions.push(Action::NeedPeers(needs_peers));
         }

@@ -167,6 +167,11 @@ impl Syncer {
         self.follower.behind_for(now)
     }
 
+    /// The last header that the store was complete at.
+    pub(crate) fn base(&self) -> Option<&TrustedHeader> {
+        self.follower.base()
+    }
+
     /// How much of the checkpoint limit is taken by data that has been verified.
     pub(crate) fn backlog(&self) -> Usage {
         self.backlog.usage().plus(self.snap.unwritten_bytes())

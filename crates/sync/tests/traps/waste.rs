@@ -184,3 +184,14 @@ fn replies_that_our_own_outage_made_late_do_not_leave_a_join_to_a_peer_that_tric
     }
     assert!(joiner.now - start <= Duration::from_secs(3), "{:?}", joiner.now - start);
 }
+
+#[test]
+fn a_node_whose_own_root_is_stale_looks_for_peers_even_once_it_has_a_new_header() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.unix_ms = 1_000_000;
+    let newest = chain.sign(Header { number: 20, timestamp_ms: joiner.unix_ms, ..**chain.head() });
+    joiner.gossip(0, &Gossip::Headers(vec![newest.signed().clone()]));
+    joiner.turn(&chain, |_| false);
+    assert!(joiner.needs_peers);
+}
