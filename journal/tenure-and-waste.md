@@ -41,6 +41,8 @@ What was guessed wrongly:
 - **A subnet's record was replaced by a look at its connected peers,** and sybils that had not been judged yet passed it. On an overloaded machine they took
   eleven of a joiner's twelve honest slots in `siege.toml`. A crowded subnet now takes from a less crowded one only if half of its servers are useful.
 - **A root source makes a node speak eth too.** It had the small allowance, and dropped go-ethereum for announcing its pool.
+- **A new header was taken to mean that a complete node needs no peers.** One that had been away heard it from the nearest peers, kept those twelve, and
+  refused every honest one for 6 s. We first blamed the timer that frees a held task; three settings of it changed nothing, and the node's log showed the refusals.
 
 ## A late block is not work in hand
 
@@ -56,3 +58,30 @@ gossip. From the engine, a lie's extra rest, the time at which a header arrived,
 without the other. One is kept because rolling forward waits for tasks that no idle peer could take.
 
 A lie has two punishments where it had five, and a request four timers. Seventeen named constants went, and thirteen came.
+
+## Measured
+
+With `larkspur-lab run`, on 32 EPYC cores with many runs side by side. Three runs each unless it says otherwise.
+
+| | commit `1eaf856` | now |
+|---|--:|--:|
+| `laggard.toml`: the joiner's lag, and the servers' | 31 and unready; 1 (one run) | 1; 1 |
+| `waster.toml`: wire ratio | 1.93 (one run) | 1.09 to 1.12 |
+| `gang.toml` | 0.914 to 0.919 | 0.914 to 0.917 |
+| `siege.toml`, two runs | 0.984, 0.991 | 0.980, 0.980 |
+
+Each attack on a join was also run alone, with bad peers written for it that are not kept. Those send replies of the old sizes, so some are now banned.
+
+| sixteen of fifty peers | honest | attacking, before (one run) | attacking, now |
+|---|--:|--:|--:|
+| claim unknown validators, on 5 Mbit/s | 87 s | 265 s | 86 to 88 s |
+| gossip, on 3 Mbit/s | 61 s | 89 s | 67 to 71 s |
+| send false diffs to a heal | 11.9 s | 26.6 s | 17.1 to 17.4 s |
+| sit on a heal's requests | 6.9 s | 12.0 s | 7.6 to 9.7 s |
+| make up records (two runs; "honest" is without them) | 24 s | | 31 to 32 s |
+
+Made-up records still cost a third: the joiner had only half of the honest servers for its first ten seconds. On 2 Mbit/s with 70 honest servers, a join
+of 95 s lost twelve of them, one to each swap, and none for any other reason.
+
+**The crowd is not spread.** With 24 joiners on 200 honest servers, the busiest tenth sent 33% of the bytes. The slots are filled before discovery has
+got past the bootnodes' tables. Drawing young slots again whenever the known servers had doubled gave 36%, on an overloaded machine, and was not kept.
