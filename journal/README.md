@@ -85,6 +85,7 @@ Figures are of the code as it was then.
 ## Testing
 
 - [The simulator: small, awkward states, and checks that were made to fail](simulator.md)
+- [Each seed draws its own features, and the simulator runs the node's own policy](swarm.md)
 - [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
