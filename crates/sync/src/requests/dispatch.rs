@@ -36,6 +36,10 @@ const LATE_SLACK: Duration = Duration::from_millis(150);
 /// An assignment's own patience holds for the first two rounds. After those, a peer must be found quickly.
 const PATIENT_FAILURES: usize = 1;
 
+/// It also holds for at most this many times what peers usually take. Where they are fast no uplink is
+/// crowded, and waiting only helps a peer that sits on a block to make it late.
+const MAX_PATIENCE_FACTOR: u32 = 10;
+
 /// How many peers get a small task at once. If a third are bad, the two that are drawn are both
 /// bad once in nine times.
 const SMALL_TASK_COPIES: usize = 3;
@@ -214,9 +218,10 @@ impl Dispatch<'_> {
         // A retry's copies all share our own link.
         let bytes = assignment.expected_bytes * (1 + history.failures);
         let holders_time = self.peers[holder].pace().due(bytes, now) - now;
-        let mut allowed = late_after(holders_time.min(reference_time(bytes, self.peers)));
+        let usual_time = reference_time(bytes, self.peers);
+        let mut allowed = late_after(holders_time.min(usual_time));
         if history.failures <= PATIENT_FAILURES {
-            allowed = allowed.max(assignment.patience);
+            allowed = allowed.max(assignment.patience.min(usual_time * MAX_PATIENCE_FACTOR));
         }
         let deadline = now + allowed;
         let id = self.attempts.begin(assignment, history, now, deadline);
