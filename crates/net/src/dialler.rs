@@ -16,12 +16,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// stranger can cause one by connecting.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// In a large network a round takes longer, so the least time is also this many times the last round's.
+const POLL_COST_FACTOR: u32 = 100;
+
 /// Runs until the network stops.
 pub(crate) async fn run(hub: Arc<Hub>) {
     let mut ticks = hub.ticks_by_demand(POLL_INTERVAL);
     loop {
         let polled = Instant::now();
-        for action in hub.poll() {
+        let actions = hub.poll();
+        let pause = (polled.elapsed() * POLL_COST_FACTOR).clamp(MIN_POLL_INTERVAL, POLL_INTERVAL);
+        for action in actions {
             match action {
                 Action::Dial(contact) => {
                     tokio::spawn(connection::dial(hub.clone(), contact));
@@ -31,7 +36,7 @@ pub(crate) async fn run(hub: Arc<Hub>) {
         }
         let changed = async {
             hub.manager_changed().await;
-            sleep_until(polled + MIN_POLL_INTERVAL).await;
+            sleep_until(polled + pause).await;
         };
         tokio::select! {
             () = ticks.tick() => {}
