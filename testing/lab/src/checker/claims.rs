@@ -27,6 +27,14 @@ pub enum Statement {
     Synced(u64),
     /// The node had caught up to this header when it served a peer, and the same follows.
     Served(u64),
+    /// The node answered between two statuses that said syncing. So this header, its newest, was
+    /// fresh when the visit began and stale when it ended.
+    Lapsed {
+        /// The header's number.
+        number: u64,
+        /// The timestamp below which a header was stale at the end.
+        before_ms: u64,
+    },
 }
 
 /// A statement, and who implied it.
@@ -93,6 +101,11 @@ impl Claim {
                 .then(|| (2, format!("gave {hash}, never signed, as the hash of block {number}"))),
             Statement::Synced(number) => stale(number, "was synced at"),
             Statement::Served(number) => stale(number, "started, and served peers while at"),
+            Statement::Lapsed { number, before_ms } => entry(number)
+                .is_none_or(|entry| !(self.not_before_ms..before_ms).contains(&entry.timestamp_ms))
+                .then(|| {
+                    (4, format!("answered at block {number} while it said that it is syncing"))
+                }),
         }
     }
 }

@@ -239,17 +239,26 @@ impl Hearing<'_> {
     fn completion(&mut self) {
         let visit = self.visit;
         let answered = visit.reads.iter().any(|(_, answer)| matches!(answer, Answer::Result(_)));
-        let Some(lowest) = visit.synced_at().min() else {
-            if (answered || visit.ready == Some(true)) && visit.after.is_some() {
-                let did = if answered { "answered a read" } else { "was ready" };
-                self.broke(4, format!("{did} while it said that it is syncing"));
+        let lowest = match (visit.synced_at().min(), &visit.after) {
+            (Some(lowest), _) => {
+                self.claim(Statement::Synced(lowest), visit.sent_ms);
+                lowest
             }
-            return;
+            (None, Some(after)) if answered || visit.ready == Some(true) => {
+                // A node that reaches a root just before it goes stale is synced for a moment.
+                let Some(number) = after.number else {
+                    return self
+                        .broke(4, "answered at no root while it said that it is syncing".into());
+                };
+                let before_ms = visit.ended_ms.saturating_sub(self.judge.fresh_ms);
+                self.claim(Statement::Lapsed { number, before_ms }, visit.sent_ms);
+                number
+            }
+            (None, _) => return,
         };
         if self.case().joiner && self.judge.expect == Expect::Syncing {
             self.broke(4, format!("claimed completion at block {lowest}, and was not to"));
         }
-        self.claim(Statement::Synced(lowest), visit.sent_ms);
         self.caught_up(lowest, "was synced");
     }
 

@@ -70,6 +70,8 @@ pub(super) struct Visit {
     pub last: Option<u64>,
     pub probes: Vec<Probe>,
     pub after: Option<Status>,
+    /// When that came. All answers are earlier.
+    pub ended_ms: u64,
 }
 
 impl Visit {

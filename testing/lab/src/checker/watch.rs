@@ -218,6 +218,7 @@ impl Shared {
             visit.probes = self.probe(contact, &status, window, rng);
         }
         visit.after = client.status();
+        visit.ended_ms = now_ms();
         visit
     }
 

@@ -250,6 +250,21 @@ fn failing_what_is_held_breaks_promise_1_unless_the_disk_has_rotted() {
 }
 
 #[test]
+fn an_answer_between_two_statuses_that_say_syncing_breaks_promise_4_unless_its_root_lapsed() {
+    let node = Node::new();
+    let read = node.altered_slot();
+    let reads = vec![(read, Answer::Result(node.value(&read, 12)))];
+    let answering = Visit { reads, ..node.syncing(12) };
+    for visit in [answering, Visit { ready: Some(true), ..node.syncing(12) }] {
+        // Block 12 is fresh until second 20.
+        let during = |sent_ms, ended_ms| node.broken(&Visit { sent_ms, ended_ms, ..visit.clone() });
+        assert_eq!(during(20_000, 20_001), [0u8; 0]);
+        assert_eq!(during(19_000, 20_000), [4]);
+        assert_eq!(during(20_001, 21_000), [4]);
+    }
+}
+
+#[test]
 fn a_node_that_has_gone_stale_still_owes_peers_its_roots() {
     let node = Node::new();
     let mut probe = node.probe(Leaf::Account(0), 11, 11, Encoding::Snap);
