@@ -36,7 +36,7 @@ So a fast network pays a tenth of a second. On it the network's threads and the 
 | those whose wait ends just as the next block comes are told only of the one before | 46 to 50 | 2 |
 
 **Against peers who think.** Those that pose as followers lengthen the line, and those that deliver slowly lengthen a turn. But the order
-is random, a turn takes at most an eighth of a root interval, and nobody waits in line for longer than two. Nothing waits for an answer.
+is random, a turn takes at most an eighth of a root interval, and nobody waits in line for longer than one. Nothing waits for an answer.
 The longer patience is the price: a peer that offers a block first and sits on it holds it up for as much as three quarters of an interval, in each of two rounds.
 
 **The wrong guess** was that a turn drawn by the receiver is the same as one given by the sender. It is on average, but a block

@@ -6,9 +6,9 @@
 //!
 //! Peers that lack our newest block hear of it one at a time, followers first, about as fast as we could
 //! send it. Told at once, they would all ask at once, every reply would be late, and each would be asked
-//! for again elsewhere. Nothing that a peer does keeps another waiting for more than two root intervals.
+//! for again elsewhere. Nothing that a peer does keeps another waiting for more than a root interval.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -63,11 +63,9 @@ impl Offer {
         self.blocks.as_ref().map(|blocks| *blocks.end())
     }
 
-    /// The same, without the blocks after `newest`.
-    fn up_to_block(&self, newest: Option<u64>) -> Self {
-        let blocks = self.blocks.clone().zip(newest);
-        let blocks = blocks.map(|(blocks, newest)| *blocks.start()..=newest.min(*blocks.end()));
-        Self { blocks: blocks.filter(|blocks| !blocks.is_empty()), ..self.clone() }
+    fn without_newest_block(&self) -> Self {
+        let several = self.blocks.clone().filter(|blocks| blocks.start() < blocks.end());
+        Self { blocks: several.map(|blocks| *blocks.start()..=blocks.end() - 1), ..self.clone() }
     }
 
     fn encode(&self) -> Raw {
@@ -84,10 +82,6 @@ pub(crate) struct Announcer {
     /// When the next peer may be told of our newest block, and whether any is waiting for that.
     next_turn: Duration,
     has_line: bool,
-    /// The blocks that have lately been our newest, each with since when. They are offered only in turn.
-    young_blocks: VecDeque<(u64, Duration)>,
-    /// The last block that has left that list. Anyone may hear of those up to it.
-    aged_block: Option<u64>,
     rng: ChaCha8Rng,
 }
 
@@ -98,9 +92,10 @@ struct Listener {
     /// What it has last told us, and what we have last told it.
     theirs: Offer,
     told: Option<Offer>,
-    /// Since when it has lacked a header, and since when `told` has been out of date.
+    /// Since when it has lacked a header, `told` has been out of date, and it has waited for its turn.
     lacks_header_since: Option<Duration>,
     outdated_since: Option<Duration>,
+    in_line_since: Option<Duration>,
 }
 
 impl Listener {
@@ -149,8 +144,6 @@ impl Announcer {
             root_interval,
             next_turn: Duration::ZERO,
             has_line: false,
-            young_blocks: VecDeque::new(),
-            aged_block: None,
             rng,
         }
     }
@@ -195,8 +188,7 @@ impl Announcer {
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
         let (newest, interval) = (newest_signed(headers), self.root_interval);
-        self.age_blocks(ours.newest_block(), now);
-        let aged = ours.up_to_block(self.aged_block);
+        let without_newest = ours.without_newest_block();
         let (mut due, mut line) = (BTreeSet::new(), Vec::new());
         for (peer, listener) in &mut self.listeners {
             // The head goes down when a fresh header displaces one with an impossible time.
@@ -206,15 +198,18 @@ impl Announcer {
                 (listener.newest_header < newest, listener.told.as_ref() != Some(ours));
             let lacked_for = lasted(&mut listener.lacks_header_since, lacks_header, now);
             let outdated_for = lasted(&mut listener.outdated_since, is_outdated, now);
-            if lacks_block {
-                line.push(InLine { peer: *peer, is_follower: listener.is_follower(ours) });
+            // Its wait for the block before is over, and that for the newest begins.
+            let lacks_older_block = listener.lacks_block(&without_newest);
+            if lacks_older_block {
+                listener.in_line_since = None;
+            }
+            if let Some(waited) = lasted(&mut listener.in_line_since, lacks_block, now) {
+                let is_follower = listener.is_follower(ours);
+                line.push(InLine { peer: *peer, is_follower, is_overdue: waited >= interval });
             }
             let is_overdue = lacked_for >= Some(MAX_HEADER_DELAY.min(interval / 2))
                 || outdated_for >= Some(interval * LAZY_ROOTS);
-            if listener.awaits_roots(ours)
-                || listener.lacks_block(&aged)
-                || (is_overdue && !lacks_block)
-            {
+            if listener.awaits_roots(ours) || lacks_older_block || (is_overdue && !lacks_block) {
                 due.insert(*peer);
             }
         }
@@ -226,27 +221,14 @@ impl Announcer {
         for &peer in due.union(&turns) {
             let listener = self.listeners.get_mut(&peer).expect("it was listed above");
             let offer = if listener.lacks_block(ours) && !turns.contains(&peer) {
-                let told = listener.told.as_ref().and_then(Offer::newest_block);
-                ours.up_to_block(told.max(self.aged_block))
+                without_newest.clone()
             } else {
+                listener.in_line_since = None;
                 ours.clone()
             };
             listener.tell(headers, offer, |raw| messages.push((peer, raw)));
         }
         messages
-    }
-
-    fn age_blocks(&mut self, newest: Option<u64>, now: Duration) {
-        let known = self.young_blocks.back().map(|(number, _)| *number).or(self.aged_block);
-        if let Some(newest) = newest.filter(|newest| known != Some(*newest)) {
-            self.young_blocks.push_back((newest, now));
-        }
-        let age = self.root_interval * LAZY_ROOTS;
-        while let Some((number, _)) =
-            self.young_blocks.pop_front_if(|(_, since)| now >= *since + age)
-        {
-            self.aged_block = Some(number);
-        }
     }
 
     /// Whether any peer is waiting for its turn.
@@ -261,7 +243,8 @@ impl Announcer {
         turn_time: impl FnOnce() -> Duration,
         now: Duration,
     ) -> BTreeSet<PeerId> {
-        let mut chosen = BTreeSet::new();
+        let overdue = line.extract_if(.., |it| it.is_overdue);
+        let mut chosen: BTreeSet<_> = overdue.map(|it| it.peer).collect();
         // Turns that nobody waited for are not saved up.
         if !self.has_line {
             self.next_turn = self.next_turn.max(now);
@@ -286,6 +269,7 @@ impl Announcer {
 struct InLine {
     peer: PeerId,
     is_follower: bool,
+    is_overdue: bool,
 }
 
 /// About how long we take to send a block of `bytes`.
@@ -361,16 +345,20 @@ mod tests {
     }
 
     #[test]
-    fn followers_hear_of_a_block_one_at_a_time_and_all_within_two_root_intervals() {
-        let mut node = Node::new(80);
-        let times = [0, 99, 100, 300, 2 * INTERVAL_MS];
-        assert_eq!(times.map(|ms| node.told(&offer(10, 11), ms).len()), [1, 0, 1, 2, 76]);
+    fn followers_hear_of_a_block_one_at_a_time_and_all_within_a_root_interval() {
+        let mut node = Node::new(50);
+        let counts = [0, 99, 100, 300, INTERVAL_MS].map(|ms| node.told(&offer(10, 11), ms).len());
+        assert_eq!(counts, [1, 0, 1, 2, 46]);
     }
 
     #[test]
-    fn blocks_that_come_together_are_all_offered_in_turn() {
+    fn those_who_still_wait_when_the_next_block_comes_hear_only_of_the_one_before() {
         let mut node = Node::new(50);
-        assert_eq!(node.told(&offer(10, 13), 0).len(), 1);
+        node.told(&offer(10, 11), 0);
+        node.announcer.next_turn = Duration::MAX;
+        assert_eq!(node.told(&offer(11, 12), INTERVAL_MS).len(), 49);
+        let mut listeners = node.announcer.listeners.values();
+        assert!(listeners.all(|it| it.told.as_ref().and_then(Offer::newest_block) == Some(11)));
     }
 
     #[test]
@@ -390,9 +378,9 @@ mod tests {
         let offered = [0, 1, 2].map(|peer| {
             node.announcer.add_peer(peer);
             assert_eq!(node.told(&offer(11, 11), peer * 10), [peer]);
-            node.announcer.listeners[&peer].told.as_ref().and_then(Offer::newest_block)
+            node.announcer.listeners[&peer].told.clone()
         });
-        assert_eq!(offered, [Some(11), None, None]);
+        assert_eq!(offered, [offer(11, 11), offer(11, 10), offer(11, 10)].map(Some));
     }
 
     #[test]
