@@ -35,9 +35,23 @@ So a fast network pays a tenth of a second. On it the network's threads and the 
 | the newest block is left out of every message that is not a turn; and a block is not asked for again before it has had the time that it takes at 100 kB/s | 47 to 164 | 2 |
 | those whose wait ends just as the next block comes are told only of the one before | 46 to 50 | 2 |
 
+**A network that has fallen behind could stay there.** We stopped all 50 followers for 7 s, and measured from 10 to 34 s after they woke.
+
+| | kB for each root | median delay, s |
+|---|--:|--:|
+| as above | 268, 289 | 1.22, 1.35 |
+| every block of the last two intervals only in turn (built, and removed) | 349 | 3.32 |
+| **the patience counts for each block that a node lacks, up to three** | 148, 161 | 0.84, 0.96 |
+
+So it is the second copies that keep a jam alive, and not the crowding. The last nodes are still up to 7 s late in that time.
+
 **Against peers who think.** Those that pose as followers lengthen the line, and those that deliver slowly lengthen a turn. But the order
 is random, a turn takes at most an eighth of a root interval, and nobody waits in line for longer than one. Nothing waits for an answer.
-The longer patience is the price: a peer that offers a block first and sits on it holds it up for as much as three quarters of an interval, in each of two rounds.
+The longer patience is the price: a peer that offers a block first and sits on it holds it up for as much as three quarters of an interval, in each of two rounds,
+and three times as long for a node that is three behind. Small blocks get less: 10 kB, a tenth of a second.
 
 **The wrong guess** was that a turn drawn by the receiver is the same as one given by the sender. It is on average, but a block
 spreads by doubling, and what is lost at the first hop is never made up.
+
+**In the end** `larkspur-lab run testing/scenarios/giant.toml` gave wire ratios of 0.953, 0.957 and 0.951 and a lag of 2, on a quiet EPYC with 32 cores.
+That was before the patience grew with the lag.

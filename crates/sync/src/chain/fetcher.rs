@@ -22,6 +22,9 @@ const CROWDED_RATE: f64 = 100_000.0;
 /// But it is given at most this share of a root interval, for which a gang can then hold it up.
 const MAX_PATIENCE_SHARE: f64 = 0.75;
 
+/// That time counts for each block that we lack, up to this many. It must end before a follower turns to healing.
+const MAX_PATIENT_BLOCKS: u64 = 3;
+
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
 
@@ -151,7 +154,10 @@ impl Fetcher {
         }
         self.asked.extend(numbers.clone());
         let task = Task::Blocks(numbers);
-        let patience = Duration::from_secs_f64(bytes as f64 / CROWDED_RATE).min(self.max_patience);
+        // A node that is behind is seldom the only one, and the uplinks then carry several blocks for each.
+        let behind = (self.wanted.end - self.wanted.start).min(MAX_PATIENT_BLOCKS) as u32;
+        let each = Duration::from_secs_f64(largest as f64 / CROWDED_RATE).min(self.max_patience);
+        let patience = each * behind;
         Some(Assignment {
             patience,
             ..Assignment::new(task, Pivot::default(), bytes, peer.bytes.max(bytes))
