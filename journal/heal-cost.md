@@ -32,3 +32,12 @@ and once when written. The best run took 2.05 s, and others at a load near 60 to
 no comparing. By estimate that is three times the bytes, so it could only win on links faster than
 1 Gbit/s, and it needs a new message. Reusing the comparison's hashes in the write would break the rule
 that the store hashes its own leaves.
+
+## Again, with diffs and the log
+
+A heal of 63 roots of 20 million leaves from eight `lark/1` peers takes 1.6 to 2.1 s on four EPYC cores, and 6 CPU seconds. The aim of 1.4 s is **missed**.
+Sampled in `larkspur-lab ideal testing/scenarios/unlimited.toml --changed 0.0063`, the joiner's time is sketching 38%, verifying 22%, writing about 22%
+and the engine 15%. Sketching reads and decodes a page once for each level within it, and hashes each small subtree once more than the write does.
+
+Guessing from the index that a subtree has many leaves, to save reading a page, was built. It gained nothing that could be measured, and it made a
+server's answer depend on how its pages lie, which the simulator refused. Paths and trees are now compared by words, for no gain above the noise.

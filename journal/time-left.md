@@ -70,3 +70,27 @@ estimate and nothing else. It also survives a restart, which the sample of accou
 
 Peers that speak only snap/1 say nothing. Then, and whenever the recent rate is far from the mean, the node gives a range instead of one figure.
 The part set aside for healing went from 5% to 2%, now that blocks roll the download forward.
+
+## Third round: a range that holds
+
+The one figure was still off by half in a crowd, and by a quarter with a giant tree or a long heal. Each has a cause that the node can see,
+though it cannot know the size of the effect. So it now gives a range whenever either end is 15% of the join away from the figure.
+
+| cause | what it does about it |
+|---|---|
+| a rate seen for seconds, before a crowd arrives | a doubt that falls with the square of the time; a rate that has fallen may fall as far again |
+| other joiners, who will become servers | the least time allows for all of them |
+| small contracts pack well, and the giant after them does not | the most time is at the rate on the wire |
+| a heal's share counts only accounts | its open nodes are added, and the range is from half to twice |
+
+Answers from a quarter of the way on, four a second. A miss is one that is off by over 20% and outside its range, as `scripts/estimate` counts.
+
+| | error of the one figure | misses |
+|---|---|--:|
+| `giant.toml`, three runs | -24% to +1% | 0 of 308 |
+| `home.toml` with `--roll-forward never`, three runs | -20% to +7% | 0 of 1,539 |
+| `returning.toml` | -14% to +2% | 0 of 37 |
+| `standard.toml --scale 0.3`, killed at 40% | -9% to +8% | 0 of 66 |
+| five of 50 joiners on 18 servers (half of `crowd.toml`) | -45% to +70% | 9 of 523 |
+
+The price is that a range is shown often: for about half of the answers in a join of under a minute, and three quarters in a crowd.
