@@ -44,6 +44,7 @@ So a fast network pays a tenth of a second. On it the network's threads and the 
 | **the patience counts for each block that a node lacks, up to three** | 148, 161 | 0.84, 0.96 |
 
 So it is the second copies that keep a jam alive, and not the crowding. The last nodes are still up to 7 s late in that time.
+The patience is also capped at ten times the usual time, for the sake of fast links with a gang. With that cap, one run gave 181 kB and 1.10 s.
 
 **Against peers who think.** Those that pose as followers lengthen the line, and those that deliver slowly lengthen a turn. But the order
 is random, a turn takes at most an eighth of a root interval, and nobody waits in line for longer than one. Nothing waits for an answer.
