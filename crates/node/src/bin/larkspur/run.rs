@@ -40,6 +40,7 @@ const SYNCED_REDRAW_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Reads that were under way keep a closed store locked for a moment, and no longer than a call lasts.
+/// The port can be in use for a moment too.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Replies are verified on this many threads, and packed on as many. Each keeps a heap of its own, so
@@ -204,9 +205,10 @@ impl Host {
         let deadline = Instant::now() + UNLOCK_TIMEOUT;
         loop {
             match self.start_node(network) {
-                Err(StartError::Store(_, Error::Locked)) if Instant::now() < deadline => {
-                    thread::sleep(REDRAW_INTERVAL)
-                }
+                Err(
+                    StartError::Store(_, Error::Locked)
+                    | StartError::Network(larkspur_net::Error::Listen { .. }),
+                ) if Instant::now() < deadline => thread::sleep(REDRAW_INTERVAL),
                 started => return started,
             }
         }
