@@ -105,6 +105,7 @@ Figures are of the code as it was then.
 - [The checker judges visits, and leaves claims for the chain's log](lab-checker.md)
 - [Disk faults come from a preloaded library with a ledger](disk-faults-from-outside.md)
 - [On many machines, the nodes still live on loopback](lab-many-machines.md)
+- [Eight nodes to a machine, at the full state and rate of change](eight-nodes-to-a-machine.md)
 - [The lab leaves nothing behind, even when it is killed](lab-leaves-nothing.md)
 
 ## Measuring

@@ -1,0 +1,70 @@
+# Eight nodes to a machine, at the full state and rate of change
+
+**Problem.** The full state, the full rate of change and many nodes to a machine had never been in one run, and on one-core machines the slowest join had taken
+1.45 to 1.63 times a plain copy. [The machines, and the results](../docs/scale.md).
+
+## Every run
+
+`forty` has four peers on each one-core machine. *Timely* is the share of roots that a serving node had applied within an interval.
+
+| run | commit | median, s | slowest, s | its ratio | timely | busiest tenth | |
+|---|---|--:|--:|--:|--:|--:|---|
+| `forty`, with 96 peers, some on the chain's machine | `545a406` | 298 | 359 | 1.104 | 99.97% | 16% | One slow machine, out of processor. |
+| `outages`, one core, 192 peers | `545a406` | 352 | 375 | | 16% | 23% | No promise broken; at most 0.6 MB fetched again. But the chain itself fell behind. |
+| `eight`, one core, 192 peers | `545a406` | | | | | | Stopped before the joins: the chain made 23 roots in 62 s. |
+| `forty-healing` | `2300064` | 356 | 373 | 1.147 | 99.98% | 18% | |
+| `direct`, one core | `2300064` | 322 | 342 | 1.020 | 73% | | |
+| `forty` | `73f853b` | 299 | 305 | 0.936 | 97.9% | 17% | |
+| `eight`, two cores | `73f853b` | 299 | 339 | 1.040 | 98.5% | 24% | |
+| `eight`, one core | `b16a66a` | | | | 40% | 25% | Stopped after 430 s, with 4 of 16 joined and none audited, for want of machines. |
+| `most` | `dae4931`, with `ebc109b` | 312 | 401 | 1.232 | 97.1% | 55% | |
+| `outages`, two cores | `d888ad2` | 150 | 182 | 1.397 | 73.0% | 19% | No promise broken; at most 62 MB fetched again. |
+| `forty` | `d888ad2` | 299 | 301 | 0.924 | 99.2% | 17% |  |
+| `forty` | `d888ad2` | 298 | 303 | 0.932 | 99.2% | 17% |  |
+
+## What came of them
+
+**Eight nodes do not fit one of these cores.** At `545a406`, with no joiner yet, each follower took 7.5% of it, of which 90 ms a root was the store's writer. The machine's
+tunnel took 14%, for 800 packets a second each way, and the lab 7%. Other tenants took up to a fifth. Serving needs about a third of a core more. At `b16a66a` the
+followers kept up, a root or two late, but the joiners got less and less, down to 30 to 150 Mbit/s. With two cores the same machines use one. So the large run has
+two, and says so. Fewer changes a root would have been the other way out, and a different test.
+
+**The chain needs a machine to itself.** Among eight peers it made a root every 2.6 s, which made the run easier for everybody.
+
+**The wrong guess** was that the lab's polling overloaded the machines. On one core of a large machine, with eight peers, it took 2.6%, and the checker's calls cost the nodes
+about as much again or more. On a one-core machine it now looks an eighth as often, and an idle bad peer sleeps until its next tick. On a joiner's machine the lab and the node's
+HTTP thread went from 5% to 2%.
+
+**Each machine generates its own state**: 110 s to over 170 on one core, and 80 to 170 on two. A copy from machine to machine would take over a minute, after someone
+had generated it, and was not tried.
+
+**The request logs are collected as they are.** Small storage trees now travel with their accounts, so 16 joins of 4 GB log 194 MB. Nothing had to be reduced.
+
+**Patience for a block made roots late.** Between `2300064` and `73f853b` the timely share fell from 99.98% to 97.9%. A block had been [given 1.5 s](offering-blocks-in-turn.md)
+before another peer is asked, for the sake of thin uplinks, and a third of these peers are bad. The patience is now also at most ten times what peers usually take. On `giant.toml`'s links that is over 2 s, so by arithmetic nothing
+changes there; it was not run again. On `forty` the share went back to 99.2%, which is only part of the way. In `most`, which had the change, it was 97.1%.
+
+**Dialling cost more in a large network.** A round looks at every known node against every slot, and any stranger can cause one by connecting. With 1,400 nodes and a gang that
+dials all the time, a joiner's network thread took 13% of the core, against 4 to 8% on forty machines; rounds and handshakes led its profile. A round is now followed by a pause of a hundred times what it took, within 20 to 250 ms. The large run could not be repeated, so
+the gain is not measured.
+
+## Left as it is
+
+- **The crowd is not spread**, and the larger the network the less: the busiest tenth sent 17% among 92 peers, 24% among 184, and 55% among 1,312. Dialling only part of the slots until discovery
+  has made a few lookups is the thing to try.
+- **With these bad peers the pivot rarely advances.** It waits for 95% of the votes, or half a window. The slowest joiners of `most` used two pivots, and held over 500 MB.
+- **The slowest joiner is out of processor**, and no one function is to blame: hashing and checking take 26% of the core, the writer 25%, and the network and the engine 11 to 17%. The largest single item outside
+  keccak is 2.5% in one hash table of the writer, probably the look-up of each contract's code.
+
+## The runs of the first engine
+
+These were of commit `46e8847` and those just before it, which kept the state in RocksDB and healed node by node. Their scenarios are in the history. On 100 machines the slowest join took 1.63 times
+a copy, and 1.28 on 44 with rolling forward. The largest had 3,000 nodes on 150 machines, with 2 million leaves: 1.45. These failed:
+
+| run | what happened | what came of it |
+|---|---|---|
+| six machines, six peers to a core | Joiners got 70 of 250 Mbit/s, and the chain fell behind. | [Read-ahead](cold-disks-and-old-roots.md). Following took about 350 ms of such a core a root. |
+| `quiet`, first | Median 506 s, slowest 537. Stopped before the audits. | [A seek that passed every newer delta](cold-disks-and-old-roots.md). |
+| `quiet`, second | Median 423 s, slowest 483. Only 88% of roots were timely. | [Blocks before ranges](blocks-before-ranges.md). |
+| 950 nodes on 39 cores, a root every 2 s | The machines were overloaded, and the joiners got nowhere. Stopped after 70 s. | The runs with many nodes had a root every 12 s. |
+| `spread`, first | Stopped with five of 60 joiners unfinished, all on one slow machine. | [Dialling the nearest first](spreading-a-crowd.md). |
