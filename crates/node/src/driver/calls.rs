@@ -18,11 +18,13 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Backend for Node {
     fn status(&self) -> Status {
-        let (reason, report) = (self.readable().err(), self.shared.report.lock().clone());
+        let synced = self.readable().map(|(header, _)| header);
+        let report = self.shared.report.lock().clone();
         let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
         let reader = self.reader().filter(|reader| !reader.has_passed_held_roots());
         let mut held = reader.map(|reader| reader.held()).unwrap_or_default();
         while held.pop_if(|header| chain.is_abandoned(header, now_ms)).is_some() {}
+        let head = chain.head_number(synced.as_ref().ok(), now_ms);
         let conflicts = chain.conflicts();
         let liars = self.shared.offenders.lock().liars();
         let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
@@ -45,10 +47,10 @@ impl Backend for Node {
         let validators = chain.validators();
         let trust_period = validators.current_network().trust_period.map(|it| it.as_secs_f64());
         Status {
-            reason: match reason {
-                Some(reason) => reason,
-                None if held.is_empty() => Reason::CatchingUp,
-                None => Reason::Following,
+            reason: match synced {
+                Err(reason) => reason,
+                Ok(_) if held.is_empty() => Reason::CatchingUp,
+                Ok(_) => Reason::Following,
             },
             number: held.last().map(|header| header.number),
             root: held.last().map(|header| header.root),
@@ -57,7 +59,7 @@ impl Backend for Node {
             oldest: held.first().map(|header| header.number),
             roots_given_up: self.reader().map_or(0, |reader| reader.roots_given_up() as u64),
             unbroken_from: held.last().map(|head| unbroken_from(head, &self.ancestors(head))),
-            head: chain.head_number(),
+            head,
             network: self.network.id,
             epoch: validators.newest_epoch(),
             trust_left_seconds: trust_period

@@ -59,9 +59,14 @@ impl ChainReader {
         }
     }
 
-    /// The number of the newest trusted header.
-    pub fn head_number(&self) -> Option<u64> {
-        self.snapshot.read().headers.newest().map(|head| head.number)
+    /// The number of the newest trusted header, for a node that is `synced` at a header or at none.
+    ///
+    /// A submitted block can be read a moment before the engine takes in its header. Until then the
+    /// engine's head is older, or is a misdated header that the fresh one is about to displace.
+    pub fn head_number(&self, synced: Option<&TrustedHeader>, unix_ms: u64) -> Option<u64> {
+        let headers = &self.snapshot.read().headers;
+        let head = if synced.is_some() { headers.fresh_head(unix_ms) } else { headers.newest() };
+        head.into_iter().chain(synced).map(|header| header.number).max()
     }
 
     /// The sets of validators that are known.

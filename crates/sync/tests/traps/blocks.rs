@@ -48,6 +48,24 @@ fn a_misdated_header_while_no_root_is_fresh_does_not_make_a_node_refuse_the_next
     }
 }
 
+#[test]
+fn a_node_that_is_synced_at_a_submitted_block_names_it_as_the_head_before_the_engine_hears() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.unix_ms = 100_000;
+    let submitted = chain.sign(chain.head().child(joiner.unix_ms, chain.head().root, &[]));
+    let head = |joiner: &Joiner, synced| joiner.engine.chain().head_number(synced, joiner.unix_ms);
+    assert_eq!([None, Some(&submitted)].map(|synced| head(&joiner, synced)), [Some(0), Some(1)]);
+
+    let stray = chain.sign(Header { number: 5_000, timestamp_ms: u64::MAX, ..**chain.head() });
+    joiner.gossip(0, &Gossip::Headers(vec![stray.signed().clone()]));
+    joiner.turn(&chain, |_| false);
+    assert_eq!(
+        [None, Some(&submitted)].map(|synced| head(&joiner, synced)),
+        [Some(5_000), Some(1)]
+    );
+}
+
 /// A node that is complete at block 0 and has no peers, and a chain that has gone on to block 4.
 fn left_behind() -> (Joiner, Chain) {
     let mut chain = Chain::new();
