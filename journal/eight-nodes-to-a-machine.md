@@ -21,6 +21,9 @@
 | `outages`, two cores | `d888ad2` | 150 | 182 | 1.397 | 73.0% | 19% | No promise broken; at most 62 MB fetched again. |
 | `forty` | `d888ad2` | 299 | 301 | 0.924 | 99.2% | 17% |  |
 | `forty` | `d888ad2` | 298 | 303 | 0.932 | 99.2% | 17% |  |
+| `direct`, two cores | `460b1f0` | 322 | 347 | 1.035 | 61.1% |  |  |
+| `forty` | `460b1f0` | 299 | 306 | 0.941 | 99.1% | 16% |  |
+| `forty-healing` | `460b1f0` | 346 | 374 | 1.149 | 99.5% | 18% |  |
 
 ## What came of them
 
