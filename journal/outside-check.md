@@ -293,3 +293,42 @@ The reviewer changed two tests, which are for someone else to review:
 - `a_fresh_header_displaces_one_with_an_impossible_time…` had its header declared by way of the defect above. The node's clock is now as wrong as the header meanwhile.
 - The cost of a repair failed once, with 5.80 MB where 5.36 were allowed. The repair took 120 ms, so the planned crash came 200 ms into
   the heal, which promise 3 lets a node lose. The same limit now holds for each of the two processes, and not for their sum.
+
+### Repeated after the last fixes, at `460b1f0`
+
+By someone who wrote neither the node nor the check, on 12 cores of a shared machine. **No answer was wrong, but two claims failed.**
+
+| run | at | result |
+|---|---|---|
+| `make outside`, with peers that offer blocks and never send them | `4d1c906` | 28 of 29. The round of 21 s is gone; the claim about rolling forward failed |
+| `make outside` | `460b1f0` | 28 of 29: one status of 53,952 named a misdated head |
+| `make outside`, after the fix for that | `ae22b2f` | All 29, with 235 power cuts and 84 kills; 58,203 reads |
+| The four scenarios of `scripts/faults`, on its five seeds, each with and without `--roll-forward never`, half at 4 MiB | `460b1f0` | All 40 passed |
+| `short/fast-link.toml` on a real disk, four seeds, both ways | `460b1f0` | All 8 passed. A fault cost at most 79 MB, under a limit of 96 MiB |
+| By hand: eight one-core joins on ext4, with 53 power cuts and 11 full disks, each begun during a direct append | `4d1c906` | Each synced, and verified after one more cut |
+
+- **A synced node named a misdated header as its head,** for under 15 ms. A submitted block can be read a moment before the engine
+  takes in its header. The state and the root were right. `/status` now goes by the header that it is synced at.
+- **A slow joiner can let blocks expire before it fetches them,** which was not mended at `ae22b2f`. That story alone failed for 9 joiners of 130.
+  The pivot does not advance during a heal pass, and at 250 KB/s one can outlast the check's window of 12 s. Healing then does the
+  blocks' work, which costs only time. Two failures are not explained by that: in each a block was skipped that peers still had.
+  In one of them six blocks were also fetched again, 3.0 s after the relay had passed them on, where 2 s are allowed. They probably lay unread
+  behind the joiner's rate cap: with more logging, each of 1,471 blocks went to the writer within 9 ms of being verified. The check is unchanged.
+- **The lab's checker once said that a node "answered a read while it said that it is syncing",** at a load of 550. Reads and `/status` ask one
+  function, but a node can reach a root and go stale between two statuses. That is the likely cause; it was not reproduced. The checker now accepts
+  it if the chain's log shows that the root went stale during that visit. Someone else has reviewed the change.
+
+Reading the direct appends, the merging of replies into one write, and the outbox found nothing against promises 1 to 3. The time to a checkpoint
+counts from the end of a write, so nothing enforces the 2 s on data that queues for the writer. In three joins on one core, the longest wait was 835 ms.
+
+**Still not checked from outside,** besides the lists above: direct appends, which neither this check's small state nor the simulator's
+file system exercises; blocks that overtake another; and the bound on how much bad peers can slow a node.
+
+| changed since `6c66e8c` | as strict? |
+|---|---|
+| The full disk's filler, `fast-link.toml`'s limit, the reshaper, the log line of a scrub, a duplicate test of collecting code | Yes, or stricter. |
+| The store's fuzzer ignores drafts when no file is readable | It now matches what the store probes. The failure behind it was never reproduced. |
+| The simulator's check of lost blocks | **Both.** No block may be lost, where a checkpoint's worth could; but those behind a missing one are exempt, as promises.md admits. |
+| The simulator's I/O faults no longer overlap | **Looser.** Two together look like a bad sector. |
+| Two more of the [swarm's](swarm.md) own limits: few places, and the disk's bound under large blocks | **Looser,** by their author's account, after seeds failed. Not examined further. |
+| The lab does not count the lag that a joiner arrives with, and on one core acts an eighth as often | **Looser,** but no promise's rule has changed. |
