@@ -405,9 +405,10 @@ impl Syncer {
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
         let roll_bytes = around.peers.total_rate() * roller.last_time().as_secs_f64();
+        let is_old = self.pivot.is_old(pivot, around.chain.headers());
         roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
-            && self.snap.can_change_pivot(lead_bytes + roll_bytes)
+            && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
             && first_block_offered(next, around) == Some(next)
     }
 

@@ -17,7 +17,7 @@ use larkspur_chain::Network;
 use crate::chain::{Blocks, MERGED_BYTES};
 
 /// Old ranges are not waited for once the next block is in the oldest of this many parts of the window.
-const EXPIRY_PARTS: u32 = 4;
+const EXPIRY_PARTS: u32 = 2;
 
 /// A heal stops waiting for blocks when none has come for this long, and none is on its way from a sound peer.
 const STALL: Duration = Duration::from_secs(3);
@@ -138,7 +138,11 @@ impl Roller {
         {
             return Roll::Fetch(first..end);
         }
-        let Some(first) = first_here else { return self.finish(end, now) };
+        let Some(first) = first_here else {
+            // A new block is offered to one peer at a time, so our turn may be yet to come.
+            let may_wait = !inputs.heal_waits && !is_expiring && now < progress_at + STALL;
+            return if may_wait { Roll::Fetch(next..next) } else { self.finish(end, now) };
+        };
         let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
         (self.next_block, self.progress_at) = (Some(next_block), Some(now));
@@ -178,7 +182,7 @@ mod tests {
             Self {
                 roller: Roller::resume(&network.unwrap(), Some(111)),
                 blocks: Blocks::default(),
-                oldest_block: 50,
+                oldest_block: 10,
                 offered: 0..200,
                 has_old_ranges: false,
                 has_requests: false,
@@ -223,6 +227,17 @@ mod tests {
         assert_eq!([1, 1].map(|time| download.at(time)), [apply(111..113), Roll::Fetch(113..116)]);
         download.receive(&[113, 114, 115, 116]);
         assert_eq!([2, 2].map(|time| download.at(time)), [apply(113..116), Roll::Done]);
+    }
+
+    #[test]
+    fn a_block_that_nobody_offers_yet_is_waited_for_briefly_while_the_download_runs() {
+        let new = || Download { offered: 0..111, heal_waits: false, ..Download::new() };
+        let mut download = new();
+        assert_eq!([0, 3].map(|time| download.at(time)), [Roll::Fetch(111..111), Roll::Done]);
+        let mut download = new();
+        download.at(0);
+        download.offered = 0..200;
+        assert_eq!(download.at(1), Roll::Fetch(111..116));
     }
 
     #[test]
