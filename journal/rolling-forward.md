@@ -33,3 +33,18 @@ fetches those blocks first, for a second at most.
 **What went wrong.** The first version gave each of the two waits a quarter of the window, whatever else was going on. On `home.toml`,
 where a request takes a quarter of the window, it gave up on blocks that were on their way, and healed 1.5 MB. A wait costs nothing while
 the download runs. So time now counts only once a heal is waiting, and the same join heals 0.2 MB.
+
+**Blocks that expired unfetched.** `make outside` crashes a joiner that is capped at 250 kB/s, under a window of twelve roots, and sometimes saw it skip
+blocks. Healing made up for them, so only time was lost. We ran that part with ten joiners at once, and first blamed the wrong cause alone.
+
+| | joiners that skipped a block |
+|---|--:|
+| as it was | 3 of 20 |
+| a pass that confirms debts gives way, once, when half of the pivot's life is over | 17 of 100 |
+| in place of that, a roll waits for old ranges for half of the window, not three quarters | 3 of 50 |
+| both | 1 of 50 |
+| both, and a block that nobody offers yet is waited for for 3 s while the download runs | 0 of 80 |
+
+A large tree counts as old ranges until all of it is in, so rolls began with three roots to spare, behind two requests of 2 s each. The last case came
+with [offering blocks in turn](offering-blocks-in-turn.md): a root can be on offer before its block is. The shorter wait may cost a thin link a little:
+`home.toml` took 0.997 times a plain copy, against 0.988 (one run each).

@@ -47,14 +47,15 @@ We then timed the writer's steps. Of 18 s it spent 6.8 in the parallel part, whi
 workers to checksum; 1.5 finding pages to prefetch; 2.2 after each write, mostly, we think, on snapshots of the index; and 2.8 on code and debts.
 So a record is now checksummed where it is packed, and only its frame is touched once its place is known, and verifying runs at a lower priority.
 
-That last step shows no gain across two machines, and was not compared on one.
+That last step shows no gain across machines, and was not compared on one. All steps together were: run in turn, the old code took
+67.1, 27.2 and 27.2 s, and the new 15.6, 15.4 and 14.4.
 
 ## Left
 
-**The aim of 1.5 times a plain copy, which is 12.2 s, is missed.** The worst run took 2.37 times. Two limits remain.
+**The aim of 1.5 times a plain copy, which is 12.2 s, is missed.** The worst runs took 1.92 times on one machine, and 2.37 on another. Two limits remain.
 
-*Hashing.* With AVX2 a join takes 630 to 740 ns of processor time a leaf, about 490 of them to verify. On the scenario's twelve
-threads that is at least 10.8 s, if they never wait for each other.
+*Hashing.* With AVX2 a join takes 610 to 740 ns of processor time a leaf, two thirds of them to verify. On the scenario's twelve
+threads that is at least 10 s, if they never wait for each other.
 
 *Waiting.* On a 32-core Xeon with AVX-512, at a load of about 15 from other work, three joins took 20.6, 21.3 and 20.8 s and kept only five cores
 busy. So faster hashing alone does not help. We sampled the threads' stacks there:
