@@ -309,7 +309,7 @@ By someone who wrote neither the node nor the check, on 12 cores of a shared mac
 
 - **A synced node named a misdated header as its head,** for under 15 ms. A submitted block can be read a moment before the engine
   takes in its header. The state and the root were right. `/status` now goes by the header that it is synced at.
-- **A slow joiner can let blocks expire before it fetches them,** which was not mended at `ae22b2f`. That story alone failed for 9 joiners of 130.
+- **A slow joiner can let blocks expire before it fetches them,** which was [mended only after this check](rolling-forward.md). That story alone failed for 9 joiners of 130.
   The pivot does not advance during a heal pass, and at 250 KB/s one can outlast the check's window of 12 s. Healing then does the
   blocks' work, which costs only time. Two failures are not explained by that: in each a block was skipped that peers still had.
   In one of them six blocks were also fetched again, 3.0 s after the relay had passed them on, where 2 s are allowed. They probably lay unread

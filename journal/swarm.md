@@ -42,6 +42,13 @@ limits a message by the largest open request, and one for code allows 512 KiB mo
 the request, and drops the reply unchecked. Remembering the limit would catch this gang, but not one that answers the request for code so. The cure is to allow a large code only
 where it is asked for alone.
 
+**Two of the last 4,000 seeds fail, and are open** (`larkspur-lab simulate --seeds 7000000..7004000`).
+
+- 7003663 never starts again: "the disk fails reads again and again". Its bad sectors are taken for a failing device, probably because they cover the
+  first byte of each of a tiny store's files. Nothing is dropped or answered.
+- 7000283 is charged with losing a block in a restart, under promise 3. The node had been sent that block many times, just after an I/O error, and asked
+  again each time. If it could not yet verify the block, the check is wrong, and otherwise the node is.
+
 ## Each fix was taken out again
 
 Each was switched off by an environment variable in one build, and the ordinary sweep, the store's fuzzer or the search was started
