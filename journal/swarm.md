@@ -35,12 +35,12 @@ About 25,000 new seeds were run, spread over successive versions of the code, at
 
 The search, given late news, claims of unknown validators and junk answers as new moves, tried 9,763 strategies in 14 minutes on four
 threads (`larkspur-lab search --time 14m testing/adversary/strategies/*.toml`). Ten courses stayed within their allowance.
-**`thin-downlink-roll` did not, and that is open:** 107 s where 96 are allowed, against
+**`thin-downlink-roll` did not:** 107 s where 96 are allowed, against
 `dialling = 50` and `rules = [{ answer = { percent = 2065 }, kinds = ["storage"] }]`. We first thought that its ranges stay under the limit on a
 reply. The trace shows otherwise: each member answers two requests for 26 kB with 450 kB each, where 150 are allowed. The connection lets that in, since it
 limits a message by the largest open request, and one for code allows 512 KiB more. The reply then takes 50 s, by which time the engine has forgotten
-the request, and drops the reply unchecked. Remembering the limit would catch this gang, but not one that answers the request for code so. The cure is to allow a large code only
-where it is asked for alone.
+the request, and drops the reply unchecked. Remembering the limit would catch this gang, but not one that answers the request for code so. Since then a code or block of over 64 KiB is
+sent only to a request that has room for it, and such a late reply is charged as waste: the join takes 79 s.
 
 **Two of the last 4,000 seeds fail, and are open** (`larkspur-lab simulate --seeds 7000000..7004000`).
 

@@ -16,10 +16,11 @@ use crate::{Encoding, MAX_MESSAGE_BYTES, Malformed, Protocol, Raw};
 pub const MAX_ITEMS: usize = 16_384;
 
 /// A code or block larger than this is sent only to a request whose soft limit is at least its size.
-/// This is the most that go-ethereum asks for at once, and twenty times the EVM's largest code.
-pub const LARGE_ITEM_BYTES: usize = 512 << 10;
+/// So no answer can be much larger than was asked for. The EVM's largest code has 24 KiB.
+pub const LARGE_ITEM_BYTES: usize = 64 << 10;
 
-/// More than the deepest proof (68 kB) and one account with its storage (17 kB).
+/// More than the deepest proof (68 kB) and one account with its storage (17 kB), and more than
+/// a block that is not [large](LARGE_ITEM_BYTES) with its header (23 kB).
 const OVERSHOOT_BYTES: usize = 96 << 10;
 
 /// How far the diffs in an answer may pass its limit: room for a whole subtree of 64 accounts. A false
@@ -132,9 +133,6 @@ impl Request {
     pub fn max_reply_bytes(&self) -> usize {
         let limit = usize::try_from(self.bytes()).unwrap_or(usize::MAX).min(MAX_MESSAGE_BYTES);
         let most = match self {
-            Self::GetByteCodes { .. } | Self::GetBlocks { .. } => {
-                2 * limit + OVERSHOOT_BYTES + LARGE_ITEM_BYTES
-            }
             // Their limit is on the bytes as they are sent, to which only lengths and the id are added.
             Self::GetTrieDiffs { sketches, .. } => {
                 limit + DIFF_OVERSHOOT_BYTES + 4 * (sketches.len() + 8)

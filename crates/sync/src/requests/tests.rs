@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use larkspur_chain::{Network, ValidatorHistory};
 use larkspur_wire::{Class, Encoding, PeerId, Response, Subnet};
 
-use super::Scheduler;
+use super::{REPLY_TIMEOUT, Scheduler};
 use crate::chain::Chain;
 use crate::clock::TICK;
 use crate::config::Config;
@@ -171,4 +171,20 @@ fn the_lot_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_we_dial
     let alone_in_its_subnet = (0..200).filter(|seed| first_drawn(*seed, false) == 40).count();
     assert!((75..125).contains(&alone_in_its_subnet), "{alone_in_its_subnet}");
     assert!((0..20).all(|seed| first_drawn(seed, true) == 40));
+}
+
+#[test]
+fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
+    let mut bench = Bench::with_peers(LARGE, 4);
+    for peer in 0..4 {
+        bench.measure(peer, 1e6);
+        bench.peers[peer].review(true, REPLY_TIMEOUT, bench.now);
+    }
+    let [(late, id)] = bench.next_round()[..] else { panic!() };
+    let now = REPLY_TIMEOUT * 2;
+    bench.scheduler.expire(&mut bench.peers, now);
+    let raw = Response::ByteCodes(vec![vec![0; LARGE].into()]).encode(id, Encoding::Snap);
+    bench.scheduler.on_reply((late, &mut bench.peers[late]), id, raw, now).unwrap();
+    bench.peers.review_allowances(now);
+    assert_eq!(bench.peers[late].capacity(0.0).roots, None);
 }
