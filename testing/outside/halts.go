@@ -29,7 +29,7 @@ func haltAndRestart() {
 	first.fault("a second history")
 	proof := encode(c.afterRetiring(c.head().Epoch - 1))
 	(&attacker{node: first}).once(headers, proof)
-	restart(c, nodes, "two_histories")
+	restart(c, nodes, "equivocation")
 	for _, n := range nodes {
 		(&attacker{node: n}).once(headers, proof)
 	}

@@ -92,12 +92,12 @@ func showSecondHistory(c *chain, n *node) {
 	n.catchUpByHand(c)
 	n.fault("a second history")
 	(&attacker{node: n}).once(headers, encode(c.afterRetiring(c.all()[n.held()].Epoch-1)))
-	n.until("trust", "it says two_histories", func(s status) bool { return s.Code == "two_histories" })
+	n.until("trust", "it says equivocation", func(s status) bool { return s.Code == "equivocation" })
 	sleep(2000) // as long as anything verified may wait to be durable
 	n.losePower()
 	n.start()
 	for _, b := range c.all()[number(n.until("alive", "it starts", func(s status) bool { return s.Code != "starting" }))+1:] {
 		n.offer(c, b)
 	}
-	n.refuses(c, "two_histories")
+	n.refuses(c, "equivocation")
 }

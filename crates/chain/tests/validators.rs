@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{
-    Conflict, Distrust, Header, Network, SecretKey, SignedHeader, Untrusted, ValidatorHistory,
+    Distrust, Equivocation, Header, Network, SecretKey, SignedHeader, Untrusted, ValidatorHistory,
     address_of,
 };
 
@@ -129,8 +129,8 @@ fn a_set_that_misdates_its_handover_is_trusted_for_one_period_after_it_was_last_
 fn validators_whose_period_has_ended_cannot_sign_another_history_and_are_forgotten() {
     let (chain, now_ms) = (chain(), 10 + PERIOD_MS);
     let mut history = history(network(), &chain);
-    let rival = header(Header::default(), now_ms, 1, Some(9));
-    for signed in [header(rival.header, now_ms + 1, 9, None), rival] {
+    let equivocating = header(Header::default(), now_ms, 1, Some(9));
+    for signed in [header(equivocating.header, now_ms + 1, 9, None), equivocating] {
         assert!(matches!(history.verify(signed, now_ms), Err(Untrusted::ExpiredValidators(_))));
     }
     take(&mut history, &header(chain[2].header, now_ms, 3, Some(4)), now_ms);
@@ -142,16 +142,19 @@ fn validators_whose_period_has_ended_cannot_sign_another_history_and_are_forgott
 fn two_histories_end_all_trust_in_whichever_order_they_come_until_a_newer_network_file() {
     let chain = chain();
     let [other_heir, stays_on] = [Some(9), None].map(|next| header(Header::default(), 20, 1, next));
-    for rival in [other_heir, stays_on] {
-        for pair in [[chain[0].clone(), rival.clone()], [rival, chain[0].clone()]] {
-            let forked = restored(&history(network(), &pair), network());
-            let Some(Distrust::Forked(Conflict { first, second })) = forked.distrust(60) else {
-                panic!("no fork is seen")
+    for equivocating in [other_heir, stays_on] {
+        for pair in [[chain[0].clone(), equivocating.clone()], [equivocating, chain[0].clone()]] {
+            let equivocated = restored(&history(network(), &pair), network());
+            let Some(Distrust::Equivocated(Equivocation { first, second })) =
+                equivocated.distrust(60)
+            else {
+                panic!("no equivocation is seen")
             };
             assert_eq!([first.signed(), second.signed()], pair.each_ref());
-            assert!(forked.verify(chain[1].clone(), 60).is_err());
+            assert!(equivocated.verify(chain[1].clone(), 60).is_err());
 
-            let mut mended = restored(&forked, history(network(), &chain[..1]).current_network());
+            let mut mended =
+                restored(&equivocated, history(network(), &chain[..1]).current_network());
             chain[1..].iter().for_each(|signed| take(&mut mended, signed, 60));
             assert!(pair.iter().all(|old| mended.verify(old.clone(), 60).is_err()));
         }

@@ -45,7 +45,7 @@ pub enum Reason {
     /// The validators have handed over, and the network file has no trust period.
     NoTrustPeriod,
     /// The validators have signed two histories.
-    TwoHistories(Equivocation),
+    Equivocation(Equivocation),
     /// No fresh root is known, and peers send headers by validators from after this epoch.
     UnknownValidators(u64),
     /// A fresh root is known, but no peer has lately given us anything of it.
@@ -88,7 +88,7 @@ impl Reason {
             Self::NoFreshRoot { .. } => "no_fresh_root",
             Self::ClockOff { .. } => "clock_off",
             Self::TrustExpired(_) | Self::NoTrustPeriod => "trust_expired",
-            Self::TwoHistories(_) => "two_histories",
+            Self::Equivocation(_) => "equivocation",
             Self::UnknownValidators(_) => "unknown_validators",
             Self::NotServed => "not_served",
             Self::RootSource(_) => "root_source",
@@ -111,7 +111,7 @@ impl Reason {
             Self::NoValidators
                 | Self::TrustExpired(_)
                 | Self::NoTrustPeriod
-                | Self::TwoHistories(_)
+                | Self::Equivocation(_)
                 | Self::UnknownValidators(_)
                 | Self::HeadersRejected(_)
                 | Self::NoPeers(_)
@@ -152,7 +152,7 @@ impl Reason {
                 "Replace the network file with a current one from someone whom you trust; the node \
                  takes it by itself. Any synced node writes one: larkspur network current."
             }
-            Self::TwoHistories(_) => {
+            Self::Equivocation(_) => {
                 "Tell whoever runs the network. If it lasts, replace the network file with the one \
                  that they write (larkspur network restart); the node takes it by itself."
             }
@@ -221,8 +221,8 @@ impl fmt::Display for Reason {
             Self::NoTrustPeriod => {
                 f.write_str("the validators have changed, and the network file has no trust_period")
             }
-            Self::TwoHistories(headers) => {
-                write!(f, "the validators have signed two histories: {headers}")
+            Self::Equivocation(headers) => {
+                write!(f, "the validators have equivocated: {headers}")
             }
             Self::UnknownValidators(epoch) => {
                 write!(

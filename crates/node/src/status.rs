@@ -7,7 +7,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use alloy_primitives::B256;
-use larkspur_chain::Conflict;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Progress, Reason, Reputation};
@@ -97,8 +97,9 @@ pub struct Equivocation {
     pub hashes: [B256; 2],
 }
 
-impl From<&Conflict> for Equivocation {
-    fn from(Conflict { first, second }: &Conflict) -> Self {
+impl From<&larkspur_chain::Equivocation> for Equivocation {
+    fn from(proof: &larkspur_chain::Equivocation) -> Self {
+        let larkspur_chain::Equivocation { first, second } = proof;
         Self { numbers: [first.number, second.number], hashes: [first.hash(), second.hash()] }
     }
 }

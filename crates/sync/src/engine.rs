@@ -358,8 +358,8 @@ impl Engine {
         let (headers, now) = (self.chain.headers(), self.clock.now());
         let mut messages =
             self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
-        for conflict in self.chain.take_conflicts() {
-            messages.extend(self.announcer.denounce(&conflict));
+        for equivocation in self.chain.take_equivocations() {
+            messages.extend(self.announcer.denounce(&equivocation));
         }
         self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }

@@ -39,7 +39,7 @@ mod requests;
 mod snap;
 mod task;
 
-pub use chain::{ChainReader, Conflicts, Freshness};
+pub use chain::{ChainReader, Equivocations, Freshness};
 pub use clock::{Now, TICK};
 pub use config::{Config, RollForward};
 pub use engine::Engine;

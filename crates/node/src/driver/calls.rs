@@ -25,7 +25,7 @@ impl Backend for Node {
         let mut held = reader.map(|reader| reader.held()).unwrap_or_default();
         while held.pop_if(|header| chain.is_abandoned(header, now_ms)).is_some() {}
         let head = chain.head_number(synced.as_ref().ok(), now_ms);
-        let conflicts = chain.conflicts();
+        let equivocations = chain.equivocations();
         let liars = self.shared.offenders.lock().liars();
         let peers = self.net.peers().into_iter().filter_map(|(id, info)| {
             let seen = report.peers.iter().find(|peer| peer.id == id)?;
@@ -65,8 +65,8 @@ impl Backend for Node {
             trust_left_seconds: trust_period
                 .map(|period| period - age_seconds(validators.epoch().timestamp_ms)),
             trust_period_seconds: trust_period,
-            equivocations: conflicts.count(),
-            last_equivocation: conflicts.latest().map(Equivocation::from),
+            equivocations: equivocations.count(),
+            last_equivocation: equivocations.latest().map(Equivocation::from),
             version: VERSION.to_owned(),
             listen: Some(self.net.local_addr()),
             enode: self.net.enode(),

@@ -5,7 +5,7 @@
 //! block waits for at most one message of each subnet that floods us. That time is also charged to
 //! the network's budget for the sender's address, which then stops reading from it. When a peer
 //! disconnects, what it had waiting is dropped, unless that is little: its last message may be the
-//! only proof that we get of two histories.
+//! only proof that we get of an equivocation.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};

@@ -65,7 +65,7 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
     Some(match shared.chain.distrust(Now::unix_ms())? {
         Distrust::Expired(ago) => Reason::TrustExpired(ago),
         Distrust::NoTrustPeriod => Reason::NoTrustPeriod,
-        Distrust::Forked(conflict) => Reason::TwoHistories((&conflict).into()),
+        Distrust::Equivocated(equivocation) => Reason::Equivocation((&equivocation).into()),
     })
 }
 

@@ -157,7 +157,7 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     let mut warnings = Vec::new();
     if let Some(headers) = status.last_equivocation {
         warnings.push(format!(
-            "The validators have signed two histories: {headers}. What this node answers may not \
+            "The validators have equivocated: {headers}. What this node answers may not \
              be the network's. Tell whoever runs the network; the log has both signed headers."
         ));
     }

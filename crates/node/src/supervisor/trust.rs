@@ -32,7 +32,7 @@ pub struct Trust {
     fs: Arc<dyn FileSystem>,
     path: PathBuf,
     network: Arc<Network>,
-    /// The newest epoch that the file has, and whether it has a fork.
+    /// The newest epoch that the file has, and whether it has an equivocation.
     saved: Mutex<(Epoch, bool)>,
 }
 
@@ -99,12 +99,12 @@ impl Trust {
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {
         let mut saved = self.saved.lock();
         let history = chain.validators();
-        let ((old, was_forked), (new, forked)) = (*saved, summary(&history));
+        let ((old, was_forked), (new, equivocated)) = (*saved, summary(&history));
         let longer = Duration::from_millis(new.timestamp_ms.saturating_sub(old.timestamp_ms));
-        if new.number != old.number || forked != was_forked || longer > slack {
+        if new.number != old.number || equivocated != was_forked || longer > slack {
             let record = history.to_record();
             replace_durably(&*self.fs, &self.path, &[&keccak256(&record)[..], &record].concat())?;
-            *saved = (new, forked);
+            *saved = (new, equivocated);
         }
         if new.number != old.number {
             info!("the validators have handed over; this is epoch {}", new.number);
@@ -152,5 +152,5 @@ fn read_once(
 }
 
 fn summary(history: &ValidatorHistory) -> (Epoch, bool) {
-    (history.epoch(), history.fork().is_some())
+    (history.epoch(), history.equivocation().is_some())
 }

@@ -113,7 +113,7 @@ fn two_histories_leave_a_node_syncing_over_a_restart_until_it_is_given_a_newer_n
 
     let line = format!("{RUN} --datadir joiner --peer {} --peer {}", first.enode(), other.enode());
     let joiner = place.start(&line);
-    let status = joiner.wait_for("two_histories");
+    let status = joiner.wait_for("equivocation");
     assert_eq!(
         (&status["last_equivocation"]["numbers"], &status["lies"]),
         (&json!([1, 1]), &json!(0))
@@ -121,7 +121,7 @@ fn two_histories_leave_a_node_syncing_over_a_restart_until_it_is_given_a_newer_n
     assert_eq!(joiner.call("eth_getBalance", json!([KEPT]))["error"]["code"], -32002);
     joiner.stop();
     drop((first, other));
-    place.start(&line).wait_for("two_histories");
+    place.start(&line).wait_for("equivocation");
 
     let first = place.start(&format!("{RUN} --network current.toml"));
     extend(&place, "data", "c", None);
@@ -141,9 +141,9 @@ fn two_headers_for_one_number_are_in_the_log_status_and_metrics_of_every_node() 
     place.write("rival.json", &rival);
     place.refuses("submit rival.json --datadir data", 1, &["already signed another header"]);
     for node in [&first, &second] {
-        node.wait_for_log("signed two histories: header 1 (0x");
-        let status = node.wait_for("two_histories");
-        assert!(status["warnings"].to_string().contains("two histories"));
+        node.wait_for_log("equivocated: header 1 (0x");
+        let status = node.wait_for("equivocation");
+        assert!(status["warnings"].to_string().contains("equivocated"));
         assert!(node.metrics().contains("larkspur_equivocations_total 1"));
     }
 }

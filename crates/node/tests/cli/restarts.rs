@@ -102,7 +102,7 @@ fn the_manual_restarts_a_network_with_two_histories_and_the_proof_does_not_halt_
     thief.stop();
     let thief = start_beside(&place, "thief", &first);
     fs::copy(place.path("block.json"), place.path("stolen.json")).unwrap();
-    [&first, &second, &thief].iter().for_each(|node| drop(node.wait_for("two_histories")));
+    [&first, &second, &thief].iter().for_each(|node| drop(node.wait_for("equivocation")));
 
     follow_the_manual(&place);
     place.refuses("submit stolen.json --datadir data", 1, &["no longer trusted"]);

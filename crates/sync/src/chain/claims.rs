@@ -3,7 +3,7 @@
 //! Such a header is only a claim: anybody can make one up. It earns its sender a request for the
 //! handovers that lead to it. Usually those follow on from our newest. If they do not, we look by
 //! bisection for the epoch at which the sender's history parts from ours. The handover that it shows
-//! there is either a forgery or proof of two histories.
+//! there is either a forgery or proof of an equivocation.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};

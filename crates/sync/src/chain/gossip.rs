@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use larkspur_chain::Conflict;
+use larkspur_chain::Equivocation;
 use larkspur_wire::{Gossip, MAX_HEADERS, PeerId, Raw};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
@@ -172,8 +172,12 @@ impl Announcer {
     }
 
     /// The messages that show every peer that the validators have signed two histories.
-    pub(crate) fn denounce(&self, conflict: &Conflict) -> impl Iterator<Item = (PeerId, Raw)> {
-        let headers = [&conflict.first, &conflict.second].map(|header| header.signed().clone());
+    pub(crate) fn denounce(
+        &self,
+        equivocation: &Equivocation,
+    ) -> impl Iterator<Item = (PeerId, Raw)> {
+        let headers =
+            [&equivocation.first, &equivocation.second].map(|header| header.signed().clone());
         let raw = Gossip::Headers(headers.into()).encode();
         self.listeners.keys().map(move |peer| (*peer, raw.clone()))
     }

@@ -3,7 +3,7 @@
 
 mod blocks;
 mod claims;
-mod conflicts;
+mod equivocations;
 mod fetcher;
 mod freshness;
 mod gossip;
@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{
-    Conflict, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
+    Equivocation, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
 };
 use larkspur_wire::PeerId;
 
 pub(crate) use self::blocks::Blocks;
 use self::claims::Claims;
-pub use self::conflicts::Conflicts;
+pub use self::equivocations::Equivocations;
 pub(crate) use self::fetcher::Fetcher;
 pub use self::freshness::Freshness;
 pub(crate) use self::gossip::{Announcer, Offer};
@@ -58,21 +58,21 @@ pub(crate) struct Chain {
     reader: ChainReader,
     freshness: Freshness,
     claims: Claims,
-    /// The header that the store was opened at. A peer's header may conflict with that too.
+    /// The header that the store was opened at. A peer's header may contradict that too.
     resumed: Option<TrustedHeader>,
-    /// Conflicts that peers have yet to be sent.
-    untold: Vec<Conflict>,
+    /// Equivocations that peers have yet to be sent.
+    untold: Vec<Equivocation>,
 }
 
 impl Chain {
     pub(crate) fn new(config: &Config, validators: ValidatorHistory) -> Self {
         let (blocks, freshness) = (Blocks::default(), Freshness(config.max_age()));
         let headers = Headers::new(config.network.retained_roots, freshness);
-        let mut conflicts = Conflicts::default();
-        if let Some(fork) = validators.fork() {
-            conflicts.add(fork, freshness, 0);
+        let mut equivocations = Equivocations::default();
+        if let Some(equivocation) = validators.equivocation() {
+            equivocations.add(equivocation, freshness, 0);
         }
-        let known = Snapshot { headers, validators, conflicts, unix_ms: 0 };
+        let known = Snapshot { headers, validators, equivocations, unix_ms: 0 };
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
             known,
@@ -130,7 +130,7 @@ impl Chain {
             && !(base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
     }
 
-    pub(crate) fn take_conflicts(&mut self) -> Vec<Conflict> {
+    pub(crate) fn take_equivocations(&mut self) -> Vec<Equivocation> {
         std::mem::take(&mut self.untold)
     }
 
@@ -170,8 +170,8 @@ impl Chain {
         peer: PeerId,
         signed: SignedHeader,
     ) -> Result<(), Untrusted> {
-        let Snapshot { headers, validators, conflicts, unix_ms } = &self.known;
-        if !headers.is_news(&signed.header, *unix_ms) || conflicts.contains(&signed.header) {
+        let Snapshot { headers, validators, equivocations, unix_ms } = &self.known;
+        if !headers.is_news(&signed.header, *unix_ms) || equivocations.contains(&signed.header) {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
@@ -215,8 +215,8 @@ impl Chain {
     /// Notes what a signed header shows of the validators, and returns whether it may be kept.
     fn admit(&mut self, header: &TrustedHeader) -> bool {
         let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
-        match self.known.validators.fork().cloned() {
-            Some(fork) => self.on_conflict(fork),
+        match self.known.validators.equivocation().cloned() {
+            Some(equivocation) => self.on_equivocation(equivocation),
             None if is_trusted => self.check_for_rival(header),
             None => {}
         }
@@ -229,18 +229,19 @@ impl Chain {
         let near = numbers.into_iter().flatten().filter_map(|number| self.headers().get(number));
         let is_rival = |known: &&TrustedHeader| {
             // After two headers for one number, the winner's child contradicts the loser too.
-            let is_news = known.number == header.number || !self.known.conflicts.contains(known);
+            let is_news =
+                known.number == header.number || !self.known.equivocations.contains(known);
             known.is_signed() && known.contradicts(header) && is_news
         };
         let resumed = self.resumed.iter().filter(|it| self.known.validators.follows_from_file(it));
         if let Some(first) = near.chain(resumed).find(is_rival).cloned() {
-            self.on_conflict(Conflict { first, second: header.clone() });
+            self.on_equivocation(Equivocation { first, second: header.clone() });
         }
     }
 
-    fn on_conflict(&mut self, conflict: Conflict) {
-        if self.known.conflicts.add(&conflict, self.freshness, self.known.unix_ms) {
-            self.untold.push(conflict);
+    fn on_equivocation(&mut self, equivocation: Equivocation) {
+        if self.known.equivocations.add(&equivocation, self.freshness, self.known.unix_ms) {
+            self.untold.push(equivocation);
         }
     }
 

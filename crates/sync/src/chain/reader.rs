@@ -7,14 +7,14 @@ use larkspur_wire::{Request, Response};
 use parking_lot::RwLock;
 
 use super::blocks::Blocks;
-use super::{Conflicts, Freshness, Headers};
+use super::{Equivocations, Freshness, Headers};
 
 /// All that is known of the chain besides its blocks, at one moment.
 #[derive(Clone, Debug)]
 pub(super) struct Snapshot {
     pub headers: Headers,
     pub validators: ValidatorHistory,
-    pub conflicts: Conflicts,
+    pub equivocations: Equivocations,
     pub unix_ms: u64,
 }
 
@@ -97,16 +97,16 @@ impl ChainReader {
         self.snapshot.read().headers.get(number).map(|header| header.block_bytes as usize)
     }
 
-    /// The conflicting headers that the validators have signed.
-    pub fn conflicts(&self) -> Conflicts {
-        self.snapshot.read().conflicts.clone()
+    /// The equivocating headers that the validators have signed.
+    pub fn equivocations(&self) -> Equivocations {
+        self.snapshot.read().equivocations.clone()
     }
 
     /// What keeps the node from calling any root the network's at `unix_ms`, if anything does.
     pub fn distrust(&self, unix_ms: u64) -> Option<Distrust> {
         let snapshot = self.snapshot.read();
-        let live = || snapshot.conflicts.live(self.freshness, unix_ms).cloned();
-        snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Forked))
+        let live = || snapshot.equivocations.live(self.freshness, unix_ms).cloned();
+        snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Equivocated))
     }
 
     /// Those of the `held` headers that parent hashes lead to from `head`. Both lists are oldest

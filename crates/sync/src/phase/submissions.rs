@@ -40,7 +40,7 @@ pub enum Rejection {
     WrongRoot,
     /// Another signed header, with this hash, has its number.
     #[error("the validators have already signed another header for that number, {0}")]
-    Conflict(B256),
+    Equivocation(B256),
     /// The header is above a fresh one, and is not fresh.
     #[error("its timestamp is impossible: it is far from now, and its parent's is not")]
     ImpossibleTime,
@@ -82,14 +82,14 @@ impl Submission {
         Ok((Self { header, block, answer }, receiver))
     }
 
-    /// Gives the chain the block if it was applied, or the header if it conflicts, and then answers.
+    /// Gives the chain the block if it was applied, or the header if it is an equivocation, and then answers.
     pub(crate) fn finish(self, outcome: Result<(), Rejection>, chain: &mut Chain) {
         match outcome {
             Ok(()) => {
                 chain.insert(self.header.clone());
                 chain.insert_block(self.header, self.block);
             }
-            Err(Rejection::Conflict(_)) => chain.insert(self.header),
+            Err(Rejection::Equivocation(_)) => chain.insert(self.header),
             Err(_) => {}
         }
         // The caller may have given up waiting.
@@ -103,7 +103,7 @@ impl Submission {
         let known = (number == base.number).then_some(base).or(known).map(TrustedHeader::hash);
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
-            Some(hash) if hash != header.hash() => Rejection::Conflict(hash),
+            Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
             Some(_) if number <= base.number => return Some(Ok(())),
             None if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),

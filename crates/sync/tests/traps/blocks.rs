@@ -193,9 +193,12 @@ fn a_block_that_is_not_applied_is_refused_with_the_reason_and_is_not_passed_on()
 
     (0..2).for_each(|_| assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(())));
     assert!(joiner.announced.contains(&(5, first)));
-    let rival = chain.sign(Header { timestamp_ms: 1, ..first });
-    assert_eq!(submit(&mut joiner, &chain, rival), Err(Rejection::Conflict(first.hash())));
-    assert_eq!(joiner.engine.chain().conflicts().count(), 1);
+    let equivocating = chain.sign(Header { timestamp_ms: 1, ..first });
+    assert_eq!(
+        submit(&mut joiner, &chain, equivocating),
+        Err(Rejection::Equivocation(first.hash()))
+    );
+    assert_eq!(joiner.engine.chain().equivocations().count(), 1);
 
     let too_large = Bytes::from(vec![0; MAX_BLOCK_BYTES + 1]);
     let refused = Submission::new(chain.sign(first.with_block(&too_large)), too_large);

@@ -95,7 +95,7 @@ fn a_joiner_follows_the_handovers_to_the_head_and_only_the_peer_that_forged_one_
         is_synced_at(&real)(joiner) && joiner.has_judged(Reputation::Liar)
     });
     assert!(!joiner.judged.contains(&(1, Reputation::Liar)));
-    assert_eq!(joiner.engine.chain().conflicts().count(), 0);
+    assert_eq!(joiner.engine.chain().equivocations().count(), 0);
 }
 
 #[test]
@@ -135,11 +135,15 @@ fn a_second_valid_history_is_found_wherever_it_parts_and_leaves_the_node_syncing
         other.announce(&mut joiner, 1);
         joiner.run(&chain, send, |joiner| joiner.synced_at().is_none());
 
-        let Some(Distrust::Forked(fork)) = joiner.engine.chain().distrust(100_000) else {
-            panic!("the fork must outlast the freshness of its headers")
+        let Some(Distrust::Equivocated(equivocation)) = joiner.engine.chain().distrust(100_000)
+        else {
+            panic!("the equivocation must outlast the freshness of its headers")
         };
-        assert_eq!([fork.first.signed(), fork.second.signed()], [&real.0[epoch], &other.0[epoch]]);
-        assert!(joiner.announced.contains(&(0, *fork.second)));
+        assert_eq!(
+            [equivocation.first.signed(), equivocation.second.signed()],
+            [&real.0[epoch], &other.0[epoch]]
+        );
+        assert!(joiner.announced.contains(&(0, *equivocation.second)));
         assert!(!joiner.has_judged(Reputation::Liar));
     }
 }
@@ -225,6 +229,6 @@ fn a_store_of_a_history_that_the_network_file_rules_out_is_no_rival_whenever_it_
         events.rotate_left(opens_first.into());
         let mut engine = Engine::new(Config::new(network.clone()));
         engine.step(Now::default(), events);
-        assert_eq!(engine.chain().conflicts().count(), 0);
+        assert_eq!(engine.chain().equivocations().count(), 0);
     }
 }

@@ -81,11 +81,16 @@ fn two_fresh_headers_for_one_number_are_reported_once_passed_on_and_stop_reads_w
             joiner.crash();
             [0, CARRIER].into_iter().for_each(|peer| joiner.connect_quietly(peer));
         }
-        let rival = Header { root: B256::repeat_byte(1), ..**chain.head() };
-        (0..3).for_each(|_| drop(hear(&mut joiner, &chain, rival)));
-        let conflicts = joiner.engine.chain().conflicts();
-        assert_eq!((conflicts.count(), &conflicts.latest().unwrap().first), (1, chain.head()));
-        assert!([rival, **chain.head()].iter().all(|it| joiner.announced.contains(&(0, *it))));
+        let equivocating = Header { root: B256::repeat_byte(1), ..**chain.head() };
+        (0..3).for_each(|_| drop(hear(&mut joiner, &chain, equivocating)));
+        let equivocations = joiner.engine.chain().equivocations();
+        assert_eq!(
+            (equivocations.count(), &equivocations.latest().unwrap().first),
+            (1, chain.head())
+        );
+        assert!(
+            [equivocating, **chain.head()].iter().all(|it| joiner.announced.contains(&(0, *it)))
+        );
         assert_eq!(joiner.synced_at(), None);
 
         joiner.unix_ms = LATER_MS;
@@ -99,7 +104,7 @@ fn a_second_header_that_is_not_fresh_is_reported_and_changes_nothing() {
     let chain = Chain::new();
     let mut joiner = synced(&chain);
     hear(&mut joiner, &chain, Header { timestamp_ms: u64::MAX, ..**chain.head() });
-    assert_eq!(joiner.engine.chain().conflicts().count(), 1);
+    assert_eq!(joiner.engine.chain().equivocations().count(), 1);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
 
@@ -109,5 +114,5 @@ fn a_fresh_header_that_names_another_parent_than_ours_shows_two_histories_too() 
     let mut joiner = synced(&chain);
     let unheard = Header { root: B256::repeat_byte(1), ..**chain.head() };
     hear(&mut joiner, &chain, unheard.child(NOW_MS, unheard.root, &[]));
-    assert_eq!((joiner.engine.chain().conflicts().count(), joiner.synced_at()), (1, None));
+    assert_eq!((joiner.engine.chain().equivocations().count(), joiner.synced_at()), (1, None));
 }

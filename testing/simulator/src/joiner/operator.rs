@@ -1,7 +1,7 @@
 //! A joiner's operator, who gets it a new network file when its trust has ended, and checks that it
 //! ended rightly.
 
-use larkspur_chain::{Conflict, Distrust, Network, TrustedHeader};
+use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
 
 use super::process::Process;
 use crate::chain::Chain;
@@ -43,7 +43,7 @@ impl Operator {
             self.synced_ms = self.synced_ms.max(synced.as_ref().map(|header| header.timestamp_ms));
         }
         let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
-        if let Distrust::Forked(Conflict { first, second }) = &distrust {
+        if let Distrust::Equivocated(Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
             let are_real = [first, second].iter().all(|it| env.chain.state_of(it).is_some());
             promise(4, are_real, || format!("it halts on {} and {}", name(first), name(second)))?;

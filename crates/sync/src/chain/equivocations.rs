@@ -1,38 +1,38 @@
 //! The record of validators who signed two headers that cannot both be in one chain.
 //!
-//! Every promise rests on their never doing so. A conflict is therefore logged as an error, counted,
+//! Every promise rests on their never doing so. An equivocation is therefore logged as an error, counted,
 //! and passed on to all peers. While two fresh headers have one number, the node cannot tell which
 //! is the network's, and does not call itself synced.
 
 use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, hex};
-use larkspur_chain::{Conflict, Header, TrustedHeader};
+use larkspur_chain::{Equivocation, Header, TrustedHeader};
 
 use super::Freshness;
 
-/// The most conflicting headers that are remembered. It takes the validators' keys to make more.
+/// The most equivocating headers that are remembered. It takes the validators' keys to make more.
 const MAX_REMEMBERED: usize = 1024;
 
-/// The conflicts that a node has seen since it started.
+/// The equivocations that a node has seen since it started.
 #[derive(Clone, Debug, Default)]
-pub struct Conflicts {
+pub struct Equivocations {
     /// The number and hash of each header in them, so that none is checked or passed on twice.
     seen: BTreeSet<(u64, B256)>,
     count: u64,
-    latest: Option<Conflict>,
+    latest: Option<Equivocation>,
     /// The latest in which both headers were fresh.
-    live: Option<Conflict>,
+    live: Option<Equivocation>,
 }
 
-impl Conflicts {
+impl Equivocations {
     /// How many there have been.
     pub fn count(&self) -> u64 {
         self.count
     }
 
     /// The latest of them.
-    pub fn latest(&self) -> Option<&Conflict> {
+    pub fn latest(&self) -> Option<&Equivocation> {
         self.latest.as_ref()
     }
 
@@ -40,15 +40,20 @@ impl Conflicts {
         !self.seen.is_empty() && self.seen.contains(&(header.number, header.hash()))
     }
 
-    /// A conflict between two headers that were both fresh, for as long as either still is.
-    pub(super) fn live(&self, freshness: Freshness, unix_ms: u64) -> Option<&Conflict> {
+    /// An equivocation between two headers that were both fresh, for as long as either still is.
+    pub(super) fn live(&self, freshness: Freshness, unix_ms: u64) -> Option<&Equivocation> {
         let is_fresh = |header: &Header| freshness.admits(header, unix_ms);
         self.live.as_ref().filter(|it| is_fresh(&it.first) || is_fresh(&it.second))
     }
 
-    /// Records a conflict, and returns whether it is a new one.
-    pub(super) fn add(&mut self, conflict: &Conflict, freshness: Freshness, unix_ms: u64) -> bool {
-        let Conflict { first, second } = conflict;
+    /// Records an equivocation, and returns whether it is a new one.
+    pub(super) fn add(
+        &mut self,
+        equivocation: &Equivocation,
+        freshness: Freshness,
+        unix_ms: u64,
+    ) -> bool {
+        let Equivocation { first, second } = equivocation;
         if self.contains(first) && self.contains(second) {
             return false;
         }
@@ -57,16 +62,16 @@ impl Conflicts {
         }
         self.seen.extend([first, second].map(|header| (header.number, header.hash())));
         self.count += 1;
-        self.latest = Some(conflict.clone());
+        self.latest = Some(equivocation.clone());
         if freshness.admits(first, unix_ms) && freshness.admits(second, unix_ms) {
-            self.live = Some(conflict.clone());
+            self.live = Some(equivocation.clone());
         }
         let evidence =
             |header: &TrustedHeader| hex::encode_prefixed(alloy_rlp::encode(header.signed()));
         tracing::error!(
             first = evidence(first),
             second = evidence(second),
-            "the validators have signed two histories: header {} ({}) and header {} ({})",
+            "the validators have equivocated: header {} ({}) and header {} ({})",
             first.number,
             first.hash(),
             second.number,
