@@ -44,7 +44,7 @@ pub enum Error {
     },
     /// The store was asked to hold, or build on, a root that it does not have in full.
     #[error("the store is not whole at root {0}")]
-    NotWhole(B256),
+    Incomplete(B256),
     /// Any other failure of the disk.
     #[error("{0}")]
     Io(String),

@@ -78,7 +78,7 @@ impl Join {
         let (setup, timeout) = (self.setup(), self.timeout);
         let (start, disk) = (setup.joiners[0], SimFs::default());
         let first =
-            self.served.head().ok_or(larkspur_store::Error::NotWhole(self.served.root()))?;
+            self.served.head().ok_or(larkspur_store::Error::Incomplete(self.served.root()))?;
         if self.missed_blocks.is_some() {
             let mut store = disk.open_store(setup.store.clone())?;
             self.model.genesis().import(&mut store, &drop)?;

@@ -105,7 +105,7 @@ fn assert_recovers(disk: &SimFs, allowed: &Allowed) {
     world::assert_consistent(&store);
     assert!(store.reader().held().len() <= 1, "it holds {:?}", store.reader().held());
     if let Some((header, view)) = store.reader().latest()
-        && !store.is_whole_at(header.root)
+        && !store.is_complete_at(header.root)
     {
         let before_heal = complete_root(&disk).expect("a held root is complete on disk");
         assert_eq!(before_heal.head(), Some(header));

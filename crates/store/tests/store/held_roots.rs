@@ -85,7 +85,7 @@ fn a_block_that_names_code_which_nobody_has_given_is_not_committed() {
 
     for codes in [&[][..], std::slice::from_ref(&other)] {
         let (root, committed) = commit(&mut store, ("A1", "A0", 1), block(1, hash, codes));
-        assert!(matches!(committed, Err(Error::NotWhole(_))), "{committed:?}");
+        assert!(matches!(committed, Err(Error::Incomplete(_))), "{committed:?}");
         assert!(!holds(&store, root) && store.head() == head);
     }
 
@@ -106,8 +106,8 @@ fn a_root_that_the_store_does_not_have_is_neither_committed_nor_declared() {
     let (head, wrong) = (store.head(), header("A1", "A0", 1, B256::repeat_byte(9)));
 
     let prepared = store.prepare(&[block(1, EMPTY_CODE, &[])]).unwrap();
-    assert!(matches!(store.commit(prepared, wrong.clone()), Err(Error::NotWhole(_))));
-    assert!(matches!(store.declare(wrong.clone()), Err(Error::NotWhole(_))));
+    assert!(matches!(store.commit(prepared, wrong.clone()), Err(Error::Incomplete(_))));
+    assert!(matches!(store.declare(wrong.clone()), Err(Error::Incomplete(_))));
     assert!(!holds(&store, wrong.root) && store.head() == head);
 }
 
@@ -116,7 +116,7 @@ fn a_state_with_the_right_root_is_not_declared_while_it_owes_code() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = genesis(dir.path());
     let root = store.roll_forward(&[block(1, keccak256("missing"), &[])], 1).unwrap().root;
-    assert!(matches!(store.declare(header("A1", "A0", 1, root)), Err(Error::NotWhole(_))));
+    assert!(matches!(store.declare(header("A1", "A0", 1, root)), Err(Error::Incomplete(_))));
     assert!(!holds(&store, root));
 }
 
@@ -127,6 +127,9 @@ fn a_block_that_was_prepared_before_another_was_committed_is_refused() {
     let outdated = store.prepare(&[block(1, EMPTY_CODE, &[])]).unwrap();
     let root = outdated.root();
     commit(&mut store, ("A1", "A0", 1), block(2, EMPTY_CODE, &[])).1.unwrap();
-    assert!(matches!(store.commit(outdated, header("A2", "A1", 2, root)), Err(Error::NotWhole(_))));
+    assert!(matches!(
+        store.commit(outdated, header("A2", "A1", 2, root)),
+        Err(Error::Incomplete(_))
+    ));
     assert!(!holds(&store, root));
 }

@@ -44,7 +44,7 @@ fn whichever_record_goes_bad_only_that_is_lost_and_the_store_opens_sound_afterwa
         let repair = store.mend().unwrap();
         assert_eq!(repair.lost_pages.len() + repair.lost_codes.len(), 1, "{repair}");
         world::assert_consistent(&store);
-        assert!(store.reader().held().iter().all(|header| store.is_whole_at(header.root)));
+        assert!(store.reader().held().iter().all(|header| store.is_complete_at(header.root)));
         let reopened = open_checked(&without_unsynced(disk)).unwrap();
         assert!(Summary::of(&reopened) == Summary::of(&store));
 

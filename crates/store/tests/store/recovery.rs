@@ -200,10 +200,10 @@ fn the_loss_of_code_that_every_account_names_does_not_make_a_debt_of_each() {
     assert_eq!(store.debts().len(), 100_000);
     let written = store.write(&Proven::from_codes(vec![codes[0].clone()])).unwrap();
     assert_eq!(written.debts.iter().filter(|change| change.debt.is_some()).count(), 1);
-    assert!(!store.is_whole_at(root));
+    assert!(!store.is_complete_at(root));
     let after_a_power_cut = crate::crashes::without_unsynced(&disk);
     let read_only = Options { read_only: true, ..Options::default() };
     assert_eq!(after_a_power_cut.open_store(read_only).unwrap().debts().len(), 1);
     store.write(&Proven::from_codes(vec![codes[1].clone()])).unwrap();
-    assert!(store.is_whole_at(root));
+    assert!(store.is_complete_at(root));
 }

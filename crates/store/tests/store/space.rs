@@ -80,7 +80,7 @@ fn the_flat_size_is_exact_after_a_join_from_many_roots() {
         }
         store.write(&world.heal(&source, &store)).unwrap();
         store.write(&Proven::from_codes(world.codes.clone())).unwrap();
-        assert!(store.is_whole_at(source.root()));
+        assert!(store.is_complete_at(source.root()));
         let code_bytes: u64 = world.codes.iter().map(|code| code.len() as u64).sum();
         assert_eq!(store.stored_bytes(), world.state.leaf_bytes() + code_bytes, "seed {seed}");
     }

@@ -83,7 +83,7 @@ impl Write {
             }
             Change::Replay(blocks, header) => {
                 let stored = store.replay(&decode(&blocks), header.clone())?;
-                Outcome::Replayed { stored, complete: store.is_whole_at(header.root) }
+                Outcome::Replayed { stored, complete: store.is_complete_at(header.root) }
             }
             Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
         };
@@ -99,7 +99,7 @@ fn decode(blocks: &[Bytes]) -> Vec<Block> {
 fn apply(blocks: &[Bytes], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     match store.commit(store.prepare(&decode(blocks))?, header.clone()) {
         Ok(()) => Ok(Outcome::Complete(header)),
-        Err(Error::NotWhole(_)) => Ok(Outcome::WrongRoot),
+        Err(Error::Incomplete(_)) => Ok(Outcome::WrongRoot),
         Err(error) => Err(error),
     }
 }

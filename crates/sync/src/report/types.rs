@@ -56,7 +56,7 @@ pub enum Phase {
     Download,
     /// Reconciling ranges from older pivots with one root.
     Heal,
-    /// The tree is whole, and blocks move it on.
+    /// The tree is complete, and blocks move it on.
     Follow,
 }
 

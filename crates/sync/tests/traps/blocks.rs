@@ -90,7 +90,7 @@ fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
     let state = |joiner: &Joiner| (joiner.store().root(), joiner.store().debts().len());
     for _ in 0..writes {
         let before = state(&joiner);
-        let is_done = |joiner: &Joiner| joiner.store().is_whole_at(chain.head().root);
+        let is_done = |joiner: &Joiner| joiner.store().is_complete_at(chain.head().root);
         joiner.run(&chain, |_| true, |joiner| state(joiner) != before || is_done(joiner));
         if is_done(&joiner) {
             return None;

@@ -82,7 +82,7 @@ fn a_restart_loses_at_most_one_checkpoint_of_a_download_that_was_nearly_done() {
 }
 
 #[test]
-fn a_crash_at_any_turn_of_a_heal_leaves_no_root_held_that_is_not_whole() {
+fn a_crash_at_any_turn_of_a_heal_leaves_no_root_held_that_is_not_complete() {
     let mut chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     chain.change(|state| {
@@ -97,7 +97,7 @@ fn a_crash_at_any_turn_of_a_heal_leaves_no_root_held_that_is_not_whole() {
             |_| true,
             |joiner| {
                 (joiner.store().root(), joiner.store().stored_bytes()) != before
-                    || joiner.store().is_whole_at(chain.head().root)
+                    || joiner.store().is_complete_at(chain.head().root)
             },
         );
         joiner.crash();
@@ -105,7 +105,7 @@ fn a_crash_at_any_turn_of_a_heal_leaves_no_root_held_that_is_not_whole() {
         if let Some((header, view)) = joiner.store().reader().latest() {
             chain.assert_is(header.number, &view);
         }
-        if joiner.store().is_whole_at(chain.head().root) {
+        if joiner.store().is_complete_at(chain.head().root) {
             break;
         }
     }

@@ -11,7 +11,7 @@ use larkspur_wire::{Encoding, Request, Response};
 use crate::chain::{Chain, Contents, GIANT, LONG_VALUE, hashed};
 use crate::joiner::{ENCODINGS, Exchange, Joiner};
 
-/// A chain of 3,000 accounts, and a node that is whole at its head.
+/// A chain of 3,000 accounts, and a node that is complete at its head.
 fn synced(encoding: Encoding) -> (Chain, Joiner) {
     let more = (1000..3558).map(|number| (hashed(number), Contents::default()));
     let chain = Chain::with(|state| state.extend(more));

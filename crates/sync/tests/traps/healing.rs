@@ -10,7 +10,7 @@ use larkspur_wire::{Encoding, Request};
 use crate::chain::{Chain, Contents, GIANT, SMALL, State, hashed, leaves};
 use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
 
-/// Heals over each of `edits` in turn, once as a node that is whole and serves its old root, and
+/// Heals over each of `edits` in turn, once as a node that is complete and serves its old root, and
 /// once as one that still owed code and so never was.
 fn assert_heals(first: fn(&mut State), edits: &[fn(&mut State)]) {
     let mut chain = Chain::with(first);
@@ -135,7 +135,7 @@ fn a_heal_pass_keeps_its_root_for_as_long_as_that_is_served() {
     assert_eq!(BTreeSet::from_iter(roots), BTreeSet::from([chain.headers[1].root]));
 }
 
-/// A whole node behind a thin link, and a chain on which all of its 3,000 accounts have changed.
+/// A complete node behind a thin link, and a chain on which all of its 3,000 accounts have changed.
 /// That is many times more nodes than its peers' pipelines hold.
 fn far_behind(encoding: Encoding) -> (Chain, Joiner) {
     let more = (1000..3558).map(|number| (hashed(number), Contents::default()));

@@ -48,7 +48,7 @@ impl Exchange {
         matches!(&self.request, Request::GetAccountRange { span, .. } if span.contains(&key))
     }
 
-    /// Sends every answer, but has no code. The store is then never declared whole, and goes on
+    /// Sends every answer, but has no code. The store is then never declared complete, and goes on
     /// taking what it is sent.
     pub(crate) fn without_code(&mut self) -> bool {
         if let Response::ByteCodes(codes) = &mut self.response {
@@ -143,7 +143,7 @@ impl Joiner {
         joiner
     }
 
-    /// A node that is whole at the chain's head, and has forgotten how it got there.
+    /// A node that is complete at the chain's head, and has forgotten how it got there.
     pub(crate) fn synced(chain: &Chain, encoding: Encoding) -> Self {
         let mut joiner = Self::new(chain, encoding);
         joiner.finish(chain);
@@ -248,7 +248,7 @@ impl Joiner {
         self.run(chain, send, |joiner| joiner.now >= end);
     }
 
-    /// Runs until the store is whole at the newest root that peers hold, and checks all of it.
+    /// Runs until the store is complete at the newest root that peers hold, and checks all of it.
     pub(crate) fn finish_with(&mut self, chain: &Chain, send: impl FnMut(&mut Exchange) -> bool) {
         let number = *chain.window.end();
         self.run(chain, send, |joiner| {

@@ -17,7 +17,7 @@ fn download_giant(joiner: &mut Joiner, chain: &Chain, slots: usize) {
 }
 
 #[test]
-fn the_nodes_on_the_edges_of_ranges_never_make_a_tree_with_a_gap_look_whole() {
+fn the_nodes_on_the_edges_of_ranges_never_make_a_tree_with_a_gap_look_complete() {
     let last_slot = *Contents::contract(2000).slots.keys().last().unwrap();
     let with_last_slot = |exchange: &Exchange| matches!(&exchange.response, Response::StorageRanges { slots, .. } if slots.keys().contains(&last_slot));
     let gaps: [&dyn Fn(&Exchange) -> bool; 2] =
@@ -27,7 +27,7 @@ fn the_nodes_on_the_edges_of_ranges_never_make_a_tree_with_a_gap_look_whole() {
         let mut joiner = Joiner::with(&chain, 4, |_| {});
         joiner.run_for(&chain, Duration::from_secs(60), |exchange| !in_gap(exchange));
         assert!(joiner.stored(Tree::Accounts) > 300 && joiner.store().head().is_none());
-        assert!(!joiner.store().is_whole_at(chain.head().root));
+        assert!(!joiner.store().is_complete_at(chain.head().root));
         joiner.finish(&chain);
     }
 }

@@ -152,7 +152,7 @@ fn read(disk: &SimFs) -> Result<Store> {
 
 fn mend_and_use(disk: &SimFs) -> Result<()> {
     let mut store = match read(disk).and_then(|store| store.audit(|_| {}).map(|_| store)) {
-        Err(Error::Damaged(_) | Error::NotWhole(_)) => {
+        Err(Error::Damaged(_) | Error::Incomplete(_)) => {
             disk.repair_store(options()).and_then(|_| read(disk))?
         }
         audited => audited?,

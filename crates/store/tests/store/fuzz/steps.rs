@@ -111,7 +111,7 @@ impl<'a> Session<'a> {
             self.store.maintain()?;
         }
         match self.store.commit(prepared, header.clone()) {
-            Err(Error::NotWhole(_)) if is_maintained => {
+            Err(Error::Incomplete(_)) if is_maintained => {
                 self.store.commit(self.store.prepare(&blocks)?, header)?;
             }
             committed => committed?,
@@ -124,7 +124,7 @@ impl<'a> Session<'a> {
     fn heal(&mut self) -> Result<()> {
         let Life { rng, chain, .. } = self.life;
         let (tip, base) = (chain.tip(), self.store.base().map(|base| base.number));
-        if self.store.is_whole_at(chain.state(tip).root) {
+        if self.store.is_complete_at(chain.state(tip).root) {
             self.store.declare(chain.header(tip))?;
             (self.life.confirmed, self.life.is_replayable) = (Some(tip), true);
         } else if self.unruly_steps > 0 {
@@ -147,7 +147,7 @@ impl<'a> Session<'a> {
         let pivot = rng.random_range(base.unwrap_or(0).max(tip.saturating_sub(5)).max(1)..=tip);
         if let Some(base) = base.filter(|_| features.replay.hits(rng)) {
             let written = self.store.replay(&chain.blocks(base, tip), chain.header(tip))?;
-            let is_whole = self.store.is_whole_at(chain.state(tip).root);
+            let is_whole = self.store.is_complete_at(chain.state(tip).root);
             assert!(written.durable && (is_whole || !self.life.is_replayable), "replay to {tip}");
             self.life.confirmed = Some(tip);
             return Ok(());
