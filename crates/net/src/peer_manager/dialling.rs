@@ -2,7 +2,7 @@
 //! peer stays until the new one has answered, so a failed dial costs nothing.
 //!
 //! Nodes of one rank are dialled a subnet at a time, starting with the subnets that have had the
-//! fewest of our slots. Ties go by lot. A peer that disappointed us still counts against its subnet
+//! fewest of our slots. Ties are broken at random. A peer that disappointed us still counts against its subnet
 //! once it is gone, and a node that we know only by hearsay counts for the subnet that told us of it.
 
 use std::cmp::Reverse;

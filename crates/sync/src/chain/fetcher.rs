@@ -115,7 +115,7 @@ impl Fetcher {
     }
 
     /// All that follows our newest epoch is one task, however far a reply has advanced it. So the
-    /// rest of it goes by lot, and a quick peer cannot keep it by sending one handover at a time.
+    /// rest of it goes to random peers, and a quick peer cannot keep it by sending one handover at a time.
     fn take_handovers(&mut self, peer: &Capacity) -> Option<Assignment> {
         let first = peer.handovers_from.filter(|first| !self.asked_epochs.contains_key(first))?;
         let is_newest = first == self.chain.validators().newest_epoch();

@@ -1,13 +1,13 @@
 //! How a peer's recent requests have ended.
 //!
-//! Nobody is benched for good. Each failure in a row doubles a rest, up to a few seconds. A good
-//! reply ends the rest, and halves the count of failures: one easy task does not clear a long record.
+//! No peer is left out for good. Each failure in a row doubles a backoff, up to a few seconds. A good
+//! reply ends the backoff, and halves the count of failures: one easy task does not clear a long record.
 
 use std::time::Duration;
 
-/// The rest after a first failure, and the longest.
-const FIRST_REST: Duration = Duration::from_millis(100);
-const LONGEST_REST: Duration = Duration::from_secs(8);
+/// The backoff after a first failure, and the longest.
+const FIRST_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF: Duration = Duration::from_secs(8);
 
 /// A peer that keeps us waiting this long, for a reply or for a root, may as well be replaced.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
@@ -24,7 +24,7 @@ pub(crate) struct Conduct {
     /// Its recent refusals, timeouts and wasteful replies.
     failures: u32,
     failed_at: Duration,
-    rest_until: Duration,
+    backoff_until: Duration,
     /// Since when a request that it has not answered has been late, by its own usual speed.
     late_since: Option<Duration>,
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
@@ -42,8 +42,8 @@ impl Conduct {
             || self.late_since.is_some_and(|since| now > since + patience)
     }
 
-    pub(super) fn is_resting(&self, now: Duration) -> bool {
-        now < self.rest_until
+    pub(super) fn is_backing_off(&self, now: Duration) -> bool {
+        now < self.backoff_until
     }
 
     pub(crate) fn set_late_since(&mut self, since: Option<Duration>) {
@@ -51,15 +51,15 @@ impl Conduct {
     }
 
     pub(crate) fn on_success(&mut self) {
-        (self.failures, self.rest_until) = (self.failures.min(MAX_FAILURES) / 2, Duration::ZERO);
+        (self.failures, self.backoff_until) = (self.failures.min(MAX_FAILURES) / 2, Duration::ZERO);
     }
 
     /// Notes the failure of a request sent at `sent`. Requests that were on their way together fail
     /// together, as when the peer drops our root, and count once.
     pub(crate) fn on_failure(&mut self, sent: Duration, now: Duration) {
         if self.failures == 0 || sent > self.failed_at {
-            let rest = FIRST_REST.saturating_mul(2u32.saturating_pow(self.failures));
-            (self.failed_at, self.rest_until) = (now, now + rest.min(LONGEST_REST));
+            let backoff = FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.failures));
+            (self.failed_at, self.backoff_until) = (now, now + backoff.min(MAX_BACKOFF));
             self.failures = self.failures.saturating_add(1);
         }
     }
@@ -80,18 +80,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rests_double_up_to_a_limit_and_one_good_reply_ends_them() {
+    fn backoffs_double_up_to_a_limit_and_one_good_reply_ends_them() {
         let (mut conduct, mut now) = (Conduct::default(), Duration::ZERO);
-        let mut rests = Vec::new();
+        let mut backoffs = Vec::new();
         for _ in 0..100 {
             conduct.on_failure(now, now);
-            rests.push(conduct.rest_until - now);
-            now = conduct.rest_until;
+            backoffs.push(conduct.backoff_until - now);
+            now = conduct.backoff_until;
         }
-        assert_eq!(rests[..3], [FIRST_REST, FIRST_REST * 2, FIRST_REST * 4]);
-        assert_eq!(rests[99], LONGEST_REST);
+        assert_eq!(backoffs[..3], [FIRST_BACKOFF, FIRST_BACKOFF * 2, FIRST_BACKOFF * 4]);
+        assert_eq!(backoffs[99], MAX_BACKOFF);
         conduct.on_success();
-        assert!(!conduct.is_good() && !conduct.is_resting(Duration::ZERO));
+        assert!(!conduct.is_good() && !conduct.is_backing_off(Duration::ZERO));
         (0..2).for_each(|_| conduct.on_success());
         assert!(conduct.is_good());
     }
@@ -99,7 +99,7 @@ mod tests {
     #[test]
     fn requests_that_were_on_their_way_together_fail_once() {
         let mut conduct = Conduct::default();
-        (0..5).for_each(|_| conduct.on_failure(Duration::ZERO, FIRST_REST));
-        assert!(!conduct.is_good() && !conduct.is_useless(PATIENCE, FIRST_REST));
+        (0..5).for_each(|_| conduct.on_failure(Duration::ZERO, FIRST_BACKOFF));
+        assert!(!conduct.is_good() && !conduct.is_useless(PATIENCE, FIRST_BACKOFF));
     }
 }

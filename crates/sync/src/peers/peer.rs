@@ -32,7 +32,7 @@ pub(crate) struct Peer {
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
-    /// For the rest of them.
+    /// For the backoff of them.
     allowance: Allowance,
     /// The same for true answers that came after their task had gone to others. That may be no fault of its own.
     late_allowance: Allowance,
@@ -192,7 +192,7 @@ impl Peer {
         if self.conduct.is_good() {
             self.pace.has_room(now)
         } else {
-            self.pace.is_idle() && !self.conduct.is_resting(now)
+            self.pace.is_idle() && !self.conduct.is_backing_off(now)
         }
     }
 

@@ -1,4 +1,4 @@
-//! The ways in which peers are compared: by rank, by lot, and for a deadline.
+//! The ways in which peers are compared: by rank, at random, and for a deadline.
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -44,13 +44,13 @@ pub(super) fn draw(
         let peer = &peers[*id];
         (tried.contains(id), first && !peer.connection().dialled, !peer.conduct().is_good())
     };
-    let mut lots: Vec<_> = candidates.collect();
-    let least = lots.iter().map(handicap).min()?;
-    lots.retain(|id| handicap(id) == least);
-    lots.choose_weighted(rng, |id| peers.weight(&peers[*id])).ok().copied()
+    let mut candidates: Vec<_> = candidates.collect();
+    let least = candidates.iter().map(handicap).min()?;
+    candidates.retain(|id| handicap(id) == least);
+    candidates.choose_weighted(rng, |id| peers.weight(&peers[*id])).ok().copied()
 }
 
-/// A lot that a peer keeps. It belongs to the subnet, so that coming back does not draw it again.
+/// A random number that a peer keeps. It belongs to the subnet, so that coming back does not draw it again.
 pub(super) fn ticket(peer: &Peer, seed: u64) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one((seed, peer.connection().subnet))
 }

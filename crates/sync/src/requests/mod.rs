@@ -2,6 +2,7 @@
 //!
 //! `docs/bound.md` has the argument that these rules bound the harm that any gang of peers can do.
 
+mod active_peers;
 mod attempts;
 mod budget;
 mod choice;
@@ -12,7 +13,6 @@ mod scheduler;
 mod table;
 #[cfg(test)]
 mod tests;
-mod width;
 
 pub use self::scheduler::REPLY_TIMEOUT;
 pub(crate) use self::scheduler::Scheduler;

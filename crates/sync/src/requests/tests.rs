@@ -161,7 +161,7 @@ fn a_quick_refusal_earns_no_rank() {
 }
 
 #[test]
-fn the_lot_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_we_dialled() {
+fn a_random_draw_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_we_dialled() {
     let first_drawn = |seed, last_is_dialled| {
         let crowd = std::iter::repeat_n((0, false), 40);
         let mut bench = Bench::new(LARGE, seed, crowd.chain([(1, last_is_dialled)]));

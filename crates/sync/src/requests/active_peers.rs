@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-/// The fewest peers. They are drawn by lot, so all of them are bad only once in 700 times.
+/// The fewest peers. They are drawn at random, so all of them are bad only once in 700 times.
 const MIN_PEERS: usize = 6;
 
 /// A peer that delivers fewer bytes a second than this gets requests of under 250 KB, of which a
@@ -26,7 +26,7 @@ const PATIENCE_ROUNDS: u32 = 8;
 
 /// The limit on the peers that are given new work, and the measurements behind it.
 #[derive(Debug, Default)]
-pub(super) struct Width {
+pub(super) struct ActivePeerLimit {
     limit: Option<usize>,
     round_began: Duration,
     round_bytes: usize,
@@ -37,7 +37,7 @@ pub(super) struct Width {
     next_trial: Duration,
 }
 
-impl Width {
+impl ActivePeerLimit {
     pub(super) fn on_reply(&mut self, bytes: usize) {
         self.round_bytes += bytes;
     }
@@ -83,10 +83,10 @@ mod tests {
 
     /// The limit after each round, with 48 peers whose total rate is `rate` of how many are at work.
     fn limits(rate: impl Fn(usize, u32) -> usize) -> Vec<usize> {
-        let (mut width, mut peers) = (Width::default(), 48);
+        let (mut active_peers, mut peers) = (ActivePeerLimit::default(), 48);
         let mut round = |round| {
-            width.on_reply(rate(peers, round) * ROUND.as_secs() as usize);
-            peers = width.limit(48, 1e12, ROUND * round).unwrap_or(48);
+            active_peers.on_reply(rate(peers, round) * ROUND.as_secs() as usize);
+            peers = active_peers.limit(48, 1e12, ROUND * round).unwrap_or(48);
             peers
         };
         (1..=12).map(&mut round).collect()
