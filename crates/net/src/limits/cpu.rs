@@ -14,7 +14,7 @@ use larkspur_wire::{Host, Subnet};
 
 /// Debts are paid off at one part in this many of a core. That is 250 handshakes or 50,000 small
 /// messages a second, and it leaves most of even one core for syncing.
-const CORE_SHARE: u32 = 4;
+const CORE_DIVISOR: u32 = 4;
 
 /// What a host may owe without being slowed: a handshake for every slot that a node has, at once.
 const HOST_ALLOWANCE: Duration = Duration::from_millis(250);
@@ -69,8 +69,8 @@ impl CpuBudget {
         let elapsed = now.saturating_sub(self.repaid_at);
         if elapsed >= REPAYMENT_INTERVAL {
             self.repaid_at = now;
-            repay(&mut self.hosts, elapsed / CORE_SHARE);
-            repay(&mut self.subnets, elapsed / CORE_SHARE);
+            repay(&mut self.hosts, elapsed / CORE_DIVISOR);
+            repay(&mut self.subnets, elapsed / CORE_DIVISOR);
         }
     }
 }

@@ -30,11 +30,11 @@ const CROWDED_RATIO: usize = 4;
 
 /// The caps leave one part in this many of the link unused, unless the others take it. That is also
 /// about what a capped group can lose to peers that only pretend to want more.
-const HEADROOM_SHARE: u64 = 4;
+const HEADROOM_DIVISOR: u64 = 4;
 
 /// Two intervals give the link's rate if they differ by less than one part in this many. Otherwise
 /// the load is still growing, or sockets were being filled.
-const STEADY_SHARE: u64 = 4;
+const STEADY_DIVISOR: u64 = 4;
 
 /// For this many reviews a capped group has only an equal share, so that what it has in its sockets
 /// drains and the others feel the room at once.
@@ -145,7 +145,7 @@ impl Phase {
         let has_crowd = of_crowd.is_some();
         match self {
             Self::Measuring { last_bytes: Some(last) }
-                if has_crowd && bytes.abs_diff(last) < bytes.max(last) / STEADY_SHARE =>
+                if has_crowd && bytes.abs_diff(last) < bytes.max(last) / STEADY_DIVISOR =>
             {
                 Self::Sharing {
                     capacity: bytes.midpoint(last),
@@ -156,7 +156,7 @@ impl Phase {
             Self::Measuring { .. } => Self::Measuring { last_bytes: Some(bytes) },
             Self::Sharing { capacity, reviews, reviews_without_crowd } => {
                 let reviews_without_crowd = if has_crowd { 0 } else { reviews_without_crowd + 1 };
-                let others_are_idle = bytes - of_crowd.unwrap_or(0) < bytes / HEADROOM_SHARE;
+                let others_are_idle = bytes - of_crowd.unwrap_or(0) < bytes / HEADROOM_DIVISOR;
                 let limit = if others_are_idle { IDLE_REVIEWS } else { MAX_REVIEWS };
                 if reviews >= limit || reviews_without_crowd > GRACE_REVIEWS {
                     return Self::Measuring { last_bytes: None };
@@ -189,7 +189,7 @@ fn crowded(usage: &HashMap<Group, Usage>) -> Vec<Group> {
 fn spare(capacity: u64, usage: &HashMap<Group, Usage>) -> u64 {
     let mut taken: Vec<_> = usage.values().map(|it| it.bytes).collect();
     taken.sort_unstable();
-    let (mut left, mut level) = (capacity - capacity / HEADROOM_SHARE, 0);
+    let (mut left, mut level) = (capacity - capacity / HEADROOM_DIVISOR, 0);
     for (groups, bytes) in (1..=taken.len() as u64).rev().zip(taken) {
         level = left / groups;
         left -= bytes.min(level);

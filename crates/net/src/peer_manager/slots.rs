@@ -38,7 +38,7 @@ const INBOUND_TURN: Duration = Duration::from_secs(10);
 const IDLE_TIME: Duration = Duration::from_secs(30);
 
 /// One in this many of the inbound slots stays with the peers that have been connected longest.
-const SENIOR_SHARE: usize = 4;
+const SENIOR_DIVISOR: usize = 4;
 
 /// A node that wants a slot.
 #[derive(Clone, Copy, Debug)]
@@ -303,7 +303,7 @@ impl Slots {
         let inbound = self.occupied.iter().map(|slot| slot.connection).filter(|it| it.inbound);
         let mut inbound: Vec<_> = inbound.filter(|_| !self.demand.needs_peers).collect();
         inbound.sort_by_key(|connection| (connection.since, connection.peer));
-        inbound.iter().take(self.demand.max_inbound() / SENIOR_SHARE).map(|it| it.peer).collect()
+        inbound.iter().take(self.demand.max_inbound() / SENIOR_DIVISOR).map(|it| it.peer).collect()
     }
 
     fn inbound(&self) -> usize {

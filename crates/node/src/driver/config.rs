@@ -14,18 +14,18 @@ use crate::{DataDir, Settings};
 
 /// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
 /// three times over: as a reply, as leaves, and as the store's pages.
-const BACKLOG_SHARE: u64 = 6;
+const BACKLOG_DIVISOR: u64 = 6;
 
 /// The share of it for all peers' messages, in either direction. It is above the backlog's, which
 /// bounds the replies that we await.
-const MESSAGES_SHARE: u64 = 4;
+const MESSAGES_DIVISOR: u64 = 4;
 
 /// The share of it for recent blocks. With the least memory allowed, that is three of the largest.
-const BLOCKS_SHARE: u64 = 10;
+const BLOCKS_DIVISOR: u64 = 10;
 
 /// The share of it for what keeps the held roots readable. A node that holds roots downloads little,
 /// so this is mostly the room that the backlog had.
-const HISTORY_SHARE: u64 = 3;
+const HISTORY_DIVISOR: u64 = 3;
 
 /// Four of the largest handovers are 90 kB. Every bad peer can waste this much of a joiner's link
 /// before it is caught, so it is no more than that needs.
@@ -51,17 +51,17 @@ fn store(network: &Network, settings: &Settings) -> Options {
     Options {
         network: network.id,
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
-        history_bytes: (settings.memory_bytes / HISTORY_SHARE) as usize,
-        heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_SHARE) as usize),
+        history_bytes: (settings.memory_bytes / HISTORY_DIVISOR) as usize,
+        heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_DIVISOR) as usize),
         ..defaults
     }
 }
 
 pub(super) fn engine(network: &Network, settings: &Settings) -> Config {
     Config {
-        checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_SHARE)
+        checkpoint_bytes: settings.checkpoint_bytes.min(settings.memory_bytes / BACKLOG_DIVISOR)
             as usize,
-        block_cache_bytes: (settings.memory_bytes / BLOCKS_SHARE) as usize,
+        block_cache_bytes: (settings.memory_bytes / BLOCKS_DIVISOR) as usize,
         fresh_intervals: settings.fresh_intervals,
         checkpoint_interval: settings.checkpoint_interval,
         packed: !settings.plain_snap,
@@ -79,7 +79,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         static_peers: [&network.static_peers[..], &settings.peers].concat(),
         download_rate: settings.download_rate,
         upload_rate: settings.serving_rate,
-        memory_bytes: (settings.memory_bytes / MESSAGES_SHARE) as usize,
+        memory_bytes: (settings.memory_bytes / MESSAGES_DIVISOR) as usize,
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
         max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
         unasked: Some(if speaks_eth { ETH_GOSSIP } else { Floor::LEAST }),

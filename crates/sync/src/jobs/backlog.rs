@@ -11,11 +11,11 @@ use crate::task::Pivot;
 
 /// A checkpoint starts when one part in this many of the limit is written, so that the rest keeps
 /// the link busy while it runs.
-const CHECKPOINT_SHARE: usize = 4;
+const CHECKPOINT_DIVISOR: usize = 4;
 
 /// Requests leave one part in this many of the limit free, for replies that come late or larger
 /// than expected: a crash loses those too. The cap covers one from each of dozens of peers.
-const SLACK_SHARE: usize = 3;
+const SLACK_DIVISOR: usize = 3;
 const MAX_SLACK_BYTES: usize = 12 << 20;
 
 /// Nothing is asked for while this much waits to be verified or written, however large the limit is.
@@ -128,7 +128,7 @@ impl Backlog {
     /// for the checkpoint itself. It begins early if `replies_wait` for the room that it makes.
     pub(crate) fn begin_checkpoint(&mut self, now: Duration, replies_wait: bool) -> bool {
         let Some(Undurable { bytes, since }) = self.undurable else { return false };
-        let due = bytes >= self.limit_bytes / CHECKPOINT_SHARE
+        let due = bytes >= self.limit_bytes / CHECKPOINT_DIVISOR
             || now >= since + self.interval / 2
             || (replies_wait && self.writes.is_empty());
         if !due || self.checkpoint_bytes.is_some() {
@@ -167,14 +167,14 @@ impl Usage {
 
     /// Whether replies of `bytes` more may be asked for.
     pub(crate) fn may_request(self, bytes: usize) -> bool {
-        let slack = (self.limit_bytes / SLACK_SHARE).min(MAX_SLACK_BYTES);
+        let slack = (self.limit_bytes / SLACK_DIVISOR).min(MAX_SLACK_BYTES);
         self.bytes + bytes + slack <= self.limit_bytes && self.queued_bytes < MAX_QUEUED_BYTES
     }
 
     /// Whether there is more than one checkpoint being written and one gathering, which means that
     /// the disk or the processor is slower than the link.
     pub(crate) fn is_behind(self) -> bool {
-        self.bytes > self.limit_bytes / CHECKPOINT_SHARE * 2
+        self.bytes > self.limit_bytes / CHECKPOINT_DIVISOR * 2
             || self.queued_bytes >= MAX_QUEUED_BYTES
     }
 }

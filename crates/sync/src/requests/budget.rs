@@ -10,7 +10,7 @@ const MAX_BYTES: usize = 4 << 20;
 
 /// One copy may cost at most one part in this many of what is left. So large tasks cannot spend what
 /// the small ones need, and it is the small ones whose time is all round trips.
-const MAX_SHARE: usize = 16;
+const MAX_DIVISOR: usize = 16;
 
 /// What the request, the proof and the framing add to each copy.
 const OVERHEAD_BYTES: usize = 2000;
@@ -29,7 +29,7 @@ impl Budget {
     }
 
     pub(super) fn affords(&self, bytes: usize) -> bool {
-        bytes + OVERHEAD_BYTES <= self.0 / MAX_SHARE
+        bytes + OVERHEAD_BYTES <= self.0 / MAX_DIVISOR
     }
 
     pub(super) fn spend(&mut self, bytes: usize) {

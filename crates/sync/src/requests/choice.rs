@@ -12,7 +12,7 @@ use crate::peers::{Peer, Peers, quantile};
 
 /// Peers are ranked by when they would deliver one part in this many of an urgent request, so that
 /// both their round trip and their rate count.
-const RANKING_SHARE: usize = 4;
+const RANKING_DIVISOR: usize = 4;
 
 /// A peer that has not been measured is taken to be an ordinary one, across an ocean on a home
 /// line. A low guess would let the only measured peers be as slow as they liked.
@@ -25,7 +25,7 @@ const GANG_SHARE: f64 = 1.0 / 3.0;
 /// A peer's place in the queue for new work: the least goes first. Only verified replies improve it.
 pub(super) fn rank(peer: &Peer, now: Duration) -> (bool, Duration) {
     let proven = peer.has_delivered() && peer.conduct().is_good();
-    (!proven, peer.pace().due(peer.pace().urgent_bytes() / RANKING_SHARE, now))
+    (!proven, peer.pace().due(peer.pace().urgent_bytes() / RANKING_DIVISOR, now))
 }
 
 /// Draws one of `candidates` at random, giving each subnet the same chance. Rank plays no part,

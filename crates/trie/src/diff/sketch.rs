@@ -17,7 +17,7 @@ const ENOUGH_PARTS: usize = 12;
 
 /// A peer that takes no sketch is asked in advance for the nodes that have one part in this many
 /// below them, since those are likely to differ too.
-const LIKELY_SHARE: usize = 2;
+const LIKELY_DIVISOR: usize = 2;
 
 /// The local leaves under a path, as the top nodes of disjoint subtrees in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -86,7 +86,7 @@ impl Sketch {
 
     /// Appends the paths of the nodes at and under `path` that hold much of the sketch.
     pub(crate) fn likely_paths(&self, path: Path, out: &mut Vec<Path>) {
-        inner_paths(&self.0, path, self.0.len() / LIKELY_SHARE + 1, out);
+        inner_paths(&self.0, path, self.0.len() / LIKELY_DIVISOR + 1, out);
     }
 
     /// The part at exactly `path`.
