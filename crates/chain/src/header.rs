@@ -56,7 +56,7 @@ impl Header {
             parent,
             timestamp_ms,
             root,
-            epoch: self.epoch.saturating_add(self.is_handover().into()),
+            epoch: self.next_epoch(),
             handover: if self.is_handover() { parent } else { self.handover },
             next_validators: B256::ZERO,
             ..self.with_block(block)
@@ -76,6 +76,11 @@ impl Header {
     /// Whether it appoints the validators of the next epoch.
     pub fn is_handover(&self) -> bool {
         !self.next_validators.is_zero()
+    }
+
+    /// The epoch of the header after it.
+    pub fn next_epoch(&self) -> u64 {
+        self.epoch.saturating_add(self.is_handover().into())
     }
 
     fn digest(&self) -> Message {

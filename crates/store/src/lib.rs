@@ -45,6 +45,7 @@ pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem};
 pub use gaps::Gaps;
 pub use import::Import;
 pub use maintenance::DiskUse;
+pub use meta::NextBlock;
 pub use options::Options;
 pub use read::{Cursor, InlineSlots, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};

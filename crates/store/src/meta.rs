@@ -3,7 +3,7 @@
 
 use alloy_primitives::B256;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
-use larkspur_chain::TrustedHeader;
+use larkspur_chain::{Header, TrustedHeader};
 use larkspur_trie::EMPTY_ROOT;
 use twox_hash::XxHash3_64;
 
@@ -39,7 +39,23 @@ pub(crate) struct Meta {
     /// See [`Store::base`](crate::Store::base).
     pub base: Option<TrustedHeader>,
     /// See [`Store::next_block`](crate::Store::next_block).
-    pub next_block: Option<u64>,
+    pub next_block: Option<NextBlock>,
+}
+
+/// The first block that a store lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+pub struct NextBlock {
+    /// Its number.
+    pub number: u64,
+    /// Its epoch, which tells a restarted node whether it still trusts those who signed it.
+    pub epoch: u64,
+}
+
+impl NextBlock {
+    /// The block after `header`'s.
+    pub fn after(header: &Header) -> Self {
+        Self { number: header.number.saturating_add(1), epoch: header.next_epoch() }
+    }
 }
 
 impl Default for Meta {

@@ -131,7 +131,7 @@ impl Engine {
         let now = self.clock.now();
         match (event, &mut self.syncer) {
             (Event::Opened(resume), _) => {
-                self.chain.on_opened(resume.base());
+                self.chain.on_opened(&resume);
                 let submissions = std::mem::take(&mut self.early_submissions);
                 self.syncer = Some(Syncer::new(resume, submissions, &self.config, &self.chain));
             }

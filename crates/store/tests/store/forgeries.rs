@@ -89,7 +89,9 @@ fn a_leaf_that_is_malformed_under_a_valid_checksum_is_damage_to_reads_and_to_blo
                 assert!(tree.kind().admits(&value), "{tree:?} has {value:x?} at {key}");
             }
             store.reader().working().cursor().prove(Tree::Accounts, &proven)?;
-            planned.and_then(|_| store.roll_forward(&blocks, 9)).and_then(|_| store.reclaim())
+            planned
+                .and_then(|_| store.roll_forward(&blocks, Default::default()))
+                .and_then(|_| store.reclaim())
         };
         for_each_forgery(seed, &sound, 7, |disk| {
             let result = read_and_write(disk);

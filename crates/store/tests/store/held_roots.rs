@@ -115,7 +115,10 @@ fn a_root_that_the_store_does_not_have_is_neither_committed_nor_declared() {
 fn a_state_with_the_right_root_is_not_declared_while_it_owes_code() {
     let dir = tempfile::tempdir().unwrap();
     let mut store = genesis(dir.path());
-    let root = store.roll_forward(&[block(1, keccak256("missing"), &[])], 1).unwrap().root;
+    let root = store
+        .roll_forward(&[block(1, keccak256("missing"), &[])], Default::default())
+        .unwrap()
+        .root;
     assert!(matches!(store.declare(header("A1", "A0", 1, root)), Err(Error::Incomplete(_))));
     assert!(!holds(&store, root));
 }

@@ -46,7 +46,7 @@ fn ranges_and_blocks_from_many_roots_in_any_order_leave_a_tree_that_is_the_hash_
                 let blocks = [world.block()];
                 source.commit(source.prepare(&blocks).unwrap(), world.header()).unwrap();
                 if world.rng.random() {
-                    store.roll_forward(&blocks, 1).unwrap();
+                    store.roll_forward(&blocks, Default::default()).unwrap();
                     world::assert_consistent(&store);
                 }
             }

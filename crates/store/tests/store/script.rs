@@ -32,7 +32,7 @@ impl Step {
         match self {
             Self::Write(proven) => Ok(store.write(proven)?.durable),
             Self::RollForward(block) => {
-                store.roll_forward(std::slice::from_ref(block), 1).map(|_| true)
+                store.roll_forward(std::slice::from_ref(block), Default::default()).map(|_| true)
             }
             Self::Replay(blocks, header) => store.replay(blocks, header.clone()).map(|_| true),
             Self::Checkpoint => store.reader().checkpoint().map(|()| true),

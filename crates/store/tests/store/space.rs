@@ -68,7 +68,7 @@ fn the_flat_size_is_exact_after_a_join_from_many_roots() {
         for _ in 0..30 {
             let block = world.block();
             world.commit(&mut source, block.clone()).unwrap();
-            store.roll_forward(&[block], 0).unwrap();
+            store.roll_forward(&[block], Default::default()).unwrap();
             let has_slots = |key: &B256| !world.state.leaves(Tree::Storage(*key)).is_empty();
             let owed = store.debts().map(|(key, _)| *key);
             let owed = Vec::from_iter(owed.filter(has_slots).take(5));

@@ -7,7 +7,7 @@ use std::time::Duration;
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::LARGE_ITEM_BYTES;
 
-use super::{Blocks, Chain, ChainReader, Headers};
+use super::{Blocks, Chain, ChainReader};
 use crate::config::Config;
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
@@ -76,18 +76,19 @@ impl Fetcher {
     }
 
     /// Wants all blocks after `number`, as [`Self::want`] does.
-    pub(crate) fn want_after(&mut self, number: Option<u64>, headers: &Headers) {
-        self.want(number.map_or(u64::MAX, |number| number.saturating_add(1))..u64::MAX, headers);
+    pub(crate) fn want_after(&mut self, number: Option<u64>, chain: &Chain) {
+        self.want(number.map_or(u64::MAX, |number| number.saturating_add(1))..u64::MAX, chain);
     }
 
     /// Wants the first of the blocks with these `numbers`, and as many after it as may wait in memory.
-    pub(crate) fn want(&mut self, numbers: Range<u64>, headers: &Headers) {
-        let (next, oldest) = (numbers.start, headers.oldest_number());
+    pub(crate) fn want(&mut self, numbers: Range<u64>, chain: &Chain) {
+        let (next, oldest) = (numbers.start, chain.headers().oldest_number());
         self.blocks.trim(oldest, next, self.max_bytes);
         self.wanted = next..next;
-        // A root source's headers have no blocks, and one from a peer could not be checked.
-        let newest = headers.newest().filter(|newest| newest.is_signed() && next >= oldest);
-        let Some(newest) = newest else { return };
+        let Some(newest) = chain.headers().newest() else { return };
+        if next < oldest || !chain.can_check_block(next) {
+            return;
+        }
         let mut bytes = 0;
         for number in numbers.take_while(|number| *number <= newest.number) {
             bytes += self.size(number);

@@ -34,6 +34,11 @@ impl Headers {
         self.by_number.get(&number)
     }
 
+    /// The header with this number, or else the last before it.
+    pub(super) fn at_or_before(&self, number: u64) -> Option<&TrustedHeader> {
+        self.by_number.range(..=number).next_back().map(|(_, header)| header)
+    }
+
     /// Those whose roots peers may still hold, oldest first.
     pub(crate) fn window(&self) -> impl DoubleEndedIterator<Item = &TrustedHeader> {
         self.by_number.values()

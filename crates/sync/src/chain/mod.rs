@@ -16,6 +16,7 @@ use alloy_primitives::Bytes;
 use larkspur_chain::{
     Equivocation, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
 };
+use larkspur_store::NextBlock;
 use larkspur_wire::PeerId;
 
 pub(crate) use self::blocks::Blocks;
@@ -29,6 +30,7 @@ pub use self::reader::ChainReader;
 use self::reader::Snapshot;
 use crate::clock::Clock;
 use crate::config::Config;
+use crate::phase::Resume;
 
 /// Blocks are applied together up to this size, which takes ten times as much memory to work out.
 pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
@@ -60,6 +62,8 @@ pub(crate) struct Chain {
     claims: Claims,
     /// The header that the store was opened at. A peer's header may contradict that too.
     resumed: Option<TrustedHeader>,
+    /// Where that store goes on by blocks: after its base, and in rolling forward.
+    resumed_blocks: Vec<NextBlock>,
     /// Equivocations that peers have yet to be sent.
     untold: Vec<Equivocation>,
 }
@@ -80,6 +84,7 @@ impl Chain {
             freshness,
             claims: Claims::default(),
             resumed: None,
+            resumed_blocks: Vec::new(),
             untold: Vec::new(),
         }
     }
@@ -130,6 +135,25 @@ impl Chain {
             && !(base.timestamp_ms..=self.known.unix_ms).contains(&header.timestamp_ms)
     }
 
+    /// The epoch of block `number`, or an earlier one if the headers before it are not all known.
+    pub(crate) fn least_epoch(&self, number: u64) -> u64 {
+        let of_header = match self.headers().at_or_before(number) {
+            Some(header) if header.number == number => Some(header.epoch),
+            header => header.map(|header| header.next_epoch()),
+        };
+        let resumed = self.resumed_blocks.iter().filter(|block| block.number <= number);
+        resumed.map(|block| block.epoch).chain(of_header).max().unwrap_or(0)
+    }
+
+    /// Whether block `number` could be checked if a peer sent it. A root source's headers have no
+    /// blocks. And a node that was away may have a newer network file by now, or find that the
+    /// trust period of its next block's validators is over.
+    pub(crate) fn can_check_block(&self, number: u64) -> bool {
+        let oldest_epoch = self.known.validators.oldest_trusted_epoch(self.known.unix_ms);
+        self.headers().newest().is_some_and(TrustedHeader::is_signed)
+            && oldest_epoch.is_some_and(|oldest| oldest <= self.least_epoch(number))
+    }
+
     pub(crate) fn take_equivocations(&mut self) -> Vec<Equivocation> {
         std::mem::take(&mut self.untold)
     }
@@ -138,10 +162,12 @@ impl Chain {
         self.known.unix_ms = clock.unix_ms();
     }
 
-    /// Notes the last header that the store was complete at before it was opened.
-    pub(crate) fn on_opened(&mut self, base: Option<TrustedHeader>) {
+    /// Notes where a store stands that has just been opened.
+    pub(crate) fn on_opened(&mut self, resume: &Resume) {
         self.resumed = None;
-        if let Some(base) = base.filter(TrustedHeader::is_signed) {
+        self.resumed_blocks = Vec::from_iter(resume.next_block);
+        if let Some(base) = resume.base.clone().filter(TrustedHeader::is_signed) {
+            self.resumed_blocks.push(NextBlock::after(&base));
             if self.known.validators.follows_from_file(&base) {
                 self.check_for_rival(&base);
             }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, TrustedHeader};
-use larkspur_store::{Error, Reader, Result, Store};
+use larkspur_store::{Error, NextBlock, Reader, Result, Store};
 use larkspur_trie::{HealedSpan, Proven};
 
 /// A change that is waiting for the store.
@@ -21,8 +21,8 @@ pub(crate) enum Change {
     Declare(TrustedHeader),
     /// Consecutive blocks, to be applied as one, and the header of the last.
     Blocks(Vec<Bytes>, TrustedHeader),
-    /// Consecutive blocks, for a store that is not complete, and the number of the one after them.
-    RollForward(Vec<Bytes>, u64),
+    /// Consecutive blocks, for a store that is not complete, and the one after them.
+    RollForward(Vec<Bytes>, NextBlock),
     /// The blocks after the base of a store that a heal left unfinished, and the header of the last.
     Replay(Vec<Bytes>, TrustedHeader),
 }

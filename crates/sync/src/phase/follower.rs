@@ -124,7 +124,8 @@ impl Follower {
         self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some(least);
         let not_gaining_for = self.least_lag.map_or(Duration::ZERO, |(_, since)| now - since);
         let next = head.number.saturating_add(1);
-        let offered = peers.all().any(|peer| peer.holdings().has_block(next));
+        let offered =
+            chain.can_check_block(next) && peers.all().any(|peer| peer.holdings().has_block(next));
         let passed = peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
         !newest.is_signed()
             || self.bad_block_after == Some(head.number)

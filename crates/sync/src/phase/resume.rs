@@ -2,7 +2,7 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Debt, Gaps, Store};
+use larkspur_store::{Debt, Gaps, NextBlock, Store};
 
 use crate::jobs::Held;
 
@@ -11,8 +11,8 @@ use crate::jobs::Held;
 pub struct Resume {
     pub(super) root: B256,
     pub(super) head: Option<TrustedHeader>,
-    pub(super) base: Option<TrustedHeader>,
-    pub(super) next_block: Option<u64>,
+    pub(crate) base: Option<TrustedHeader>,
+    pub(crate) next_block: Option<NextBlock>,
     pub(super) held: Held,
     pub(super) gaps: Gaps,
     pub(super) debts: Vec<(B256, Debt)>,
@@ -32,9 +32,5 @@ impl Resume {
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
         }
-    }
-
-    pub(crate) fn base(&self) -> Option<TrustedHeader> {
-        self.base.clone()
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
+use larkspur_store::NextBlock;
 use larkspur_trie::Proven;
 use larkspur_wire::PeerId;
 
@@ -102,7 +103,7 @@ impl Syncer {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
             pivot: PivotSelector::new(&config.network),
-            roller: rolls.then(|| Roller::resume(&config.network, next_block)),
+            roller: rolls.then(|| Roller::resume(&config.network, next_block.map(|it| it.number))),
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions,
@@ -316,7 +317,7 @@ impl Syncer {
         let lowest = base.map_or(0, |base| base.saturating_add(head.is_some().into()));
         let reached = self.reached(lowest, chain);
         if head.is_some() {
-            self.fetcher.want_after(base, chain.headers());
+            self.fetcher.want_after(base, chain);
         } else if let Some(header) = reached {
             return self.commit(Change::Declare(header), None);
         }
@@ -393,8 +394,8 @@ impl Syncer {
             let replayable =
                 base.filter(|base| base.saturating_add(1) >= chain.headers().oldest_number());
             match (replayable, rolling) {
-                (None, Some(numbers)) => self.fetcher.want(numbers, chain.headers()),
-                (base, _) => self.fetcher.want_after(base, chain.headers()),
+                (None, Some(numbers)) => self.fetcher.want(numbers, chain),
+                (base, _) => self.fetcher.want_after(base, chain),
             }
         }
     }
@@ -443,7 +444,8 @@ impl Syncer {
             Roll::Fetch(numbers) => Some(numbers),
             Roll::Apply { blocks, next_block } => {
                 self.last_roll_write = self.backlog.next_write();
-                let write = self.snap.roll_forward(blocks, next_block, &self.backlog);
+                let next = NextBlock { number: next_block, epoch: chain.least_epoch(next_block) };
+                let write = self.snap.roll_forward(blocks, next, &self.backlog);
                 self.write(write);
                 Some(next_block..pivot.saturating_add(1))
             }
@@ -478,12 +480,11 @@ impl Syncer {
     }
 }
 
-/// The oldest block from `number` on that a credible peer offers.
+/// The oldest block from `number` on that a credible peer offers, if it could be checked.
 fn first_block_offered(number: u64, around: Surroundings<'_>) -> Option<u64> {
-    // A root source's headers have no blocks, and one from a peer could not be checked.
-    around.chain.headers().newest().filter(|newest| newest.is_signed())?;
     let credible = around.peers.all().filter(|peer| peer.is_credible(around.now));
-    credible.filter_map(|peer| peer.holdings().first_block_from(number)).min()
+    let first = credible.filter_map(|peer| peer.holdings().first_block_from(number)).min()?;
+    around.chain.can_check_block(first).then_some(first)
 }
 
 impl TaskSource for Syncer {

@@ -17,7 +17,7 @@ mod roll_forward;
 use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_store::{Debt, DebtChange, Gaps, Written};
+use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
 use larkspur_trie::{Proven, ProvenDiff, Tree};
 use larkspur_wire::PeerId;
 
@@ -244,7 +244,7 @@ impl SnapSync {
     pub(crate) fn roll_forward(
         &mut self,
         blocks: Vec<Bytes>,
-        next_block: u64,
+        next_block: NextBlock,
         backlog: &Backlog,
     ) -> NewWrite {
         self.last_accounts_write = backlog.next_write();

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use larkspur_chain::{Distrust, Epoch, Header, Network, SecretKey, SignedHeader, address_of};
 use larkspur_sync::{Config, Engine, Event, Now, PeerId, Reputation, Resume};
-use larkspur_wire::{Gossip, Request, Response};
+use larkspur_trie::Tree;
+use larkspur_wire::{Encoding, Gossip, Request, Response};
 
-use crate::chain::{Chain, hashed};
+use crate::chain::{Chain, SMALL, hashed};
 use crate::joiner::{Exchange, Joiner};
 
 const TRUST_PERIOD: Duration = Duration::from_secs(1_000);
@@ -230,5 +231,33 @@ fn a_store_of_a_history_that_the_network_file_rules_out_is_no_rival_whenever_it_
         let mut engine = Engine::new(Config::new(network.clone()));
         engine.step(Now::default(), events);
         assert_eq!(engine.chain().equivocations().count(), 0);
+    }
+}
+
+#[test]
+fn no_block_is_asked_for_whose_validators_a_newer_network_file_has_left_behind() {
+    for is_complete in [true, false] {
+        let mut chain = Chain::new();
+        chain.offers_blocks = true;
+        let mut joiner = Joiner::new(&chain, Encoding::Packed);
+        joiner.answers_per_turn = 1;
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(SMALL)) > 0);
+        if is_complete {
+            joiner.finish(&chain);
+        }
+        // So many that block 1's header is no longer announced.
+        (0..20).for_each(|_| chain.change_every(100));
+        chain.window = 0..=20;
+        let epoch = Epoch { number: 1, handover: chain.headers[19].hash(), timestamp_ms: 0 };
+        chain.network.epoch = Some(epoch);
+        let head = Header { epoch: 1, handover: epoch.handover, ..**chain.head() };
+        chain.headers[20] = chain.sign(head);
+        joiner.config.network = Arc::new(chain.network.clone());
+        joiner.crash();
+
+        joiner.finish_with(&chain, |exchange| {
+            assert!(!matches!(exchange.request, Request::GetBlocks { first: ..20, .. }));
+            true
+        });
     }
 }

@@ -103,7 +103,8 @@ pub(crate) struct Joiner {
     asked: Vec<(PeerId, Raw)>,
     events: Vec<Event>,
     for_disk: VecDeque<Action>,
-    config: Config,
+    /// For the next restart.
+    pub config: Config,
     store: Option<Store>,
     disk: SimFs,
 }

@@ -78,7 +78,7 @@ static SOUND: LazyLock<[SimFs; 2]> = LazyLock::new(|| {
     let mut store = disk.open_store(options()).unwrap();
     store.import().finish().unwrap();
     for round in 0..8 {
-        let root = store.roll_forward(&[block(round, 1 + usize::from(round) * 2)], 1).unwrap().root;
+        let root = store.roll_forward(&[block(round, 1 + usize::from(round) * 2)], Default::default()).unwrap().root;
         let header = Header { number: round.into(), root, ..Header::default() };
         store.declare(TrustedHeader::vouched(header, key(round))).unwrap();
     }
@@ -86,7 +86,7 @@ static SOUND: LazyLock<[SimFs; 2]> = LazyLock::new(|| {
     let whole = disk.copy();
     let mut owing = block(9, 13);
     owing.accounts[0].state.iter_mut().for_each(|state| state.code_hash = B256::ZERO);
-    store.roll_forward(&[owing], 1).unwrap();
+    store.roll_forward(&[owing], Default::default()).unwrap();
     [whole, disk.copy()]
 });
 
@@ -157,7 +157,7 @@ fn mend_and_use(disk: &SimFs) -> Result<()> {
         }
         audited => audited?,
     };
-    let root = store.roll_forward(&[block(10, 3)], 1)?.root;
+    let root = store.roll_forward(&[block(10, 3)], Default::default())?.root;
     store.reclaim()?;
     store.close()?;
     assert_eq!(read(disk)?.root(), root);

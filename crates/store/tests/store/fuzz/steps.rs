@@ -154,7 +154,10 @@ impl<'a> Session<'a> {
         }
         if features.roll_forward.hits(rng) {
             self.life.is_replayable = false;
-            return self.store.roll_forward(&chain.blocks(pivot - 1, tip), tip + 1).map(drop);
+            return self
+                .store
+                .roll_forward(&chain.blocks(pivot - 1, tip), Default::default())
+                .map(drop);
         }
         let state = chain.state(pivot);
         let owed = self.store.debts().map(|(key, _)| *key).chain(chain.truth.contracts.clone());
