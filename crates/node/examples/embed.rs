@@ -26,7 +26,7 @@ fn main() -> Result<()> {
     let mut engine = Engine::new(Config::new(network));
     let subnet = Subnet::of(Ipv4Addr::LOCALHOST.into());
     let mut events = vec![
-        Event::Opened(Resume::of(&store)),
+        Event::Opened(Resume::of(&store)?),
         // A new store has no files that could be damaged.
         Event::FilesChecked,
         // Our own consensus says which root to trust. The peer speaks plain snap/1.

@@ -10,7 +10,7 @@ use crate::chain::{Announcer, Chain, ChainReader, Handovers, Offer};
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
-use crate::jobs::{Checkpoint, Verdict, Verified};
+use crate::jobs::{Verdict, Verified};
 use crate::peers::{Connection, Peers};
 use crate::phase::{Submissions, Surroundings, Syncer};
 use crate::report::{Contents, Recorder, Report};
@@ -89,6 +89,7 @@ impl Engine {
         events.into_iter().for_each(|event| self.handle(event));
         self.finish_submissions();
         self.review_claims();
+        self.chain.restore_saved_blocks();
         self.advance_store();
         self.finish_submissions();
         self.announce();
@@ -318,7 +319,7 @@ impl Engine {
             }
             (Verdict::Blocks(blocks), _) => {
                 for (header, block) in blocks {
-                    syncer.on_block(header.block_bytes as usize);
+                    syncer.on_block(&header, self.clock.now());
                     self.chain.insert_block(header, block);
                 }
                 self.on_offers_changed();
@@ -381,8 +382,8 @@ impl Engine {
         let replies_wait = self.requests.replies_wait();
         let behind = backlog.plus_queued(self.requests.verifying_bytes()).is_behind();
         self.recorder.set_held_back(replies_wait || (dispatched.out_of_room && behind));
-        if syncer.begin_checkpoint(now, replies_wait) {
-            self.actions.push(Action::Run(Job::Checkpoint(Checkpoint(()))));
+        if let Some(checkpoint) = syncer.begin_checkpoint(self.chain.headers(), now, replies_wait) {
+            self.actions.push(Action::Run(Job::Checkpoint(checkpoint)));
         }
     }
 

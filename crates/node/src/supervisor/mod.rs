@@ -143,9 +143,9 @@ impl Supervisor {
         } else {
             return Ok(None);
         };
+        let resume = Resume::of(&store)?;
         let was_clean = self.folder.mark_running()?;
         let ready = self.access.open(store.reader(), was_clean || is_checked);
-        let resume = Resume::of(&store);
         self.store = Some(store);
         Ok(Some(Opened { resume, ready }))
     }

@@ -28,6 +28,10 @@ pub(crate) enum Name {
     MarkDraft,
     /// Room that is kept for cleaning a full disk.
     Reserve,
+    /// Blocks that wait to be applied.
+    Blocks,
+    /// The next of those, until they are durable.
+    BlocksDraft,
 }
 
 /// A folder on some file system.
@@ -56,6 +60,8 @@ impl Folder {
             Name::Mark => self.dir.join("mark"),
             Name::MarkDraft => self.dir.join("mark.draft"),
             Name::Reserve => self.dir.join("reserve"),
+            Name::Blocks => self.dir.join("blocks"),
+            Name::BlocksDraft => self.dir.join("blocks.draft"),
         }
     }
 

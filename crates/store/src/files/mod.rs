@@ -11,6 +11,7 @@ mod log;
 mod os;
 mod record;
 mod retry;
+mod saved_blocks;
 mod scan;
 mod system;
 

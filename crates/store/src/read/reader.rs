@@ -171,6 +171,16 @@ impl Reader {
         self.shared.log.sync()
     }
 
+    /// Durably keeps the encoded blocks that wait to be applied, in place of those saved before.
+    pub fn save_blocks(&self, bytes: &[u8]) -> Result<()> {
+        self.shared.log.folder().save_blocks(bytes)
+    }
+
+    /// What [`Self::save_blocks`] was last given. It may have rotted, so check it.
+    pub fn saved_blocks(&self) -> Result<Vec<u8>> {
+        self.shared.log.folder().saved_blocks()
+    }
+
     /// Reads every page and code of every root, so that damage is found before they are needed.
     /// `go_on` is asked before each megabyte or so, and may wait. If it returns false, so does this.
     pub fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {

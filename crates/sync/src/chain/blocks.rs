@@ -9,6 +9,8 @@ use larkspur_chain::TrustedHeader;
 use larkspur_wire::Response;
 use parking_lot::RwLock;
 
+use crate::jobs::SavedBlock;
+
 /// Blocks that match trusted headers. Clones share them, so that serving threads can answer.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Blocks(Arc<RwLock<BTreeMap<u64, (TrustedHeader, Bytes)>>>);
@@ -43,6 +45,15 @@ impl Blocks {
             run.push((header.clone(), block.clone()));
         }
         run
+    }
+
+    /// All blocks from number `first` on, whether or not any are missing between.
+    pub(crate) fn all_from(&self, first: u64) -> Vec<SavedBlock> {
+        let blocks = self.0.read();
+        let blocks = blocks.range(first..).map(|(_, (header, block))| (header.signed(), block));
+        blocks
+            .map(|(signed, block)| SavedBlock { signed: signed.clone(), block: block.clone() })
+            .collect()
     }
 
     pub(super) fn retain(&self, keep: impl Fn(&TrustedHeader) -> bool) {

@@ -30,6 +30,7 @@ pub use self::reader::ChainReader;
 use self::reader::Snapshot;
 use crate::clock::Clock;
 use crate::config::Config;
+use crate::jobs::SavedBlock;
 use crate::phase::Resume;
 
 /// Blocks are applied together up to this size, which takes ten times as much memory to work out.
@@ -64,6 +65,8 @@ pub(crate) struct Chain {
     resumed: Option<TrustedHeader>,
     /// Where that store goes on by blocks: after its base, and in rolling forward.
     resumed_blocks: Vec<NextBlock>,
+    /// The blocks that it had saved, until they are checked.
+    saved_blocks: Vec<SavedBlock>,
     /// Equivocations that peers have yet to be sent.
     untold: Vec<Equivocation>,
 }
@@ -85,6 +88,7 @@ impl Chain {
             claims: Claims::default(),
             resumed: None,
             resumed_blocks: Vec::new(),
+            saved_blocks: Vec::new(),
             untold: Vec::new(),
         }
     }
@@ -164,8 +168,9 @@ impl Chain {
 
     /// Notes where a store stands that has just been opened.
     pub(crate) fn on_opened(&mut self, resume: &Resume) {
+        self.saved_blocks = resume.saved_blocks.clone();
         self.resumed = None;
-        self.resumed_blocks = Vec::from_iter(resume.next_block);
+        self.resumed_blocks = Vec::from_iter(resume.held.next_block);
         if let Some(base) = resume.base.clone().filter(TrustedHeader::is_signed) {
             self.resumed_blocks.push(NextBlock::after(&base));
             if self.known.validators.follows_from_file(&base) {
@@ -174,6 +179,21 @@ impl Chain {
             self.recover_handover(&base);
             self.reader.publish(self.known.clone());
             self.resumed = Some(base);
+        }
+    }
+
+    /// Checks and takes in the blocks that the store had saved. They wait until a peer has sent a
+    /// header, or the node could take an old one of its own for the head, and begin to answer.
+    pub(crate) fn restore_saved_blocks(&mut self) {
+        if !self.headers().newest().is_some_and(TrustedHeader::is_signed) {
+            return;
+        }
+        for SavedBlock { signed, block } in std::mem::take(&mut self.saved_blocks) {
+            if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
+                && header.names_block(&block)
+            {
+                self.insert_block(header, block);
+            }
         }
     }
 

@@ -124,18 +124,29 @@ impl Backlog {
         (self.writes_done, pivot)
     }
 
-    /// Begins a checkpoint if one is due, and returns whether it did. Half of the interval is left
-    /// for the checkpoint itself. It begins early if `replies_wait` for the room that it makes.
-    pub(crate) fn begin_checkpoint(&mut self, now: Duration, replies_wait: bool) -> bool {
-        let Some(Undurable { bytes, since }) = self.undurable else { return false };
-        let due = bytes >= self.limit_bytes / CHECKPOINT_DIVISOR
-            || now >= since + self.interval / 2
-            || (replies_wait && self.writes.is_empty());
-        if !due || self.checkpoint_bytes.is_some() {
+    /// Whether data that was verified at `since` needs its checkpoint now. Half of the interval is
+    /// left for the checkpoint itself.
+    pub(crate) fn is_due(&self, since: Duration, now: Duration) -> bool {
+        now >= since + self.interval / 2
+    }
+
+    /// Begins a checkpoint if one is due for the writes, or if `blocks_are_due`, and returns whether it
+    /// did. It begins early if `replies_wait` for the room that it makes.
+    pub(crate) fn begin_checkpoint(
+        &mut self,
+        now: Duration,
+        replies_wait: bool,
+        blocks_are_due: bool,
+    ) -> bool {
+        let writes_are_due = self.undurable.is_some_and(|Undurable { bytes, since }| {
+            bytes >= self.limit_bytes / CHECKPOINT_DIVISOR
+                || self.is_due(since, now)
+                || (replies_wait && self.writes.is_empty())
+        });
+        if !(writes_are_due || blocks_are_due) || self.checkpoint_bytes.is_some() {
             return false;
         }
-        self.undurable = None;
-        self.checkpoint_bytes = Some(bytes);
+        self.checkpoint_bytes = Some(self.undurable.take().map_or(0, |it| it.bytes));
         true
     }
 
@@ -191,7 +202,7 @@ mod tests {
         backlog.begin_write(700, None);
         assert!(!backlog.usage().may_request(101) && backlog.usage().may_request(100));
         backlog.end_write(false, Duration::ZERO);
-        assert!(backlog.begin_checkpoint(Duration::ZERO, false));
+        assert!(backlog.begin_checkpoint(Duration::ZERO, false, false));
         assert!(!backlog.usage().may_verify(501));
         backlog.end_checkpoint();
         assert_eq!(backlog.usage().bytes(), 0);
@@ -215,9 +226,9 @@ mod tests {
             backlog.end_write(false, now);
         };
         write(&mut backlog, SECOND);
-        assert!(!backlog.begin_checkpoint(SECOND * 3 / 2, false));
-        assert!(backlog.begin_checkpoint(2 * SECOND, false));
+        assert!(!backlog.begin_checkpoint(SECOND * 3 / 2, false, false));
+        assert!(backlog.begin_checkpoint(2 * SECOND, false, false));
         write(&mut backlog, 2 * SECOND);
-        assert!(!backlog.begin_checkpoint(9 * SECOND, true));
+        assert!(!backlog.begin_checkpoint(9 * SECOND, true, false));
     }
 }

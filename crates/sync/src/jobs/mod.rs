@@ -7,6 +7,7 @@ mod outbox;
 mod sketch;
 mod surplus;
 mod verify;
+mod waiting;
 mod write;
 
 pub(crate) use self::backlog::{Backlog, Usage};
@@ -15,5 +16,6 @@ pub(crate) use self::outbox::Outbox;
 pub use self::sketch::{ReadSketches, Sketches};
 pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
+pub(crate) use self::waiting::{SavedBlock, WaitingBlocks};
 pub(crate) use self::write::{Change, Held, Outcome};
 pub use self::write::{Checkpoint, Write, Written};

@@ -7,6 +7,8 @@ use larkspur_chain::{Block, TrustedHeader};
 use larkspur_store::{Error, NextBlock, Reader, Result, Store};
 use larkspur_trie::{HealedSpan, Proven};
 
+use super::SavedBlock;
+
 /// A change that is waiting for the store.
 #[derive(Debug)]
 pub struct Write(pub(crate) Change);
@@ -42,6 +44,10 @@ pub(crate) struct Held {
     pub newest: Option<TrustedHeader>,
     /// The size of the state, if the store is complete now.
     pub stored_bytes: Option<u64>,
+    /// The number of the last header that it was complete at.
+    pub base: Option<u64>,
+    /// See [`Store::next_block`].
+    pub next_block: Option<NextBlock>,
 }
 
 impl Held {
@@ -51,6 +57,8 @@ impl Held {
             numbers: reader.held_numbers(),
             newest: reader.latest().map(|(header, _)| header),
             stored_bytes: store.head().map(|_| store.stored_bytes()),
+            base: store.base().map(|base| base.number),
+            next_block: store.next_block(),
         }
     }
 }
@@ -104,13 +112,21 @@ fn apply(blocks: &[Bytes], header: TrustedHeader, store: &mut Store) -> Result<O
     }
 }
 
-/// A call to make every finished write durable.
+/// A call to make every finished write durable, and the blocks that have waited too long for theirs.
 #[derive(Debug)]
-pub struct Checkpoint(pub(crate) ());
+pub struct Checkpoint {
+    /// The blocks to save, unless the saved ones stay.
+    pub(crate) blocks: Option<Vec<SavedBlock>>,
+}
 
 impl Checkpoint {
     /// Returns when those writes are durable. After an error the store must be opened again.
     pub fn run(self, reader: &Reader) -> Result<()> {
-        reader.checkpoint()
+        reader.checkpoint()?;
+        match self.blocks {
+            None => Ok(()),
+            Some(blocks) if blocks.is_empty() => reader.save_blocks(&[]),
+            Some(blocks) => reader.save_blocks(&alloy_rlp::encode(blocks)),
+        }
     }
 }

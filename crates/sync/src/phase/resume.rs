@@ -2,9 +2,9 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Debt, Gaps, NextBlock, Store};
+use larkspur_store::{Debt, Gaps, Result, Store};
 
-use crate::jobs::Held;
+use crate::jobs::{Held, SavedBlock};
 
 /// Where a store stands. It is all that the engine needs to carry on after any kind of stop.
 #[derive(Debug)]
@@ -12,25 +12,26 @@ pub struct Resume {
     pub(super) root: B256,
     pub(super) head: Option<TrustedHeader>,
     pub(crate) base: Option<TrustedHeader>,
-    pub(crate) next_block: Option<NextBlock>,
-    pub(super) held: Held,
+    pub(crate) held: Held,
     pub(super) gaps: Gaps,
     pub(super) debts: Vec<(B256, Debt)>,
     pub(super) stored_bytes: u64,
+    pub(crate) saved_blocks: Vec<SavedBlock>,
 }
 
 impl Resume {
-    /// Where `store` stands.
-    pub fn of(store: &Store) -> Self {
-        Self {
+    /// Where `store` stands. After an error it must be opened again.
+    pub fn of(store: &Store) -> Result<Self> {
+        let saved_blocks = store.reader().saved_blocks()?;
+        Ok(Self {
             root: store.root(),
             head: store.head(),
             base: store.base(),
-            next_block: store.next_block(),
             held: Held::of(store),
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
-        }
+            saved_blocks: alloy_rlp::decode_exact(saved_blocks).unwrap_or_default(),
+        })
     }
 }

@@ -17,11 +17,11 @@ use super::readiness::{Readiness, Ready};
 use super::resume::Resume;
 use super::submissions::{Rejection, Submissions};
 use crate::Subnet;
-use crate::chain::{Chain, Fetcher, Freshness};
+use crate::chain::{Chain, Fetcher, Freshness, Headers};
 use crate::config::{Config, RollForward};
 use crate::jobs::{
-    Backlog, Change, HealReply, Held, Outbox, Outcome, ReadSketches, Sketches, Usage, Write,
-    Written,
+    Backlog, Change, Checkpoint, HealReply, Held, Outbox, Outcome, ReadSketches, Sketches, Usage,
+    WaitingBlocks, Write, Written,
 };
 use crate::peers::Peers;
 use crate::requests::Scheduler;
@@ -83,6 +83,7 @@ pub(crate) struct Syncer {
     submissions: Submissions,
     follower: Follower,
     backlog: Backlog,
+    waiting_blocks: WaitingBlocks,
     held: Held,
     readiness: Readiness,
     /// When ranges and healing last made the store complete.
@@ -97,18 +98,20 @@ impl Syncer {
         config: &Config,
         chain: &Chain,
     ) -> Self {
-        let Resume { root, head, base, next_block, held, gaps, debts, stored_bytes } = resume;
+        let Resume { root, head, base, held, gaps, debts, stored_bytes, saved_blocks } = resume;
         let rolls = config.roll_forward == RollForward::Always;
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
             pivot: PivotSelector::new(&config.network),
-            roller: rolls.then(|| Roller::resume(&config.network, next_block.map(|it| it.number))),
+            roller: rolls
+                .then(|| Roller::resume(&config.network, held.next_block.map(|it| it.number))),
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions,
             follower: Follower::new(config.network.root_interval, base),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
+            waiting_blocks: WaitingBlocks::new(chain.blocks().clone(), &saved_blocks),
             held,
             declared_at: None,
             readiness: Readiness::new(Freshness(config.max_age())),
@@ -187,9 +190,29 @@ impl Syncer {
         &mut self.submissions
     }
 
-    /// Begins a checkpoint if one is due, and returns whether it did.
-    pub(crate) fn begin_checkpoint(&mut self, now: Duration, replies_wait: bool) -> bool {
-        self.backlog.begin_checkpoint(now, replies_wait)
+    /// Begins a checkpoint if one is due.
+    pub(crate) fn begin_checkpoint(
+        &mut self,
+        headers: &Headers,
+        now: Duration,
+        replies_wait: bool,
+    ) -> Option<Checkpoint> {
+        let next = self.first_unapplied_block(headers);
+        let unsaved_since = self.waiting_blocks.unsaved_since(next);
+        let blocks_are_due = unsaved_since.is_some_and(|since| self.backlog.is_due(since, now));
+        if !self.backlog.begin_checkpoint(now, replies_wait, blocks_are_due) {
+            return None;
+        }
+        Some(Checkpoint { blocks: blocks_are_due.then(|| self.waiting_blocks.take(next)) })
+    }
+
+    /// The first block that the node would fetch if it crashed now.
+    fn first_unapplied_block(&self, headers: &Headers) -> u64 {
+        let after_base = self.held.base.map(|base| base.saturating_add(1));
+        match after_base {
+            Some(next) if next >= headers.oldest_number() && self.base().is_some() => next,
+            _ => self.held.next_block.map_or(u64::MAX, |next| next.number),
+        }
     }
 
     pub(crate) fn on_checkpointed(&mut self) {
@@ -254,9 +277,10 @@ impl Syncer {
         self.snap.on_sketched(sketches);
     }
 
-    /// Learns the size of a block that has arrived.
-    pub(crate) fn on_block(&mut self, bytes: usize) {
-        self.fetcher.measure(bytes);
+    /// Notes that a block has arrived, before the chain takes it in.
+    pub(crate) fn on_block(&mut self, header: &TrustedHeader, now: Duration) {
+        self.fetcher.measure(header.block_bytes as usize);
+        self.waiting_blocks.on_block(header.number, now);
     }
 
     /// Takes in the result of the oldest write.

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use larkspur_sync::RollForward;
 use larkspur_trie::{Span, Tree};
-use larkspur_wire::{Encoding, Response};
+use larkspur_wire::{Encoding, Request, Response};
 
 use crate::chain::{Chain, GIANT, SMALL, hashed, leaves};
-use crate::joiner::{ENCODINGS, Joiner, REQUEST_BYTES};
+use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
 
 #[test]
 fn a_slot_written_before_a_crash_and_deleted_during_the_outage_is_gone_afterwards() {
@@ -178,5 +178,41 @@ fn a_download_that_is_not_to_roll_forward_takes_no_block_though_they_are_on_offe
         joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_some());
         let took = joiner.answered.iter().any(|it| matches!(it.response, Response::Blocks(_)));
         assert_eq!(took, roll_forward == RollForward::Always);
+    }
+}
+
+#[test]
+fn a_crash_loses_no_block_that_waits_for_an_earlier_one_which_peers_withhold() {
+    let asks_for = |exchange: &Exchange, number| {
+        matches!(exchange.request, Request::GetBlocks { first, count, .. }
+            if (first..first + u64::from(count)).contains(&number))
+    };
+    for is_complete in [true, false] {
+        let mut chain = Chain::new();
+        chain.offers_blocks = true;
+        let mut joiner = Joiner::with(&chain, 8, |_| {});
+        joiner.answers_per_turn = 1;
+        joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Storage(SMALL)) > 0);
+        if is_complete {
+            joiner.finish(&chain);
+        }
+        // Each is too large to share a request.
+        (0..4).for_each(|_| chain.change_every(3));
+        chain.window = 0..=4;
+        let has_last = |joiner: &Joiner| joiner.answered.iter().any(|it| asks_for(it, 4));
+        joiner.run(&chain, |exchange| !asks_for(exchange, 1), has_last);
+        joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+        assert_eq!(joiner.store().head().map(|head| head.number), is_complete.then_some(0));
+
+        joiner.crash();
+        joiner.answered.clear();
+        joiner.finish(&chain);
+        assert!(joiner.answered.iter().any(|it| asks_for(it, 1)));
+        assert!(!has_last(&joiner));
+
+        joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+        chain.change_every(3);
+        joiner.finish(&chain);
+        assert!(joiner.store().reader().saved_blocks().unwrap().is_empty());
     }
 }

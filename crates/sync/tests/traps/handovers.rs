@@ -226,7 +226,8 @@ fn a_store_of_a_history_that_the_network_file_rules_out_is_no_rival_whenever_it_
     let header = Header { epoch: 1, handover: chosen.hash(), ..chosen.child(0, chosen.root, &[]) };
     let header = network.trust(SignedHeader::sign(header, &[key(1)])).unwrap();
     for opens_first in [true, false] {
-        let mut events = [Event::Header(header.clone()), Event::Opened(Resume::of(joiner.store()))];
+        let mut events =
+            [Event::Header(header.clone()), Event::Opened(Resume::of(joiner.store()).unwrap())];
         events.rotate_left(opens_first.into());
         let mut engine = Engine::new(Config::new(network.clone()));
         engine.step(Now::default(), events);

@@ -168,7 +168,7 @@ impl Joiner {
         self.store = Some(reopen(&self.disk));
         self.engine = Engine::new(self.config.clone());
         (self.asked, self.events, self.for_disk, self.ready) = Default::default();
-        self.handle(Event::Opened(Resume::of(self.store())));
+        self.handle(Event::Opened(Resume::of(self.store()).unwrap()));
         self.handle(Event::FilesChecked);
         for peer in Vec::from_iter(self.peers.keys().copied()) {
             self.connect(peer);

@@ -92,7 +92,6 @@ impl Joiner {
         if let Some(process) = &mut self.process {
             let (network, own) = (process.network_mut(), End::Joiner(self.index));
             network.on_sent(link, &raw);
-            self.refetch.on_sent(&raw);
             env.links.set_read_limit(link, own, network.read_limit(link));
             env.links.send(link, own, raw, env.time);
         }
