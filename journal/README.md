@@ -17,6 +17,7 @@ Figures are of the code as it was then.
 - [One flag told a leaf from an extension, and a node now doubts itself](doubting-ourselves.md)
 - [Healing is the method, and blocks help only when it is outrun](healing-against-blocks.md) (overturned)
 - [Rolling forward is the default, and the pivot keeps up with the head](rolling-forward.md)
+- [Blocks that wait are saved, and the 2 s count from verification](waiting-blocks.md)
 - [What a heal of 63 roots costs, and what is left](heal-cost.md)
 - [A block does not wait long for a peer that has never answered](first-block-wait.md)
 - [A root source gives heads, and nothing else](root-source.md)

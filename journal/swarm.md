@@ -46,8 +46,7 @@ sent only to a request that has room for it, and such a late reply is charged as
 
 - 7003663 never starts again: "the disk fails reads again and again". Its bad sectors are taken for a failing device, probably because they cover the
   first byte of each of a tiny store's files. Nothing is dropped or answered.
-- 7000283 is charged with losing a block in a restart, under promise 3. The node had been sent that block many times, just after an I/O error, and asked
-  again each time. If it could not yet verify the block, the check is wrong, and otherwise the node is.
+- 7000283 is charged with losing a block in a restart, under promise 3. The node was wrong, and is [mended](waiting-blocks.md#a-block-that-could-never-be-checked).
 
 ## Each fix was taken out again
 
@@ -82,8 +81,8 @@ The misses were given a thirtieth of the ten minutes or less. The pinning of who
 - *That two passing I/O faults are still a passing fault.* One that fails a read, and another that fails its retry, are a bad sector to
   any node. Two seeds in 5,000 lost a page so, and the faults no longer overlap.
 - *That a second signed handover with a wrong time is only a wrong time.* It is two histories, and a node is right to halt.
-- *That no block waits in memory for longer than a checkpoint.* One does, while liars keep back the blocks before it. Its time now
-  counts from theirs.
+- *That no block waits in memory for longer than a checkpoint.* One does, while liars keep back the blocks before it. Its time was
+  then counted from theirs, until such blocks were [saved](waiting-blocks.md).
 
 ## What the sweep never reaches
 

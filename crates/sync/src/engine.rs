@@ -308,7 +308,7 @@ impl Engine {
                 }
             }
             (Verdict::Healed(healed), Task::Heal { pass, .. }) => {
-                let liars = syncer.accept_healed(*pass, healed, reply.peer());
+                let liars = syncer.accept_healed(*pass, healed, reply.peer(), self.clock.now());
                 self.recorder.on_healed(reply.bytes());
                 liars
                     .into_iter()
@@ -370,7 +370,9 @@ impl Engine {
     fn run_pipeline(&mut self) {
         let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
         let backlog = syncer.backlog();
-        while let Some(verify) = self.requests.next_to_verify(backlog) {
+        while !syncer.is_writer_late(now)
+            && let Some(verify) = self.requests.next_to_verify(backlog)
+        {
             self.actions.push(Action::Run(Job::Verify(verify)));
         }
         let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);

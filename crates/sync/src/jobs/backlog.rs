@@ -3,6 +3,9 @@
 //! One limit covers replies that are expected, being verified, being written, or written and not
 //! yet durable. So it bounds both memory and what a crash can cost, and a slow disk simply leaves
 //! less room for new requests.
+//!
+//! Time is counted from when a reply was verified. No more are verified while the writer is a quarter
+//! of the interval behind, and the checkpoint begins after half of it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +26,9 @@ const MAX_SLACK_BYTES: usize = 12 << 20;
 /// that is written meanwhile becomes a debt, which slows the writer further.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 
+/// No reply is verified while a write has waited for one part in this many of the interval.
+const WRITER_DELAY_DIVISOR: u32 = 4;
+
 /// The writes and checkpoints of one opening of the store.
 #[derive(Debug)]
 pub(crate) struct Backlog {
@@ -40,6 +46,8 @@ pub(crate) struct Backlog {
 struct PendingWrite {
     bytes: usize,
     pivot: Option<Pivot>,
+    /// When the oldest of its data was verified.
+    since: Duration,
 }
 
 /// What has been written since the last checkpoint began.
@@ -95,14 +103,21 @@ impl Backlog {
         !self.writes.is_empty()
     }
 
+    /// Whether data that was verified now might not be written in time for its checkpoint. A write of
+    /// no bytes commits blocks to a complete store, which must meanwhile go on checking the next ones.
+    pub(crate) fn is_writer_late(&self, now: Duration) -> bool {
+        let delay = self.interval / WRITER_DELAY_DIVISOR;
+        self.writes.iter().any(|write| write.bytes > 0 && now >= write.since + delay)
+    }
+
     /// Whether anything that was verified against a pivot before `number` is being written.
     pub(crate) fn is_writing_from_before(&self, number: u64) -> bool {
         self.writes.iter().filter_map(|write| write.pivot).any(|pivot| pivot.number < number)
     }
 
-    /// Notes a write of `bytes` that were verified against `pivot`.
-    pub(crate) fn begin_write(&mut self, bytes: usize, pivot: Option<Pivot>) {
-        self.writes.push_back(PendingWrite { bytes, pivot });
+    /// Notes a write of `bytes` that were verified against `pivot`, from time `since` on.
+    pub(crate) fn begin_write(&mut self, bytes: usize, pivot: Option<Pivot>, since: Duration) {
+        self.writes.push_back(PendingWrite { bytes, pivot, since });
     }
 
     /// Notes that the last write has grown by `bytes`.
@@ -111,15 +126,17 @@ impl Backlog {
     }
 
     /// Ends the oldest write, and returns its number and pivot.
-    pub(crate) fn end_write(&mut self, durable: bool, now: Duration) -> (u64, Option<Pivot>) {
+    pub(crate) fn end_write(&mut self, durable: bool) -> (u64, Option<Pivot>) {
         assert!(self.is_writing(), "a write was reported that was never handed out");
-        let PendingWrite { bytes, pivot } = self.writes.pop_front().unwrap_or_default();
+        let PendingWrite { bytes, pivot, since } = self.writes.pop_front().unwrap_or_default();
         self.writes_done += 1;
         if durable {
             // The store makes a write durable only together with all before it.
             self.undurable = None;
         } else {
-            self.undurable.get_or_insert(Undurable { bytes: 0, since: now }).bytes += bytes;
+            let undurable = self.undurable.get_or_insert(Undurable { bytes: 0, since });
+            undurable.bytes += bytes;
+            undurable.since = undurable.since.min(since);
         }
         (self.writes_done, pivot)
     }
@@ -199,9 +216,9 @@ mod tests {
     #[test]
     fn bytes_count_against_the_limit_until_their_checkpoint_has_ended() {
         let mut backlog = Backlog::new(1200, 2 * SECOND);
-        backlog.begin_write(700, None);
+        backlog.begin_write(700, None, Duration::ZERO);
         assert!(!backlog.usage().may_request(101) && backlog.usage().may_request(100));
-        backlog.end_write(false, Duration::ZERO);
+        backlog.end_write(false);
         assert!(backlog.begin_checkpoint(Duration::ZERO, false, false));
         assert!(!backlog.usage().may_verify(501));
         backlog.end_checkpoint();
@@ -211,9 +228,9 @@ mod tests {
     #[test]
     fn a_large_limit_lets_much_wait_for_a_checkpoint_and_little_for_the_writer() {
         let mut backlog = Backlog::new(8 * MAX_QUEUED_BYTES, 2 * SECOND);
-        backlog.begin_write(MAX_QUEUED_BYTES, None);
+        backlog.begin_write(MAX_QUEUED_BYTES, None, Duration::ZERO);
         assert!(!backlog.usage().may_request(1));
-        backlog.end_write(false, Duration::ZERO);
+        backlog.end_write(false);
         assert!(backlog.usage().may_request(MAX_QUEUED_BYTES));
         assert!(!backlog.usage().plus_queued(MAX_QUEUED_BYTES).may_request(1));
     }
@@ -222,8 +239,8 @@ mod tests {
     fn a_small_write_gets_its_checkpoint_after_half_the_interval_and_never_two_at_once() {
         let mut backlog = Backlog::new(1200, 2 * SECOND);
         let write = |backlog: &mut Backlog, now| {
-            backlog.begin_write(1, None);
-            backlog.end_write(false, now);
+            backlog.begin_write(1, None, now);
+            backlog.end_write(false);
         };
         write(&mut backlog, SECOND);
         assert!(!backlog.begin_checkpoint(SECOND * 3 / 2, false, false));

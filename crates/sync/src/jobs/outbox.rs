@@ -52,7 +52,7 @@ impl Outbox {
     ) {
         if self.write_for(pivot, backlog) == backlog.next_write() {
             self.close();
-            backlog.begin_write(0, Some(pivot));
+            backlog.begin_write(0, Some(pivot), now);
         }
         let empty = OpenWrite { pivot, proven: Vec::new(), bytes: 0, since: now };
         let (open, bytes) = (self.open.get_or_insert(empty), proven.bytes());
@@ -128,7 +128,7 @@ mod tests {
         assert_eq!([setup.add(10, 1), setup.add(10, 1)], [2, 2]);
         assert!(setup.take(false, MAX_WAIT).is_empty());
         assert_eq!(setup.1.usage().bytes(), 30);
-        setup.1.end_write(false, START);
+        setup.1.end_write(false);
         assert!(setup.take(true, START).is_empty());
         assert_eq!(setup.take(true, MAX_WAIT), [2]);
     }
@@ -138,7 +138,7 @@ mod tests {
         let mut setup = Setup::new();
         let writes = [(600, 1), (600, 1), (1, 1), (1, 2), (1, 2)];
         assert_eq!(writes.map(|(bytes, pivot)| setup.add(bytes, pivot)), [1, 1, 2, 3, 3]);
-        setup.1.begin_write(0, None);
+        setup.1.begin_write(0, None, START);
         setup.0.push(Change::Healed(Vec::new()));
         assert_eq!(setup.add(1, 2), 5);
         assert_eq!(setup.take(false, START), [2, 1, 2, 0]);

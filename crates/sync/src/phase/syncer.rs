@@ -84,6 +84,8 @@ pub(crate) struct Syncer {
     follower: Follower,
     backlog: Backlog,
     waiting_blocks: WaitingBlocks,
+    /// When the oldest of the healed leaves that wait for their write was verified.
+    healed_since: Option<Duration>,
     held: Held,
     readiness: Readiness,
     /// When ranges and healing last made the store complete.
@@ -113,6 +115,7 @@ impl Syncer {
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             waiting_blocks: WaitingBlocks::new(chain.blocks().clone(), &saved_blocks),
             held,
+            healed_since: None,
             declared_at: None,
             readiness: Readiness::new(Freshness(config.max_age())),
             outbox: Outbox::default(),
@@ -179,6 +182,11 @@ impl Syncer {
     /// How much of the checkpoint limit is taken by data that has been verified.
     pub(crate) fn backlog(&self) -> Usage {
         self.backlog.usage().plus(self.snap.unwritten_bytes())
+    }
+
+    /// See [`Backlog::is_writer_late`].
+    pub(crate) fn is_writer_late(&self, now: Duration) -> bool {
+        self.backlog.is_writer_late(now)
     }
 
     /// The writes to hand out now, given whether any replies are `verifying`.
@@ -264,7 +272,11 @@ impl Syncer {
         pass: u64,
         reply: HealReply,
         from: PeerId,
+        now: Duration,
     ) -> BTreeSet<PeerId> {
+        if self.snap.unwritten_bytes() == 0 {
+            self.healed_since = Some(now);
+        }
         self.snap.accept_healed(pass, reply, from)
     }
 
@@ -287,9 +299,9 @@ impl Syncer {
     pub(crate) fn on_written(&mut self, Written { outcome, held }: Written, now: Duration) {
         self.held = held;
         match (outcome, &self.mode) {
-            (Outcome::Stored(stored), _) => self.on_stored(stored, now),
+            (Outcome::Stored(stored), _) => self.on_stored(stored),
             (Outcome::Replayed { stored, complete }, _) => {
-                self.on_stored(stored, now);
+                self.on_stored(stored);
                 let fits = self.follower.on_replayed(complete);
                 self.submissions.on_written(if fits { Ok(()) } else { Err(Rejection::WrongRoot) });
                 self.mode = Mode::Partial;
@@ -312,13 +324,13 @@ impl Syncer {
         }
     }
 
-    fn on_stored(&mut self, stored: larkspur_store::Written, now: Duration) {
-        let (write, pivot) = self.backlog.end_write(stored.durable, now);
+    fn on_stored(&mut self, stored: larkspur_store::Written) {
+        let (write, pivot) = self.backlog.end_write(stored.durable);
         self.snap.on_written(stored, write, pivot);
     }
 
     fn on_complete(&mut self, header: TrustedHeader, now: Duration) {
-        self.backlog.end_write(true, now);
+        self.backlog.end_write(true);
         assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
         self.snap.on_complete(header.root);
         if matches!(self.mode, Mode::Committing { from: None }) {
@@ -343,16 +355,16 @@ impl Syncer {
         if head.is_some() {
             self.fetcher.want_after(base, chain);
         } else if let Some(header) = reached {
-            return self.commit(Change::Declare(header), None);
+            return self.commit(Change::Declare(header), None, now);
         }
         match (self.next_blocks(around), head) {
-            (Some((blocks, last)), None) => self.replay(blocks, last),
-            (Some((blocks, last)), head) => self.commit(Change::Blocks(blocks, last), head),
+            (Some((blocks, last)), None) => self.replay(blocks, last, now),
+            (Some((blocks, last)), head) => self.commit(Change::Blocks(blocks, last), head, now),
             (None, Some(_)) if !self.follower.must_heal(chain, peers, now) => {
                 self.snap.cancel();
             }
             (None, head) => match reached {
-                Some(header) => self.commit(Change::Declare(header), head),
+                Some(header) => self.commit(Change::Declare(header), head, now),
                 None => self.sync(lowest, head.is_some(), around),
             },
         }
@@ -378,13 +390,13 @@ impl Syncer {
     }
 
     /// Ends the heal pass, and applies the blocks after the base over what it has written.
-    fn replay(&mut self, blocks: Vec<Bytes>, last: TrustedHeader) {
+    fn replay(&mut self, blocks: Vec<Bytes>, last: TrustedHeader, now: Duration) {
         if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
-            self.write(write);
+            self.write(write, now);
         }
         self.reset_roller();
         self.follower.on_replaying(last.clone());
-        self.write(NewWrite { change: Change::Replay(blocks, last), bytes: 0, pivot: None });
+        self.write(NewWrite { change: Change::Replay(blocks, last), bytes: 0, pivot: None }, now);
         self.mode = Mode::Replaying;
     }
 
@@ -405,12 +417,12 @@ impl Syncer {
         });
         pivot.iter().for_each(|pivot| self.follower.on_pivot(pivot.number, chain.headers()));
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
-            self.write(write);
+            self.write(write, now);
         }
         let rolling = if complete { None } else { self.roll_forward(lead_bytes, around) };
         let heal_lead = Some(lead_bytes).filter(|_| rolling.is_none());
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
-            self.write(write);
+            self.write(write, now);
         }
         if !complete {
             self.follower.on_syncing();
@@ -470,7 +482,7 @@ impl Syncer {
                 self.last_roll_write = self.backlog.next_write();
                 let next = NextBlock { number: next_block, epoch: chain.least_epoch(next_block) };
                 let write = self.snap.roll_forward(blocks, next, &self.backlog);
-                self.write(write);
+                self.write(write, now);
                 Some(next_block..pivot.saturating_add(1))
             }
         }
@@ -482,17 +494,21 @@ impl Syncer {
         }
     }
 
-    fn commit(&mut self, change: Change, from: Option<TrustedHeader>) {
+    fn commit(&mut self, change: Change, from: Option<TrustedHeader>, now: Duration) {
         assert!(!self.backlog.is_writing(), "a commit must see every earlier write");
         self.snap.cancel();
         self.reset_roller();
-        self.write(NewWrite { change, bytes: 0, pivot: None });
+        self.write(NewWrite { change, bytes: 0, pivot: None }, now);
         self.mode = Mode::Committing { from };
     }
 
-    fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite) {
+    fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite, now: Duration) {
         self.before_write();
-        self.backlog.begin_write(bytes, pivot);
+        let since = match change {
+            Change::Healed(_) => self.healed_since.take().unwrap_or(now),
+            _ => now,
+        };
+        self.backlog.begin_write(bytes, pivot, since);
         self.outbox.push(change);
     }
 

@@ -198,7 +198,7 @@ fn a_crash_loses_no_block_that_waits_for_an_earlier_one_which_peers_withhold() {
         }
         // Each is too large to share a request.
         (0..4).for_each(|_| chain.change_every(3));
-        chain.window = 0..=4;
+        chain.window = 1..=4;
         let has_last = |joiner: &Joiner| joiner.answered.iter().any(|it| asks_for(it, 4));
         joiner.run(&chain, |exchange| !asks_for(exchange, 1), has_last);
         joiner.run_for(&chain, Duration::from_secs(2), |_| false);
@@ -215,4 +215,22 @@ fn a_crash_loses_no_block_that_waits_for_an_earlier_one_which_peers_withhold() {
         joiner.finish(&chain);
         assert!(joiner.store().reader().saved_blocks().unwrap().is_empty());
     }
+}
+
+#[test]
+fn time_spent_waiting_for_the_writer_counts_toward_a_checkpoint_and_stops_more_being_verified() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    (joiner.disk_stalled, joiner.answers_per_turn) = (true, 1);
+    joiner.run(&chain, |_| true, |joiner| joiner.engine.report().undurable_bytes > 0);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| false);
+    let verified_bytes = joiner.engine.report().progress.verified_bytes;
+    joiner.deliver_withheld();
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.engine.report().progress.verified_bytes, verified_bytes);
+
+    joiner.disk_stalled = false;
+    joiner.turn(&chain, |_| false);
+    assert!(joiner.engine.report().checkpoints > 0);
+    joiner.finish(&chain);
 }
