@@ -1,7 +1,7 @@
 //! Telling a bad sector from a moment of I/O errors.
 //!
 //! Both fail a read with `EIO`, and the read reports damage. But an opening or a repair acts on that
-//! only if every such read fails again after a pause, while the device reads something else.
+//! only if every such read fails again after each of several pauses, while the device reads something else.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -15,7 +15,10 @@ use super::system::File;
 use crate::{Error, Result};
 
 /// Longer outages are not waited for here: they are an error, and the caller tries again.
-const PAUSE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(400);
+
+/// A device that has just failed a read is likely to fail another, so one retry proves little.
+const RETRIES: usize = 3;
 
 /// A device whose errors have passed this many times in a row is not believed at all.
 const ATTEMPTS: usize = 3;
@@ -56,15 +59,21 @@ impl Folder {
             *self.failed_reads.lock() = Some(Vec::new());
             let found = look();
             let failed = self.failed_reads.lock().take().unwrap_or_default();
-            if failed.is_empty() {
-                return found;
-            }
-            self.pause(PAUSE);
-            if self.reads_anything()? && failed.iter().all(FailedRead::fails_again) {
+            if failed.is_empty() || self.are_bad_sectors(&failed)? {
                 return found;
             }
         }
         Err(Error::Io("the disk fails reads again and again; nothing has been dropped".into()))
+    }
+
+    fn are_bad_sectors(&self, failed: &[FailedRead]) -> Result<bool> {
+        for _ in 0..RETRIES {
+            self.pause(PAUSE);
+            if !self.reads_anything()? || !failed.iter().all(FailedRead::fails_again) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether the device gives the first byte of any file.

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use alloy_primitives::Bytes;
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{Errno, SimFs};
 use larkspur_store::{Error, Options};
 use larkspur_trie::Proven;
 use rayon::prelude::*;
@@ -38,6 +38,22 @@ fn reads_that_fail_for_a_while_cost_nothing_whenever_that_begins_and_ends() {
                 }
                 assert!(Summary::of(&open_checked(&disk).unwrap()) == summary);
             });
+        }
+    });
+}
+
+#[test]
+fn a_read_whose_retry_meets_another_passing_error_is_no_bad_sector() {
+    let (sound, _) = followed();
+    let counted = sound.copy();
+    counted.repair_store(options()).unwrap();
+    (0..counted.calls()).into_par_iter().for_each(|call| {
+        for read in (1..4).map(|quarter| counted.reads() * quarter / 4) {
+            let disk = sound.copy();
+            disk.fail_reads(read..read + 1);
+            disk.fail_after(call, Errno::IO);
+            let lost_bytes = disk.repair_store(options()).map_or(0, |repair| repair.lost_bytes);
+            assert_eq!(lost_bytes, 0, "read {read} and call {call} failed");
         }
     });
 }

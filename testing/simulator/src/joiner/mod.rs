@@ -422,16 +422,8 @@ impl Joiner {
         self.ailments.add(fault, env.time.now());
         match fault.kind {
             Kind::CrashInWrite(writes, _) => self.disk.die_after(writes),
-            // Each takes the place of the other. Together they could fail one read again after a pause, while
-            // the rest succeed, and that is how a node knows a bad sector.
-            Kind::IoError(calls) => {
-                self.disk.fail_reads(0..0);
-                self.disk.fail_after(calls, Errno::IO);
-            }
-            Kind::ReadErrors(first, count) => {
-                self.disk.fail_after(u32::MAX.into(), Errno::IO);
-                self.disk.fail_reads(first..first + count);
-            }
+            Kind::IoError(calls) => self.disk.fail_after(calls, Errno::IO),
+            Kind::ReadErrors(first, count) => self.disk.fail_reads(first..first + count),
             Kind::BadSector => disk::break_sector(&self.disk, env.time.rng()),
             Kind::NearlyFull(bytes) => self.disk.set_capacity(Some(self.disk.used_bytes() + bytes)),
             Kind::Restore => {
