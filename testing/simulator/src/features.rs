@@ -144,11 +144,7 @@ impl Setup {
                 let behaviour = either(Behaviour::Laggard, Behaviour::Waster, rng);
                 self.peers.extend(vec![self.fast_peer(behaviour); spread(1..12, rng) as usize]);
             }
-            Feature::FewPlaces => {
-                self.max_peers = spread(8..24, rng) as usize;
-                // A node with few places swaps them seldom, so it needs fair odds at each swap.
-                self.peers.extend(vec![self.peers[0].clone(); self.peers.len().min(32)]);
-            }
+            Feature::FewPlaces => self.max_peers = spread(2..16, rng) as usize,
             Feature::Restarts => {
                 self.add_faults(12, rng, |rng| either(Kind::Kill, Kind::Restart, rng))
             }

@@ -207,17 +207,21 @@ impl Slots {
 
     /// The peer that is swapped for `newcomer`, if a swap is due or no peer is useful. It leaves the
     /// subnets' shares no less even, and only a server takes the place of a peer that is not useless.
+    /// An inbound peer goes if no other may, or else it could leave us none but protected ones.
     fn for_swap(&self, newcomer: Newcomer, eligible: impl Fn(&Slot) -> bool) -> Option<Room> {
         let share = self.census.share(newcomer.host);
         let may_go = |slot: &&Slot| {
             (self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY))
                 && eligible(slot)
                 && slot.is_settled
-                && !(slot.is_protected || slot.connection.inbound)
+                && !slot.is_protected
                 && slot.is_as_crowded_as(newcomer.host, share)
                 && (slot.rank == Rank::Useless || newcomer.rank == Rank::Server)
         };
-        let order = |slot: &&Slot| (slot.rank > Rank::Useless, slot.ticket, slot.connection.since);
+        let order = |slot: &&Slot| {
+            let Connection { inbound, since, .. } = slot.connection;
+            (inbound, slot.rank > Rank::Useless, slot.ticket, since)
+        };
         self.occupied.iter().filter(may_go).min_by_key(order).copied().map(Room::Swap)
     }
 

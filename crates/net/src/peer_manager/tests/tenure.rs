@@ -111,3 +111,15 @@ fn a_gang_that_also_fills_the_inbound_slots_does_not_keep_all_the_dialled_ones()
     world.run(120, |_| Some(Useful));
     assert!(world.connected().iter().any(|n| *n < 20));
 }
+
+#[test]
+fn a_joiner_whose_only_dialled_peer_is_protected_swaps_an_inbound_one() {
+    let mut world = World::new(2, true);
+    world.address = |n| n << 8;
+    world.inbound(100).unwrap();
+    world.discover([101], true);
+    world.run(1, |_| Some(Useful));
+    world.discover([0], true);
+    world.run(30, |_| Some(Useful));
+    assert!(world.connected().contains(&0));
+}
