@@ -176,9 +176,7 @@ impl Watch {
         if let Some(flat_bytes) = chain.peak_flat_bytes {
             let files = files_in(it.disk, SimFs::STORE);
             let bytes: usize = files.iter().map(|file| it.disk.read(file).len()).sum();
-            // A real window replaces a small part of the state, and here it may replace all of it.
-            let factor = if env.setup.shape.changes_little() { 1 } else { 2 };
-            let limit = factor * (env.setup.store.slack_bytes as usize + flat_bytes * 3 / 2);
+            let limit = env.setup.store.slack_bytes as usize + flat_bytes * 3 / 2;
             if bytes > limit {
                 return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
             }
