@@ -10,12 +10,13 @@ use larkspur_chain::{Block, Epoch, Header, Network, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_state::{Model, Validators, spec};
 use larkspur_store::{Options, Store};
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 
 use super::SeededRng;
 use super::setup::Setup;
 use super::signers::{Signers, far_ahead};
-use super::state::{Shape, State, Tide};
+use super::state::{Oracle, Shape, State, Tide};
 
 /// Peers that hear of a block late hold their oldest root for that much longer.
 const LAG_ROOTS: u32 = 2;
@@ -26,6 +27,7 @@ pub(crate) struct Chain {
     pub(crate) network: Network,
     pub(crate) states: Vec<State>,
     pub(crate) headers: Vec<TrustedHeader>,
+    pub(crate) oracle: Arc<Mutex<Oracle>>,
     /// The block of the newest header.
     pub(crate) head_block: Bytes,
     /// The headers whose places others have taken.
@@ -78,7 +80,8 @@ impl Chain {
         let trust_period = setup.signers.handovers.map(|(_, period)| period);
         let network = Network { trust_period, ..validators.network().clone() };
         let state = setup.shape.first(&mut rng);
-        let first = validators.first(state.root());
+        let mut oracle = Oracle::default();
+        let first = validators.first(oracle.root(&state));
         let (disk, first_bytes) =
             import(&state, &first, &setup.store).expect("a state can be imported");
         let replica = || {
@@ -99,6 +102,7 @@ impl Chain {
             network,
             states: vec![state],
             headers: vec![first.clone()],
+            oracle: Arc::new(oracle.into()),
             head_block: Bytes::new(),
             replaced: Vec::new(),
             made_ms: BTreeMap::new(),
@@ -289,8 +293,8 @@ impl Chain {
         }
         let changed = block.accounts.iter().filter_map(|change| before.0.get(&change.key));
         for old in changed.filter(|_| self.forgets_code) {
-            if state.0.values().all(|holder| holder.code != old.code) {
-                self.dropped_code.insert(keccak256(&old.code), self.states.len() as u64);
+            if state.0.values().all(|holder| holder.code.hash != old.code.hash) {
+                self.dropped_code.insert(old.code.hash, self.states.len() as u64);
             }
         }
     }
@@ -347,9 +351,9 @@ fn import(
     let mut import = store.import();
     for (key, holder) in &state.0 {
         holder.slots.iter().try_for_each(|(slot, value)| import.slot(*key, *slot, value))?;
-        import.account(*key, holder.nonce, holder.balance, holder.state().code_hash)?;
-        if !holder.code.is_empty() {
-            import.code(&holder.code)?;
+        import.account(*key, holder.nonce, holder.balance, holder.code.hash)?;
+        if !holder.code.bytes.is_empty() {
+            import.code(&holder.code.bytes)?;
         }
     }
     import.finish()?;

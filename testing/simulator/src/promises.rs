@@ -4,7 +4,7 @@ use alloy_primitives::{B256, keccak256};
 use larkspur_adversary::Behaviour;
 use larkspur_chain::{AccountState, TrustedHeader};
 use larkspur_simfs::SimFs;
-use larkspur_store::{Options, Reader, Store, View};
+use larkspur_store::{Cursor, Options, Reader, Store};
 use larkspur_trie::{Account, EMPTY_CODE, Kind, Leaves, Path, Sketch, Span, Tree};
 use larkspur_wire::{Encoding, Request};
 use rand::Rng;
@@ -46,9 +46,9 @@ pub(super) fn name(header: &TrustedHeader) -> String {
     format!("header {} ({:#}, of {} ms)", header.number, header.hash(), header.timestamp_ms)
 }
 
-fn leaves(view: &View, tree: Tree) -> Result<Leaves, Violation> {
+fn leaves(cursor: &mut Cursor<'_>, tree: Tree) -> Result<Leaves, Violation> {
     let mut leaves = Leaves::default();
-    view.cursor().scan(tree, &B256::ZERO, |key, value| {
+    cursor.scan(tree, &B256::ZERO, |key, value| {
         leaves.push(*key, value);
         true
     })?;
@@ -71,18 +71,19 @@ pub(super) fn reads_truly(reader: &Reader, header: &TrustedHeader, chain: &Chain
     let wrong = |what: &str, key: &B256| format!("at root {number}, {what} of {key} is wrong");
     let view = reader.at(&header.root);
     let view = view.ok_or_else(|| Violation::Promise(1, wrong("the view", &header.root)))?;
-    let accounts = leaves(&view, Tree::Accounts)?;
+    let cursor = &mut view.cursor();
+    let accounts = leaves(cursor, Tree::Accounts)?;
     promise(1, accounts.keys().iter().eq(state.0.keys()), || wrong("the list", &header.root))?;
     for ((key, slim), holder) in accounts.iter().zip(state.0.values()) {
         let account = Account::from_slim(slim).map_err(larkspur_store::Error::from)?;
         let code = reader.code(&account.code_hash)?.unwrap_or_default();
         let same = (account.nonce, account.balance) == (holder.nonce, holder.balance);
-        promise(1, same && code == holder.code, || wrong("the account or code", key))?;
-        let slots = leaves(&view, Tree::Storage(*key))?;
+        promise(1, same && code == holder.code.bytes, || wrong("the account or code", key))?;
+        let slots = leaves(cursor, Tree::Storage(*key))?;
         let true_slots = holder.slots.iter().map(|(key, value)| (key, &value[..]));
         promise(1, slots.iter().eq(true_slots), || wrong("the storage", key))?;
     }
-    no_orphans(&view, &accounts, chain)
+    no_orphans(cursor, &accounts, chain)
 }
 
 /// Promise 1: what is declared can be had from the disk alone after a power cut, hashes and all.
@@ -102,7 +103,7 @@ pub(super) fn verifies(
     let (header, store) = audited
         .map_err(|error| Violation::Promise(1, format!("its files do not verify: {error}")))?;
     reads_truly(&store.reader(), &header, chain)?;
-    let oracle = is_real(&header, chain)?.root();
+    let oracle = chain.oracle.lock().root(is_real(&header, chain)?);
     promise(1, oracle == header.root, || format!("root {} is not alloy-trie's", header.number))?;
     Ok(header)
 }
@@ -112,13 +113,14 @@ pub(super) fn is_consistent(store: &Store, chain: &Chain) -> Verdict {
     let broken = |what: &str, key: &B256| Err(Violation::Invariant(format!("{what} {key}")));
     let (reader, mut debts) = (store.reader(), store.debts().peekable());
     let view = reader.working();
-    let accounts = leaves(&view, Tree::Accounts)?;
+    let cursor = &mut view.cursor();
+    let accounts = leaves(cursor, Tree::Accounts)?;
     if larkspur_trie::root(Kind::Account, &accounts) != store.root() {
         return broken("the root", &store.root());
     }
     for (key, slim) in accounts.iter() {
         let (storage_root, code_hash) = Account::links(slim);
-        let slots = leaves(&view, Tree::Storage(*key))?;
+        let slots = leaves(cursor, Tree::Storage(*key))?;
         were_true(key, slim, &slots, chain)?;
         let local_root = larkspur_trie::root(Kind::Slot, &slots);
         let has_code = reader.code(&code_hash)?.is_some_and(|code| keccak256(code) == code_hash);
@@ -131,7 +133,7 @@ pub(super) fn is_consistent(store: &Store, chain: &Chain) -> Verdict {
     }
     match debts.next() {
         Some((account, _)) => broken("a debt without its account", account),
-        None => no_orphans(&view, &accounts, chain),
+        None => no_orphans(cursor, &accounts, chain),
     }
 }
 
@@ -150,8 +152,7 @@ fn were_true(key: &B256, slim: &[u8], slots: &Leaves, chain: &Chain) -> Verdict 
 }
 
 /// No slot outlives its account.
-fn no_orphans(view: &View, accounts: &Leaves, chain: &Chain) -> Verdict {
-    let mut cursor = view.cursor();
+fn no_orphans(cursor: &mut Cursor<'_>, accounts: &Leaves, chain: &Chain) -> Verdict {
     for key in chain.departed.iter().filter(|key| accounts.keys().binary_search(key).is_err()) {
         if !cursor.is_empty(Tree::Storage(*key), Span::ALL)? {
             return Err(Violation::Invariant(format!("{key} is gone and has slots")));

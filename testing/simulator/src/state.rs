@@ -23,13 +23,31 @@ pub(crate) type Slots = BTreeMap<B256, Vec<u8>>;
 pub(crate) struct Holder {
     pub(crate) nonce: u64,
     pub(crate) balance: U256,
-    pub(crate) code: Bytes,
+    pub(crate) code: Code,
     pub(crate) slots: Arc<Slots>,
 }
 
 /// A whole state. Copies share their accounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct State(pub(crate) BTreeMap<B256, Arc<Holder>>);
+
+/// `alloy-trie`, which is spared the storage trees that it has hashed before. It knows each by its
+/// address, and keeps it so that it can neither change nor move.
+#[derive(Default)]
+pub(crate) struct Oracle(BTreeMap<usize, (Arc<Slots>, B256)>);
+
+/// Code, with its hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Code {
+    pub(crate) hash: B256,
+    pub(crate) bytes: Bytes,
+}
+
+impl Default for Code {
+    fn default() -> Self {
+        Self { hash: EMPTY_CODE, bytes: Bytes::new() }
+    }
+}
 
 /// What kind of states and blocks a run has.
 #[derive(Clone, Copy, Debug)]
@@ -64,29 +82,37 @@ pub(crate) struct Tide {
 
 impl Holder {
     pub(crate) fn state(&self) -> AccountState {
-        let code_hash = if self.code.is_empty() { EMPTY_CODE } else { keccak256(&self.code) };
-        AccountState { nonce: self.nonce, balance: self.balance, code_hash }
+        AccountState { nonce: self.nonce, balance: self.balance, code_hash: self.code.hash }
+    }
+}
+
+impl Oracle {
+    /// The root of `state`.
+    pub(crate) fn root(&mut self, state: &State) -> B256 {
+        state_root(state.0.iter().map(|(key, holder)| {
+            let AccountState { nonce, balance, code_hash } = holder.state();
+            let storage_root = self.storage_root(&holder.slots);
+            (*key, TrieAccount { nonce, balance, storage_root, code_hash })
+        }))
+    }
+
+    fn storage_root(&mut self, slots: &Arc<Slots>) -> B256 {
+        let values = slots.iter().map(|(key, value)| (*key, U256::from_be_slice(value)));
+        let known = self.0.entry(Arc::as_ptr(slots).addr());
+        known.or_insert_with(|| (slots.clone(), storage_root(values))).1
     }
 }
 
 impl State {
-    /// Its root, by `alloy-trie`.
-    pub(crate) fn root(&self) -> B256 {
-        state_root(self.0.iter().map(|(key, holder)| {
-            let AccountState { nonce, balance, code_hash } = holder.state();
-            let slots = holder.slots.iter().map(|(key, value)| (*key, U256::from_be_slice(value)));
-            (*key, TrieAccount { nonce, balance, storage_root: storage_root(slots), code_hash })
-        }))
-    }
-
     /// About the size of its keys, values and distinct codes, and no less.
     pub(crate) fn flat_bytes(&self) -> usize {
         const ACCOUNT_BYTES: usize = 32 + 112;
         let slots = self.0.values().flat_map(|holder| holder.slots.values());
-        let codes = BTreeSet::from_iter(self.0.values().map(|holder| &holder.code));
+        let codes =
+            BTreeSet::from_iter(self.0.values().map(|it| (it.code.hash, it.code.bytes.len())));
         self.0.len() * ACCOUNT_BYTES
             + slots.map(|value| 32 + value.len()).sum::<usize>()
-            + codes.iter().map(|code| code.len()).sum::<usize>()
+            + codes.iter().map(|(_, bytes)| bytes).sum::<usize>()
     }
 
     /// The block that turns `old` into this state.
@@ -103,8 +129,8 @@ impl State {
             slots.extend(set.map(|(key, value)| (*key, value.clone())));
             let (state, slots) = (Some(new.state()), slots.into_iter().collect());
             block.accounts.push(AccountChange { key, wipe, state, slots });
-            if new.code != old.code && !new.code.is_empty() {
-                block.codes.push(new.code.clone());
+            if new.code != old.code && !new.code.bytes.is_empty() {
+                block.codes.push(new.code.bytes.clone());
             }
         }
         let gone = old.0.keys().filter(|key| !self.0.contains_key(*key));
@@ -289,12 +315,13 @@ impl Shape {
     }
 
     /// No code, one of a few that many share, or a new one.
-    fn code(&self, rng: &mut SeededRng) -> Bytes {
-        match rng.random_range(0..8) {
+    fn code(&self, rng: &mut SeededRng) -> Code {
+        let bytes = match rng.random_range(0..8) {
             0 => Bytes::new(),
             1 | 2 => (0..spread(1..self.code_bytes, rng)).map(|_| rng.random::<u8>()).collect(),
             shared => vec![shared; usize::from(shared) * 20].into(),
-        }
+        };
+        Code { hash: keccak256(&bytes), bytes }
     }
 
     /// A key for `tree`: at random, next to one that it has, or at an end of a span.

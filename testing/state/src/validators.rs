@@ -3,7 +3,9 @@
 //! The validators of an epoch are a run of consecutive keys, and a handover moves that run on by a
 //! third of its length.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256, keccak256};
@@ -11,6 +13,7 @@ use larkspur_chain::{
     Block, Epoch, Genesis, Header, Network, SecretKey, SignedHeader, TrustedHeader, Untrusted,
     address_of,
 };
+use parking_lot::Mutex;
 
 use crate::spec;
 use crate::{SplitMix, Topic};
@@ -28,6 +31,8 @@ pub struct Validators {
     count: u64,
     handover_every: Option<u64>,
     network: Network,
+    /// By the index of the key. Working one out costs as much as a signature.
+    addresses: Arc<Mutex<BTreeMap<u64, Address>>>,
 }
 
 impl Validators {
@@ -48,7 +53,8 @@ impl Validators {
         };
         let (count, handover_every) =
             (chain.validators.into(), chain.handover_every.map(u64::from));
-        let mut validators = Self { seed, count, handover_every, network };
+        let mut validators =
+            Self { seed, count, handover_every, network, addresses: Arc::default() };
         validators.network.validators = validators.addresses(0);
         validators
     }
@@ -134,7 +140,9 @@ impl Validators {
     }
 
     fn addresses(&self, epoch: u64) -> Vec<Address> {
-        self.indexes(epoch).map(|index| address_of(&self.key(index))).collect()
+        let mut known = self.addresses.lock();
+        let address = |index| *known.entry(index).or_insert_with(|| address_of(&self.key(index)));
+        self.indexes(epoch).map(address).collect()
     }
 }
 

@@ -45,6 +45,11 @@ impl Disk {
         self.names.iter().map(|(path, node)| (path, *node))
     }
 
+    pub(crate) fn unsynced_files(&self) -> impl Iterator<Item = &PathBuf> {
+        let is_unsynced = |node: &Node| node.file().is_some_and(|it| !self.files[&it].is_synced());
+        self.names.iter().filter(move |(_, node)| is_unsynced(node)).map(|(path, _)| path)
+    }
+
     pub(crate) fn contents(&mut self, file: u64) -> &mut Contents {
         self.files.get_mut(&file).expect("no file is used after the power cut that lost it")
     }

@@ -178,6 +178,16 @@ impl SimFs {
         self.with_file(path, |contents| contents.bytes().to_vec())
     }
 
+    /// The length of a file.
+    pub fn size(&self, path: &Path) -> usize {
+        self.with_file(path, |contents| contents.bytes().len())
+    }
+
+    /// The names of the files whose bytes a power cut could change.
+    pub fn unsynced_files(&self) -> Vec<PathBuf> {
+        self.0.lock().disk.unsynced_files().cloned().collect()
+    }
+
     /// Whether a power cut would leave a file's bytes as they are.
     pub fn is_synced(&self, path: &Path) -> bool {
         self.with_file(path, |contents| contents.is_synced())

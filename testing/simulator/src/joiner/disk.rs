@@ -25,8 +25,8 @@ pub(super) fn files_in(disk: &SimFs, folder: impl AsRef<Path>) -> Vec<PathBuf> {
 
 /// Whether a power cut would lose no write of the store.
 pub(super) fn is_durable(disk: &SimFs) -> bool {
-    let is_log = |path: &&PathBuf| path.extension().is_some_and(|kind| kind == "log");
-    files_in(disk, SimFs::STORE).iter().filter(is_log).all(|path| disk.is_synced(path))
+    let is_log = |path: &PathBuf| path.extension().is_some_and(|kind| kind == "log");
+    !disk.unsynced_files().iter().any(|path| path.starts_with(SimFs::STORE) && is_log(path))
 }
 
 /// Harms one file: mostly by a flipped byte, and now and then by cutting it short or removing it.

@@ -175,7 +175,7 @@ impl Watch {
         promises::serves_truly(&reader, chain, rng)?;
         if let Some(flat_bytes) = chain.peak_flat_bytes {
             let files = files_in(it.disk, SimFs::STORE);
-            let bytes: usize = files.iter().map(|file| it.disk.read(file).len()).sum();
+            let bytes: usize = files.iter().map(|file| it.disk.size(file)).sum();
             let limit = env.setup.store.slack_bytes as usize + flat_bytes * 3 / 2;
             if bytes > limit {
                 return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
