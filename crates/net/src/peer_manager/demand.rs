@@ -11,6 +11,8 @@ pub(super) struct Demand {
     pub(super) max_peers: usize,
     /// Whether we are syncing or have fallen behind, and so want every slot for servers.
     pub(super) needs_peers: bool,
+    /// Whether we have been synced at any time since we started.
+    pub(super) has_synced: bool,
     /// When `needs_peers` last changed.
     pub(super) since: Duration,
 }

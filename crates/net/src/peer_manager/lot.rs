@@ -12,6 +12,9 @@ const TURNOVER: Duration = Duration::from_secs(300);
 /// A node with few slots that is surrounded must still find another peer soon.
 const MAX_SWAP_INTERVAL: Duration = Duration::from_secs(30);
 
+/// A node that has fallen behind loses little with a peer, so it swaps this often however few it has.
+const BEHIND_SWAP_INTERVAL: Duration = Duration::from_secs(6);
+
 /// One draw, which holds until a peer has been swapped.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Lot {
@@ -30,7 +33,9 @@ impl Lot {
     }
 
     pub(super) fn is_swap_due(self, now: Duration, demand: Demand) -> bool {
-        now >= self.drawn_at + MAX_SWAP_INTERVAL.min(TURNOVER / demand.dials().max(1) as u32)
+        let is_behind = demand.needs_peers && demand.has_synced;
+        let longest = if is_behind { BEHIND_SWAP_INTERVAL } else { MAX_SWAP_INTERVAL };
+        now >= self.drawn_at + longest.min(TURNOVER / demand.dials().max(1) as u32)
     }
 
     pub(super) fn on_swap(&mut self, now: Duration) {

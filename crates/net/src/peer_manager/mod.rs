@@ -77,7 +77,6 @@ pub struct Arrival {
 pub struct PeerManager {
     local: NodeId,
     demand: Demand,
-    has_synced: bool,
     table: Table,
     bans: Bans,
     lot: Lot,
@@ -103,8 +102,12 @@ impl PeerManager {
     ) -> Self {
         Self {
             local,
-            demand: Demand { max_peers, needs_peers, since: Duration::ZERO },
-            has_synced: !needs_peers,
+            demand: Demand {
+                max_peers,
+                needs_peers,
+                has_synced: !needs_peers,
+                since: Duration::ZERO,
+            },
             table: Table::default(),
             bans: Bans::default(),
             lot: Lot::new(seed),
@@ -257,15 +260,14 @@ impl PeerManager {
     /// Whether we are syncing or have fallen behind.
     pub fn set_needs_peers(&mut self, now: Duration, needs_peers: bool) {
         if needs_peers != self.demand.needs_peers {
-            self.demand = Demand { needs_peers, since: now, ..self.demand };
-            self.has_synced = true;
+            self.demand = Demand { needs_peers, has_synced: true, since: now, ..self.demand };
         }
     }
 
     /// Notes that we offer roots. That may come while we still need peers, as when the chain is late,
     /// and requests for those roots are then no unasked bytes.
     pub fn on_serving(&mut self) {
-        self.has_synced = true;
+        self.demand.has_synced = true;
     }
 
     /// What to do now.
@@ -318,7 +320,7 @@ impl PeerManager {
 
     /// Whether this node has been synced at any time since it started.
     pub fn has_synced(&self) -> bool {
-        self.has_synced
+        self.demand.has_synced
     }
 
     /// Whether we need peers and none is useful.

@@ -123,3 +123,12 @@ fn a_joiner_whose_only_dialled_peer_is_protected_swaps_an_inbound_one() {
     world.run(30, |_| Some(Useful));
     assert!(world.connected().contains(&0));
 }
+
+#[test]
+fn a_node_with_few_slots_that_has_fallen_behind_tries_ten_others_in_a_minute() {
+    let mut world = World::new(3, false);
+    world.discover(0..30, true);
+    world.manager.set_needs_peers(world.now, true);
+    world.run(65, |_| Some(Useful));
+    assert_eq!(world.dials.len(), 3 + 10);
+}
