@@ -26,7 +26,6 @@ mod world;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -46,6 +45,9 @@ pub struct Args {
     /// How many run at once. By default, one for each core.
     #[arg(long)]
     jobs: Option<usize>,
+    /// Run only the seeds that draw all of these features.
+    #[arg(long, value_name = "FEATURE", value_delimiter = ',')]
+    with: Vec<Feature>,
     /// Leave these features out of every seed that draws them.
     #[arg(long, value_name = "FEATURE", value_delimiter = ',')]
     without: Vec<Feature>,
@@ -99,6 +101,7 @@ fn simulate(setup: Setup, tracing: bool) -> Result<Passed, String> {
 /// What many runs came to.
 #[derive(Debug, Default)]
 struct Summary {
+    passed: usize,
     failures: BTreeMap<u64, String>,
     /// The longest settling, and whose it was.
     slowest: (Duration, u64),
@@ -107,19 +110,18 @@ struct Summary {
 
 /// Runs the setup of each of `numbers`, on `jobs` threads or one for each core.
 fn sweep(
-    numbers: Range<u64>,
+    numbers: impl Iterator<Item = u64> + Send,
     jobs: Option<usize>,
     run: impl Fn(u64) -> Result<Passed, String> + Sync,
 ) -> Summary {
     let jobs = jobs.unwrap_or_else(|| thread::available_parallelism().map_or(1, usize::from));
-    let (next, summary) = (AtomicU64::new(numbers.start), Mutex::new(Summary::default()));
+    let (next, summary) = (Mutex::new(numbers), Mutex::new(Summary::default()));
     let work = || {
-        for number in
-            std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|it| *it < numbers.end)
-        {
+        for number in std::iter::from_fn(|| next.lock().next()) {
             let (outcome, mut summary) = (run(number), summary.lock());
             match outcome {
                 Ok(Passed { settling, tally, .. }) => {
+                    summary.passed += 1;
                     summary.slowest = summary.slowest.max((settling, number));
                     tally.0.into_iter().for_each(|(what, count)| summary.tally.add(what, count));
                 }
@@ -140,7 +142,10 @@ fn sweep(
 /// Runs the seeds, prints what happened, and says whether all passed.
 pub fn main(args: &Args) -> bool {
     let start = Instant::now();
-    let summary = sweep(args.seeds.clone(), args.jobs, |seed| {
+    let draws_all = |seed: &u64| {
+        args.with.iter().all(|feature| Setup::draw(*seed, &[]).features.contains(feature))
+    };
+    let summary = sweep(args.seeds.clone().filter(draws_all), args.jobs, |seed| {
         let setup = Setup::draw(seed, &args.without);
         let features = setup.features.clone();
         simulate(setup, args.trace).inspect_err(|why| {
@@ -154,8 +159,7 @@ pub fn main(args: &Args) -> bool {
     summary.tally.0.iter().for_each(|(what, count)| println!("{count:>12}  {what}"));
     let (settling, seed) = summary.slowest;
     println!("slowest to settle once its faults were lifted: seed {seed}, {settling:.1?}");
-    let failed = summary.failures.len();
-    let passed = args.seeds.clone().count() - failed;
+    let (passed, failed) = (summary.passed, summary.failures.len());
     println!("{passed} passed, {failed} failed, in {:.1?}", start.elapsed());
     failed == 0
 }
