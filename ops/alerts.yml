@@ -62,7 +62,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} holds fewer roots than the window. Raise its --memory."
+          summary: "{{ $labels.instance }} holds fewer roots than the window. Raise its --memory, unless its folder is near its bound."
 
       - alert: LarkspurRootOld
         expr: larkspur_root_age_seconds > larkspur_root_max_age_seconds / 2

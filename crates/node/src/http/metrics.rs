@@ -62,7 +62,7 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
         ("root_number", "The newest root held whole.", status.number.and_then(count)),
-        ("roots_given_up", "Roots not held for lack of memory.", count(status.roots_given_up)),
+        ("roots_given_up", "Roots not held for lack of room.", count(status.roots_given_up)),
         ("root_age_seconds", "The age of the newest root held.", status.root_age_seconds),
         (
             "root_max_age_seconds",

@@ -165,7 +165,7 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     if status.roots_given_up > 0 {
         warnings.push(
             "Recent blocks are too large for this node to hold the whole window of roots. It refuses \
-             reads and requests at the oldest ones. Raise --memory to hold them all."
+             reads and requests at the oldest ones. Raise --memory, unless the data folder is near its bound."
                 .to_owned(),
         );
     }

@@ -27,7 +27,7 @@ pub(crate) struct HeldPage {
     pub node: NodeRef,
     pub stored: Stored,
     /// The first version that does not read it.
-    replaced_at: Version,
+    pub replaced_at: Version,
     holder: Holder,
 }
 

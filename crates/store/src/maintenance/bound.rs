@@ -75,13 +75,16 @@ pub(super) struct Needs {
 }
 
 impl Needs {
-    /// For a store that can still grow by `room_bytes`.
-    ///
-    /// Half of the slack is kept for the next write, which may be far larger than any before it.
-    /// Cleaning starts well before that is reached, so that no write need wait for it.
-    pub(super) fn pressure(&self, room_bytes: u64, options: &Options) -> Pressure {
+    /// All of it. Half of the slack is kept for the next write, which may be far larger than any before.
+    pub(super) fn bytes(&self, options: &Options) -> u64 {
         let write_bytes = (2 * self.write_bytes).max(options.slack_bytes / 2);
-        let needed_bytes = write_bytes + self.cleaning_bytes + self.snapshot_bytes;
+        write_bytes + self.cleaning_bytes + self.snapshot_bytes
+    }
+
+    /// For a store that can still grow by `room_bytes`. Cleaning starts well before that is only what
+    /// it needs, so that no write need wait for it.
+    pub(super) fn pressure(&self, room_bytes: u64, options: &Options) -> Pressure {
+        let needed_bytes = self.bytes(options);
         if room_bytes < needed_bytes {
             Pressure::Critical
         } else if room_bytes < needed_bytes + self.cleaning_bytes / 4 + options.slack_bytes / 16 {

@@ -37,6 +37,11 @@ impl Collection {
         }
     }
 
+    /// The version that must be the oldest before it can sweep, and the most that this frees.
+    pub(super) fn frees(&self) -> (Version, u64) {
+        (self.began_at, self.released_bytes)
+    }
+
     pub(super) fn is_marking(&self) -> bool {
         !self.walk.is_done()
     }

@@ -118,7 +118,7 @@ impl Reader {
         }
     }
 
-    /// How many more roots it would hold if the memory for that were not used up.
+    /// How many more roots it would hold if it had the memory, and the room under its bound.
     pub fn roots_given_up(&self) -> usize {
         self.published.read().given_up.len()
     }

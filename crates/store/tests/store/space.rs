@@ -197,6 +197,23 @@ fn follow_through_backups(changes: fn(usize) -> usize) {
 }
 
 #[test]
+fn blocks_that_replace_whole_trees_cost_held_roots_and_not_the_bound() {
+    let (mut world, disk) = (World::sized(0, 0, 0), SimFs::default());
+    let options = Options { retained_roots: 128, ..tight_options() };
+    let (mut store, mut flat_bytes) = (world.import(&disk, options.clone()), 0);
+    for _ in 0..30 {
+        let block = world.large_block(500, 0, 0);
+        let destruction = [(block.accounts[0].key, None)];
+        world.commit(&mut store, block).unwrap();
+        flat_bytes = store.stored_bytes().max(flat_bytes);
+        assert!(folder_bytes(&disk) <= options.disk_limit_bytes(flat_bytes));
+        let block = world.set(&destruction, &[]);
+        world.commit(&mut store, block).unwrap();
+    }
+    assert!(store.reader().roots_given_up() > 0 && store.reader().held().len() > 2);
+}
+
+#[test]
 fn a_store_that_loses_nearly_all_its_state_is_within_its_new_bound_long_before_a_thousand_roots() {
     let (mut world, disk) = (World::sized(0, 0, 0), SimFs::default());
     let giant = world.large_block(50_000, 0, 0).accounts[0].key;
