@@ -42,10 +42,10 @@ limits a message by the largest open request, and one for code allows 512 KiB mo
 the request, and drops the reply unchecked. Remembering the limit would catch this gang, but not one that answers the request for code so. Since then a code or block of over 64 KiB is
 sent only to a request that has room for it, and such a late reply is charged as waste: the join takes 79 s.
 
-**Two of the last 4,000 seeds fail, and are open** (`larkspur-lab simulate --seeds 7000000..7004000`).
+**Two of the last 4,000 seeds fail, and are now mended** (`larkspur-lab simulate --seeds 7000000..7004000`).
 
-- 7003663 never starts again: "the disk fails reads again and again". Its bad sectors are taken for a failing device, probably because they cover the
-  first byte of each of a tiny store's files. Nothing is dropped or answered.
+- 7003663 never starts again: "the disk fails reads again and again". Its bad sectors are taken for a failing device, because they cover the
+  first byte of each of a tiny store's files. When no file can be read, the node now writes a new one and reads that back.
 - 7000283 is charged with losing a block in a restart, under promise 3. The node was wrong, and is [mended](waiting-blocks.md#a-block-that-could-never-be-checked).
 
 ## Each fix was taken out again

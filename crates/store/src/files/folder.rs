@@ -32,6 +32,8 @@ pub(crate) enum Name {
     Blocks,
     /// The next of those, until they are durable.
     BlocksDraft,
+    /// There for a moment, to find out whether the device works.
+    Probe,
 }
 
 /// A folder on some file system.
@@ -39,12 +41,18 @@ pub(crate) enum Name {
 pub(crate) struct Folder {
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
+    pub(super) is_read_only: bool,
     pub(super) failed_reads: Arc<FailedReads>,
 }
 
 impl Folder {
     pub(crate) fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Self {
-        Self { fs, dir: dir.into(), failed_reads: Arc::default() }
+        Self { fs, dir: dir.into(), is_read_only: false, failed_reads: Arc::default() }
+    }
+
+    /// The same, but not even a test of its device may write to it.
+    pub(crate) fn read_only(self, is_read_only: bool) -> Self {
+        Self { is_read_only, ..self }
     }
 
     /// Another folder on the same file system.
@@ -62,6 +70,7 @@ impl Folder {
             Name::Reserve => self.dir.join("reserve"),
             Name::Blocks => self.dir.join("blocks"),
             Name::BlocksDraft => self.dir.join("blocks.draft"),
+            Name::Probe => self.dir.join("probe"),
         }
     }
 

@@ -76,7 +76,8 @@ impl Folder {
         Ok(true)
     }
 
-    /// Whether the device gives the first byte of any file.
+    /// Whether the device gives the first byte of any file. A few bad sectors can cover those of a
+    /// small store, so the last to be tried is a new one.
     fn reads_anything(&self) -> Result<bool> {
         let logs = self.log_numbers()?.into_iter().map(Name::Log);
         for name in [Name::Mark, Name::Snapshot].into_iter().chain(logs) {
@@ -86,6 +87,15 @@ impl Folder {
                 return Ok(true);
             }
         }
-        Ok(false)
+        Ok(!self.is_read_only && self.write_and_read().is_ok())
+    }
+
+    fn write_and_read(&self) -> Result<()> {
+        let file = self.create(Name::Probe)?;
+        self.remove(Name::Probe)?;
+        file.write_at(&[0], 0)?;
+        file.sync()?;
+        file.drop_cache()?;
+        Ok(file.read_at(&mut [0], 0)?)
     }
 }

@@ -59,6 +59,21 @@ fn a_read_whose_retry_meets_another_passing_error_is_no_bad_sector() {
 }
 
 #[test]
+fn a_small_store_whose_every_file_lies_on_bad_sectors_is_not_taken_for_a_dead_device() {
+    let disk = SimFs::default();
+    drop(disk.open_store(options()).unwrap());
+    disk.files().iter().for_each(|path| disk.make_unreadable(path, 0..4096));
+
+    let changes = disk.changes();
+    assert!(disk.open_store(Options { read_only: true, ..options() }).is_err());
+    assert_eq!(disk.changes(), changes);
+    if disk.open_store(options()).is_err() {
+        disk.repair_store(options()).unwrap();
+    }
+    assert_eq!(open_checked(&disk).unwrap().stored_bytes(), 0);
+}
+
+#[test]
 fn a_repair_that_would_drop_much_stops_and_goes_on_once_those_files_are_deleted() {
     let (disk, options) = (SimFs::default(), Options::default());
     let mut store = disk.open_store(options.clone()).unwrap();

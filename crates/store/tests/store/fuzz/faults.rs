@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use larkspur_chain::Block;
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{FileSystem, Result, Store};
+use larkspur_store::{Result, Store};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -89,12 +89,6 @@ impl Life {
                 self.harm(harm);
                 self.is_harmed = true;
             }
-        }
-        // A store of which no file can be read is taken for an outage, until its operator deletes it.
-        let (files, disk) = (self.files(), &self.disk);
-        let mut needed = files.iter().filter(|path| path.extension() != Some("draft".as_ref()));
-        if needed.all(|path| disk.open(path).unwrap().read_at(&mut [0], 0).is_err()) {
-            files.iter().for_each(|path| disk.replace(path, None));
         }
     }
 
