@@ -48,3 +48,7 @@ blocks. Healing made up for them, so only time was lost. We ran that part with t
 A large tree counts as old ranges until all of it is in, so rolls began with three roots to spare, behind two requests of 2 s each. The last case came
 with [offering blocks in turn](offering-blocks-in-turn.md): a root can be on offer before its block is. The shorter wait may cost a thin link a little:
 `home.toml` took 0.997 times a plain copy, against 0.988 (one run each).
+
+A later review found each of the three sound, and gave the first two a test (`traps/pivots.rs`) and one rule: a root is *old* after half of the window. The roll had
+made an exception of a chain's first window, which only test networks ever saw. A pass gives way only until any pass has been cut short, so once in a
+join. Giving way every time could keep a pass that needs more than half of the window from ever ending.

@@ -54,6 +54,12 @@ impl Headers {
         self.newest().map_or(0, |newest| newest.number.saturating_sub(self.retained - 1))
     }
 
+    /// Whether root `number`, and its block, are in the older half of the window or have left it.
+    pub(crate) fn is_old(&self, number: u64) -> bool {
+        let age = self.newest().map_or(0, |newest| newest.number.saturating_sub(number));
+        age >= self.retained.div_ceil(2)
+    }
+
     /// The numbers within the window, once a header is known.
     pub(crate) fn numbers(&self) -> Option<RangeInclusive<u64>> {
         self.newest().map(|newest| self.oldest_number()..=newest.number)

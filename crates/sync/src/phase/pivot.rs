@@ -98,13 +98,6 @@ impl PivotSelector {
         self.in_doubt = true;
     }
 
-    /// Whether half of `pivot`'s life is over.
-    pub(super) fn is_old(&self, pivot: Pivot, headers: &Headers) -> bool {
-        headers
-            .newest()
-            .is_some_and(|it| it.number.saturating_sub(pivot.number) >= self.half_window)
-    }
-
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, situation: Situation<'_>) -> Option<Pivot> {
         if !std::mem::take(&mut self.in_doubt) && situation.pivot.is_some() {

@@ -442,7 +442,7 @@ impl Syncer {
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
         let roll_bytes = around.peers.total_rate() * roller.last_time().as_secs_f64();
-        let is_old = self.pivot.is_old(pivot, around.chain.headers());
+        let is_old = around.chain.headers().is_old(pivot.number);
         roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
             && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
@@ -465,6 +465,7 @@ impl Syncer {
             pivot,
             blocks: chain.blocks(),
             oldest_block: chain.headers().oldest_number(),
+            is_old: &|number| chain.headers().is_old(number),
             first_offered: &|number| first_block_offered(number, around),
             old_ranges_are_coming: &|| {
                 requests.expects(&is_old_range)

@@ -154,8 +154,8 @@ impl SnapSync {
     /// Whether a move of the pivot would cut nothing short, and could be caught up with before the
     /// download ends. That is taken to be when at most `lead_bytes` are left to ask for.
     ///
-    /// A pass that only confirms debts gives way if the pivot `is_old`, lest the blocks after it
-    /// expire. It does so once, since the next may need all of its pivot's life.
+    /// A pass that only confirms debts is given up if the pivot `is_old`, so that the blocks after the
+    /// pivot do not expire. Once any pass has been cut short, the later ones get all the time they need.
     pub(crate) fn can_change_pivot(&self, lead_bytes: f64, is_old: bool) -> bool {
         let gives_way = |scope| scope == Scope::Debts && is_old && self.passes_lost == 0;
         self.heal.scope().is_none_or(gives_way) && self.free_bytes() > lead_bytes

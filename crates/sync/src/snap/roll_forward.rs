@@ -16,16 +16,13 @@ use larkspur_chain::Network;
 
 use crate::chain::{Blocks, MERGED_BYTES};
 
-/// Old ranges are not waited for once the next block is in the oldest of this many parts of the window.
-const EXPIRY_PARTS: u32 = 2;
-
-/// A heal stops waiting for blocks when none has come for this long, and none is on its way from a sound peer.
+/// A heal stops waiting for blocks when none has come for this long, and none is on its way from a sound
+/// peer. A download waits as long for a block that nobody offers.
 const STALL: Duration = Duration::from_secs(3);
 
 /// How far a partial download has been rolled forward.
 #[derive(Debug)]
 pub(crate) struct Roller {
-    expiry_roots: u64,
     /// The longest that a heal waits for a roll: half of the window, which leaves it the other half.
     patience: Duration,
     /// The first block that the stored leaves may lack, once there has been a pivot.
@@ -46,6 +43,9 @@ pub(crate) struct RollInputs<'a> {
     pub blocks: &'a Blocks,
     /// The oldest block that peers still keep.
     pub oldest_block: u64,
+    /// Whether a root has had half of its time in the window. Waiting any longer after the last root
+    /// that was rolled to would leave a slow link too little time to fetch the blocks.
+    pub is_old: &'a dyn Fn(u64) -> bool,
     /// The oldest block from a given number on that a credible peer offers.
     pub first_offered: &'a dyn Fn(u64) -> Option<u64>,
     /// Whether leaves from before the pivot are still to be written.
@@ -72,7 +72,6 @@ impl Roller {
     /// Carries on from the `next_block` that the store has noted.
     pub(crate) fn resume(network: &Network, next_block: Option<u64>) -> Self {
         Self {
-            expiry_roots: (network.retained_roots / EXPIRY_PARTS).into(),
             patience: network.root_interval * network.retained_roots / 2,
             next_block,
             progress_at: None,
@@ -120,8 +119,7 @@ impl Roller {
             self.heal_waits_since.get_or_insert(now);
         }
         let is_patient = self.heal_waits_since.is_none_or(|since| now < since + self.patience);
-        let is_expiring =
-            oldest_block > 0 && next <= oldest_block.saturating_add(self.expiry_roots);
+        let is_expiring = (inputs.is_old)(next.saturating_sub(1));
         let may_wait = self.progress_at.is_none() && is_patient && !is_expiring;
         if may_wait && (inputs.old_ranges_are_coming)() {
             return Roll::Fetch(next..next);
@@ -170,6 +168,7 @@ mod tests {
         roller: Roller,
         blocks: Blocks,
         oldest_block: u64,
+        is_old: bool,
         offered: Range<u64>,
         has_old_ranges: bool,
         has_requests: bool,
@@ -183,6 +182,7 @@ mod tests {
                 roller: Roller::resume(&network.unwrap(), Some(111)),
                 blocks: Blocks::default(),
                 oldest_block: 10,
+                is_old: false,
                 offered: 0..200,
                 has_old_ranges: false,
                 has_requests: false,
@@ -202,6 +202,7 @@ mod tests {
                 pivot: 115,
                 blocks: &self.blocks,
                 oldest_block: self.oldest_block,
+                is_old: &|_| self.is_old,
                 first_offered: &|from| self.offered.clone().find(|number| *number >= from),
                 old_ranges_are_coming: &|| self.has_old_ranges,
                 blocks_are_coming: &|| self.has_requests,
@@ -257,7 +258,7 @@ mod tests {
 
     #[test]
     fn old_ranges_are_not_waited_for_while_the_blocks_expire() {
-        let mut download = Download { has_old_ranges: true, oldest_block: 110, ..Download::new() };
+        let mut download = Download { has_old_ranges: true, is_old: true, ..Download::new() };
         assert_eq!(download.at(0), Roll::Fetch(111..116));
     }
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_trie::{Span, Tree};
-use larkspur_wire::{Encoding, Response};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, Slots, State, hashed};
-use crate::joiner::{ENCODINGS, Exchange, Joiner};
+use crate::joiner::{ENCODINGS, Exchange, Joiner, TURN};
 
 /// Runs until at least `slots` of the giant's 2,000 are stored, and not yet all.
 fn download_giant(joiner: &mut Joiner, chain: &Chain, slots: usize) {
@@ -226,4 +226,53 @@ fn a_join_that_ends_some_roots_behind_fetches_their_blocks_first_unless_they_are
         joiner.run(&chain, send, |joiner| joiner.synced_at().is_some());
         assert_eq!(joiner.synced_at().unwrap().number, expected);
     }
+}
+
+/// A slow download that has debts and most of its accounts to go, under a window of 16 roots.
+fn rolling_download() -> (Chain, Joiner) {
+    let mut chain = Chain::with(|state| {
+        state.extend((1_000..5_000).map(|number| (hashed(number), Contents::contract(1))));
+    });
+    (chain.offers_blocks, chain.network.retained_roots) = (true, 16);
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.answers_per_turn = 1;
+    joiner.run(&chain, Exchange::without_code, |joiner| joiner.store().debts().len() > 0);
+    joiner.answers_per_turn = usize::MAX;
+    (chain, joiner)
+}
+
+/// Makes roots, while peers answer nothing but requests for blocks, until `joiner` makes one of those.
+/// Returns how many roots that took, unless the pivot was about to expire first.
+fn roots_until_blocks_are_fetched(chain: &mut Chain, joiner: &mut Joiner) -> Option<u32> {
+    joiner.answered.clear();
+    (1..chain.network.retained_roots - 2).find(|_| {
+        chain.change(|state| state.get_mut(&SMALL).unwrap().nonce += 1);
+        chain.window = 0..=chain.head().number;
+        joiner.run_for(chain, TURN * 2, |it| matches!(it.request, Request::GetBlocks { .. }));
+        !joiner.answered.is_empty()
+    })
+}
+
+#[test]
+fn a_roll_waits_for_old_ranges_for_half_of_the_window() {
+    let (mut chain, mut joiner) = rolling_download();
+    // The other peers will be busy with the ranges that they withhold.
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(0..=16), state_bytes: None });
+    assert_eq!(roots_until_blocks_are_fetched(&mut chain, &mut joiner), Some(8));
+}
+
+#[test]
+fn a_pass_that_confirms_debts_keeps_the_pivot_for_half_of_the_window_and_the_next_for_all_of_it() {
+    let (mut chain, mut joiner) = rolling_download();
+    joiner.store().reader().checkpoint().unwrap();
+    joiner.crash();
+    joiner.run(
+        &chain,
+        |it| !it.is_nodes(),
+        |joiner| !joiner.answered.is_empty() && !joiner.withheld.is_empty(),
+    );
+    assert_eq!(roots_until_blocks_are_fetched(&mut chain, &mut joiner), Some(8));
+    joiner.run_for(&chain, TURN * 20, |it| matches!(it.request, Request::GetBlocks { .. }));
+    assert_eq!(roots_until_blocks_are_fetched(&mut chain, &mut joiner), None);
 }
