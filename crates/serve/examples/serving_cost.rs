@@ -1,29 +1,39 @@
-//! Measures what serving costs: `cargo run --release --example serving_cost -- STORE`.
+//! Measures what serving costs: `cargo run --release --example serving_cost -- STORE [--age]`.
 //!
 //! It asks a closed store for its whole state as a joiner would, in each encoding, and then makes
-//! the costliest requests that there are. The time is that of answering and encoding, on one
-//! thread. What the asker then spends on decoding is given apart.
+//! the costliest requests that there are. The times are those of one thread.
+//!
+//! `--age` first **changes the store**, so that its pages have deltas as they do after days of
+//! following. The root from before is then measured too, at which every one of those is undone.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use alloy_primitives::{B256, keccak256};
+use alloy_primitives::{B256, U256, keccak256};
+use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_serve::{answer, cost};
-use larkspur_store::{Options, Reader, Store};
-use larkspur_trie::{Account, EMPTY_ROOT, Path, Span, Tree};
+use larkspur_store::{Options, Reader, Store, View};
+use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Path, Span, Tree};
 use larkspur_wire::{Encoding, MAX_ITEMS, Request, Response};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
+/// The node's own.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// What a joiner on a fast link asks for at a time.
 const BYTES: u64 = 512 << 10;
+
+/// Aging changes one leaf in this many, which about half fills each page's delta.
+const AGED_ONE_IN: u8 = 16;
 
 struct Meter {
     reader: Reader,
     root: B256,
     encoding: Encoding,
-    time: Duration,
-    decoding_time: Duration,
+    /// For reading the store, for encoding, and for the asker's decoding.
+    times: [Duration; 3],
     sent: usize,
     leaves: usize,
 }
@@ -32,29 +42,73 @@ fn main() -> Result<()> {
     let dir = std::env::args().nth(1).ok_or("name the folder of a store")?;
     let mut store = Store::open(dir, Options::default())?;
     let head = store.head().ok_or("the store is not whole")?;
-    store.declare(head.clone())?;
-    let meter = |encoding| {
-        let (reader, time) = (store.reader(), Duration::ZERO);
-        Meter { reader, root: head.root, encoding, time, decoding_time: time, sent: 0, leaves: 0 }
-    };
-    for encoding in [Encoding::Snap, Encoding::Packed] {
-        let mut meter = meter(encoding);
-        meter.download()?;
-        let [nanos, sent] = [meter.time.as_nanos() as f64, meter.sent as f64];
-        let (leaves, count) = (meter.leaves, meter.leaves as f64);
-        println!(
-            "{encoding:?}: {leaves} leaves, {:.0} ns and {:.2} bytes each; {:.0} ns to decode",
-            nanos / count,
-            sent / count,
-            meter.decoding_time.as_nanos() as f64 / count
-        );
+    store.declare(head)?;
+    if std::env::args().any(|arg| arg == "--age") {
+        age(&mut store)?;
     }
-    for (name, request) in costliest(head.root) {
-        let mut meter = meter(Encoding::Packed);
+    let meter = |root, encoding| {
+        let (reader, times) = (store.reader(), Default::default());
+        Meter { reader, root, encoding, times, sent: 0, leaves: 0 }
+    };
+    let held = store.reader().held();
+    for header in [&held[0], &held[held.len() - 1]].into_iter().take(held.len()) {
+        for encoding in [Encoding::Snap, Encoding::Packed] {
+            let mut meter = meter(header.root, encoding);
+            meter.download()?;
+            let (number, leaves) = (header.number, meter.leaves as f64);
+            let [read, encode, decode] = meter.times.map(|time| time.as_nanos() as f64 / leaves);
+            println!(
+                "root {number}, {encoding:?}: {leaves} leaves of {:.2} bytes; {read:.1} ns to read, \
+                 {encode:.1} to encode, {decode:.1} to decode",
+                meter.sent as f64 / leaves,
+            );
+        }
+    }
+    for (name, request) in costliest(store.root()) {
+        let mut meter = meter(store.root(), Encoding::Packed);
         let response = meter.ask(&request)?;
-        println!("{name}: {:.1?}, charged {}", meter.time, cost(&request, &response, meter.time));
+        let time = meter.times[0] + meter.times[1];
+        println!("{name}: {time:.1?}, charged {}", cost(&request, &response, time));
     }
     Ok(())
+}
+
+/// Applies sixteen blocks, each of which changes leaves under one child of the root.
+fn age(store: &mut Store) -> Result<()> {
+    for nibble in 0..16 {
+        let (parent, view) = store.reader().latest().ok_or("no root is held")?;
+        let accounts = changes(&view, Path::ROOT.child(nibble).span())?;
+        let prepared = store.prepare(&[Block { accounts, codes: Vec::new() }])?;
+        let (number, root) = (parent.number + 1, prepared.root());
+        let header = Header { number, parent: parent.hash(), root, ..*parent };
+        store.commit(prepared, TrustedHeader::vouched(header, header.hash()))?;
+    }
+    Ok(())
+}
+
+fn changes(view: &View, span: Span) -> Result<Vec<AccountChange>> {
+    let (mut cursor, mut changes) = (view.cursor(), Vec::new());
+    let mut accounts = Leaves::default();
+    cursor.scan_span(Tree::Accounts, span, |key, slim| {
+        accounts.push(*key, slim);
+        true
+    })?;
+    for (&key, slim) in accounts.iter() {
+        let is_chosen = |leaf: &B256| (leaf[31] ^ key[30]).is_multiple_of(AGED_ONE_IN);
+        let mut slots = Leaves::default();
+        cursor.scan_span(Tree::Storage(key), Span::ALL, |slot, value| {
+            if is_chosen(slot) {
+                slots.push(*slot, &vec![value[0] / 2 + 1; value.len()]);
+            }
+            true
+        })?;
+        if is_chosen(&key) || !slots.is_empty() {
+            let Account { nonce, balance, code_hash, .. } = Account::from_slim(slim)?;
+            let state = Some(AccountState { nonce, balance: balance ^ U256::ONE, code_hash });
+            changes.push(AccountChange { key, wipe: false, state, slots });
+        }
+    }
+    Ok(changes)
 }
 
 fn costliest(root: B256) -> [(&'static str, Request); 4] {
@@ -76,12 +130,15 @@ impl Meter {
     fn ask(&mut self, request: &Request) -> Result<Response> {
         let start = Instant::now();
         let response = answer(&self.reader, request, self.encoding)?;
+        let read = Instant::now();
         let raw = response.encode(1, self.encoding);
+        drop(response);
         self.sent += raw.payload.len();
-        let sent_at = Instant::now();
+        let encoded = Instant::now();
         let response = Response::decode(&raw)?;
-        self.time += sent_at - start;
-        self.decoding_time += sent_at.elapsed();
+        self.times[0] += read - start;
+        self.times[1] += encoded - read;
+        self.times[2] += encoded.elapsed();
         Ok(response)
     }
 
