@@ -3,13 +3,16 @@
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{
-    Hashed, Hasher, Kind, Leaves, Parts, Path, SMALL_SUBTREE, Subtree, shared_nibbles,
+    Hasher, Kind, Leaves, Parts, Path, SMALL_SUBTREE, Subtree, encode_branch, shared_nibbles,
 };
 
 use super::trail::{Place, Trail};
 use crate::Result;
 use crate::index::Slot;
 use crate::pages::{Piece, small_subtrees};
+
+/// The size of a branch with sixteen hashes.
+const BRANCH_BYTES: usize = 532;
 
 /// What is under a path, in as few parts as its top nodes can be built from: a few leaves, or
 /// else two subtrees or more.
@@ -50,11 +53,27 @@ impl Under {
         }
     }
 
-    fn nodes(&self) -> Hashed {
+    /// The nodes that start at a `wanted` path, the top one first.
+    fn nodes(&self, wanted: impl Fn(&Path) -> bool) -> Vec<(Path, Bytes)> {
+        let depth = self.path.depth();
+        // Most often the subtrees are the children of one branch, and nothing need be hashed.
+        if self.leaves.is_empty()
+            && self.is_branch()
+            && self.subtrees.iter().all(|it| it.path.depth() == depth + 1)
+        {
+            let (mut children, mut branch) = ([None; 16], Vec::with_capacity(BRANCH_BYTES));
+            for Subtree { path, node } in &self.subtrees {
+                children[usize::from(path.nibble(depth))] = Some(*node);
+            }
+            encode_branch(&children, &mut branch);
+            return vec![(self.path, branch.into())];
+        }
         let mut hasher = Hasher::tracing(self.leaves.len());
         let parts = Parts { subtrees: &self.subtrees, ..Parts::of(self.kind, &self.leaves) };
-        hasher.add(parts, self.path.depth());
-        hasher.finish()
+        hasher.add(parts, depth);
+        let hashed = hasher.finish();
+        let nodes = hashed.nodes().rev().filter(|(at, _)| wanted(at));
+        nodes.map(|(at, node)| (*at, Bytes::copy_from_slice(node))).collect()
     }
 
     /// Whether a branch starts at its path, and not a leaf or an extension.
@@ -72,7 +91,7 @@ pub(super) fn node(trail: &mut Trail<'_>, path: &Path) -> Result<Option<Bytes>> 
     if !(*path == Path::ROOT || under.is_branch() || has_sibling(trail, path)?) {
         return Ok(None);
     }
-    Ok(under.nodes().nodes().next_back().map(|(_, node)| Bytes::copy_from_slice(node)))
+    Ok(under.nodes(|at| at == path).into_iter().next().map(|(_, node)| node))
 }
 
 /// Whether the parent of `path` has leaves under another child.
@@ -92,9 +111,9 @@ pub(super) fn prove(trail: &mut Trail<'_>, keys: &[B256]) -> Result<Vec<Bytes>> 
         let mut next = Some(Path::ROOT);
         while let Some(path) = next {
             let under = Under::of(trail, &path)?;
-            for (at, node) in under.nodes().nodes().rev() {
-                if at.covers(key) && node.len() >= 32 && proof.iter().all(|(had, _)| had != at) {
-                    proof.push((*at, Bytes::copy_from_slice(node)));
+            for (at, node) in under.nodes(|at| at.covers(key)) {
+                if node.len() >= 32 && proof.iter().all(|(had, _)| *had != at) {
+                    proof.push((at, node));
                 }
             }
             next = under.subtrees.iter().map(|subtree| subtree.path).find(|path| path.covers(key));
