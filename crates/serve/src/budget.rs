@@ -96,11 +96,10 @@ impl Budget {
         self.bytes > self.limit || self.tired
     }
 
-    /// Whether even a tree that has been begun must be cut. One that ends within a tenth more is
-    /// finished, which spares a proof and a request for its last few slots.
-    #[inline]
-    pub(crate) fn is_overdrawn(&self) -> bool {
-        self.bytes > self.limit + self.limit / 10
+    /// After how many more bytes even a tree that has been begun must be cut. One that ends within a
+    /// tenth more than the limit is finished, which spares a proof and a request for its last few slots.
+    pub(crate) fn bytes_left_in_tree(&self) -> usize {
+        (self.limit + self.limit / 10).saturating_sub(self.bytes)
     }
 }
 

@@ -14,6 +14,9 @@ use crate::budget::Budget;
 /// would cost under 1% more, and a larger one would be read this far in vain.
 const MAX_INLINE_SLOTS: usize = 256;
 
+/// A tree whose pages are larger than this has more slots than that, and is not read to find out.
+const MAX_INLINE_PAGE_BYTES: u64 = 18 << 10;
+
 /// The first accounts of `span`. In the packed encoding, small storage trees go with them.
 pub(crate) fn accounts(
     view: &View,
@@ -31,7 +34,7 @@ pub(crate) fn accounts(
         let slim = value.as_slice();
         let wanted = encoding == Encoding::Packed && !precedes(&span.last, key);
         let mut count = 0;
-        if wanted && Account::links(slim).0 != EMPTY_ROOT {
+        if wanted && Account::has_storage(slim) {
             match small.take(key, beside, &mut budget) {
                 Ok(slots) => count = slots,
                 Err(error) => failure = Some(error),
@@ -41,10 +44,11 @@ pub(crate) fn accounts(
             inline.push(Inline { account: accounts.len() as u32, slots: count as u32 });
             Account::with_storage_root(slim, &EMPTY_ROOT, &mut rootless);
             accounts.push(*key, &rootless);
+            budget.add(key.len() + rootless.len());
         } else {
             accounts.push_value(*key, value);
+            budget.add(key.len() + slim.len());
         }
-        budget.add(key.len() + accounts.value(accounts.len() - 1).len());
         precedes(key, &span.last) && !budget.is_spent() && failure.is_none()
     })?;
     if let Some(error) = failure {
@@ -74,10 +78,10 @@ impl SmallTrees<'_> {
             slots.append_to(&mut self.slots)?;
             budget.looked_beside();
         } else {
-            self.cursor.scan_values(Tree::Storage(*account), &B256::ZERO, |key, value| {
-                self.slots.push_value(*key, value);
-                self.slots.len() - start <= MAX_INLINE_SLOTS
-            })?;
+            let bytes = self.cursor.small_tree_bytes(Tree::Storage(*account))?;
+            if bytes.is_some_and(|bytes| bytes <= MAX_INLINE_PAGE_BYTES) {
+                self.cursor.append_slots(*account, &B256::ZERO, &mut self.slots, |_| true)?;
+            }
             budget.looked_up();
         }
         if self.slots.len() - start > MAX_INLINE_SLOTS {
@@ -102,18 +106,23 @@ pub(crate) fn storage(
     let (mut counts, mut proof) = (Vec::new(), Vec::new());
     for account in accounts {
         let (tree, start) = (Tree::Storage(*account), slots.len());
-        let mut cut = false;
-        cursor.scan_values(tree, &span.first, |key, value| {
-            // Looking at one slot more than is sent spares the proof of a tree that just fits.
-            if budget.is_overdrawn() {
-                cut = true;
-                return false;
-            }
-            slots.push_value(*key, value);
-            budget.add(key.len() + value.as_slice().len());
-            cut = !precedes(key, &span.last);
-            !cut
-        })?;
+        let room = budget.bytes_left_in_tree();
+        let must_end_at = |slots: &Leaves, end: usize| {
+            end > start
+                && (!precedes(&slots.keys()[end - 1], &span.last)
+                    || slots.bytes_at(start..end) > room)
+        };
+        // Looking at one slot more than is sent spares the proof of a tree that just fits.
+        let has_surplus = |slots: &Leaves, len: usize| must_end_at(slots, len.saturating_sub(1));
+        cursor.append_slots(*account, &span.first, &mut slots, |it| !has_surplus(it, it.len()))?;
+        let mut end = slots.len();
+        while has_surplus(&slots, end) {
+            end -= 1;
+        }
+        let is_past_span = slots.keys()[start..end].last().is_some_and(|key| *key >= span.last);
+        let cut = end < slots.len() || is_past_span;
+        slots.truncate(end);
+        budget.add(slots.bytes_at(start..end));
         budget.looked_up();
         counts.push((slots.len() - start) as u32);
         if cut || span.first != B256::ZERO {

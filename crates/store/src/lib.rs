@@ -47,6 +47,7 @@ pub use import::Import;
 pub use maintenance::DiskUse;
 pub use meta::NextBlock;
 pub use options::Options;
-pub use read::{Cursor, InlineSlots, Reader, Sizes, View};
+pub use pages::InlineSlots;
+pub use read::{Cursor, Reader, Sizes, View};
 pub use recovery::{Audit, Repair};
 pub use store::{Prepared, Store, Written};

@@ -105,6 +105,12 @@ impl Account {
         out
     }
 
+    /// Whether a well-formed slim account has a storage root. Most are too short for one.
+    #[inline]
+    pub fn has_storage(slim: &[u8]) -> bool {
+        slim.len() > size_of::<B256>() && Self::links(slim).0 != EMPTY_ROOT
+    }
+
     /// The storage root and code hash of a well-formed slim account, without decoding the rest.
     #[inline]
     pub fn links(slim: &[u8]) -> (B256, B256) {

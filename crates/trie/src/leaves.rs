@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 
-use crate::{Account, precedes};
+use crate::{Account, Malformed, precedes};
 
 /// One of the state's trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -84,7 +84,7 @@ impl Kind {
 ///
 /// Most values have up to 32 bytes, and their lengths are random. Copying exactly so many is a call
 /// and a mispredicted branch, which cost more than all else in moving a leaf. From here 32 can be copied.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Value<'a> {
     bytes: &'a [u8],
     len: usize,
@@ -95,6 +95,20 @@ impl<'a> Value<'a> {
     #[inline]
     pub fn within(buffer: &'a [u8], at: Range<usize>) -> Self {
         Self { bytes: &buffer[at.start..], len: at.len() }
+    }
+
+    /// Takes a value of `len` bytes off the front of `input`.
+    #[inline]
+    pub fn take(input: &mut &'a [u8], len: usize) -> Result<Self, Malformed> {
+        let bytes = *input;
+        *input = bytes.get(len..).ok_or(Malformed)?;
+        Ok(Self { bytes, len })
+    }
+
+    /// The value and all that follows it.
+    #[inline]
+    pub fn with_rest(self) -> &'a [u8] {
+        self.bytes
     }
 
     /// The value alone.
@@ -109,8 +123,9 @@ impl<'a> Value<'a> {
         self.bytes.first_chunk().filter(|_| self.len <= 32)
     }
 
+    /// Appends the value alone to `out`.
     #[inline(always)]
-    pub(crate) fn append_to(self, out: &mut Vec<u8>) {
+    pub fn append_to(self, out: &mut Vec<u8>) {
         let Some(padded) = self.padded() else { return out.extend_from_slice(self.as_slice()) };
         let end = out.len() + self.len;
         out.extend_from_slice(padded);
@@ -194,6 +209,7 @@ impl Leaves {
     }
 
     /// The size of the keys and values at these indexes.
+    #[inline]
     pub fn bytes_at(&self, at: Range<usize>) -> usize {
         at.len() * 32 + self.start(at.end) - self.start(at.start)
     }
@@ -214,6 +230,13 @@ impl Leaves {
     #[inline]
     pub fn value_within(&self, index: usize) -> Value<'_> {
         Value::within(&self.values, self.start(index)..self.ends[index] as usize)
+    }
+
+    /// The lengths of the values at these indexes.
+    #[inline]
+    pub fn lengths(&self, at: Range<usize>) -> impl Iterator<Item = u32> {
+        let mut start = self.start(at.start) as u32;
+        self.ends[at].iter().map(move |end| end - std::mem::replace(&mut start, *end))
     }
 
     /// The values at these indexes, one after another.

@@ -65,26 +65,25 @@ impl Packer {
 }
 
 /// Reads one run of leaves. It checks the framing only, not the order of keys or what values mean.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Unpacker {
-    kind: Kind,
     previous: u64,
 }
 
 impl Unpacker {
-    /// Starts a run.
-    pub fn new(kind: Kind) -> Self {
-        Self { kind, previous: 0 }
-    }
-
-    /// Starts a run that was packed by [`Packer::after`].
-    pub fn after(kind: Kind, key: &B256) -> Self {
-        Self { kind, previous: head(key) }
+    /// Starts a run that was packed by [`Packer::after`] a key with this [`head`].
+    #[inline]
+    pub fn after(head: u64) -> Self {
+        Self { previous: head }
     }
 
     /// Takes the next leaf off the front of `input`.
     #[inline(always)]
-    pub fn unpack<'a>(&mut self, input: &mut &'a [u8]) -> Result<(B256, &'a [u8]), Malformed> {
+    pub fn unpack<'a>(
+        &mut self,
+        kind: Kind,
+        input: &mut &'a [u8],
+    ) -> Result<(B256, Value<'a>), Malformed> {
         let (&tag, rest) = input.split_first().ok_or(Malformed)?;
         let shared = usize::from(tag >> 5);
         let (suffix, rest) = rest.split_at_checked(32 - shared).ok_or(Malformed)?;
@@ -97,14 +96,13 @@ impl Unpacker {
         let mut key = B256::ZERO;
         key[..8].copy_from_slice(&self.previous.to_be_bytes());
         key[8..].copy_from_slice(tail);
-        let length = match (self.kind, tag & 0x1f, rest) {
+        let length = match (kind, tag & 0x1f, rest) {
             (Kind::Slot, length, _) => usize::from(length) + 1,
             (Kind::Account, 0, [short @ LIST..LONG_LIST, ..]) => usize::from(short - LIST) + 1,
             (Kind::Account, 0, [LONG_LIST, long, ..]) => usize::from(*long) + 2,
             _ => return Err(Malformed),
         };
-        let (value, rest) = rest.split_at_checked(length).ok_or(Malformed)?;
         *input = rest;
-        Ok((key, value))
+        Ok((key, Value::take(input, length)?))
     }
 }

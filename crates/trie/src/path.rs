@@ -47,7 +47,7 @@ pub fn shared_nibbles(a: &B256, b: &B256) -> usize {
 
 /// The first eight bytes of a key, which nearly always decide its order.
 #[inline]
-pub(crate) fn head(key: &B256) -> u64 {
+pub fn head(key: &B256) -> u64 {
     u64::from_be_bytes(key.as_chunks::<8>().0[0])
 }
 

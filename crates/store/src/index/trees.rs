@@ -74,6 +74,11 @@ impl Index {
         roots.filter(|(_, slot)| *slot != Slot::Empty)
     }
 
+    /// The first account from `key` on whose storage may have pages at any version that is read.
+    pub(crate) fn next_with_pages(&self, key: B256) -> Option<B256> {
+        self.order.range(Tree::Storage(key)..).next()?.account()
+    }
+
     /// The slot at the root of a tree.
     pub(crate) fn root(&self, tree: Tree) -> Slot {
         self.trees.get(&tree).map_or(Slot::Empty, |id| self.slots(*id)[0])

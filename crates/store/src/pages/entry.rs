@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Leaves, Malformed, Packer, Path, Unpacker, Value, precedes};
+use larkspur_trie::{Kind, Leaves, Malformed, Packer, Path, Unpacker, Value, head, precedes};
 
 use crate::codec::{put_bytes, require, take_bytes};
 
@@ -107,9 +107,10 @@ pub(super) fn unpack(
     entries: &mut Vec<Entry>,
 ) -> Result<(), Malformed> {
     let (end, mut rest) = (range.end, &buffer[range]);
-    let (mut unpacker, first) = (Unpacker::after(kind, path.first_key()), entries.len());
+    let (mut unpacker, first) = (Unpacker::after(head(path.first_key())), entries.len());
     while !rest.is_empty() {
-        let (key, value) = unpacker.unpack(&mut rest)?;
+        let (key, value) = unpacker.unpack(kind, &mut rest)?;
+        let value = value.as_slice();
         require(kind.admits(value) && entries.last().is_none_or(|last| precedes(&last.key, &key)))?;
         let value = Extent::before(rest, end, value.len());
         let slots = if kind == Kind::Account { take_bytes(&mut rest)?.len() } else { 0 };

@@ -10,6 +10,7 @@ mod hashes;
 mod page;
 mod patch;
 mod record;
+mod scan;
 mod stored;
 
 pub(crate) use self::changes::encode_changes;
@@ -18,6 +19,8 @@ pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, read_delta};
+pub use self::scan::InlineSlots;
+pub(crate) use self::scan::PageLeaves;
 pub(crate) use self::stored::{IndexedPage, Stored};
 
 #[cfg(test)]

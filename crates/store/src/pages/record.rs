@@ -204,6 +204,15 @@ impl RawPage {
         self.delta.clone().map(|body| &self.buffer[body])
     }
 
+    /// The changes of its delta.
+    pub(super) fn changes(&self) -> Result<&[u8], Malformed> {
+        let Some(mut rest) = self.delta() else { return Ok(&[]) };
+        Heading::take(&mut rest)?;
+        take(&mut rest, size_of::<Tag>())?;
+        take_bytes(&mut rest)?;
+        Ok(rest)
+    }
+
     pub(super) fn bytes(&self, range: Range<usize>) -> &[u8] {
         &self.buffer[range]
     }

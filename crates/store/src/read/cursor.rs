@@ -1,35 +1,14 @@
 //! Reading the leaves of one version of the state.
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_trie::{Account, Kind, Leaves, Path, Span, Tree, Unpacker, Value, precedes};
+use larkspur_trie::{Account, Leaves, Malformed, Path, Span, Tree, Value, precedes};
 
 use super::nodes;
 use super::trail::{Place, Trail};
 use crate::Result;
-use crate::codec::require;
-use crate::index::Version;
-use crate::pages::{Entry, Page};
+use crate::index::{Slot, Version};
+use crate::pages::{InlineSlots, Page, PageLeaves, RawPage};
 use crate::shared::Shared;
-
-/// All the slots of a small storage tree.
-#[derive(Clone, Copy, Debug)]
-pub struct InlineSlots<'a>(&'a [u8]);
-
-impl InlineSlots<'_> {
-    /// Appends them to `leaves`.
-    pub fn append_to(mut self, leaves: &mut Leaves) -> Result<()> {
-        let (mut unpacker, mut last) = (Unpacker::new(Kind::Slot), None);
-        while !self.0.is_empty() {
-            let before = self.0;
-            let (key, value) = unpacker.unpack(&mut self.0)?;
-            let ascends = last.replace(key).is_none_or(|last| precedes(&last, &key));
-            require(ascends && Kind::Slot.admits(value))?;
-            let end = before.len() - self.0.len();
-            leaves.push_value(key, Value::within(before, end - value.len()..end));
-        }
-        Ok(())
-    }
-}
 
 /// A reader of one [`View`](crate::View) that remembers the branches and pages that it last used.
 pub struct Cursor<'a> {
@@ -37,6 +16,8 @@ pub struct Cursor<'a> {
     version: Version,
     accounts: Trail<'a>,
     storage: Option<Trail<'a>>,
+    /// The buffer that scans read pages into.
+    raw: RawPage,
 }
 
 impl<'a> Cursor<'a> {
@@ -46,6 +27,7 @@ impl<'a> Cursor<'a> {
             version,
             accounts: Trail::new(shared, version, Tree::Accounts),
             storage: None,
+            raw: RawPage::default(),
         }
     }
 
@@ -70,57 +52,89 @@ impl<'a> Cursor<'a> {
         &mut self,
         tree: Tree,
         from: &B256,
-        visit: impl FnMut(&B256, &[u8]) -> bool,
-    ) -> Result<bool> {
-        self.scan_span(tree, Span { first: *from, ..Span::ALL }, visit)
-    }
-
-    /// Like [`Self::scan`], for the leaves in `span` only.
-    pub fn scan_span(
-        &mut self,
-        tree: Tree,
-        span: Span,
         mut visit: impl FnMut(&B256, &[u8]) -> bool,
     ) -> Result<bool> {
-        self.scan_entries(tree, span, |page, entry| visit(&entry.key, page.value(entry)))
+        let Tree::Storage(account) = tree else {
+            return self.scan_accounts(from, |key, value, _| visit(key, value.as_slice()));
+        };
+        self.append_slots(account, from, &mut Leaves::default(), |slots| {
+            let goes_on = slots.iter().all(|(key, value)| visit(key, value));
+            slots.truncate(0);
+            goes_on
+        })
     }
 
-    /// Like [`Self::scan`], with values that are quicker to copy.
-    pub fn scan_values(
+    /// Appends the slots of an account to `slots`, starting at `from`. After each page it asks
+    /// `go_on`. Returns whether that never said no.
+    pub fn append_slots(
         &mut self,
-        tree: Tree,
+        account: B256,
         from: &B256,
-        mut visit: impl FnMut(&B256, Value<'_>) -> bool,
+        slots: &mut Leaves,
+        mut go_on: impl FnMut(&mut Leaves) -> bool,
     ) -> Result<bool> {
-        let span = Span { first: *from, ..Span::ALL };
-        self.scan_entries(tree, span, |page, entry| visit(&entry.key, page.value_within(entry)))
+        self.scan_pages(Tree::Storage(account), from, |page| {
+            page.append_slots(from, slots)?;
+            Ok(go_on(slots))
+        })
     }
 
-    /// Like [`Self::scan_values`] of the account tree, but shows with each account the slots that lie
-    /// beside it. Those come at no cost, where a scan of each small tree would look them up again.
+    /// Like [`Self::scan`] of the account tree, but shows with each account the slots that lie beside
+    /// it. Those come at no cost, where a scan of each small tree would look them up again.
     pub fn scan_accounts(
         &mut self,
         from: &B256,
         mut visit: impl FnMut(&B256, Value<'_>, Option<InlineSlots<'_>>) -> bool,
     ) -> Result<bool> {
         let (index, version) = (&self.shared.index, self.version);
-        self.scan_entries(Tree::Accounts, Span { first: *from, ..Span::ALL }, |page, entry| {
-            // After a repair, pages may have taken the place of inline slots that are still there.
-            let is_inline = entry.inline_bytes() > 0
-                && index.read().root_at(Tree::Storage(entry.key), version).is_none();
-            visit(
-                &entry.key,
-                page.value_within(entry),
-                is_inline.then(|| InlineSlots(page.inline(entry))),
-            )
+        let mut with_pages = index.read().next_with_pages(*from);
+        self.scan_pages(Tree::Accounts, from, |page| {
+            page.scan_accounts(from, |key, value, slots| {
+                let mut is_inline = !slots.is_empty();
+                // After a repair, pages may have taken the place of inline slots that are still there.
+                if is_inline && with_pages.is_some_and(|next| !precedes(key, &next)) {
+                    let index = index.read();
+                    is_inline = index.root_at(Tree::Storage(*key), version).is_none();
+                    with_pages = index.next_with_pages(*key);
+                }
+                visit(key, value, is_inline.then_some(slots))
+            })
         })
     }
 
-    fn scan_entries(
+    /// Shows `visit` the pages of `tree` from the one that `from` is in, for as long as it returns true.
+    fn scan_pages(
+        &mut self,
+        tree: Tree,
+        from: &B256,
+        mut visit: impl FnMut(PageLeaves<'_>) -> Result<bool, Malformed>,
+    ) -> Result<bool> {
+        let mut raw = std::mem::take(&mut self.raw);
+        let trail = self.trail(tree)?;
+        if let Some(slots) = trail.inline() {
+            return Ok(visit(PageLeaves::of_inline(slots))?);
+        }
+        let mut rest = Some(Span { first: *from, ..Span::ALL });
+        while let Some(span) = rest {
+            let (path, slot) = trail.read(&Path::new(&span.first, 64), &mut raw)?;
+            if slot != Slot::Empty
+                && !visit(PageLeaves::new(tree.kind(), &raw, trail.reverts(&path))?)?
+            {
+                break;
+            }
+            rest = span.after(&path.span().last);
+        }
+        self.raw = raw;
+        Ok(rest.is_none())
+    }
+
+    /// Like [`Self::scan`], for the leaves in `span` only. It keeps the last page decoded, so it is
+    /// the quicker for a few leaves near the last read.
+    pub fn scan_span(
         &mut self,
         tree: Tree,
         mut span: Span,
-        mut visit: impl FnMut(&Page, &Entry) -> bool,
+        mut visit: impl FnMut(&B256, &[u8]) -> bool,
     ) -> Result<bool> {
         let trail = self.trail(tree)?;
         loop {
@@ -128,7 +142,7 @@ impl<'a> Cursor<'a> {
                 Place::Nothing(path) => path,
                 Place::Page(page) => {
                     let mut entries = page.entries()[page.within(span)].iter();
-                    if !entries.all(|entry| visit(page, entry)) {
+                    if !entries.all(|entry| visit(&entry.key, page.value(entry))) {
                         return Ok(false);
                     }
                     page.path()
@@ -141,6 +155,11 @@ impl<'a> Cursor<'a> {
                 None => return Ok(true),
             }
         }
+    }
+
+    /// About how many bytes the pages of a tree have, if they are one page or the children of one branch.
+    pub fn small_tree_bytes(&mut self, tree: Tree) -> Result<Option<u64>> {
+        Ok(self.trail(tree)?.top_bytes())
     }
 
     /// The value of a leaf.

@@ -7,6 +7,6 @@ mod reader;
 mod trail;
 mod view;
 
-pub use self::cursor::{Cursor, InlineSlots};
+pub use self::cursor::Cursor;
 pub use self::reader::{Reader, Sizes};
 pub use self::view::View;

@@ -49,22 +49,62 @@ impl<'a> Trail<'a> {
         self.page = Some(slots);
     }
 
+    /// Those slots, packed.
+    pub(super) fn inline(&self) -> Option<&[u8]> {
+        self.page.as_ref().filter(|_| !self.has_pages()).map(Page::buffer)
+    }
+
+    /// See [`Cursor::small_tree_bytes`](super::Cursor::small_tree_bytes).
+    pub(super) fn top_bytes(&mut self) -> Option<u64> {
+        let bytes = |slot: &Slot| match slot {
+            Slot::Empty => Some(0),
+            Slot::Page { stored, .. } => Some(stored.base().bytes()),
+            Slot::Branch { .. } => None,
+        };
+        match self.descend(&Path::ROOT).1 {
+            Slot::Branch { .. } => self.levels[1].slots().iter().map(bytes).sum(),
+            slot => bytes(&slot),
+        }
+    }
+
     pub(super) fn find(&mut self, path: &Path) -> Result<Place<'_>> {
-        while self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
-            let (at, slot) = self.descend(path);
-            let page = match slot {
-                Slot::Empty => return Ok(Place::Nothing(at)),
-                Slot::Branch { .. } => return Ok(Place::Branch(&self.levels[at.depth() + 1])),
-                Slot::Page { node, stored } => {
-                    IndexedPage { tree: self.tree, path: at, node, stored }
+        if self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
+            let mut raw = RawPage::default();
+            let (at, node) = match self.read(path, &mut raw)? {
+                (at, Slot::Empty) => return Ok(Place::Nothing(at)),
+                (at, Slot::Branch { .. }) => {
+                    return Ok(Place::Branch(&self.levels[at.depth() + 1]));
                 }
+                (at, Slot::Page { node, .. }) => (at, node),
             };
-            match self.read(page) {
+            let mut page = raw.decode()?;
+            for revert in self.reverts(&at) {
+                page.apply(revert)?;
+            }
+            page.learn([Subtree { path: at, node }]);
+            self.page = Some(page);
+        }
+        Ok(Place::Page(self.page.as_ref().expect("it was read above")))
+    }
+
+    /// The slot at or above `path`, and where that is. If it is a page, `raw` gets its newest records.
+    pub(super) fn read(&mut self, path: &Path, raw: &mut RawPage) -> Result<(Path, Slot)> {
+        loop {
+            let (at, slot) = self.descend(path);
+            let Slot::Page { node, stored } = slot else { return Ok((at, slot)) };
+            let (level, nibble) = (&self.levels[at.depth()], nibble_above(&at, at.depth()));
+            let node = level.node_before_reverts(nibble).unwrap_or(node);
+            let newest = IndexedPage { tree: self.tree, path: at, node, stored };
+            match raw.read_another(&self.shared.log, &newest) {
                 Err(Error::Damaged(_)) if self.has_moved(&at, slot) => {}
-                page => self.page = Some(page?),
+                read => return read.map(|()| (at, slot)),
             }
         }
-        Ok(Place::Page(self.page.as_ref().expect("the loop ends with a page")))
+    }
+
+    /// The changes that take the page which was just read back to the trail's version.
+    pub(super) fn reverts(&self, page: &Path) -> impl Iterator<Item = &[u8]> {
+        self.levels[page.depth()].reverts(nibble_above(page, page.depth()))
     }
 
     /// The slot at `path`, or the page or empty slot above it, and where that is.
@@ -89,19 +129,6 @@ impl<'a> Trail<'a> {
             }
             depth += 1;
         }
-    }
-
-    /// Reads the page that the trail has just reached, as it was at its version.
-    fn read(&self, indexed @ IndexedPage { path, node, .. }: IndexedPage) -> Result<Page> {
-        let (level, nibble) = (&self.levels[path.depth()], nibble_above(&path, path.depth()));
-        let newest =
-            IndexedPage { node: level.node_before_reverts(nibble).unwrap_or(node), ..indexed };
-        let mut page = RawPage::read(&self.shared.log, &newest)?.decode()?;
-        for revert in level.reverts(nibble) {
-            page.apply(revert)?;
-        }
-        page.learn([Subtree { path, node }]);
-        Ok(page)
     }
 
     /// Whether a page has been written again since the trail saw `slot`, and so may have lost its

@@ -114,9 +114,12 @@ impl Part for Entry {
             SAME => Ok(Self::Same),
             HASH => Ok(Self::Hash(B256::from_slice(take_bytes(32, input)?))),
             LEAVES => {
-                let mut unpacker = Unpacker::new(kind);
-                let leaves = (0..take_byte(input)?).map(|_| unpacker.unpack(input));
-                Ok(Self::Leaves(leaves.collect::<Result<Leaves, _>>()?))
+                let (mut unpacker, mut leaves) = (Unpacker::default(), Leaves::default());
+                for _ in 0..take_byte(input)? {
+                    let (key, value) = unpacker.unpack(kind, input)?;
+                    leaves.push_value(key, value);
+                }
+                Ok(Self::Leaves(leaves))
             }
             _ => Err(Malformed),
         }
