@@ -3,8 +3,8 @@
 
 use alloy_primitives::B256;
 use alloy_primitives::map::B256Map;
-use alloy_rlp::{EMPTY_STRING_CODE, Header};
-use larkspur_trie::Leaves;
+use alloy_rlp::{EMPTY_LIST_CODE, EMPTY_STRING_CODE};
+use larkspur_trie::{Leaves, Value};
 
 use super::keys::KeyCoder;
 use super::streams::{Input, Output};
@@ -13,13 +13,19 @@ use crate::Malformed;
 /// The RLP header of a hash, and of the longest number.
 const HASH_HEADER: u8 = EMPTY_STRING_CODE + 32;
 
-/// About the size of an account with its key.
-const USUAL_BYTES: usize = 50;
+/// The first byte of a list of 56 to 255 bytes.
+const LONG_LIST: u8 = EMPTY_LIST_CODE + 56;
+
+/// More than most accounts take without their keys.
+const USUAL_BYTES: usize = 32;
+
+/// One bit says whether an account has a storage root, and the next whether it has code.
+const FLAG_BITS: u32 = 2;
 
 /// A slim account, cut into its fields.
 struct Fields<'a> {
     /// The RLP of the nonce, and of the balance.
-    numbers: &'a [u8],
+    numbers: Value<'a>,
     storage_root: Option<&'a [u8; 32]>,
     code_hash: Option<&'a [u8; 32]>,
 }
@@ -29,12 +35,12 @@ pub(super) fn put(accounts: &Leaves, out: &mut Output) {
     out.bits.put_number(accounts.len() as u32);
     let mut coder = KeyCoder::begin_writing(accounts.keys(), out);
     let mut code_indexes = B256Map::with_capacity_and_hasher(accounts.len() / 4, <_>::default());
-    for (key, slim) in accounts.iter() {
-        coder.put(key, out);
-        let fields = Fields::of(slim).unwrap_or(Fields::UNREADABLE);
-        out.bytes.extend_from_slice(fields.numbers);
-        out.bits.put_flag(fields.storage_root.is_some());
-        out.bits.put_flag(fields.code_hash.is_some());
+    for (index, key) in accounts.keys().iter().enumerate() {
+        let fields = Fields::of(accounts.value_within(index)).unwrap_or(Fields::unreadable());
+        let flags =
+            u64::from(fields.storage_root.is_some()) | u64::from(fields.code_hash.is_some()) << 1;
+        coder.put(key, flags, FLAG_BITS, out);
+        fields.numbers.append_to(&mut out.bytes);
         if let Some(root) = fields.storage_root {
             out.bytes.extend_from_slice(root);
         }
@@ -55,23 +61,28 @@ pub(super) fn put(accounts: &Leaves, out: &mut Output) {
 pub(super) fn read(most_bytes: usize, input: &mut Input) -> Result<Leaves, Malformed> {
     let count = input.bits.number(u32::MAX)?;
     let mut coder = KeyCoder::begin_reading(count, input)?;
-    let mut accounts = Leaves::with_capacity(most_bytes.min(count as usize * USUAL_BYTES));
-    let (mut code_hashes, mut slim) = (Vec::new(), Vec::new());
+    let room = (count as usize).min(most_bytes / size_of::<B256>());
+    let (mut keys, mut ends) = (Vec::with_capacity(room), Vec::with_capacity(room));
+    let (mut values, mut code_hashes) = (Vec::with_capacity(room * USUAL_BYTES), Vec::new());
+    let mut rest = *input;
     for _ in 0..count {
-        let key = coder.read(input)?;
-        let numbers = input.slice(numbers_length(input.bytes).ok_or(Malformed)?)?;
-        let (has_storage, has_code) = (input.bits.flag(), input.bits.flag());
-        let storage_root = has_storage.then(|| input.array()).transpose()?;
-        let code_hash = has_code.then(|| read_code_hash(&mut code_hashes, input)).transpose()?;
-        Fields { numbers, storage_root, code_hash }.join(&mut slim);
-        accounts.push(key, &slim);
-        if accounts.bytes() > most_bytes {
+        let flags = coder.read(FLAG_BITS, &mut rest, &mut keys)?;
+        let length = numbers_length(rest.bytes).ok_or(Malformed)?;
+        let numbers = Value::take(&mut rest.bytes, length)?;
+        let storage_root = if flags & 1 == 0 { None } else { Some(rest.array()?) };
+        let code_hash =
+            if flags & 2 == 0 { None } else { Some(read_code_hash(&mut code_hashes, &mut rest)?) };
+        Fields { numbers, storage_root, code_hash }.join(&mut values);
+        ends.push(values.len() as u32);
+        if keys.len() * size_of::<B256>() + values.len() > most_bytes {
             return Err(Malformed);
         }
     }
-    Ok(accounts)
+    *input = rest;
+    Leaves::from_parts(keys, ends, values).ok_or(Malformed)
 }
 
+#[inline(always)]
 fn read_code_hash<'a>(
     known: &mut Vec<&'a [u8; 32]>,
     input: &mut Input<'a>,
@@ -92,24 +103,36 @@ fn index_width(count: usize) -> u32 {
 
 impl<'a> Fields<'a> {
     /// Stands for a value that is no account, so that the message is as malformed as that value.
-    const UNREADABLE: Self = Self { numbers: &[u8::MAX], storage_root: None, code_hash: None };
-
-    #[inline]
-    fn of(mut slim: &'a [u8]) -> Option<Self> {
-        let mut rest = Header::decode_bytes(&mut slim, true).ok()?;
-        let numbers = rest.split_off(..numbers_length(rest)?)?;
-        let (storage_root, code_hash) = (split_hash(&mut rest)?, split_hash(&mut rest)?);
-        (rest.is_empty() && slim.is_empty()).then_some(Self { numbers, storage_root, code_hash })
+    fn unreadable() -> Self {
+        Self { numbers: [u8::MAX].as_slice().into(), storage_root: None, code_hash: None }
     }
 
-    /// Replaces what is in `slim` with this account.
-    #[inline]
+    #[inline(always)]
+    fn of(slim: Value<'a>) -> Option<Self> {
+        let (header, len) = match *slim.as_slice() {
+            [short @ EMPTY_LIST_CODE..LONG_LIST, ..] => (1, short - EMPTY_LIST_CODE),
+            [LONG_LIST, long @ 56..=255, ..] => (2, long),
+            _ => return None,
+        };
+        let fields = slim.as_slice().get(header..).filter(|it| it.len() == len.into())?;
+        let length = numbers_length(fields)?;
+        let mut rest = fields.get(length..)?;
+        let numbers = Value::within(slim.with_rest(), header..header + length);
+        let (storage_root, code_hash) = (split_hash(&mut rest)?, split_hash(&mut rest)?);
+        rest.is_empty().then_some(Self { numbers, storage_root, code_hash })
+    }
+
+    /// Appends this account to `slim`.
+    #[inline(always)]
     fn join(&self, slim: &mut Vec<u8>) {
         let hashes = [self.storage_root, self.code_hash];
-        let payload_length = self.numbers.len() + 2 + 32 * hashes.iter().flatten().count();
-        slim.clear();
-        Header { list: true, payload_length }.encode(slim);
-        slim.extend_from_slice(self.numbers);
+        let len = self.numbers.as_slice().len() + 2 + 32 * hashes.iter().flatten().count();
+        if len < 56 {
+            slim.push(EMPTY_LIST_CODE + len as u8);
+        } else {
+            slim.extend_from_slice(&[LONG_LIST, len as u8]);
+        }
+        self.numbers.append_to(slim);
         for hash in hashes {
             match hash {
                 Some(hash) => {

@@ -21,11 +21,11 @@ impl BitWriter {
         Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
     }
 
-    /// Appends the low `width` bits of `value`.
-    #[inline]
+    /// Appends the `width` bits of `value`, which has no others.
+    #[inline(always)]
     pub(super) fn put(&mut self, value: u64, width: u32) {
-        debug_assert!(width <= MAX_WIDTH);
-        let word = self.pending | (value & mask(width)) << self.pending_width;
+        debug_assert!(width <= MAX_WIDTH && value <= mask(width));
+        let word = self.pending | value << self.pending_width;
         let width = self.pending_width + width;
         let end = self.bytes.len() + width as usize / 8;
         self.bytes.extend_from_slice(&word.to_le_bytes());
@@ -39,8 +39,8 @@ impl BitWriter {
     }
 
     /// Appends `count` zeros and a one.
-    #[inline]
-    pub(super) fn put_unary(&mut self, mut count: u64) {
+    #[cold]
+    fn put_unary(&mut self, mut count: u64) {
         while count >= MAX_WIDTH.into() {
             self.put(0, MAX_WIDTH);
             count -= u64::from(MAX_WIDTH);
@@ -48,24 +48,22 @@ impl BitWriter {
         self.put(1 << count, count as u32 + 1);
     }
 
-    /// Appends `value` in a Rice code: all but its low `width` bits in unary, and then those.
+    /// Appends `high` in unary, and then the `width` bits of `field`, which has no others.
     #[inline(always)]
-    pub(super) fn put_rice(&mut self, value: u64, width: u32) {
-        let high = value >> width;
+    pub(super) fn put_unary_and(&mut self, high: u64, field: u64, width: u32) {
         if high + u64::from(width) < MAX_WIDTH.into() {
-            self.put((value << 1 | 1) << high, high as u32 + 1 + width);
+            self.put((field << 1 | 1) << high, high as u32 + 1 + width);
         } else {
             self.put_unary(high);
-            self.put(value, width);
+            self.put(field, width);
         }
     }
 
     /// Appends the Elias gamma code of `number + 1`, in which small numbers take few bits.
-    #[inline]
+    #[inline(always)]
     pub(super) fn put_number(&mut self, number: u32) {
         let code = u64::from(number) + 1;
-        self.put_unary(code.ilog2().into());
-        self.put(code, code.ilog2());
+        self.put_unary_and(code.ilog2().into(), code & mask(code.ilog2()), code.ilog2());
     }
 
     pub(super) fn finish(mut self) -> Vec<u8> {
@@ -75,7 +73,7 @@ impl BitWriter {
 }
 
 /// Past the end of its string it reads zeros, and [`BitReader::finish`] then fails.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct BitReader<'a> {
     bytes: &'a [u8],
     /// How many bits have been read.
@@ -88,17 +86,21 @@ impl<'a> BitReader<'a> {
     }
 
     /// The next [`MAX_WIDTH`] bits.
-    #[inline]
+    #[inline(always)]
     fn peek(&self) -> u64 {
-        let rest = self.bytes.get(self.position / 8..).unwrap_or_default();
-        let word = match rest.first_chunk() {
+        #[cold]
+        fn last_word(bytes: &[u8], at: usize) -> u64 {
+            bytes.iter().skip(at).rfold(0, |word, byte| word << 8 | u64::from(*byte))
+        }
+        let at = self.position / 8;
+        let word = match self.bytes.get(at..at + 8).and_then(<[u8]>::first_chunk) {
             Some(word) => u64::from_le_bytes(*word),
-            None => rest.iter().rfold(0, |word, byte| word << 8 | u64::from(*byte)),
+            None => last_word(self.bytes, at),
         };
         word >> (self.position % 8) & mask(MAX_WIDTH)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn take(&mut self, width: u32) -> u64 {
         debug_assert!(width <= MAX_WIDTH);
         let value = self.peek() & mask(width);
@@ -111,9 +113,20 @@ impl<'a> BitReader<'a> {
         self.take(1) == 1
     }
 
-    /// Counts the zeros before the next one, and refuses more than `most`.
-    #[inline]
-    pub(super) fn unary(&mut self, most: u64) -> Result<u64, Malformed> {
+    /// Counts the zeros before the next one, and takes the `width` bits after that.
+    #[inline(always)]
+    pub(super) fn unary_and(&mut self, width: u32) -> Result<(u64, u64), Malformed> {
+        let word = self.peek();
+        let zeros = word.trailing_zeros();
+        if zeros + width < MAX_WIDTH {
+            self.position += (zeros + 1 + width) as usize;
+            return Ok((zeros.into(), word >> (zeros + 1) & mask(width)));
+        }
+        Ok((self.unary()?, self.take(width)))
+    }
+
+    #[inline(always)]
+    fn unary(&mut self) -> Result<u64, Malformed> {
         let start = self.position;
         while self.peek() == 0 {
             self.position += MAX_WIDTH as usize;
@@ -122,14 +135,17 @@ impl<'a> BitReader<'a> {
             }
         }
         self.position += self.peek().trailing_zeros() as usize + 1;
-        let count = (self.position - start - 1) as u64;
-        if count <= most { Ok(count) } else { Err(Malformed) }
+        Ok((self.position - start - 1) as u64)
     }
 
     /// Reads what [`BitWriter::put_number`] wrote, and refuses more than `most`.
     #[inline(always)]
     pub(super) fn number(&mut self, most: u32) -> Result<u32, Malformed> {
-        let width = self.unary(u32::BITS.into())? as u32;
+        let width = self.peek().trailing_zeros();
+        if width > u32::BITS {
+            return Err(Malformed);
+        }
+        self.position += width as usize + 1;
         let number = (1 << width | self.take(width)) - 1;
         if number <= most.into() { Ok(number as u32) } else { Err(Malformed) }
     }
@@ -142,6 +158,6 @@ impl<'a> BitReader<'a> {
 }
 
 #[inline]
-fn mask(width: u32) -> u64 {
+pub(super) fn mask(width: u32) -> u64 {
     (1 << width) - 1
 }

@@ -7,6 +7,7 @@
 
 use alloy_primitives::B256;
 
+use super::bits::mask;
 use super::streams::{Input, Output};
 use crate::Malformed;
 
@@ -32,6 +33,7 @@ impl KeyCoder {
     }
 
     /// Begins to write a run of these keys.
+    #[inline(always)]
     pub(super) fn begin_writing(keys: &[B256], out: &mut Output) -> Self {
         if keys.len() < 2 {
             return Self::new(0, 0);
@@ -43,6 +45,7 @@ impl KeyCoder {
     }
 
     /// Begins to read a run of `count` keys.
+    #[inline(always)]
     pub(super) fn begin_reading(count: u32, input: &mut Input) -> Result<Self, Malformed> {
         if count < 2 {
             return Ok(Self::new(0, 0));
@@ -50,31 +53,45 @@ impl KeyCoder {
         Ok(Self::new(HEAD_BITS - 1 - input.bits.number(HEAD_BITS - 1)?, count as usize))
     }
 
+    /// Writes a key, and then the `more_width` bits of `more` that its leaf has next.
     #[inline(always)]
-    pub(super) fn put(&mut self, key: &B256, out: &mut Output) {
+    pub(super) fn put(&mut self, key: &B256, more: u64, more_width: u32, out: &mut Output) {
         let Some(previous) = self.previous.replace(head(key)) else {
-            return out.bytes.extend_from_slice(key.as_slice());
+            out.bytes.extend_from_slice(key.as_slice());
+            return out.bits.put(more, more_width);
         };
-        let gap = gap(previous, head(key));
-        out.bits.put_rice(gap, self.width);
+        let (gap, width) = (gap(previous, head(key)), self.width);
+        out.bits.put_unary_and(gap >> width, more << width | gap & mask(width), width + more_width);
         out.bytes.extend_from_slice(&key[HEAD_BYTES..]);
     }
 
+    /// Reads what [`Self::put`] wrote. The key is added to `keys`, and the bits after it are returned.
     #[inline(always)]
-    pub(super) fn read(&mut self, input: &mut Input) -> Result<B256, Malformed> {
-        let mut key = B256::ZERO;
+    pub(super) fn read(
+        &mut self,
+        more_width: u32,
+        input: &mut Input,
+        keys: &mut Vec<B256>,
+    ) -> Result<u64, Malformed> {
         let Some(previous) = self.previous else {
-            key.0 = *input.array()?;
+            let key = B256::new(*input.array()?);
             self.pass(&key);
-            return Ok(key);
+            keys.push(key);
+            return Ok(input.bits.take(more_width));
         };
-        let high = input.bits.unary(self.unary_left)?;
-        self.unary_left -= high;
-        let head = previous.wrapping_add(high << self.width | input.bits.take(self.width));
+        let (high, field) = input.bits.unary_and(self.width + more_width)?;
+        self.unary_left = self.unary_left.checked_sub(high).ok_or(Malformed)?;
+        let head = previous.wrapping_add(high << self.width | field & mask(self.width));
         self.previous = Some(head);
-        key[..8].copy_from_slice(&(head << (64 - HEAD_BITS)).to_be_bytes());
-        key[HEAD_BYTES..].copy_from_slice(input.array::<TAIL_BYTES>()?);
-        Ok(key)
+        let tail = input.array::<TAIL_BYTES>()?;
+        // Whole words are written, since copying a key that was put together from odd parts stalls.
+        let [a, b, c, rest @ ..] = *tail;
+        let first = head << (64 - HEAD_BITS) | u64::from(u32::from_be_bytes([0, a, b, c]));
+        let mut key = B256::ZERO;
+        key[..8].copy_from_slice(&first.to_be_bytes());
+        key[8..].copy_from_slice(&rest);
+        keys.push(key);
+        Ok(field >> self.width)
     }
 
     /// Moves on to a key of the run that is sent in some other way.

@@ -34,10 +34,11 @@ pub(crate) fn put(
     let mut bits = Vec::new();
     put_string(out, |bytes| {
         let bit_bytes = USUAL_BIT_BYTES * (accounts.len() + slots.len());
-        let mut out = Output { bytes, bits: BitWriter::with_capacity(bit_bytes) };
+        let mut out =
+            Output { bytes: std::mem::take(bytes), bits: BitWriter::with_capacity(bit_bytes) };
         accounts::put(accounts, &mut out);
         runs(counts, slots.len()).for_each(|tree| slots::put_run(slots, tree, &mut out));
-        bits = out.bits.finish();
+        (*bytes, bits) = (out.bytes, out.bits.finish());
     });
     bits.as_slice().encode(out);
     slots.values(0..slots.len()).encode(out);

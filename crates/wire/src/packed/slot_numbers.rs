@@ -3,9 +3,9 @@
 //! A slot's key is the hash of its number, and compilers number a contract's plain variables from
 //! zero. So a few keys recur in almost every storage tree, and their numbers can stand for them.
 
+use std::num::NonZeroU16;
 use std::sync::LazyLock;
 
-use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, keccak256};
 
 /// The greatest number that is sent in place of a key. Upgradeable contracts leave 50 slots for each
@@ -17,27 +17,29 @@ pub(super) static SLOT_NUMBERS: LazyLock<SlotNumbers> = LazyLock::new(SlotNumber
 pub(super) struct SlotNumbers {
     /// The key of each number.
     keys: Vec<B256>,
-    numbers: B256Map<u32>,
-    /// A bit for the first two bytes of each of those keys, which spares most others the lookup.
-    starts: [u64; 1024],
+    /// A hash table of each number plus one, by the first two bytes of its key. One whose place is taken
+    /// is in the next free one. The keys of a large tree are sorted, and so read the table in order.
+    numbers: Box<[Option<NonZeroU16>; 1 << 16]>,
 }
 
-/// The word and the mask of a key's bit in [`SlotNumbers::starts`].
 #[inline]
-fn start_bit(key: &B256) -> (usize, u64) {
-    let start = usize::from(u16::from_le_bytes([key[0], key[1]]));
-    (start / 64, 1 << (start % 64))
+fn place(key: &B256) -> u16 {
+    u16::from_be_bytes([key[0], key[1]])
 }
 
 impl SlotNumbers {
     fn new() -> Self {
         let key = |number: u32| keccak256(B256::left_padding_from(&number.to_be_bytes()));
         let keys: Vec<_> = (0..=MAX_NUMBER).map(key).collect();
-        let mut starts = [0; 1024];
-        for (word, mask) in keys.iter().map(start_bit) {
-            starts[word] |= mask;
+        let mut numbers = Box::new([None; 1 << 16]);
+        for (number, key) in (1..).zip(&keys) {
+            let mut at = place(key);
+            while numbers[usize::from(at)].is_some() {
+                at = at.wrapping_add(1);
+            }
+            numbers[usize::from(at)] = NonZeroU16::new(number);
         }
-        Self { numbers: keys.iter().copied().zip(0..).collect(), keys, starts }
+        Self { keys, numbers }
     }
 
     /// The key of slot `number`, which is at most [`MAX_NUMBER`].
@@ -46,10 +48,19 @@ impl SlotNumbers {
         self.keys[number as usize]
     }
 
-    /// The number of the slot with this key, if it is small.
+    /// The index of the first of `keys` that is of a slot with a small number, and that number.
     #[inline]
-    pub(super) fn number(&self, key: &B256) -> Option<u32> {
-        let (word, mask) = start_bit(key);
-        if self.starts[word] & mask == 0 { None } else { self.numbers.get(key).copied() }
+    pub(super) fn find(&self, keys: &[B256]) -> Option<(usize, u32)> {
+        for (index, key) in keys.iter().enumerate() {
+            let mut at = place(key);
+            while let Some(number) = self.numbers[usize::from(at)] {
+                let number = u32::from(number.get()) - 1;
+                if self.key(number) == *key {
+                    return Some((index, number));
+                }
+                at = at.wrapping_add(1);
+            }
+        }
+        None
     }
 }

@@ -4,22 +4,18 @@
 use super::bits::{BitReader, BitWriter};
 use crate::Malformed;
 
-pub(super) struct Output<'a> {
-    pub bytes: &'a mut Vec<u8>,
+pub(super) struct Output {
+    pub bytes: Vec<u8>,
     pub bits: BitWriter,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Input<'a> {
     pub bytes: &'a [u8],
     pub bits: BitReader<'a>,
 }
 
 impl<'a> Input<'a> {
-    #[inline]
-    pub(super) fn slice(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
-        self.bytes.split_off(..length).ok_or(Malformed)
-    }
-
     #[inline]
     pub(super) fn array<const N: usize>(&mut self) -> Result<&'a [u8; N], Malformed> {
         let array;
