@@ -129,7 +129,13 @@ impl Writer {
     /// Frees the frames before it waits, so that a peer that does not read holds only one copy.
     pub(super) async fn send(&mut self, frames: Vec<Frame>) -> io::Result<()> {
         let mut bytes = Vec::new();
-        frames.into_iter().for_each(|frame| self.sealer.seal(frame.id, &frame.payload, &mut bytes));
+        for frame in frames {
+            if bytes.is_empty() {
+                bytes = self.sealer.seal_in_place(frame);
+            } else {
+                self.sealer.seal(frame.id, &frame.payload, &mut bytes);
+            }
+        }
         self.sink.write(&bytes).await
     }
 

@@ -64,6 +64,23 @@ impl Sealer {
         });
     }
 
+    /// The frame of a message, in the payload's own buffer if nobody else has that. Moving it along
+    /// in there costs a fraction of copying it to memory that is in no cache.
+    pub fn seal_in_place(&mut self, Frame { id, payload }: Frame) -> Vec<u8> {
+        let mut out = Vec::new();
+        if self.0.framing != Framing::Gcm || !payload.is_unique() {
+            self.seal(id, &payload, &mut out);
+            return out;
+        }
+        out.resize(gcm::HEAD_BYTES, 0);
+        id.encode(&mut out);
+        let mut frame = Vec::from(payload);
+        frame.reserve_exact(OVERHEAD_BYTES);
+        frame.splice(..0, out);
+        self.0.gcm.seal(&mut frame, 0);
+        frame
+    }
+
     /// Appends a frame with `data` as it is: a message's id, then its payload as it travels.
     pub fn seal_frame(&mut self, data: &[u8], out: &mut Vec<u8>) {
         self.frame(out, |out| out.extend_from_slice(data));
@@ -213,6 +230,17 @@ mod tests {
                     prop_assert_eq!(opener.open(rest), Ok(Some(Frame { id, payload: payload.into() })));
                 }
                 prop_assert!(rest.is_empty());
+            }
+        }
+
+        #[test]
+        fn a_frame_is_the_same_if_it_is_sealed_in_place(id: u8, payload: Vec<u8>) {
+            for framing in FRAMINGS {
+                let mut bytes = Vec::new();
+                ends(framing).0.seal(id, &payload, &mut bytes);
+                let frame = Frame { id, payload: payload.clone().into() };
+                prop_assert_eq!(&ends(framing).0.seal_in_place(frame.clone()), &bytes);
+                prop_assert_eq!(ends(framing).0.seal_in_place(frame), bytes);
             }
         }
 
