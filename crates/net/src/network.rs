@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
@@ -84,6 +85,13 @@ impl Network {
     /// The bytes queued for `peer` that its socket has not taken yet.
     pub fn unsent(&self, peer: PeerId) -> u64 {
         self.hub.link(peer).map_or(0, |link| link.outbox.unsent_bytes() as u64)
+    }
+
+    /// Whether `peer` has read enough of its answers to be given another. If not, `waker` is woken
+    /// when it may have, on one of the network's threads.
+    pub fn has_room(&self, peer: PeerId, waker: &Waker) -> bool {
+        let has_spare_memory = self.hub.budgets.has_spare_memory();
+        self.hub.link(peer).is_none_or(|link| link.outbox.has_room(has_spare_memory, waker))
     }
 
     /// How large the answer to a request should be at most. It shrinks as messages fill the memory.

@@ -65,6 +65,10 @@ impl Budgets {
         self.memory.max_answer_bytes(max_peers)
     }
 
+    pub(crate) fn has_spare_memory(&self) -> bool {
+        self.memory.has_spare()
+    }
+
     /// Opens the account of a new connection with `host`.
     pub(crate) fn open(self: &Arc<Self>, host: Host) -> Arc<Account> {
         Arc::new(Account {

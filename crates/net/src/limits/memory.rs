@@ -86,6 +86,11 @@ impl MemoryBudget {
         (free / ANSWERS_IN_FREE_MEMORY).max(for_answers / max_peers.max(1))
     }
 
+    /// Whether so little is in use that peers may have two answers each.
+    pub(super) fn has_spare(&self) -> bool {
+        self.ledger.lock().bytes < self.limit_bytes / 16
+    }
+
     /// Opens the account of a connection with `host`.
     pub(super) fn open(self: &Arc<Self>, host: Host) -> Arc<MemoryAccount> {
         let (mut ledger, evicted) = (self.ledger.lock(), Arc::<SetOnce<()>>::default());

@@ -3,10 +3,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::task::Waker;
 
 use alloy_rlp::EMPTY_LIST_CODE;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
 use crate::limits::{Account, Charge};
@@ -14,6 +15,9 @@ use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer};
 
 /// Several of the largest replies. A peer that lets more pile up is asking without reading.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
+
+/// A peer has room for another answer while less than this is unsent: 20 ms at 100 Mbit/s.
+const ROOM_BYTES: usize = 256 << 10;
 
 /// Small messages share a write up to this size, which is all that an urgent one waits for.
 const BATCH_BYTES: usize = 16 << 10;
@@ -47,7 +51,10 @@ struct State {
     /// By [`Priority`].
     queues: [VecDeque<(Frame, Charge)>; 2],
     /// What is charged for the queues, and for the batch that is being written.
-    unsent_bytes: usize,
+    queued_bytes: usize,
+    writing_bytes: usize,
+    /// Whoever was told that there is no room.
+    waiter: Option<Waker>,
     closed: bool,
     final_bytes: Option<FinalBytes>,
 }
@@ -59,12 +66,12 @@ impl Outbox {
 
     pub(super) fn push(&self, priority: Priority, frame: Frame) {
         let mut state = self.state.lock();
-        if state.unsent_bytes > MAX_QUEUED_BYTES {
+        if state.queued_bytes > MAX_QUEUED_BYTES {
             drop(state);
             self.close(DisconnectReason::TIMEOUT);
         } else if !state.closed {
             let charge = self.account.charge_memory(frame.payload.len());
-            state.unsent_bytes += charge.bytes();
+            state.queued_bytes += charge.bytes();
             state.queues[priority as usize].push_back((frame, charge));
             drop(state);
             self.filled.notify_one();
@@ -96,7 +103,20 @@ impl Outbox {
     }
 
     pub(crate) fn unsent_bytes(&self) -> usize {
-        self.state.lock().unsent_bytes
+        let state = self.state.lock();
+        state.queued_bytes + state.writing_bytes
+    }
+
+    /// See [`Network::has_room`](crate::Network::has_room).
+    pub(crate) fn has_room(&self, has_spare_memory: bool, waker: &Waker) -> bool {
+        let mut state = self.state.lock();
+        // If the next answer is made while the last is written, a fast link is not idle in between.
+        let writing_bytes = if has_spare_memory { 0 } else { state.writing_bytes };
+        let has_room = state.queued_bytes + writing_bytes < ROOM_BYTES;
+        if !has_room {
+            state.waiter = Some(waker.clone());
+        }
+        has_room
     }
 
     /// Returns once it has been closed.
@@ -116,9 +136,10 @@ impl Outbox {
 
     /// Ends the charges of a batch that the socket has taken.
     pub(crate) fn written(&self, charges: Vec<Charge>) {
-        let bytes = charges.iter().map(Charge::bytes).sum();
+        drop(charges);
         let mut state = self.state.lock();
-        state.unsent_bytes = state.unsent_bytes.saturating_sub(bytes);
+        state.writing_bytes = 0;
+        wake_if_drained(state);
     }
 
     fn take(&self) -> Option<Next> {
@@ -138,12 +159,27 @@ impl Outbox {
         for queue in state.queues.iter_mut().filter(|queue| queue.is_empty()) {
             queue.shrink_to_fit();
         }
+        (state.queued_bytes, state.writing_bytes) = (state.queued_bytes - bytes, bytes);
+        wake_if_drained(state);
         (!frames.is_empty()).then_some(Next::Frames(frames, charges))
+    }
+}
+
+fn wake_if_drained(mut state: MutexGuard<'_, State>) {
+    if state.queued_bytes < ROOM_BYTES
+        && let Some(waiter) = state.waiter.take()
+    {
+        // It may take a lock under which `has_room` is called.
+        drop(state);
+        waiter.wake();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::task::Wake;
+
     use larkspur_wire::Host;
 
     use super::*;
@@ -173,6 +209,28 @@ mod tests {
         assert_eq!(next_ids(&outbox), [PONG, 21]);
         assert_eq!(next_ids(&outbox), [22]);
         assert_eq!(outbox.unsent_bytes(), 0);
+    }
+
+    #[test]
+    fn whoever_found_no_room_is_woken_as_the_last_reply_is_taken_and_when_it_is_written() {
+        #[derive(Default)]
+        struct Flag(AtomicBool);
+        impl Wake for Flag {
+            fn wake(self: Arc<Self>) {
+                self.0.store(true, Relaxed);
+            }
+        }
+        let (outbox, woken) = (outbox(), Arc::<Flag>::default());
+        let waker = Waker::from(woken.clone());
+        (20..22).for_each(|id| outbox.push(Priority::Bulk, reply(id)));
+        assert!(!outbox.has_room(true, &waker));
+        next_ids(&outbox);
+        assert!(!woken.0.load(Relaxed));
+        let Some(Next::Frames(_, charges)) = outbox.take() else { panic!("no frames") };
+        assert!(woken.0.swap(false, Relaxed) && outbox.has_room(true, &waker));
+        assert!(!outbox.has_room(false, &waker));
+        outbox.written(charges);
+        assert!(woken.0.load(Relaxed) && outbox.has_room(false, &waker));
     }
 
     #[test]

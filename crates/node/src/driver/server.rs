@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
@@ -21,12 +22,6 @@ const MAX_THREADS: usize = 4;
 
 /// An answer stops looking for more after this long.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
-
-/// A peer gets its next answer when less than this of its last is unsent: 20 ms at 100 Mbit/s.
-const UNSENT_BYTES: u64 = 256 << 10;
-
-/// How often peers that had too much unsent are looked at again.
-const RECHECK: Duration = Duration::from_millis(10);
 
 /// A thread that has had no request for this long is not in the middle of serving a join.
 const IDLE_TIME: Duration = Duration::from_millis(500);
@@ -55,11 +50,19 @@ struct Pending {
     wake: Condvar,
 }
 
+/// A peer has room for its next answer.
+impl Wake for Pending {
+    fn wake(self: Arc<Self>) {
+        let _nobody_is_about_to_wait = self.queue.lock();
+        self.wake.notify_one();
+    }
+}
+
 pub(super) struct Server {
     shared: Arc<Shared>,
     log: Option<RequestLog>,
     /// By [`Service`].
-    pending: [Pending; 2],
+    pending: [Arc<Pending>; 2],
     nodes: Mutex<HashMap<PeerId, NodeId>>,
     served_bytes: AtomicU64,
 }
@@ -69,8 +72,9 @@ impl Server {
         Self {
             shared,
             log,
-            pending: [(); 2]
-                .map(|()| Pending { queue: Mutex::new(Queue::bounded()), wake: Condvar::new() }),
+            pending: [(); 2].map(|()| {
+                Arc::new(Pending { queue: Mutex::new(Queue::bounded()), wake: Condvar::new() })
+            }),
             nodes: Mutex::default(),
             served_bytes: AtomicU64::new(0),
         }
@@ -134,21 +138,18 @@ impl Server {
         }
     }
 
-    fn next(&self, pending: &Pending, net: &Network) -> Option<(Turn, (Raw, Permit))> {
+    fn next(&self, pending: &Arc<Pending>, net: &Network) -> Option<(Turn, (Raw, Permit))> {
+        let waker = Waker::from(pending.clone());
         let (mut queue, mut is_idle) = (pending.queue.lock(), false);
         while !self.shared.is_stopping() {
-            match queue.pop(|peer| net.unsent(peer) < UNSENT_BYTES) {
-                Some(next) => return Some(next),
-                None if queue.is_empty() && is_idle => pending.wake.wait(&mut queue),
-                None if queue.is_empty() => {
-                    is_idle = pending.wake.wait_for(&mut queue, IDLE_TIME).timed_out();
-                    if is_idle {
-                        MutexGuard::unlocked(&mut queue, release_spare_memory);
-                    }
-                }
-                None => {
-                    pending.wake.wait_for(&mut queue, RECHECK);
-                }
+            if let Some(next) = queue.pop(|peer| net.has_room(peer, &waker)) {
+                return Some(next);
+            }
+            if is_idle {
+                pending.wake.wait(&mut queue);
+            } else if pending.wake.wait_for(&mut queue, IDLE_TIME).timed_out() {
+                is_idle = true;
+                MutexGuard::unlocked(&mut queue, release_spare_memory);
             }
         }
         None
