@@ -8,15 +8,14 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 
-/// What the device is given at a time. It is copied to an aligned address first, and should still be
-/// in the processor's cache then. Less would leave the device idle more often.
+/// What the device is given at a time. It is copied to an aligned address first.
 const BUFFER_BYTES: usize = 4 << 20;
 
 /// The direct appends to one file, of which one at a time is under way.
@@ -37,6 +36,14 @@ struct State {
 /// The parts of an append, each with its offset in the file.
 struct Append(Vec<(u64, Vec<u8>)>);
 
+/// Bytes for `offset` of the file, which lie in `buffer` from the aligned address at `start` on.
+struct Block {
+    buffer: Vec<u8>,
+    start: usize,
+    offset: u64,
+    is_whole_pages: bool,
+}
+
 impl DirectAppends {
     /// Starts to write `parts` at `offset` of `file`, which is at `path`.
     pub(super) fn begin(
@@ -46,13 +53,13 @@ impl DirectAppends {
         offset: u64,
     ) -> io::Result<()> {
         let append = Arc::new(Append::new(parts, offset));
-        let buffer = Vec::with_capacity(BUFFER_BYTES);
+        let buffers = [(); 2].map(|()| Vec::with_capacity(BUFFER_BYTES));
         let cached = file.try_clone()?;
         let direct = fs::File::options().write(true).custom_flags(DIRECT).open(path).ok();
         let mut state = self.state.lock();
         state.wait()?;
         *self.last.write() = Some(append.clone());
-        let write = move || append.write(buffer, &cached, direct.as_ref());
+        let write = move || append.write(buffers, &cached, direct.as_ref());
         state.thread = Some(thread::Builder::new().name("store-append".into()).spawn(write)?);
         Ok(())
     }
@@ -131,45 +138,64 @@ impl Append {
         part.get((offset - start) as usize..)?.get(..len)
     }
 
-    /// Only whole pages can bypass the cache. The two at the ends, which other writes share, go
-    /// through it, and so no page is ever written in both ways.
+    /// One buffer is filled while the other is written, so that the device is never idle.
     fn write(
         &self,
-        mut buffer: Vec<u8>,
+        buffers: [Vec<u8>; 2],
         cached: &fs::File,
         direct: Option<&fs::File>,
     ) -> io::Result<()> {
+        thread::scope(|scope| {
+            let ((to_fill, empty), (to_write, full)) = (mpsc::channel(), mpsc::channel());
+            buffers.into_iter().for_each(|buffer| _ = to_fill.send(buffer));
+            let fill = move || self.blocks(empty).try_for_each(|block| to_write.send(block));
+            thread::Builder::new().name("store-append".into()).spawn_scoped(scope, fill)?;
+            for Block { buffer, start, offset, is_whole_pages } in full {
+                let file = direct.filter(|_| is_whole_pages).unwrap_or(cached);
+                match file.write_all_at(&buffer[start..], offset) {
+                    // Some file systems refuse only now, and some need larger blocks.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                        cached.write_all_at(&buffer[start..], offset)?
+                    }
+                    written => written?,
+                }
+                to_fill.send(buffer).ok();
+            }
+            Ok(())
+        })
+    }
+
+    /// Copies it into `buffers`. Only whole pages can bypass the cache. The two at the ends, which
+    /// other writes share, are blocks of their own, and so no page is ever written in both ways.
+    fn blocks(&self, buffers: mpsc::Receiver<Vec<u8>>) -> impl Iterator<Item = Block> {
         let page = rustix::param::page_size();
-        let skipped = buffer.as_ptr().addr().wrapping_neg() % page;
-        let most = (buffer.capacity() - skipped) / page * page;
         let mut parts = self.0.iter().map(|(_, part)| &part[..]);
         let (mut offset, mut part) = (self.start(), &[][..]);
-        while offset < self.end() {
+        std::iter::from_fn(move || {
             let (left, in_page) = ((self.end() - offset) as usize, offset as usize % page);
-            let is_whole = in_page == 0 && left >= page;
-            let len =
-                if is_whole { most.min(left / page * page) } else { left.min(page - in_page) };
+            if left == 0 {
+                return None;
+            }
+            let mut buffer = buffers.recv().ok()?;
+            let start = buffer.as_ptr().addr().wrapping_neg() % page;
+            let is_whole_pages = in_page == 0 && left >= page;
+            let len = match is_whole_pages {
+                true => left.min(buffer.capacity() - start) / page * page,
+                false => left.min(page - in_page),
+            };
             buffer.clear();
-            buffer.resize(skipped, 0);
-            while buffer.len() < skipped + len {
+            buffer.resize(start, 0);
+            while buffer.len() < start + len {
                 if part.is_empty() {
                     part = parts.next().expect("the parts reach the end");
                 }
                 let taken;
-                (taken, part) = part.split_at(part.len().min(skipped + len - buffer.len()));
+                (taken, part) = part.split_at(part.len().min(start + len - buffer.len()));
                 buffer.extend_from_slice(taken);
             }
-            let (file, bytes) = (direct.filter(|_| is_whole).unwrap_or(cached), &buffer[skipped..]);
-            match file.write_all_at(bytes, offset) {
-                // Some file systems refuse only now, and some need larger blocks.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
-                    cached.write_all_at(bytes, offset)?
-                }
-                written => written?,
-            }
             offset += len as u64;
-        }
-        Ok(())
+            Some(Block { buffer, start, offset: offset - len as u64, is_whole_pages })
+        })
     }
 }
 
