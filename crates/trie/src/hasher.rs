@@ -84,12 +84,20 @@ struct Part {
     node: u32,
 }
 
-/// A small subtree whose parent is not small.
+/// A subtree of leaves alone, which is large or whose parent is not small.
 #[derive(Clone, Copy, Debug)]
-struct Small {
+struct Noted {
     first_part: u32,
+    last_part: u32,
     depth: u8,
     node: u32,
+}
+
+impl Noted {
+    /// The group that starts with `part`, whose index is `first`.
+    fn new(first: usize, part: &Part, depth: u8) -> Self {
+        Self { first_part: first as u32, last_part: part.other_end, depth, node: part.node }
+    }
 }
 
 /// Hashes any number of trees together.
@@ -101,7 +109,7 @@ pub struct Hasher {
     keys: Vec<B256>,
     /// The indexes of each tree's parts.
     trees: Vec<Range<usize>>,
-    small: Vec<Small>,
+    noted: Vec<Noted>,
     /// Every node, if it is tracing.
     trace: Option<Trace>,
 }
@@ -190,7 +198,13 @@ impl Hasher {
             }
         }
         self.batch.flush();
-        self.small.sort_by_key(|small| small.first_part);
+        for tree in self.trees.iter().filter(|tree| tree.len() > SMALL_SUBTREE) {
+            let top = &self.parts[tree.start];
+            if !top.has_subtree {
+                self.noted.push(Noted::new(tree.start, top, top.top));
+            }
+        }
+        self.noted.sort_by_key(|it| u64::from(it.first_part) << 8 | u64::from(it.depth));
         Hashed(self)
     }
 
@@ -268,9 +282,8 @@ impl Hasher {
         });
         if has_subtree || last - first >= SMALL_SUBTREE {
             for (index, child) in children(parts, first, depth) {
-                if !child.has_subtree && child.other_end as usize - index < SMALL_SUBTREE {
-                    let depth = depth as u8 + 1;
-                    self.small.push(Small { first_part: index as u32, depth, node: child.node });
+                if !child.has_subtree {
+                    self.noted.push(Noted::new(index, child, depth as u8 + 1));
                 }
             }
         }
@@ -313,13 +326,15 @@ impl Hashed {
         self.top(tree).map_or(EMPTY_ROOT, |top| top.hash())
     }
 
-    /// The small subtrees of a tree whose parents are not small, in ascending order.
-    pub fn small_subtrees(&self, tree: usize) -> impl ExactSizeIterator<Item = Subtree> {
-        let Hasher { batch, keys, trees, small, .. } = &self.0;
-        let before = |part| small.partition_point(|small| (small.first_part as usize) < part);
-        small[before(trees[tree].start)..before(trees[tree].end)].iter().map(|small| Subtree {
-            path: Path::new(&keys[small.first_part as usize], small.depth.into()),
-            node: batch.refs()[small.node as usize],
+    /// The subtrees of a tree that have no given subtree in them, and are large or have a parent that
+    /// is not small. They ascend by path, and each comes with its number of leaves.
+    pub(crate) fn subtrees(&self, tree: usize) -> impl ExactSizeIterator<Item = (Subtree, u32)> {
+        let Hasher { batch, keys, trees, noted, .. } = &self.0;
+        let before = |part| noted.partition_point(|it| (it.first_part as usize) < part);
+        noted[before(trees[tree].start)..before(trees[tree].end)].iter().map(|it| {
+            let path = Path::new(&keys[it.first_part as usize], it.depth.into());
+            let node = batch.refs()[it.node as usize];
+            (Subtree { path, node }, it.last_part - it.first_part + 1)
         })
     }
 

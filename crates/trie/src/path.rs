@@ -195,13 +195,13 @@ impl Span {
     /// Whether `key` is in it.
     #[inline]
     pub fn contains(&self, key: &B256) -> bool {
-        self.first <= *key && *key <= self.last
+        !precedes(key, &self.first) && !precedes(&self.last, key)
     }
 
     /// Whether all of `other` is in it.
     #[inline]
     pub fn encloses(&self, other: &Self) -> bool {
-        self.first <= other.first && other.last <= self.last
+        !precedes(&other.first, &self.first) && !precedes(&self.last, &other.last)
     }
 
     /// Whether any of `other` is in it.

@@ -8,7 +8,8 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use larkspur_trie::{Kind, Leaves, Malformed, Packer, Path, Unpacker, Value, head, precedes};
 
-use crate::codec::{put_bytes, require, take_bytes};
+use super::page::Edit;
+use crate::codec::{put_bytes, put_bytes_with, put_number, require, take_bytes};
 
 /// Few runs of packed leaves take less for each, so this guesses how many some bytes hold.
 pub(super) const TYPICAL_LEAF_BYTES: usize = 40;
@@ -146,10 +147,32 @@ pub(super) fn pack(
     }
 }
 
-/// Appends the slots at these indexes to `out` as inline storage.
-pub(crate) fn pack_leaves(slots: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
-    let mut packer = Packer::new(Kind::Slot);
+/// Appends the slots at these indexes, which lie under `path`, to `out`.
+#[inline]
+pub(crate) fn pack_slots(path: &Path, slots: &Leaves, at: Range<usize>, out: &mut Vec<u8>) {
+    let mut packer = Packer::after(Kind::Slot, path.first_key());
     for index in at {
         packer.pack(&slots.keys()[index], slots.value_within(index), out);
+    }
+}
+
+/// The same for accounts. `inline` gives the inline storage of the one at an index.
+#[inline]
+pub(super) fn pack_accounts<'a>(
+    path: &Path,
+    accounts: &Leaves,
+    at: Range<usize>,
+    mut inline: impl FnMut(usize) -> Option<&'a Edit<'a>>,
+    out: &mut Vec<u8>,
+) {
+    let mut packer = Packer::after(Kind::Account, path.first_key());
+    for index in at {
+        packer.pack(&accounts.keys()[index], accounts.value_within(index), out);
+        match inline(index) {
+            Some(Edit { leaves, at, .. }) => {
+                put_bytes_with(out, |out| pack_slots(&Path::ROOT, leaves, at.clone(), out));
+            }
+            None => put_number(0, out),
+        }
     }
 }

@@ -14,11 +14,11 @@ mod scan;
 mod stored;
 
 pub(crate) use self::changes::encode_changes;
-pub(crate) use self::entry::{Entry, pack_leaves};
+pub(crate) use self::entry::{Entry, pack_slots};
 pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small_subtrees};
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
-pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, read_delta};
+pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, put_new_base, read_delta};
 pub use self::scan::InlineSlots;
 pub(crate) use self::scan::PageLeaves;
 pub(crate) use self::stored::{IndexedPage, Stored};

@@ -4,7 +4,9 @@ use std::mem;
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Leaves, Malformed, NodeRef, Path, Span, Subtree, Tree, Value, precedes};
+use larkspur_trie::{
+    Kind, Leaves, Malformed, NodeRef, Path, ProvenSubtree, Span, Subtree, Tree, Value, precedes,
+};
 
 use super::changes::apply_changes;
 use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
@@ -21,7 +23,7 @@ pub(crate) struct Edit<'a> {
     pub leaves: &'a Leaves,
     pub at: Range<usize>,
     /// Subtrees inside the span whose hashes are known already, ascending.
-    pub subtrees: &'a [Subtree],
+    pub subtrees: &'a [ProvenSubtree],
     /// The root that it was verified against.
     pub root: Option<B256>,
 }
@@ -47,7 +49,8 @@ impl Edit<'_> {
 
     /// What it says of `span`, which is the end of its own.
     pub(crate) fn narrowed_to(&self, span: Span) -> Self {
-        let before = self.subtrees.partition_point(|it| precedes(it.path.first_key(), &span.first));
+        let before =
+            self.subtrees.partition_point(|it| precedes(it.subtree.path.first_key(), &span.first));
         Self { span, at: self.within(span), subtrees: &self.subtrees[before..], ..*self }
     }
 }
@@ -222,8 +225,8 @@ impl Page {
         });
         let own = self.path;
         for Edit { subtrees, .. } in edits.iter().filter(|edit| !edit.subtrees.is_empty()) {
-            let from = &subtrees[subtrees.partition_point(|subtree| subtree.path < own)..];
-            self.learn(from.iter().take_while(|subtree| own.leads_to(&subtree.path)).copied());
+            let from = &subtrees[subtrees.partition_point(|it| it.subtree.path < own)..];
+            self.learn(from.iter().map(|it| it.subtree).take_while(|it| own.leads_to(&it.path)));
         }
     }
 

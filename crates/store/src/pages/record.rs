@@ -15,12 +15,12 @@
 
 use std::ops::Range;
 
-use larkspur_trie::{Malformed, NodeRef, Path, Subtree, Tree, precedes};
+use larkspur_trie::{Leaves, Malformed, NodeRef, Path, ProvenSubtree, Subtree, Tree, precedes};
 
 use super::changes::apply_changes;
-use super::entry::{TYPICAL_LEAF_BYTES, lie_under, unpack};
+use super::entry::{TYPICAL_LEAF_BYTES, lie_under, pack_accounts, pack_slots, unpack};
 use super::hashes::Piece;
-use super::page::Page;
+use super::page::{Edit, Page};
 use super::stored::{IndexedPage, Stored};
 use crate::codec::{
     put_bytes_with, put_location, put_node, put_path, put_tree, require, take, take_bytes,
@@ -100,6 +100,28 @@ pub(crate) fn put_base(
             put_subtree(subtree, heading, out);
             put_bytes_with(out, |out| piece.page.pack(path, start..start + len, out));
             start += len;
+        }
+    })
+}
+
+/// Adds a base of verified `leaves`: those of `subtrees`, which are all that lie under its path.
+/// `inline` gives the inline storage of the account at an index, and is asked in ascending order.
+pub(crate) fn put_new_base<'a>(
+    heading: &Heading,
+    subtrees: &[ProvenSubtree],
+    leaves: &Leaves,
+    mut inline: impl FnMut(usize) -> Option<&'a Edit<'a>>,
+    records: &mut Records,
+) -> Range<usize> {
+    records.push(RecordKind::Page, |out| {
+        heading.put(out);
+        for small in subtrees.iter().filter(|subtree| subtree.is_small()) {
+            let path = &small.subtree.path;
+            put_subtree(&small.subtree, heading, out);
+            put_bytes_with(out, |out| match heading.tree {
+                Tree::Accounts => pack_accounts(path, leaves, small.leaves(), &mut inline, out),
+                Tree::Storage(_) => pack_slots(path, leaves, small.leaves(), out),
+            });
         }
     })
 }

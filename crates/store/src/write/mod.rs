@@ -2,8 +2,8 @@
 //!
 //! 1. `set`: each of them becomes a [`WriteSet`], which says what some spans of some trees hold.
 //! 2. `plan`: the pages under those spans are read and edited (`draft`), each account's storage and
-//!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). This changes
-//!    nothing, and yields [`Changes`].
+//!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). Where the store
+//!    has nothing yet, there is a shorter way (`fresh`). This changes nothing, and yields [`Changes`].
 //! 3. `writer`: the changes are appended to the log under one commit record, and become the next
 //!    version of the index.
 
@@ -11,6 +11,7 @@ mod accounts;
 mod changes;
 mod draft;
 mod flat;
+mod fresh;
 mod locate;
 mod loss;
 mod plan;

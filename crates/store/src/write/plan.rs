@@ -69,7 +69,9 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     if set.roots == StorageRoots::Named {
         planner.prefetch(&targets);
     }
-    in_chunks(&targets, &mut changes, |targets, out| update_accounts(planner, targets, out))?;
+    in_chunks(planner, &targets, &mut changes, |targets, out| {
+        update_accounts(planner, targets, out)
+    })?;
     Ok(changes)
 }
 

@@ -42,9 +42,33 @@ pub struct ProvenRange {
     pub at: Range<usize>,
     /// The root that it was checked against. Healed leaves have none of their own.
     pub root: Option<B256>,
-    /// The small subtrees that lie wholly inside the span, in ascending order. They need not be
-    /// hashed again. The nodes on the span's edges are not complete, and are not here.
-    pub subtrees: Vec<Subtree>,
+    /// The subtrees that lie wholly inside the span, down to the largest small ones, by ascending
+    /// path. They need not be hashed again. The nodes on the span's edges are not complete, and are
+    /// not here.
+    pub subtrees: Vec<ProvenSubtree>,
+}
+
+/// A subtree that lies wholly inside a [`ProvenRange`].
+#[derive(Clone, Copy, Debug)]
+pub struct ProvenSubtree {
+    /// Its path and its top node.
+    pub subtree: Subtree,
+    first_leaf: u32,
+    leaf_count: u32,
+}
+
+impl ProvenSubtree {
+    /// Its leaves, as indexes of [`Proven::leaves`].
+    #[inline]
+    pub fn leaves(&self) -> Range<usize> {
+        self.first_leaf as usize..(self.first_leaf + self.leaf_count) as usize
+    }
+
+    /// Whether it has at most [`SMALL_SUBTREE`] leaves. Otherwise its children follow it.
+    #[inline]
+    pub fn is_small(&self) -> bool {
+        self.leaf_count as usize <= SMALL_SUBTREE
+    }
 }
 
 impl Proven {
@@ -98,12 +122,21 @@ impl ProvenRange {
     /// Takes from a checked tree the hashes that are complete.
     fn hashed(mut self, hashed: &Hashed, index: usize) -> Self {
         self.root = Some(hashed.root(index));
-        if self.at.len() > SMALL_SUBTREE {
-            let inside = |subtree: &Subtree| self.span.encloses(&subtree.path.span());
-            self.subtrees = hashed.small_subtrees(index).collect();
-            while self.subtrees.pop_if(|last| !inside(last)).is_some() {}
-            let outside = self.subtrees.iter().take_while(|first| !inside(first)).count();
-            self.subtrees.drain(..outside);
+        if self.at.len() <= SMALL_SUBTREE {
+            return self;
+        }
+        let subtrees = hashed.subtrees(index);
+        self.subtrees.reserve(subtrees.len());
+        // Each leaf is in exactly one of the small ones.
+        let mut first_leaf = self.at.start as u32;
+        for (subtree, leaf_count) in subtrees {
+            let proven = ProvenSubtree { subtree, first_leaf, leaf_count };
+            if proven.is_small() {
+                first_leaf += leaf_count;
+            }
+            if self.span.encloses(&subtree.path.span()) {
+                self.subtrees.push(proven);
+            }
         }
         self
     }

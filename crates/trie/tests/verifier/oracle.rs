@@ -129,11 +129,16 @@ impl Oracle {
         assert!(range.span.first <= range.span.last);
         assert!(proven.leaves(self.tree).slice(range.at.clone()).eq(expected.iter()));
 
-        for Subtree { path, node } in &range.subtrees {
+        for proven_subtree in &range.subtrees {
+            let Subtree { path, node } = &proven_subtree.subtree;
             assert!(range.span.encloses(&path.span()), "{path:?} is on an edge");
             assert_eq!(*node, NodeRef::to(&self.nodes[path]), "at {path:?}");
+            let under = expected.iter().filter(|(key, _)| path.covers(key));
+            assert!(proven.leaves(self.tree).slice(proven_subtree.leaves()).eq(under));
         }
-        assert!(range.subtrees.is_sorted_by(|a, b| a.path.span().last < b.path.span().first));
+        assert!(range.subtrees.is_sorted_by(|a, b| a.subtree.path < b.subtree.path));
+        let small = range.subtrees.iter().filter(|it| it.is_small());
+        assert!(small.is_sorted_by(|a, b| a.subtree.path.lies_before(&b.subtree.path)));
     }
 }
 
