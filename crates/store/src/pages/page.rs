@@ -5,14 +5,12 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{
-    Kind, Leaves, Malformed, NodeRef, Path, ProvenSubtree, Span, Subtree, Tree, Value, precedes,
+    Kind, Leaves, Malformed, NodeRef, Path, Proven, ProvenRange, ProvenSubtree, Span, Subtree,
+    Tree, Value, precedes,
 };
 
 use super::changes::apply_changes;
 use super::entry::{Entry, Extent, count_before, pack, unpack_inline};
-
-/// A key, and a value of middling length.
-const USUAL_LEAF_BYTES: usize = 50;
 
 /// A statement that a span of a tree holds exactly these leaves. Every write is made of them.
 #[derive(Clone, Debug)]
@@ -26,17 +24,31 @@ pub(crate) struct Edit<'a> {
     pub subtrees: &'a [ProvenSubtree],
     /// The root that it was verified against.
     pub root: Option<B256>,
+    /// If it is a range of accounts that came with their storage, what proved both.
+    pub inline: Option<&'a Proven>,
 }
 
-impl Edit<'_> {
+impl<'a> Edit<'a> {
+    /// One of the ranges of `proven`.
+    pub(crate) fn of(proven: &'a Proven, range: &'a ProvenRange) -> Self {
+        let ProvenRange { tree, span, at, root, subtrees, .. } = range;
+        let (leaves, at) = (proven.leaves(*tree), at.clone());
+        Self { tree: *tree, span: *span, leaves, at, subtrees, root: *root, inline: None }
+    }
+
+    /// The storage that came with its accounts in `span`.
+    pub(crate) fn inline_within(&self, span: Span) -> &'a [ProvenRange] {
+        let (Some(proven), Some(span)) = (self.inline, self.span.intersection(&span)) else {
+            return &[];
+        };
+        let ranges = proven.ranges();
+        let start = ranges.partition_point(|range| range.tree < Tree::Storage(span.first));
+        &ranges[start..ranges.partition_point(|range| range.tree <= Tree::Storage(span.last))]
+    }
+
     /// The size of its leaves.
     pub(crate) fn bytes(&self) -> usize {
         self.leaves.bytes_at(self.at.clone())
-    }
-
-    /// A guess at that, for which no leaf has to be brought into the processor's cache.
-    pub(crate) fn rough_bytes(&self) -> usize {
-        self.at.len() * USUAL_LEAF_BYTES
     }
 
     /// The indexes of its leaves in `span`.

@@ -18,8 +18,26 @@ use crate::index::Slot;
 use crate::pages::{Edit, Heading, put_new_base};
 use crate::{Debt, DebtChange, Result};
 
+/// Adds the changes for `targets` to `out`, in order. `by_drafts` is given those that are not fresh.
+pub(super) fn write_fresh_or<'a>(
+    planner: &Planner<'_>,
+    mut targets: &[Target<'a>],
+    out: &mut Changes,
+    by_drafts: impl Fn(&[Target<'a>], &mut Changes) -> Result<()>,
+) -> Result<()> {
+    let fresh = |(at, target)| Some((at, FreshPages::of(planner, target)?));
+    while let Some((at, pages)) = targets.iter().enumerate().find_map(fresh) {
+        if at > 0 {
+            by_drafts(&targets[..at], out)?;
+        }
+        pages.write(planner, out)?;
+        targets = &targets[at + 1..];
+    }
+    if targets.is_empty() { Ok(()) } else { by_drafts(targets, out) }
+}
+
 /// The pages that take the place of one empty slot.
-pub(super) struct FreshPages<'a> {
+struct FreshPages<'a> {
     edit: &'a Edit<'a>,
     /// The indexes of the edit's leaves that lie under the slot.
     at: Range<usize>,
@@ -43,7 +61,7 @@ struct Contract<'a> {
 
 impl<'a> FreshPages<'a> {
     /// The pages of `target`, if its slot is empty and one range proves all that is under it.
-    pub(super) fn of(planner: &Planner<'_>, target: &Target<'a>) -> Option<Self> {
+    fn of(planner: &Planner<'_>, target: &Target<'a>) -> Option<Self> {
         let (Slot::Empty, [edit]) = (target.slot, target.edits) else { return None };
         if !target.inline.is_empty() || !planner.merges.is_empty() {
             return None;
@@ -83,7 +101,7 @@ impl<'a> FreshPages<'a> {
     }
 
     /// Adds its records to `out`, with the storage and the debts of its accounts.
-    pub(super) fn write(self, planner: &Planner<'_>, out: &mut Changes) -> Result<()> {
+    fn write(self, planner: &Planner<'_>, out: &mut Changes) -> Result<()> {
         let Edit { tree, leaves, .. } = *self.edit;
         let mut inline = self.contracts.iter().filter(|it| it.inline_bytes > 0).peekable();
         let mut inline_of = |index| inline.next_if(|it| it.index == index)?.storage;

@@ -4,6 +4,7 @@ use alloy_primitives::B256;
 use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 
 use super::planner::Planner;
+use super::set::sort_and_merge;
 use crate::index::Slot;
 use crate::pages::{Edit, Stored};
 
@@ -53,9 +54,29 @@ impl<'a> Target<'a> {
         self.edits.iter().map(|edit| edit.leaves.bytes_at(edit.within(span))).sum()
     }
 
-    /// About the size of all leaves that it brings, those of storage included.
+    /// The size of all leaves that it brings, those of storage included.
     pub(super) fn brought_bytes(&self) -> usize {
-        self.own_bytes() + self.storage.iter().map(Edit::rough_bytes).sum::<usize>()
+        let inline_bytes = |edit: &Edit<'_>| {
+            let ranges = edit.inline_within(self.path.span());
+            let (first, last) = (ranges.first()?, ranges.last()?);
+            Some(edit.inline?.leaves(first.tree).bytes_at(first.at.start..last.at.end))
+        };
+        let storage = self.storage.iter().map(Edit::bytes);
+        self.own_bytes() + storage.chain(self.edits.iter().filter_map(inline_bytes)).sum::<usize>()
+    }
+
+    /// Its edits of storage, and with them the storage that came with its accounts.
+    pub(super) fn all_storage(&self) -> Vec<Edit<'a>> {
+        let mut all = self.storage.to_vec();
+        for edit in self.edits {
+            let Some(proven) = edit.inline else { continue };
+            let ranges = edit.inline_within(self.path.span());
+            all.extend(ranges.iter().map(|range| Edit::of(proven, range)));
+        }
+        if !self.storage.is_empty() {
+            sort_and_merge(&mut all);
+        }
+        all
     }
 
     /// The size of the whole storage trees that it brings, most of which will lie inline.

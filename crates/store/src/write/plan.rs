@@ -57,7 +57,7 @@ fn plan_merging_below(
 fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let (mut changes, mut targets) = (Changes::default(), Vec::new());
     // A larger write is made in parts.
-    let bytes = set.edits.iter().map(|edit| edit.rough_bytes() * 5 / 4 + EDIT_BYTES);
+    let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
     changes.records.reserve(bytes.sum::<usize>().min(2 * PARALLEL_BYTES));
     let (edits, storage) = set.split();
     if !set.edits.is_empty() {
@@ -69,9 +69,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     if set.roots == StorageRoots::Named {
         planner.prefetch(&targets);
     }
-    in_chunks(planner, &targets, &mut changes, |targets, out| {
-        update_accounts(planner, targets, out)
-    })?;
+    in_chunks(&targets, &mut changes, |targets, out| update_accounts(planner, targets, out))?;
     Ok(changes)
 }
 

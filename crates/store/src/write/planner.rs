@@ -10,7 +10,6 @@ use rayon::prelude::*;
 use super::changes::Changes;
 use super::draft::Draft;
 use super::flat::flat_bytes_of_pages;
-use super::fresh::FreshPages;
 use super::locate::Target;
 use super::set::StorageRoots;
 use super::writer::Writer;
@@ -132,24 +131,12 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// Adds the changes for `targets` to `out`, a few at a time. `edit` is given those that need drafts.
+/// Has `work` add the changes for a few of `targets` at a time to `out`.
 pub(super) fn in_chunks<'a>(
-    planner: &Planner<'_>,
     targets: &[Target<'a>],
     out: &mut Changes,
-    edit: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
+    work: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
-    let work = |mut chunk: &[Target<'a>], out: &mut Changes| {
-        let fresh = |(at, target)| Some((at, FreshPages::of(planner, target)?));
-        while let Some((at, pages)) = chunk.iter().enumerate().find_map(fresh) {
-            if at > 0 {
-                edit(&chunk[..at], out)?;
-            }
-            pages.write(planner, out)?;
-            chunk = &chunk[at + 1..];
-        }
-        if chunk.is_empty() { Ok(()) } else { edit(chunk, out) }
-    };
     let chunks = chunks(targets);
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
     let is_large = targets.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;

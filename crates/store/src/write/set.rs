@@ -35,35 +35,18 @@ pub(crate) struct WriteSet<'a> {
 impl<'a> WriteSet<'a> {
     /// What was proven against one root. Where two say the same, it is said once.
     pub(crate) fn of_proven(all: &'a [Proven]) -> Self {
-        let edits_of = |proven: &'a Proven| {
-            proven.ranges().iter().map(|ProvenRange { tree, span, at, root, subtrees, .. }| Edit {
-                tree: *tree,
-                span: *span,
-                leaves: proven.leaves(*tree),
-                at: at.clone(),
-                subtrees,
-                root: *root,
-            })
-        };
-        // Each one's edits ascend, so in this order there is little left to sort.
-        let mut all = Vec::from_iter(all);
-        all.sort_by_key(|proven| proven.ranges().last().map(|range| range.tree));
-        let mut edits = Vec::with_capacity(all.iter().map(|proven| proven.ranges().len()).sum());
-        edits.extend(all.iter().copied().flat_map(edits_of));
-        edits.sort_by(|a, b| {
-            let widest_first =
-                || a.span.first.cmp(&b.span.first).then(b.span.last.cmp(&a.span.last));
-            a.tree.cmp(&b.tree).then_with(widest_first)
-        });
-        edits.dedup_by(|edit, before| {
-            if edit.tree != before.tree || precedes(&before.span.last, &edit.span.first) {
-                return false;
+        let mut edits = Vec::new();
+        for proven in all {
+            match proven.ranges() {
+                // Its storage is thousands of tiny trees. They become edits later, on all cores.
+                [accounts @ ProvenRange { tree: Tree::Accounts, root: Some(_), .. }, ..] => {
+                    edits.push(Edit { inline: Some(proven), ..Edit::of(proven, accounts) });
+                }
+                ranges => edits.extend(ranges.iter().map(|range| Edit::of(proven, range))),
             }
-            let Some(rest) = edit.span.after(&before.span.last) else { return true };
-            *edit = edit.narrowed_to(rest);
-            false
-        });
-        let codes = all.into_iter().flat_map(Proven::codes).collect();
+        }
+        sort_and_merge(&mut edits);
+        let codes = all.iter().flat_map(Proven::codes).collect();
         Self { edits, codes, roots: StorageRoots::Named }
     }
 
@@ -71,6 +54,22 @@ impl<'a> WriteSet<'a> {
     pub(super) fn split(&self) -> (&[Edit<'a>], &[Edit<'a>]) {
         self.edits.split_at(self.edits.partition_point(|edit| edit.tree == Tree::Accounts))
     }
+}
+
+/// Sorts edits that were proven against one root, and takes out what two of them both say.
+pub(super) fn sort_and_merge(edits: &mut Vec<Edit<'_>>) {
+    edits.sort_by(|a, b| {
+        let widest_first = || a.span.first.cmp(&b.span.first).then(b.span.last.cmp(&a.span.last));
+        a.tree.cmp(&b.tree).then_with(widest_first)
+    });
+    edits.dedup_by(|edit, before| {
+        if edit.tree != before.tree || precedes(&before.span.last, &edit.span.first) {
+            return false;
+        }
+        let Some(rest) = edit.span.after(&before.span.last) else { return true };
+        *edit = edit.narrowed_to(rest);
+        false
+    });
 }
 
 /// Spans of trees, each with the indexes of its leaves.
@@ -176,6 +175,7 @@ impl Batch {
             at: at.clone(),
             subtrees: &[],
             root: None,
+            inline: None,
         };
         let edits = self.account_spans.iter().chain(&self.slot_spans).map(edit).collect();
         WriteSet { edits, codes: self.codes.codes().iter().collect(), roots }
