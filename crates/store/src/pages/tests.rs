@@ -32,7 +32,8 @@ fn edits_keep_no_stale_hash_and_can_be_reverted() {
         model.extend(new.clone());
         let leaves = &Leaves::from_iter(new);
         let (tree, at) = (Tree::Storage(a), 0..leaves.len());
-        let before = page.edit(&[Edit { tree, span, leaves, at, subtrees: &[], root: None }]);
+        let before =
+            page.edit(&[Edit { tree, span, leaves, at, subtrees: &[], root: None, inline: None }]);
         assert_eq!(leaves_of(&page), Leaves::from_iter(model.clone()));
 
         let (mut revert, mut packed) = (Vec::new(), Vec::new());
@@ -55,7 +56,7 @@ fn packed_slots_that_do_not_ascend_or_have_a_leading_zero_are_refused() {
     let decodes = |slots: &[(u8, u8)]| {
         let leaves = Leaves::from_iter(slots.iter().map(|it| (B256::repeat_byte(it.0), [it.1])));
         let mut packed = Vec::new();
-        pack_leaves(&leaves, 0..leaves.len(), &mut packed);
+        pack_slots(&Path::ROOT, &leaves, 0..leaves.len(), &mut packed);
         Page::of_inline(&packed).is_ok()
     };
     assert!(decodes(&[(1, 1), (2, 1)]));

@@ -2,6 +2,7 @@
 
 mod audit;
 mod crashes;
+mod downloads;
 mod folder;
 mod forgeries;
 mod fuzz;
