@@ -236,10 +236,12 @@ impl Span {
         (f64::from(width) + 1.0) / 2f64.powi(256)
     }
 
-    /// Its beginning, no wider than `share` of all keys and at least one key.
+    /// Its beginning, which has at least one key and otherwise `share` of all keys, to within an
+    /// eighth. It ends at a round key, where large subtrees end, so that no page is cut in two.
     pub fn cut(&self, share: f64) -> Self {
         let width = U256::saturating_from(share * 2f64.powi(256));
-        let last = U256::from_be_bytes(self.first.0).saturating_add(width);
-        Self { first: self.first, last: B256::from(last).min(self.last) }
+        let unit = U256::ONE << width.bit_len().saturating_sub(3);
+        let end = U256::from_be_bytes(self.first.0).saturating_add(width - (unit >> 1));
+        Self { first: self.first, last: B256::from(end | (unit - U256::ONE)).min(self.last) }
     }
 }
