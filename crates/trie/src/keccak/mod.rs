@@ -35,7 +35,9 @@ pub(crate) fn keccak_each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: 
 /// The hash of each message. Nothing is decided lane by lane, which makes this the faster way.
 fn keccak_padded(messages: Padded<'_>) -> [B256; LANES] {
     #[cfg(target_arch = "x86_64")]
-    if let Some(hashes) = wide::try_padded(messages) {
+    if let Some(hashes) =
+        wide::try_padded_avx512(messages).or_else(|| wide::try_padded_avx2(messages))
+    {
         return hashes;
     }
     padded_portably(messages)
@@ -152,6 +154,8 @@ mod tests {
             let padded = padded.each_ref().map(|message| message.as_chunks().0);
             let alone = messages.map(alloy_primitives::keccak256);
             assert_eq!([super::keccak_padded(padded), super::padded_portably(padded)], [alone; 2]);
+            #[cfg(target_arch = "x86_64")]
+            assert!(super::wide::try_padded_avx2(padded).is_none_or(|hashes| hashes == alone));
         }
     }
 

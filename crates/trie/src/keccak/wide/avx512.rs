@@ -1,56 +1,18 @@
 //! Keccak-256 on the eight lanes of AVX-512, twice as many as the `keccak` crate uses.
-//!
-//! This is the only unsafe code in the node. It needs `unsafe` to call functions compiled for
-//! instructions that were detected at run time, and to read a message's last bytes without copying
-//! them first. The parent module tests it against the portable way, on every length.
-#![allow(unsafe_code)]
 
 use std::arch::x86_64::*;
 use std::array::from_fn;
 
 use alloy_primitives::B256;
 
-use super::{LANES, Padded, RATE};
-
-/// The constant of each round, from the shift register that FIPS 202 defines them by.
-const ROUND_CONSTANTS: [i64; 24] = {
-    let (mut constants, mut register, mut step) = ([0; 24], 1u8, 0);
-    while step < 24 * 7 {
-        constants[step / 7] |= ((register & 1) as i64) << ((1 << (step % 7)) - 1);
-        register = (register << 1) ^ ((register >> 7) * 0x71);
-        step += 1;
-    }
-    constants
-};
+use super::{ROUND_CONSTANTS, round};
+use crate::keccak::{LANES, Padded, RATE};
 
 /// Each word of the state, for all lanes.
 type State = [__m512i; 25];
 
-/// Hashes the messages if this processor can, and otherwise hands them back.
-pub(super) fn try_each<'a, I: Iterator<Item = &'a [u8]>>(
-    messages: I,
-    hashes: &mut [B256],
-) -> Result<(), I> {
-    if !is_available() {
-        return Err(messages);
-    }
-    // SAFETY: the processor has both sets of instructions that `each` is compiled for.
-    unsafe { each(messages, hashes) };
-    Ok(())
-}
-
-/// Hashes the messages, if this processor can.
-pub(super) fn try_padded(messages: Padded<'_>) -> Option<[B256; LANES]> {
-    // SAFETY: the processor has the instructions that `padded` is compiled for.
-    is_available().then(|| unsafe { padded(messages) })
-}
-
-fn is_available() -> bool {
-    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
-}
-
 #[target_feature(enable = "avx512f")]
-fn padded(messages: Padded<'_>) -> [B256; LANES] {
+pub(super) fn padded(messages: Padded<'_>) -> [B256; LANES] {
     let mut state = [_mm512_setzero_si512(); 25];
     for index in 0..messages[0].len() {
         let mut halves = [[_mm512_setzero_si512(); LANES]; 2];
@@ -81,7 +43,7 @@ fn squeeze(state: &State) -> [B256; LANES] {
 }
 
 #[target_feature(enable = "avx512f,avx512bw")]
-fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
+pub(super) fn each<'a>(messages: impl Iterator<Item = &'a [u8]>, hashes: &mut [B256]) {
     let mut messages = messages.enumerate().fuse();
     let mut state = [_mm512_setzero_si512(); 25];
     let mut lanes: [(usize, &[u8]); LANES] = Default::default();
@@ -183,42 +145,19 @@ fn transpose(rows: [__m512i; 8]) -> [__m512i; 8] {
     interleave(interleave(pairs, 2), 4)
 }
 
-/// Keccak-f[1600], as FIPS 202 gives it. Words are indexed by `x + 5 * y`.
+/// Keccak-f[1600].
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn permute(a: &mut State) {
+fn permute(state: &mut State) {
     let xor3 = |a, b, c| _mm512_ternarylogic_epi64::<0x96>(a, b, c);
     let chi = |a, b, c| _mm512_ternarylogic_epi64::<0xd2>(a, b, c);
+    macro_rules! rotate {
+        ($word:expr, $bits:literal) => {
+            _mm512_rol_epi64::<$bits>($word)
+        };
+    }
     for constant in ROUND_CONSTANTS {
-        let parity: [_; 5] =
-            from_fn(|x| xor3(xor3(a[x], a[x + 5], a[x + 10]), a[x + 15], a[x + 20]));
-        let turned = parity.map(|column| _mm512_rol_epi64::<1>(column));
-        // Theta and rho of each word, listed in the order that pi puts them in.
-        macro_rules! moved {
-            ($($from:literal by $bits:literal),*) => {
-                [$(_mm512_rol_epi64::<$bits>(xor3(a[$from], parity[($from + 4) % 5], turned[($from + 1) % 5]))),*]
-            };
-        }
-        let b: State = moved![
-            0 by 0, 6 by 44, 12 by 43, 18 by 21, 24 by 14,
-            3 by 28, 9 by 20, 10 by 3, 16 by 45, 22 by 61,
-            1 by 1, 7 by 6, 13 by 25, 19 by 8, 20 by 18,
-            4 by 27, 5 by 36, 11 by 10, 17 by 15, 23 by 56,
-            2 by 62, 8 by 55, 14 by 39, 15 by 41, 21 by 2
-        ];
-        // Chi. It is spelled out because a loop is not always unrolled, and then takes twice as long.
-        macro_rules! mixed {
-            ($($row:literal),*) => {
-                [$(
-                    chi(b[$row], b[$row + 1], b[$row + 2]),
-                    chi(b[$row + 1], b[$row + 2], b[$row + 3]),
-                    chi(b[$row + 2], b[$row + 3], b[$row + 4]),
-                    chi(b[$row + 3], b[$row + 4], b[$row]),
-                    chi(b[$row + 4], b[$row], b[$row + 1])
-                ),*]
-            };
-        }
-        *a = mixed![0, 5, 10, 15, 20];
-        a[0] = _mm512_xor_si512(a[0], _mm512_set1_epi64(constant));
+        *state = round!(state, xor3, rotate, chi);
+        state[0] = _mm512_xor_si512(state[0], _mm512_set1_epi64(constant));
     }
 }

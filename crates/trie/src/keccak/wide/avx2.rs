@@ -1,0 +1,78 @@
+//! Keccak-256 on the four lanes of AVX2. The `keccak` crate has the same permutation, but keeps each
+//! state apart, and moving them into the lanes and out again adds a fifth to its time.
+
+use std::arch::x86_64::*;
+use std::array::from_fn;
+use std::mem::transmute;
+
+use alloy_primitives::B256;
+
+use super::{ROUND_CONSTANTS, round};
+use crate::keccak::{LANES, Padded, RATE};
+
+/// Each word of the state, for all lanes.
+type State = [__m256i; 25];
+
+#[target_feature(enable = "avx2")]
+pub(super) fn padded(messages: Padded<'_>) -> [B256; LANES] {
+    let mut hashes = [B256::ZERO; LANES];
+    for (messages, hashes) in messages.as_chunks::<4>().0.iter().zip(hashes.as_chunks_mut().0) {
+        let mut state = [_mm256_setzero_si256(); 25];
+        for index in 0..messages[0].len() {
+            absorb(&mut state, messages.map(|message| &message[index]));
+            permute(&mut state);
+        }
+        let [a, b, c, d, ..] = state;
+        // SAFETY: both types are 32 bytes, and every bit pattern is valid in each.
+        *hashes = transpose([a, b, c, d]).map(|hash| unsafe { transmute::<__m256i, B256>(hash) });
+    }
+    hashes
+}
+
+/// Mixes a block of each lane into the state.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn absorb(state: &mut State, blocks: [&[u8; RATE]; 4]) {
+    for (index, words) in state[..16].chunks_mut(4).enumerate() {
+        // SAFETY: both types are 32 bytes, and every bit pattern is valid in each.
+        let row = |lane: usize| unsafe {
+            transmute::<[u8; 32], __m256i>(blocks[lane].as_chunks().0[index])
+        };
+        for (word, block) in words.iter_mut().zip(transpose(from_fn(row))) {
+            *word = _mm256_xor_si256(*word, block);
+        }
+    }
+    let [a, b, c, d] = blocks.map(|block| i64::from_le_bytes(block.as_chunks().0[16]));
+    state[16] = _mm256_xor_si256(state[16], _mm256_setr_epi64x(a, b, c, d));
+}
+
+/// Turns four words of each lane into each word of the four lanes, and back.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+    let even = [_mm256_unpacklo_epi64(a, b), _mm256_unpacklo_epi64(c, d)];
+    let odd = [_mm256_unpackhi_epi64(a, b), _mm256_unpackhi_epi64(c, d)];
+    let low = |[ab, cd]: [__m256i; 2]| _mm256_permute2x128_si256::<0x20>(ab, cd);
+    let high = |[ab, cd]: [__m256i; 2]| _mm256_permute2x128_si256::<0x31>(ab, cd);
+    [low(even), low(odd), high(even), high(odd)]
+}
+
+/// Keccak-f[1600].
+#[inline]
+#[target_feature(enable = "avx2")]
+fn permute(state: &mut State) {
+    let xor3 = |a, b, c| _mm256_xor_si256(_mm256_xor_si256(a, b), c);
+    let chi = |a, b, c| _mm256_xor_si256(a, _mm256_andnot_si256(b, c));
+    macro_rules! rotate {
+        ($word:expr, $bits:literal) => {
+            _mm256_or_si256(
+                _mm256_slli_epi64::<$bits>($word),
+                _mm256_srli_epi64::<{ 64 - $bits }>($word),
+            )
+        };
+    }
+    for constant in ROUND_CONSTANTS {
+        *state = round!(state, xor3, rotate, chi);
+        state[0] = _mm256_xor_si256(state[0], _mm256_set1_epi64x(constant));
+    }
+}

@@ -1,0 +1,81 @@
+//! Keccak-256 with the vector instructions of x86, where that beats the `keccak` crate.
+//!
+//! This is the only unsafe code in the node. It needs `unsafe` to call functions compiled for
+//! instructions that were detected at run time, and to move bytes into vectors without copying
+//! them first. The parent module tests it against the portable way, on every length.
+#![allow(unsafe_code)]
+
+mod avx2;
+mod avx512;
+
+use alloy_primitives::B256;
+
+use super::{LANES, Padded};
+
+/// The constant of each round, from the shift register that FIPS 202 defines them by.
+const ROUND_CONSTANTS: [i64; 24] = {
+    let (mut constants, mut register, mut step) = ([0; 24], 1u8, 0);
+    while step < 24 * 7 {
+        constants[step / 7] |= ((register & 1) as i64) << ((1 << (step % 7)) - 1);
+        register = (register << 1) ^ ((register >> 7) * 0x71);
+        step += 1;
+    }
+    constants
+};
+
+/// Hashes the messages if this processor can, and otherwise hands them back.
+pub(super) fn try_each<'a, I: Iterator<Item = &'a [u8]>>(
+    messages: I,
+    hashes: &mut [B256],
+) -> Result<(), I> {
+    if !has_avx512() {
+        return Err(messages);
+    }
+    // SAFETY: the processor has both sets of instructions that `each` is compiled for.
+    unsafe { avx512::each(messages, hashes) };
+    Ok(())
+}
+
+/// Hashes the messages with AVX-512, if this processor has it.
+pub(super) fn try_padded_avx512(messages: Padded<'_>) -> Option<[B256; LANES]> {
+    // SAFETY: the processor has the instructions that `padded` is compiled for.
+    has_avx512().then(|| unsafe { avx512::padded(messages) })
+}
+
+/// The same with AVX2.
+pub(super) fn try_padded_avx2(messages: Padded<'_>) -> Option<[B256; LANES]> {
+    // SAFETY: the processor has the instructions that `padded` is compiled for.
+    is_x86_feature_detected!("avx2").then(|| unsafe { avx2::padded(messages) })
+}
+
+fn has_avx512() -> bool {
+    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw")
+}
+
+/// The state after a round of Keccak-f[1600], as FIPS 202 gives it, but without the round's constant.
+/// Words are indexed by `x + 5 * y`. It is spelled out because a loop is not always unrolled, and
+/// then takes twice as long.
+macro_rules! round {
+    ($a:ident, $xor3:ident, $rotate:ident, $chi:ident) => {{
+        let parity = [0, 1, 2, 3, 4].map(|x| $xor3($xor3($a[x], $a[x + 5], $a[x + 10]), $a[x + 15], $a[x + 20]));
+        let turned = parity.map(|column| $rotate!(column, 1));
+        let theta = |at: usize| $xor3(parity[(at + 4) % 5], turned[(at + 1) % 5], $a[at]);
+        // The words that pi puts in each row, and by how much rho rotates each.
+        let rows = round! {
+            @rows theta, $rotate, $chi,
+            [0 by 0, 6 by 44, 12 by 43, 18 by 21, 24 by 14],
+            [3 by 28, 9 by 20, 10 by 3, 16 by 45, 22 by 61],
+            [1 by 1, 7 by 6, 13 by 25, 19 by 8, 20 by 18],
+            [4 by 27, 5 by 36, 11 by 10, 17 by 15, 23 by 56],
+            [2 by 62, 8 by 55, 14 by 39, 15 by 41, 21 by 2]
+        };
+        *rows.as_flattened().as_array().expect("five rows of five")
+    }};
+    (@rows $theta:ident, $rotate:ident, $chi:ident, $([$($from:literal by $bits:literal),*]),*) => {
+        [$({
+            let [a, b, c, d, e] = [$($rotate!($theta($from), $bits)),*];
+            [$chi(a, b, c), $chi(b, c, d), $chi(c, d, e), $chi(d, e, a), $chi(e, a, b)]
+        }),*]
+    };
+}
+use round;
