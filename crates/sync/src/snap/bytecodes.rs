@@ -8,9 +8,10 @@
 //! late, and be asked of ever more peers until none could finish. So servers send a very large code
 //! only to a request that has room for it, and a code that is refused again and again is asked for so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use alloy_primitives::B256;
+use alloy_primitives::map::B256Map;
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_wire::LARGE_ITEM_BYTES;
 
@@ -35,7 +36,7 @@ const GUESSES_PER_LARGE_CODE: usize = 2;
 /// The missing codes, by their hashes.
 #[derive(Debug, Default)]
 pub(super) struct ByteCodes {
-    missing: BTreeMap<B256, Code>,
+    missing: B256Map<Code>,
     /// Those that nobody is counted on to send, each under its pivot.
     free: BTreeSet<(Option<Pivot>, B256)>,
     code_bytes: Ewma,
@@ -78,11 +79,15 @@ impl ByteCodes {
                 self.missing.remove(&hash);
             }
         }
+        if self.missing.is_empty() {
+            self.missing.shrink_to_fit();
+        }
     }
 
     /// Notes that an account names the code `hash` at `pivot`.
     pub(super) fn confirm(&mut self, hash: B256, pivot: Pivot) {
         if let Some(code) = self.missing.get_mut(&hash)
+            && code.confirmed != Some(pivot)
             && self.free.remove(&(code.confirmed.replace(pivot), hash))
         {
             self.free.insert((Some(pivot), hash));
