@@ -6,8 +6,7 @@
 use std::ops::Range;
 
 use larkspur_trie::{
-    Branches, Hasher, Kind, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, nibble,
-    shared_nibbles,
+    Branches, Hasher, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, nibble, shared_nibbles,
 };
 use rayon::prelude::*;
 
@@ -82,18 +81,14 @@ pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
             page.copy_leaves(at.clone(), &mut leaves);
             hasher.add(Parts::of(page.kind(), &leaves), path.depth());
         }
-        tops(hasher, pieces.len())
+        let hashed = hasher.finish();
+        (0..pieces.len()).map(move |index| hashed.top(index).expect("a piece has a leaf"))
     };
     if count(pieces) >= PARALLEL_LEAVES {
         pieces.par_chunks(HASHED_TOGETHER).flat_map_iter(hash).collect()
     } else {
         pieces.chunks(HASHED_TOGETHER).flat_map(hash).collect()
     }
-}
-
-fn tops(hasher: Hasher, count: usize) -> impl Iterator<Item = NodeRef> {
-    let hashed = hasher.finish();
-    (0..count).map(move |index| hashed.top(index).expect("a piece has a leaf"))
 }
 
 /// The largest small subtrees of each piece. Only those that its page does not know are hashed.
@@ -140,33 +135,60 @@ pub(crate) fn page_hashes(pieces: &[Piece<'_>]) -> Vec<PageHashes> {
     known.into_iter().zip(subtrees).map(finish).collect()
 }
 
-/// A page as its path and its small subtrees.
+/// A part of a page: a path, and all the small subtrees under it.
 pub(super) struct Outline<'a> {
     pub path: Path,
     pub subtrees: &'a [Subtree],
 }
 
-/// The node at the top of each page.
+impl<'a> Outline<'a> {
+    /// The path of its top branch. It must have two subtrees or more.
+    fn branch(&self) -> Path {
+        let [first, last] =
+            [0, self.subtrees.len() - 1].map(|at| self.subtrees[at].path.first_key());
+        Path::new(first, shared_nibbles(first, last))
+    }
+
+    /// The subtrees under each child of the branch at its path.
+    fn children(&self) -> impl Iterator<Item = &'a [Subtree]> + use<'a> {
+        let depth = self.path.depth();
+        self.subtrees.chunk_by(move |a, b| a.path.nibble(depth) == b.path.nibble(depth))
+    }
+}
+
+/// The node at the top of each outline. The inner nodes of all are hashed a level at a time.
 pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
-    let (mut branches, mut hasher) = (Branches::default(), Hasher::default());
-    let (mut flat, mut deep, no_leaves) = (Vec::new(), Vec::new(), Leaves::default());
-    for (at, &Outline { path, subtrees }) in outlines.iter().enumerate() {
-        if subtrees.len() == 1 {
+    let inner = || outlines.iter().filter(|outline| outline.subtrees.len() > 1);
+    let mut below = Vec::new();
+    for outline in inner() {
+        let branch = outline.branch();
+        if branch.depth() > outline.path.depth() {
+            below.push(Outline { path: branch, ..*outline });
             continue;
         }
-        // Most pages are one branch, of which the small subtrees are the children.
-        if subtrees.iter().all(|subtree| subtree.path.depth() == path.depth() + 1) {
-            branches.add(subtrees.iter().map(|it| (it.path.nibble(path.depth()), &it.node)));
-            flat.push(at);
-        } else {
-            hasher.add(Parts { subtrees, ..Parts::of(Kind::Slot, &no_leaves) }, path.depth());
-            deep.push(at);
+        for subtrees in outline.children().filter(|subtrees| subtrees.len() > 1) {
+            let path = Path::new(subtrees[0].path.first_key(), branch.depth() + 1);
+            below.push(Outline { path, subtrees });
         }
     }
-    let mut nodes = Vec::from_iter(outlines.iter().map(|outline| outline.subtrees[0].node));
-    let computed = branches.nodes().iter().copied().chain(tops(hasher, deep.len()));
-    for (at, node) in flat.into_iter().chain(deep).zip(computed) {
-        nodes[at] = node;
+    let below = if below.is_empty() { Vec::new() } else { hash_outlines(&below) };
+    let (mut below, mut branches) = (below.iter(), Branches::default());
+    let mut next_below = || below.next().expect("each inner node below has been hashed");
+    for outline in inner() {
+        let (branch, depth) = (outline.branch(), outline.path.depth());
+        if branch.depth() > depth {
+            branches.add_extension(depth, &branch, next_below());
+            continue;
+        }
+        branches.add(outline.children().map(|subtrees| match subtrees {
+            [only] => (only.path.nibble(depth), &only.node),
+            _ => (subtrees[0].path.nibble(depth), next_below()),
+        }));
     }
-    nodes
+    let mut hashed = branches.nodes().iter();
+    let top = |outline: &Outline<'_>| match outline.subtrees {
+        [only] => only.node,
+        _ => *hashed.next().expect("each inner node has been hashed"),
+    };
+    outlines.iter().map(top).collect()
 }

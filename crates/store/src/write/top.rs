@@ -115,7 +115,8 @@ impl<'a> Top<'a> {
         }
 
         let changed = &self.walked[first..];
-        let Census { children, branches, page_bytes, last } = Census::of(old, changed);
+        let Census { children, branches, page_bytes, last } =
+            Census::of(old, changed, self.merge_bytes);
         // A plan rewrites only what its edits reach, so an unchanged branch stays however small it is.
         let is_small = page_bytes < self.merge_bytes && !changed.is_empty();
         if branches == 0 && (children < 2 || is_small) {
@@ -189,7 +190,7 @@ fn outcome_of(content: &Content) -> Outcome {
     Outcome::Page { node: *node, bytes: record.len() as u64 + base.map_or(0, |base| base.bytes()) }
 }
 
-/// What a branch has under it after the write.
+/// What a branch has under it after the write, counted until it is clear that the branch stays.
 #[derive(Default)]
 struct Census {
     children: usize,
@@ -200,7 +201,7 @@ struct Census {
 }
 
 impl Census {
-    fn of(old: &[Slot], changed: &[(usize, Outcome)]) -> Self {
+    fn of(old: &[Slot], changed: &[(usize, Outcome)], enough_bytes: u64) -> Self {
         let (mut census, mut changed) = (Self::default(), changed.iter().peekable());
         for (nibble, slot) in old.iter().enumerate() {
             match (changed.next_if(|(at, _)| *at == nibble).map(|(_, outcome)| outcome), slot) {
@@ -210,6 +211,9 @@ impl Census {
                 (None, Slot::Page { stored, .. }) => census.page_bytes += stored.bytes(),
             }
             (census.children, census.last) = (census.children + 1, nibble);
+            if census.children > 1 && (census.branches > 0 || census.page_bytes >= enough_bytes) {
+                break;
+            }
         }
         census
     }
