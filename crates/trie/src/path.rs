@@ -93,7 +93,7 @@ impl Path {
     }
 
     /// This path, which must be shorter than a key, and one more nibble.
-    #[inline]
+    #[inline(always)]
     pub fn child(self, nibble: u8) -> Self {
         // All bits are written, since copying them after a write to only some would stall.
         let place = AFTER[self.depth()] ^ AFTER[self.depth() + 1];

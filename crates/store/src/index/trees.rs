@@ -1,6 +1,7 @@
 //! The index itself: its branches, and the ways in which they change.
 
 use std::collections::BTreeSet;
+use std::hint::black_box;
 use std::mem;
 
 use alloy_primitives::B256;
@@ -114,29 +115,26 @@ impl Index {
     pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = (Tree, &'a B256)>, siblings: bool) {
         let holder = |(tree, key)| Some((*self.trees.get(&tree)?, 0, key));
         let mut level = Vec::from_iter(keys.filter_map(holder));
+        let mut branches = Vec::with_capacity(level.len());
         for depth in 0..64 {
-            let branches = Vec::from_iter(level.iter().map(|(id, ..)| self.slots(*id)));
-            let is_branch = |slot: &Slot| u8::from(matches!(slot, Slot::Branch { .. }));
-            let mut seen = 0;
+            branches.clear();
+            branches.extend(level.iter().map(|(id, ..)| self.slots(*id)));
             for (slots, (_, nibble, _)) in branches.iter().zip(&level) {
-                seen |= if siblings {
-                    slots.iter().fold(0, |seen, it| seen | is_branch(it))
-                } else {
-                    is_branch(&slots[*nibble])
-                };
+                let slots = if siblings { slots } else { &slots[*nibble..=*nibble] };
+                slots.iter().for_each(|slot| _ = black_box(slot.node_ref().is_some()));
+                // A slot seldom lies in one line of the cache.
+                black_box(slots[slots.len() - 1]);
             }
-            if seen == 0 {
+            let mut branches = branches.iter();
+            level.retain_mut(|(id, nibble, key)| {
+                let slot = branches.next().map(|slots| &slots[*nibble]);
+                let Some(Slot::Branch { id: below, .. }) = slot else { return false };
+                (*id, *nibble) = (*below, larkspur_trie::nibble(key, depth).into());
+                true
+            });
+            if level.is_empty() {
                 return;
             }
-            let below = |(slots, (_, nibble, key)): (&&[Slot], &(_, usize, &'a B256))| match slots
-                [*nibble]
-            {
-                Slot::Branch { id, .. } => {
-                    Some((id, usize::from(larkspur_trie::nibble(key, depth)), *key))
-                }
-                _ => None,
-            };
-            level = branches.iter().zip(&level).filter_map(below).collect();
         }
     }
 
@@ -191,7 +189,15 @@ impl Index {
 
     /// Sets the hash of the branch at `path`.
     pub(crate) fn set_node(&mut self, tree: Tree, path: &Path, node: NodeRef) {
-        let (id, nibble) = self.make_way(tree, path);
+        self.make_way(tree, path);
+        self.set_node_above(path.depth(), node);
+    }
+
+    /// The same for the branch at `depth` on the way to the slot that was set last, which is still in
+    /// the processor's cache.
+    pub(crate) fn set_node_above(&mut self, depth: usize, node: NodeRef) {
+        let (_, path) = self.last_set.as_ref().expect("a slot has been set");
+        let (id, nibble) = (self.last_way[depth], nibble_above(path, depth));
         let Branch { slots, latest } = &mut self.branches[id.0 as usize];
         let old = slots[nibble].node().expect("the slot is a branch");
         if old != node {

@@ -40,6 +40,15 @@ pub(crate) struct PageChange {
     pub revert: Option<Range<usize>>,
 }
 
+/// The new hash of a branch of the index.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BranchChange {
+    /// The last of [`Changes::pages`] that lies under it, and how far down that page's path it is.
+    pub page: u32,
+    pub depth: u8,
+    pub node: NodeRef,
+}
+
 /// A held page, and the places in [`Changes::records`] of the copies of its records.
 #[derive(Clone, Debug)]
 pub(crate) struct HeldCopy {
@@ -55,8 +64,7 @@ pub(crate) struct Changes {
     pub pages: Vec<PageChange>,
     pub reverts: Vec<u8>,
     pub held_copies: Vec<HeldCopy>,
-    /// The new hashes of the branches above those pages.
-    pub branches: Vec<(Tree, Path, NodeRef)>,
+    pub branches: Vec<BranchChange>,
     /// Code that is added or moved, with its record, and code that is collected.
     pub codes: Vec<(B256, Range<usize>)>,
     pub dropped_codes: Vec<B256>,
@@ -108,6 +116,9 @@ impl Changes {
                 shift(record, self.records.len());
             }
             revert.iter_mut().for_each(|revert| shift(revert, self.reverts.len()));
+        }
+        for branch in &mut other.branches {
+            branch.page += self.pages.len() as u32;
         }
         self.records.append(other.records);
         self.pages.extend(other.pages);

@@ -8,7 +8,7 @@ use std::ops::Range;
 use alloy_primitives::B256;
 use larkspur_trie::{Branches, EMPTY_ROOT, NodeRef, Path, Tree};
 
-use super::changes::{Changes, Content, PageChange};
+use super::changes::{BranchChange, Changes, Content, PageChange};
 use super::planner::Planner;
 use crate::index::{Index, Slot};
 
@@ -36,8 +36,9 @@ enum Outcome {
 /// A branch that is to be hashed.
 #[derive(Debug)]
 struct Pending<'a> {
-    tree: Tree,
     path: Path,
+    /// The last of the changed pages under it, if there is any.
+    page: Option<u32>,
     old: &'a [Slot],
     /// Its changed children, as indexes of [`Top::changed`].
     changed: Range<usize>,
@@ -67,8 +68,9 @@ pub(super) fn rehash_top(
     first: usize,
     trees: impl Fn(Tree) -> bool,
 ) -> Vec<(Tree, B256)> {
-    let mut pages = Vec::from_iter(out.pages[first..].iter().filter(|page| trees(page.tree)));
-    pages.sort_by(|a, b| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
+    let numbered = (first as u32..).zip(&out.pages[first..]);
+    let mut pages = Vec::from_iter(numbered.filter(|(_, page)| trees(page.tree)));
+    pages.sort_by(|(_, a), (_, b)| (&a.tree, &a.path).cmp(&(&b.tree, &b.path)));
     let mut top = Top {
         index,
         merge_bytes,
@@ -79,12 +81,14 @@ pub(super) fn rehash_top(
         merges: Vec::new(),
     };
     let mut roots = Vec::new();
-    for pages in pages.chunk_by(|a, b| a.tree == b.tree) {
-        let tree = pages[0].tree;
-        roots.push((tree, top.walk(tree, Path::ROOT, index.root(tree), pages)));
+    for pages in pages.chunk_by(|(_, a), (_, b)| a.tree == b.tree) {
+        let tree = pages[0].1.tree;
+        roots.push((tree, top.walk(tree, Path::ROOT, &index.root(tree), pages)));
     }
     top.hash();
-    out.branches.extend(top.branches.iter().map(|branch| (branch.tree, branch.path, branch.node)));
+    out.branches.extend(top.branches.iter().filter_map(|&Pending { page, path, node, .. }| {
+        Some(BranchChange { page: page?, depth: path.depth() as u8, node })
+    }));
     out.merges.append(&mut top.merges);
     let hash = |root| top.node(&root).map_or(EMPTY_ROOT, |node| node.hash());
     roots.into_iter().map(|(tree, root)| (tree, hash(root))).collect()
@@ -92,25 +96,31 @@ pub(super) fn rehash_top(
 
 impl<'a> Top<'a> {
     /// What `slot` becomes by the ascending `pages`, which are all at or under its `path`.
-    fn walk(&mut self, tree: Tree, path: Path, slot: Slot, pages: &[&PageChange]) -> Outcome {
+    fn walk(
+        &mut self,
+        tree: Tree,
+        path: Path,
+        slot: &Slot,
+        pages: &[(u32, &PageChange)],
+    ) -> Outcome {
         let (old, pages) = match (pages, slot) {
-            ([only], _) if only.path == path => return outcome_of(&only.content),
-            ([cleared, below @ ..], _) if cleared.path == path => (NO_SLOTS, below),
-            (_, Slot::Branch { id, .. }) => (self.index.slots(id), pages),
+            ([(_, only)], _) if only.path == path => return outcome_of(&only.content),
+            ([(_, cleared), below @ ..], _) if cleared.path == path => (NO_SLOTS, below),
+            (_, Slot::Branch { id, .. }) => (self.index.slots(*id), pages),
             _ => (NO_SLOTS, pages),
         };
-        let nibble_of = |page: &PageChange| page.path.nibble(path.depth());
+        let nibble_of = |(_, page): &(u32, &PageChange)| page.path.nibble(path.depth());
         let first = self.walked.len();
         let is_large = pages.len() > WARMED_TOGETHER;
         for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
-            let (nibble, at) = (nibble_of(pages[0]), usize::from(nibble_of(pages[0])));
+            let (nibble, at) = (nibble_of(&pages[0]), usize::from(nibble_of(&pages[0])));
             if is_large && pages.len() <= WARMED_TOGETHER {
                 if self.branches.len() > self.hashed + 2 * WARMED_TOGETHER {
                     self.hash();
                 }
-                self.index.warm(pages.iter().map(|page| (tree, page.path.first_key())), true);
+                self.index.warm(pages.iter().map(|(_, page)| (tree, page.path.first_key())), true);
             }
-            let outcome = self.walk(tree, path.child(nibble), old[at], pages);
+            let outcome = self.walk(tree, path.child(nibble), &old[at], pages);
             self.walked.push((at, outcome));
         }
 
@@ -131,7 +141,7 @@ impl<'a> Top<'a> {
         }
         // An extension is hashed from the branch that it leads to, even if that is unchanged.
         if children == 1 && changed.iter().all(|(nibble, _)| *nibble != last) {
-            let outcome = self.walk(tree, path.child(last as u8), old[last], &[]);
+            let outcome = self.walk(tree, path.child(last as u8), &old[last], &[]);
             self.walked.push((last, outcome));
         }
         let below = self.walked[first..].iter().filter_map(|(_, outcome)| match outcome {
@@ -144,7 +154,8 @@ impl<'a> Top<'a> {
         let start = self.changed.len();
         self.changed.extend(self.walked.drain(first..));
         let (changed, node) = (start..self.changed.len(), B256::ZERO.into());
-        self.branches.push(Pending { tree, path, old, changed, extends_to, height, node });
+        let page = pages.iter().map(|(number, _)| *number).max();
+        self.branches.push(Pending { path, page, old, changed, extends_to, height, node });
         Outcome::Branch(self.branches.len() - 1)
     }
 

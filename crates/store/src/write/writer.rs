@@ -186,6 +186,7 @@ impl Writer {
 
         self.last_commit = digest;
         self.space.grow_to(log.end());
+        changes.branches.sort_by_key(|branch| branch.page);
         self.adopt(&changes, start, commit);
         Ok(changes.debts)
     }
@@ -211,6 +212,7 @@ impl Writer {
     fn install(&mut self, changes: &Changes, start: Position) {
         let index = &self.shared.index;
         index.write().begin_version();
+        let (mut branches, mut done) = (changes.branches.iter().peekable(), 0);
         for pages in changes.pages.chunks(SET_TOGETHER) {
             index.read().warm(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
             let mut index = index.write();
@@ -226,6 +228,10 @@ impl Writer {
                 if let Slot::Page { stored, .. } = new {
                     self.space.add_page(stored);
                 }
+                while let Some(branch) = branches.next_if(|branch| branch.page == done) {
+                    index.set_node_above(branch.depth.into(), branch.node);
+                }
+                done += 1;
             }
         }
         for HeldCopy { page, base, delta } in changes.held_copies.iter().cloned() {
@@ -233,10 +239,6 @@ impl Writer {
             index.write().move_held(&page, copy);
             self.space.release_page(page.stored);
             self.space.add_page(copy);
-        }
-        for branches in changes.branches.chunks(SET_TOGETHER) {
-            let mut index = index.write();
-            branches.iter().for_each(|(tree, path, node)| index.set_node(*tree, path, *node));
         }
         let added =
             changes.codes.iter().map(|(hash, record)| (*hash, Some(start.locate(record.clone()))));
