@@ -1,7 +1,7 @@
-//! Reading all that any held root needs, in the order in which it lies on the disk.
+//! Reading all that any held root needs: slowly in a *scrub*, or at the disk's speed in a *check*.
 //!
-//! The index says what is in a stretch of the log, so garbage is never read and rot in it is
-//! harmless. What is written or moved meanwhile is left out: the writer has just read it.
+//! The index says what to read, so garbage is never read and rot in it is harmless. What is written
+//! or moved meanwhile may be left out: the writer has just read it.
 
 use alloy_primitives::B256;
 use rayon::prelude::*;
@@ -12,7 +12,7 @@ use crate::pages::RawPage;
 use crate::shared::{READ_TOGETHER, Shared};
 use crate::{Error, Result};
 
-/// The log is gone through in about this many stretches. Each takes a walk through the whole index,
+/// A check goes through the log in about this many stretches. Each takes a walk through the whole index,
 /// and memory for the list of what is in it, which is then about a tenth of the index's.
 const STRETCHES: u64 = 24;
 
@@ -22,10 +22,10 @@ const MIN_STRETCH_BYTES: u64 = 512 << 20;
 /// Pages that are passed under one lock of the index, so that the writer waits little.
 const WALKED_TOGETHER: usize = 4096;
 
-/// What is read between two questions whether to go on: about a megabyte on one thread, and enough
-/// to keep a fast device busy on all.
-const SLOW_ROUND: usize = 3 * READ_TOGETHER;
-const FAST_ROUND: usize = 256 * READ_TOGETHER;
+/// What is read between two questions whether to go on: about a megabyte in a scrub, and enough to
+/// keep a fast device busy in a check.
+const SCRUB_ROUND: usize = 3 * READ_TOGETHER;
+const CHECK_ROUND: usize = 256 * READ_TOGETHER;
 
 /// Something in the log that the index names.
 #[derive(Clone, Copy, Debug)]
@@ -49,13 +49,6 @@ impl Live {
     fn start(&self) -> Position {
         self.records().0.start
     }
-}
-
-/// How fast a scrub reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Pace {
-    OneThread,
-    AllCores,
 }
 
 impl Shared {
@@ -84,12 +77,41 @@ impl Shared {
         found
     }
 
-    /// Reads all that starts at `from` or later. `go_on` is told before each round how far it has
-    /// come, and what share of the log that is. If it returns false, so does this.
-    pub(crate) fn scrub(
+    /// Reads everything in the order of the index, which takes no list of all pages. `go_on` is asked
+    /// before each round. If it returns false, so does this.
+    pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        let mut walk = Walk::all();
+        while !walk.is_done() {
+            if !go_on() {
+                return Ok(false);
+            }
+            let pages = walk.next_pages(&self.index.read(), SCRUB_ROUND);
+            self.read_all(&Vec::from_iter(pages.into_iter().map(Live::Page)))?;
+        }
+        // These come last, since a page can become held during the walk.
+        let mut held = Vec::new();
+        self.index.read().held_pages(|page| held.push(Live::Held(page)));
+        for round in held.chunks(SCRUB_ROUND) {
+            if !go_on() {
+                return Ok(false);
+            }
+            self.read_all(round)?;
+        }
+        for round in self.code_hashes().chunks(SCRUB_ROUND) {
+            if !go_on() {
+                return Ok(false);
+            }
+            round.iter().try_for_each(|hash| self.code(hash).map(drop))?;
+        }
+        Ok(true)
+    }
+
+    /// Reads all that starts at `from` or later, in the order of the disk and on all cores. `go_on` is
+    /// told before each round how far it has come, and what share of the log that is. If it returns
+    /// false, so does this.
+    pub(crate) fn check(
         &self,
         mut from: Position,
-        pace: Pace,
         go_on: impl Fn(Position, f64) -> bool,
     ) -> Result<bool> {
         let mut sizes = Vec::new();
@@ -110,16 +132,15 @@ impl Shared {
                 continue;
             }
             let stretch = self.live(|live| (from..end).contains(&live.start()));
-            let round_len = if pace == Pace::AllCores { FAST_ROUND } else { SLOW_ROUND };
-            for round in stretch.chunks(round_len) {
+            for round in stretch.chunks(CHECK_ROUND) {
                 let at = round[0].start();
                 if !go_on(at, bytes_before(at) as f64 / all_bytes as f64) {
                     return Ok(false);
                 }
-                if pace == Pace::AllCores && stretch.len() >= FAST_ROUND {
+                if stretch.len() >= CHECK_ROUND {
                     round.par_chunks(READ_TOGETHER).try_for_each(|some| self.read_all(some))?;
                 } else {
-                    round.chunks(SLOW_ROUND).try_for_each(|some| self.read_all(some))?;
+                    round.chunks(SCRUB_ROUND).try_for_each(|some| self.read_all(some))?;
                 }
             }
             from = from.max(next);

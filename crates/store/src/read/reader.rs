@@ -12,7 +12,6 @@ use parking_lot::RwLock;
 use super::view::View;
 use crate::files::{Name, Position};
 use crate::index::{Version, Walk};
-use crate::scrub::Pace;
 use crate::shared::Shared;
 use crate::{DiskUse, Result};
 
@@ -184,14 +183,14 @@ impl Reader {
     /// Reads every page and code of every root, so that damage is found before they are needed.
     /// `go_on` is asked before each megabyte or so, and may wait. If it returns false, so does this.
     pub fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
-        self.shared.scrub(Position::default(), Pace::OneThread, |_, _| go_on())
+        self.shared.scrub(go_on)
     }
 
     /// Like [`Self::scrub`], as fast as the disk and all cores allow. One that has been stopped, or
     /// has found damage, goes on from there when it is called again in the same opening.
     pub fn check_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {
         let (from, _) = self.published.read().checked;
-        self.shared.scrub(from, Pace::AllCores, |at, share| {
+        self.shared.check(from, |at, share| {
             self.published.write().checked = (at, share);
             go_on()
         })
