@@ -6,3 +6,11 @@
 pub(crate) fn release_spare_memory() {
     mimalloc::collect(false);
 }
+
+/// The same, and gives the whole heap's free pages back to the kernel. Call it between two roots.
+///
+/// Left alone, the allocator keeps them for seconds and makes barely used blocks of them, which then
+/// stay. That is 30 MB of a following node. Faulting them in again would slow a join, which never rests.
+pub(crate) fn release_all_spare_memory() {
+    mimalloc::collect(true);
+}
