@@ -60,6 +60,11 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
     changes.records.reserve(bytes.sum::<usize>().min(2 * PARALLEL_BYTES));
     let (edits, storage) = set.split();
+    if set.roots != StorageRoots::Named {
+        // Nearly each edit of a block has a page to itself.
+        changes.pages.reserve(set.edits.len());
+        targets.reserve(edits.len());
+    }
     if !set.edits.is_empty() {
         planner.index.warm(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
