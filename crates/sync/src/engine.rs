@@ -168,7 +168,7 @@ impl Engine {
     fn on_closed(&mut self) {
         self.finish_submissions();
         if let Some(syncer) = self.syncer.take() {
-            self.requests.on_closed(&mut self.peers, self.clock.now());
+            self.requests.on_closed();
             self.recorder.on_closed(syncer.snap());
         }
     }

@@ -64,8 +64,9 @@ impl Conduct {
         }
     }
 
-    /// Notes that we have stopped waiting for a request, whose reply may still come.
-    pub(crate) fn on_abandoned(&mut self) {
+    /// Notes that we have stopped waiting for a request sent at `sent`, whose reply may still come.
+    pub(crate) fn on_timeout(&mut self, sent: Duration, now: Duration) {
+        self.on_failure(sent, now);
         self.abandoned += 1;
     }
 

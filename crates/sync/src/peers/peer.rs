@@ -34,9 +34,7 @@ pub(crate) struct Peer {
     delivered_bytes: u64,
     /// For the backoff of them.
     allowance: Allowance,
-    /// The same for true answers that came after their task had gone to others. That may be no fault of its own.
-    late_allowance: Allowance,
-    /// Whether it is asked only for blocks, because it has overdrawn either.
+    /// Whether it is asked only for blocks, because it has overdrawn that.
     is_suspended: bool,
     is_late_with_blocks: bool,
     /// What the caller was last told of it.
@@ -58,7 +56,6 @@ impl Peer {
             conduct: Conduct::default(),
             delivered_bytes: 0,
             allowance,
-            late_allowance: Allowance::default(),
             is_suspended: false,
             is_late_with_blocks: false,
             reputation: Reputation::Unknown,
@@ -130,39 +127,19 @@ impl Peer {
         self.delivered_bytes
     }
 
-    /// The one of its allowances on which it owes more.
-    pub(super) fn allowance(&self, now: Duration) -> Allowance {
-        let owed_bytes = |allowance: &Allowance| allowance.owed_bytes(Floor::LEAST, now);
-        if owed_bytes(&self.late_allowance) > owed_bytes(&self.allowance) {
-            self.late_allowance
-        } else {
-            self.allowance
-        }
+    pub(super) fn allowance(&self) -> Allowance {
+        self.allowance
     }
 
     /// Books an answer, of which `useful_bytes` proved something new and `wasted_bytes` did not.
     pub(crate) fn on_answer(&mut self, useful_bytes: usize, wasted_bytes: usize, now: Duration) {
         self.delivered_bytes += useful_bytes as u64;
         self.allowance.earn(useful_bytes, Floor::LEAST, now);
-        self.late_allowance.earn(useful_bytes, Floor::LEAST, now);
         self.allowance.spend(wasted_bytes, Floor::LEAST, now);
     }
 
-    /// Books a true answer that came after its task had gone to others.
-    pub(crate) fn on_late_duplicate(&mut self, bytes: usize, now: Duration) {
-        self.late_allowance.spend(bytes, Floor::LEAST, now);
-    }
-
-    pub(super) fn is_overdrawn_by_lateness(&self, now: Duration) -> bool {
-        self.late_allowance.is_overdrawn(Floor::LEAST, now)
-    }
-
-    pub(super) fn forgive_lateness(&mut self) {
-        self.late_allowance = Allowance::default();
-    }
-
     pub(super) fn is_overdrawn(&self, now: Duration) -> bool {
-        self.allowance.is_overdrawn(Floor::LEAST, now) || self.is_overdrawn_by_lateness(now)
+        self.allowance.is_overdrawn(Floor::LEAST, now)
     }
 
     pub(crate) fn set_late_with_blocks(&mut self, is_late: bool) {

@@ -30,9 +30,8 @@ pub(super) struct Request {
     pub late_at: Duration,
     /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
     pub is_set_aside: bool,
-    /// Whether all peers fell silent while its task waited. If its reply is late, that is no waste of
-    /// its peer's: all who were working for us would be suspended at once.
-    pub met_outage: bool,
+    /// Whether it was for a store that has been closed since, so that its reply is dropped.
+    pub is_obsolete: bool,
 }
 
 /// A reply whose request is known.
@@ -149,8 +148,9 @@ impl Table {
         self.verifying.remove(&id)
     }
 
-    /// Forgets every reply, so that none reaches the next opening of the store.
-    pub(super) fn clear_replies(&mut self) {
+    /// Forgets every reply, also those to come, so that none reaches the next opening of the store.
+    pub(super) fn on_closed(&mut self) {
+        self.unanswered_mut().for_each(|request| request.is_obsolete = true);
         self.waiting.clear();
         self.verifying.clear();
     }
