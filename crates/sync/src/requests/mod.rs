@@ -4,7 +4,6 @@
 
 mod active_peers;
 mod attempts;
-mod budget;
 mod choice;
 mod dispatch;
 mod link;

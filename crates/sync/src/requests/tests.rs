@@ -15,20 +15,17 @@ use crate::jobs::{Backlog, Verdict};
 use crate::peers::{Connection, Peers};
 use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 
-/// Too large for rule 4 to copy, and small enough for it.
-const LARGE: usize = 50_000;
-const SMALL: usize = 500;
+const CODE_BYTES: usize = 50_000;
 
 /// One code that is wanted for ever.
 struct OneCode {
-    bytes: usize,
     is_free: bool,
 }
 
 impl TaskSource for OneCode {
     fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let task = Task::ByteCodes(vec![B256::ZERO]);
-        let assignment = Assignment::new(task, Pivot::default(), self.bytes, self.bytes);
+        let assignment = Assignment::new(task, Pivot::default(), CODE_BYTES, CODE_BYTES);
         (peer.roots.is_some() && std::mem::take(&mut self.is_free)).then_some(assignment)
     }
 
@@ -58,7 +55,7 @@ struct Bench {
 
 impl Bench {
     /// Peers are numbered from zero, and each is given as its subnet and whether we dialled it.
-    fn new(bytes: usize, seed: u64, connections: impl IntoIterator<Item = (u8, bool)>) -> Self {
+    fn new(seed: u64, connections: impl IntoIterator<Item = (u8, bool)>) -> Self {
         let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 16").unwrap();
         let mut peers = Peers::new(usize::MAX);
         for (id, (subnet, dialled)) in (0..).zip(connections) {
@@ -69,12 +66,12 @@ impl Bench {
         let config = Config { seed, ..Config::new(network) };
         let chain = Chain::new(&config, ValidatorHistory::new(config.network.clone()));
         let scheduler = Scheduler::new(&config, chain.reader().clone());
-        let work = OneCode { bytes, is_free: true };
+        let work = OneCode { is_free: true };
         Self { scheduler, peers, work, now: Duration::ZERO, stalls: Vec::new() }
     }
 
-    fn with_peers(bytes: usize, count: u8) -> Self {
-        Self::new(bytes, 0, (0..count).map(|subnet| (subnet, true)))
+    fn with_peers(count: u8) -> Self {
+        Self::new(0, (0..count).map(|subnet| (subnet, true)))
     }
 
     /// Lets time pass until requests are sent, and returns them.
@@ -119,7 +116,7 @@ fn a_task_that_is_held_refused_or_dropped_goes_to_twice_as_many_new_peers_each_t
         },
     ];
     for mischief in mischiefs {
-        let (mut bench, mut asked) = (Bench::with_peers(LARGE, 40), BTreeSet::new());
+        let (mut bench, mut asked) = (Bench::with_peers(40), BTreeSet::new());
         for width in [1, 2, 4, 8, 16] {
             let round = bench.next_round();
             assert_eq!(round.len(), width);
@@ -131,14 +128,9 @@ fn a_task_that_is_held_refused_or_dropped_goes_to_twice_as_many_new_peers_each_t
 }
 
 #[test]
-fn a_small_task_goes_to_three_peers_at_once() {
-    assert_eq!(Bench::with_peers(SMALL, 40).next_round().len(), 3);
-}
-
-#[test]
 fn slow_holders_do_not_lengthen_the_deadline_even_if_they_alone_offer_the_data() {
     let second_round_at = |slow_peers| {
-        let mut bench = Bench::with_peers(LARGE, 30);
+        let mut bench = Bench::with_peers(30);
         (0..slow_peers).for_each(|peer| bench.measure(peer, 2_000.0));
         (1..30).for_each(|peer| bench.peers[peer].announced(None, None, None));
         bench.next_round();
@@ -152,7 +144,7 @@ fn slow_holders_do_not_lengthen_the_deadline_even_if_they_alone_offer_the_data()
 
 #[test]
 fn a_quick_refusal_earns_no_rank() {
-    let mut bench = Bench::with_peers(LARGE, 2);
+    let mut bench = Bench::with_peers(2);
     bench.measure(1, 10_000.0);
     assert_eq!(bench.next_round()[0].0, 1);
     let [request] = bench.next_round()[..] else { panic!() };
@@ -164,7 +156,7 @@ fn a_quick_refusal_earns_no_rank() {
 fn a_random_draw_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_we_dialled() {
     let first_drawn = |seed, last_is_dialled| {
         let crowd = std::iter::repeat_n((0, false), 40);
-        let mut bench = Bench::new(LARGE, seed, crowd.chain([(1, last_is_dialled)]));
+        let mut bench = Bench::new(seed, crowd.chain([(1, last_is_dialled)]));
         bench.next_round();
         bench.next_round()[0].0
     };
@@ -175,7 +167,7 @@ fn a_random_draw_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_w
 
 #[test]
 fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
-    let mut bench = Bench::with_peers(LARGE, 4);
+    let mut bench = Bench::with_peers(4);
     for peer in 0..4 {
         bench.measure(peer, 1e6);
         bench.peers[peer].review(true, REPLY_TIMEOUT, bench.now);
@@ -183,7 +175,7 @@ fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
     let [(late, id)] = bench.next_round()[..] else { panic!() };
     let now = REPLY_TIMEOUT * 2;
     bench.scheduler.expire(&mut bench.peers, now);
-    let raw = Response::ByteCodes(vec![vec![0; LARGE].into()]).encode(id, Encoding::Snap);
+    let raw = Response::ByteCodes(vec![vec![0; CODE_BYTES].into()]).encode(id, Encoding::Snap);
     bench.scheduler.on_reply((late, &mut bench.peers[late]), id, raw, now).unwrap();
     bench.peers.review_allowances(now);
     assert_eq!(bench.peers[late].capacity(0.0).roots, None);
