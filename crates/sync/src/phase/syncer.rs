@@ -521,10 +521,9 @@ impl Syncer {
     }
 }
 
-/// The oldest block from `number` on that a credible peer offers, if it could be checked.
+/// The oldest block from `number` on that is worth waiting for, if it could be checked.
 fn first_block_offered(number: u64, around: Surroundings<'_>) -> Option<u64> {
-    let credible = around.peers.all().filter(|peer| peer.is_credible(around.now));
-    let first = credible.filter_map(|peer| peer.holdings().first_block_from(number)).min()?;
+    let first = around.peers.first_common_block(number, around.now)?;
     around.chain.can_check_block(first).then_some(first)
 }
 

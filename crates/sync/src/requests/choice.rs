@@ -8,7 +8,7 @@ use larkspur_wire::PeerId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::peers::{Peer, Peers, quantile};
+use crate::peers::{GANG_SHARE, Peer, Peers, quantile};
 
 /// Peers are ranked by when they would deliver one part in this many of an urgent request, so that
 /// both their round trip and their rate count.
@@ -18,9 +18,6 @@ const RANKING_DIVISOR: usize = 4;
 /// line. A low guess would let the only measured peers be as slow as they liked.
 const ORDINARY_ROUND_TRIP: Duration = Duration::from_millis(200);
 const ORDINARY_RATE: f64 = 2e6;
-
-/// The share of the peers, by subnet, that is assumed to be capable of colluding.
-const GANG_SHARE: f64 = 1.0 / 3.0;
 
 /// A peer's place in the queue for new work: the least goes first. Only verified replies improve it.
 pub(super) fn rank(peer: &Peer, now: Duration) -> (bool, Duration) {

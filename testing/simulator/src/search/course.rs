@@ -22,7 +22,7 @@ use crate::world::World;
 
 const ROOT_INTERVAL: Duration = Duration::from_secs(2);
 
-/// The longest window of any course.
+/// The window of a following node, and of a short join.
 const RETAINED_ROOTS: u32 = 16;
 
 /// The size and the speed of a join.
@@ -35,6 +35,7 @@ struct Length {
     seconds: u64,
     retained_roots: u32,
     roll_forward: &'static [RollForward],
+    honest_have_blocks: bool,
 }
 
 /// It fits in the window, and shows the harm that is done once, at the end of a join.
@@ -44,6 +45,7 @@ const SHORT: Length = Length {
     seconds: 4,
     retained_roots: RETAINED_ROOTS,
     roll_forward: &[RollForward::Always, RollForward::Never],
+    honest_have_blocks: true,
 };
 
 /// It outlasts the window, and shows the harm that grows with the download.
@@ -53,6 +55,10 @@ const LONG: Length =
 /// Its links are so slow, for so long, that the engine tries to do with fewer peers.
 const THIN: Length =
     Length { name: "thin", seconds: 72, roll_forward: &[RollForward::Always], ..LONG };
+
+/// Only the gang has blocks, as when the honest peers have just restarted. Its window is the longest.
+const RESTARTED: Length =
+    Length { name: "restarted", retained_roots: 64, honest_have_blocks: false, ..LONG };
 
 /// What a following node does is the same for any size of state.
 const FOLLOWING_ACCOUNTS: u32 = 300;
@@ -136,6 +142,8 @@ impl Course {
                 }
             }
         }
+        let (limit, roll_forward) = (Limit::Downlink, RollForward::Always);
+        courses.push(course(Goal::Join { length: RESTARTED, limit, roll_forward }, Arc::default()));
         courses.push(course(Goal::Follow, Arc::default()));
         courses
     }
@@ -193,7 +201,7 @@ impl Course {
     /// Makes every block that a run can reach.
     fn record(&self) -> Chain {
         let running = self.network.limit.div_duration_f64(ROOT_INTERVAL) as u64;
-        let blocks = u64::from(RETAINED_ROOTS) * 2 + running + FOLLOWED_ROOTS;
+        let blocks = u64::from(RESTARTED.retained_roots) + running + FOLLOWED_ROOTS;
         Chain::record(&self.setup(0, None, 0), blocks as u32)
     }
 
@@ -217,6 +225,8 @@ impl Course {
                 Limit::Uplinks => uplink = rate / honest,
             }
         }
+        let honest_have_blocks =
+            !matches!(self.goal, Goal::Join { length, .. } if !length.honest_have_blocks);
         let peer = |behaviour, round_trip_ms, bytes_per_second, lag_ms| PeerSetup {
             behaviour,
             turns_after: Duration::ZERO,
@@ -225,7 +235,7 @@ impl Course {
             bytes_per_second,
             lag: Duration::from_millis(lag_ms),
             window,
-            has_blocks: true,
+            has_blocks: honest_have_blocks || behaviour == Behaviour::Gang,
         };
         let mut peers = Vec::new();
         for round_trip_ms in HONEST_ROUND_TRIPS_MS.into_iter().cycle().take(honest as usize) {
