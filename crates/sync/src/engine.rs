@@ -176,7 +176,7 @@ impl Engine {
     fn on_connected(&mut self, peer: PeerId, connection: Connection) {
         self.peers.add(peer, connection, self.clock.now());
         if connection.lark {
-            self.announcer.add_peer(peer);
+            self.announcer.add_peer(peer, connection.dialled);
         }
         self.on_offers_changed();
     }

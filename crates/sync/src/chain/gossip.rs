@@ -6,7 +6,8 @@
 //!
 //! Peers that lack our newest block hear of it one at a time, followers first, about as fast as we could
 //! send it. Told at once, they would all ask at once, every reply would be late, and each would be asked
-//! for again elsewhere. Nothing that a peer does keeps another waiting for more than a root interval.
+//! for again elsewhere. Nothing that a peer does keeps another waiting for more than a root interval, and
+//! every other turn is for a peer that we dialled, since anyone can dial us and pose as a follower.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -82,11 +83,14 @@ pub(crate) struct Announcer {
     /// When the next peer may be told of our newest block, and whether any is waiting for that.
     next_turn: Duration,
     has_line: bool,
+    /// Whether that turn is for a peer that we dialled.
+    is_dialled_turn: bool,
     rng: ChaCha8Rng,
 }
 
 #[derive(Debug, Default)]
 struct Listener {
+    dialled: bool,
     /// The number of the newest header that it has sent us or been sent.
     newest_header: Option<u64>,
     /// What it has last told us, and what we have last told it.
@@ -144,12 +148,13 @@ impl Announcer {
             root_interval,
             next_turn: Duration::ZERO,
             has_line: false,
+            is_dialled_turn: true,
             rng,
         }
     }
 
-    pub(crate) fn add_peer(&mut self, peer: PeerId) {
-        self.listeners.insert(peer, Listener::default());
+    pub(crate) fn add_peer(&mut self, peer: PeerId, dialled: bool) {
+        self.listeners.insert(peer, Listener { dialled, ..Listener::default() });
     }
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
@@ -209,7 +214,12 @@ impl Announcer {
             }
             if let Some(waited) = lasted(&mut listener.in_line_since, lacks_block, now) {
                 let is_follower = listener.is_follower(ours);
-                line.push(InLine { peer: *peer, is_follower, is_overdue: waited >= interval });
+                line.push(InLine {
+                    peer: *peer,
+                    is_follower,
+                    dialled: listener.dialled,
+                    is_overdue: waited >= interval,
+                });
             }
             let is_overdue = lacked_for >= Some(MAX_HEADER_DELAY.min(interval / 2))
                 || outdated_for >= Some(interval * LAZY_ROOTS);
@@ -256,10 +266,10 @@ impl Announcer {
         if !line.is_empty() && self.next_turn <= now {
             let turn_time = turn_time().min(self.root_interval / MIN_TURNS);
             line.shuffle(&mut self.rng);
-            line.sort_by_key(|it| it.is_follower);
-            while self.next_turn <= now
-                && let Some(next) = line.pop()
-            {
+            while self.next_turn <= now && !line.is_empty() {
+                line.sort_by_key(|it| (it.is_follower, it.dialled == self.is_dialled_turn));
+                let next = line.pop().expect("the line is not empty");
+                self.is_dialled_turn = !next.dialled;
                 chosen.insert(next.peer);
                 self.next_turn += turn_time;
             }
@@ -273,6 +283,7 @@ impl Announcer {
 struct InLine {
     peer: PeerId,
     is_follower: bool,
+    dialled: bool,
     is_overdue: bool,
 }
 
@@ -332,7 +343,7 @@ mod tests {
             let header = Header { number: 11, block_bytes: 100_000, ..Header::default() };
             headers.insert_vouched(TrustedHeader::vouched(header, B256::ZERO));
             for peer in 0..peers {
-                announcer.add_peer(peer);
+                announcer.add_peer(peer, true);
                 announcer.on_offer(peer, offer(10, 10));
             }
             let mut node = Self { announcer, headers };
@@ -380,11 +391,21 @@ mod tests {
     fn peers_that_connect_together_hear_of_our_roots_at_once_and_of_our_newest_block_in_turn() {
         let mut node = Node::new(0);
         let offered = [0, 1, 2].map(|peer| {
-            node.announcer.add_peer(peer);
+            node.announcer.add_peer(peer, true);
             assert_eq!(node.told(&offer(11, 11), peer * 10), [peer]);
             node.announcer.listeners[&peer].told.clone()
         });
         assert_eq!(offered, [offer(11, 11), offer(11, 10), offer(11, 10)].map(Some));
+    }
+
+    #[test]
+    fn peers_that_dialled_us_take_only_every_other_turn_however_many_they_are() {
+        let mut node = Node::new(40);
+        for (peer, listener) in &mut node.announcer.listeners {
+            listener.dialled = *peer < 4;
+        }
+        let told = node.told(&offer(10, 11), 0).into_iter().chain(node.told(&offer(10, 11), 700));
+        assert_eq!(told.filter(|peer| *peer < 4).count(), 4);
     }
 
     #[test]
