@@ -16,7 +16,8 @@ use crate::peers::Peers;
 /// is half of what stays fresh by default, which leaves the other half for the heal.
 const PATIENCE_ROOTS: u32 = 4;
 
-/// It waits only this long when peers have later roots and none says that it has the block.
+/// It waits only this long when peers have later roots and none says that it has the block. Until it
+/// has caught up, more than a third of them must say so.
 const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The state of following.
@@ -124,8 +125,12 @@ impl Follower {
         self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some(least);
         let not_gaining_for = self.least_lag.map_or(Duration::ZERO, |(_, since)| now - since);
         let next = head.number.saturating_add(1);
-        let offered =
-            chain.can_check_block(next) && peers.all().any(|peer| peer.holdings().has_block(next));
+        let offered = if self.caught_up {
+            peers.all().any(|peer| peer.holdings().has_block(next))
+        } else {
+            peers.first_common_block(next, now) == Some(next)
+        };
+        let offered = offered && chain.can_check_block(next);
         let passed = peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
         !newest.is_signed()
             || self.bad_block_after == Some(head.number)
