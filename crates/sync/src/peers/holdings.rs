@@ -10,8 +10,6 @@ pub(crate) struct Holdings {
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
     state_bytes: Option<u64>,
-    /// Whether its oldest root has been seen to move, so that its window is known to be full.
-    sliding: bool,
 }
 
 impl Holdings {
@@ -29,13 +27,6 @@ impl Holdings {
 
     pub(super) fn set_handovers_from(&mut self, epoch: Option<u64>) {
         self.handovers_from = epoch;
-    }
-
-    /// Its roots, less the `margin` oldest if its window is sliding and they will soon be gone.
-    pub(crate) fn lasting_roots(&self, margin: u64) -> Option<RangeInclusive<u64>> {
-        let (oldest, newest) = self.roots()?.into_inner();
-        let margin = if self.sliding { margin.min(newest.saturating_sub(oldest) / 2) } else { 0 };
-        Some(oldest + margin..=newest)
     }
 
     pub(super) fn state_bytes(&self) -> Option<u64> {
@@ -67,11 +58,6 @@ impl Holdings {
         blocks: Option<RangeInclusive<u64>>,
         state_bytes: Option<u64>,
     ) {
-        self.sliding = match (&self.roots, &roots) {
-            (Some(was), Some(is)) if is.start() == was.start() => self.sliding,
-            (Some(was), Some(is)) => is.start() > was.start(),
-            _ => false,
-        };
         (self.roots, self.blocks, self.state_bytes) = (roots, blocks, state_bytes);
     }
 
@@ -81,7 +67,6 @@ impl Holdings {
         let (oldest, newest) = window.into_inner();
         let refused_before = self.roots.as_ref().map_or(0, |roots| *roots.start());
         self.roots = Some(refused_before.clamp(oldest, newest)..=newest);
-        self.sliding = oldest > 0;
     }
 
     /// Notes that such a peer refused root `number`, which shows where its window ends.

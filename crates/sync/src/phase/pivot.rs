@@ -35,9 +35,6 @@ const QUORUM_TO_ADVANCE: f64 = 0.95;
 /// A root is young for the first of this many equal parts of the window.
 const YOUNG_PARTS: u32 = 4;
 
-/// A root this near the old end of a peer's window may be gone before a request arrives.
-const MARGIN_ROOTS: u64 = 2;
-
 /// The choice of the pivot.
 #[derive(Debug)]
 pub(super) struct PivotSelector {
@@ -134,10 +131,8 @@ impl PivotSelector {
         voters: impl Fn(&Peer) -> bool,
     ) -> Vec<Candidate> {
         let Situation { lowest, headers, peers, unix_ms, .. } = situation;
-        // A heal that has been cut short needs every moment of its pivot's life.
-        let margin = if situation.passes_lost == 0 { MARGIN_ROOTS } else { 0 };
         let ballots: Vec<_> = (peers.all().filter(|peer| voters(peer)))
-            .filter_map(|peer| Some((peer.holdings().lasting_roots(margin)?, peers.weight(peer))))
+            .filter_map(|peer| Some((peer.holdings().roots()?, peers.weight(peer))))
             .collect();
         let candidates = headers.window().filter(|header| header.number >= lowest).map(|header| {
             let holders = ballots.iter().filter(|(roots, _)| roots.contains(&header.number));

@@ -47,8 +47,6 @@ pub(super) struct Attempt {
     /// When it is late. No holder can put this off.
     deadline: Duration,
     holders: BTreeMap<PeerId, Holder>,
-    /// Whether it has been late while peers were idle, none of which could take it over.
-    is_stranded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +80,7 @@ impl Attempt {
 
     /// Whether other work should still wait for it.
     pub(super) fn is_promising(&self) -> bool {
-        !self.is_stranded && self.earlier.failures < HOPELESS_FAILURES
+        self.earlier.failures < HOPELESS_FAILURES
     }
 
     pub(super) fn started(&self) -> Duration {
@@ -145,10 +143,8 @@ impl Attempts {
     ) -> AttemptId {
         let (assignment, holders) = (Arc::new(assignment), BTreeMap::new());
         self.last_id += 1;
-        self.by_id.insert(
-            self.last_id,
-            Attempt { assignment, earlier, started: now, deadline, holders, is_stranded: false },
-        );
+        self.by_id
+            .insert(self.last_id, Attempt { assignment, earlier, started: now, deadline, holders });
         self.last_id
     }
 
@@ -179,10 +175,6 @@ impl Attempts {
 
     pub(super) fn is_late(&self, id: AttemptId, now: Duration) -> bool {
         self.by_id.get(&id).is_some_and(|attempt| attempt.status(now) == Status::Late)
-    }
-
-    pub(super) fn on_stranded(&mut self, id: AttemptId) {
-        self.by_id.entry(id).and_modify(|attempt| attempt.is_stranded = true);
     }
 
     pub(super) fn on_asked(&mut self, id: AttemptId, peer: PeerId) {

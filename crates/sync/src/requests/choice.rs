@@ -10,19 +10,16 @@ use rand::seq::IndexedRandom;
 
 use crate::peers::{GANG_SHARE, Peer, Peers, quantile};
 
-/// Peers are ranked by when they would deliver one part in this many of an urgent request, so that
-/// both their round trip and their rate count.
-const RANKING_DIVISOR: usize = 4;
-
 /// A peer that has not been measured is taken to be an ordinary one, across an ocean on a home
 /// line. A low guess would let the only measured peers be as slow as they liked.
 const ORDINARY_ROUND_TRIP: Duration = Duration::from_millis(200);
 const ORDINARY_RATE: f64 = 2e6;
 
-/// A peer's place in the queue for new work: the least goes first. Only verified replies improve it.
+/// A peer's place in the queue for new work: the least goes first. It is when the peer would deliver an
+/// urgent request, so that both its round trip and its rate count. Only verified replies improve it.
 pub(super) fn rank(peer: &Peer, now: Duration) -> (bool, Duration) {
     let proven = peer.has_delivered() && peer.conduct().is_good();
-    (!proven, peer.pace().due(peer.pace().urgent_bytes() / RANKING_DIVISOR, now))
+    (!proven, peer.pace().due(peer.pace().urgent_bytes(), now))
 }
 
 /// Draws one of `candidates` at random, giving each subnet the same chance. Rank plays no part,

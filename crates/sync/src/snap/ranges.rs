@@ -12,10 +12,6 @@ use crate::ewma::Ewma;
 /// first requests for a full set of peers.
 const FIRST_CUT: f64 = 1.0 / 64.0;
 
-/// A gap up to this many times the size wanted is taken whole. A sliver left over would cost a
-/// request and two proofs of its own.
-const STRETCH: f64 = 1.25;
-
 /// What is missing of a tree.
 #[derive(Debug, Default)]
 pub(crate) struct Ranges {
@@ -55,7 +51,7 @@ impl Ranges {
     pub(crate) fn take(&mut self, size: usize) -> Option<(Span, usize)> {
         let gap = *self.free.spans().first()?;
         let share = self.total_bytes().map_or(FIRST_CUT, |total| size as f64 / total.max(1.0));
-        let span = if gap.share() < share * STRETCH { gap } else { gap.cut(share) };
+        let span = if gap.share() < share { gap } else { gap.cut(share) };
         self.free.remove(span);
         Some((span, self.total_bytes().map_or(size, |total| (total * span.share()) as usize)))
     }
