@@ -3,7 +3,6 @@
 //!
 //! - Slots are shared out by subnet and host, but only when they run out (`slots`).
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
-//! - A subnet that has not had an inbound slot lately gets that of an idle peer (`turns`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
 //! - Rank earns work, not tenure. All of a synced node's dialled peers, and half of a joiner's, are
 //!   kept at random, and one is swapped now and then (`lot`).
@@ -20,7 +19,6 @@ mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
-mod turns;
 
 use std::time::Duration;
 
@@ -34,7 +32,6 @@ pub use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, Room, Slots};
 use self::table::Table;
-use self::turns::Turns;
 use crate::identity::{Contact, NodeId};
 use crate::rlpx::DisconnectReason;
 
@@ -84,7 +81,6 @@ pub struct PeerManager {
     floor: Option<Floor>,
     /// The number and the size of the newest header.
     head: (u64, usize),
-    turns: Turns,
     scheduler: DialScheduler,
     /// When a peer may next be disconnected only to give another a turn.
     next_rotation: Duration,
@@ -113,7 +109,6 @@ impl PeerManager {
             lot: Lot::new(seed),
             floor,
             head: (0, 0),
-            turns: Turns::default(),
             scheduler: DialScheduler::default(),
             next_rotation: Duration::ZERO,
             actions: Vec::new(),
@@ -180,9 +175,6 @@ impl PeerManager {
             }
             None => self.make_room(now, newcomer, inbound)?,
         }
-        if inbound {
-            self.turns.on_admitted(now, host.subnet());
-        }
         self.table.connect(id, Connection::new(peer, host, inbound, now));
         Ok(())
     }
@@ -245,7 +237,6 @@ impl PeerManager {
     pub fn on_request(&mut self, now: Duration, peer: PeerId) {
         if let Some(connection) = self.table.connection_mut(peer) {
             connection.asked_at = Some(now);
-            self.turns.on_request(connection.host.subnet());
         }
     }
 
@@ -373,9 +364,6 @@ impl PeerManager {
         let slots = self.slots(now);
         let mut room =
             if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
-        if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
-            room = slots.for_first_turn(newcomer);
-        }
         if inbound && room.is_none() && now >= self.next_rotation {
             room = slots.for_rotation(newcomer);
             if room.is_some() {
