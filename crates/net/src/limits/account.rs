@@ -26,12 +26,8 @@ const OFFENCE_COST: Duration = Duration::from_millis(100);
 /// The price of reading a message and handing it to another thread.
 const MESSAGE_COST: Duration = Duration::from_micros(5);
 
-/// The price of a request's byte: what it takes to read, authenticate and decrypt it.
-const REQUEST_BYTE_COST: Duration = Duration::from_nanos(2);
-
-/// The price of any other byte that we did not ask for. Honest gossip is a few kilobytes a root, and
-/// this keeps all such bytes together under 5 MB/s.
-const GOSSIP_BYTE_COST: Duration = Duration::from_nanos(50);
+/// The price of a byte that we did not ask for: what it takes to read, authenticate and decrypt it.
+const BYTE_COST: Duration = Duration::from_nanos(2);
 
 /// While its address is overdrawn, a connection pauses this many times as long as it has cost us.
 /// Even if every slot floods, that keeps them all within the budget. An honest peer on the same
@@ -176,12 +172,9 @@ impl Account {
 
     /// Charges the processor time of a message of `bytes` that has been read.
     pub(crate) fn charge_message(&self, kind: MessageKind, bytes: usize) {
-        let byte_cost = match kind {
-            MessageKind::AwaitedReply => return,
-            MessageKind::Request => REQUEST_BYTE_COST,
-            MessageKind::Gossip => GOSSIP_BYTE_COST,
-        };
-        self.charge_time(MESSAGE_COST + byte_cost * bytes as u32);
+        if kind != MessageKind::AwaitedReply {
+            self.charge_time(MESSAGE_COST + BYTE_COST * bytes as u32);
+        }
     }
 
     /// Pauses before the next message is read, if the address is overdrawn.
