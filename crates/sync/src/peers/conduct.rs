@@ -1,7 +1,7 @@
 //! How a peer's recent requests have ended.
 //!
-//! No peer is left out for good. Each failure in a row doubles a backoff, up to a few seconds. A good
-//! reply ends the backoff, and halves the count of failures: one easy task does not clear a long record.
+//! No peer is left out for good. Each failure in a row doubles a backoff, up to a few seconds, and a
+//! good reply ends it.
 
 use std::time::Duration;
 
@@ -15,13 +15,10 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// A peer that has failed this many times in a row is useless.
 const USELESS_FAILURES: u32 = 2;
 
-/// Further failures are forgiven no more slowly.
-const MAX_FAILURES: u32 = 7;
-
 /// One peer's failures and lateness.
 #[derive(Debug, Default)]
 pub(crate) struct Conduct {
-    /// Its recent refusals, timeouts and wasteful replies.
+    /// Its refusals, timeouts and wasteful replies since its last good one.
     failures: u32,
     failed_at: Duration,
     backoff_until: Duration,
@@ -32,7 +29,7 @@ pub(crate) struct Conduct {
 }
 
 impl Conduct {
-    /// Whether it has no failures to make up for, and none of its requests is late.
+    /// Whether its last reply was good, and none of its requests is late.
     pub(crate) fn is_good(&self) -> bool {
         self.failures == 0 && self.late_since.is_none()
     }
@@ -51,7 +48,7 @@ impl Conduct {
     }
 
     pub(crate) fn on_success(&mut self) {
-        (self.failures, self.backoff_until) = (self.failures.min(MAX_FAILURES) / 2, Duration::ZERO);
+        (self.failures, self.backoff_until) = (0, Duration::ZERO);
     }
 
     /// Notes the failure of a request sent at `sent`. Requests that were on their way together fail
@@ -92,9 +89,7 @@ mod tests {
         assert_eq!(backoffs[..3], [FIRST_BACKOFF, FIRST_BACKOFF * 2, FIRST_BACKOFF * 4]);
         assert_eq!(backoffs[99], MAX_BACKOFF);
         conduct.on_success();
-        assert!(!conduct.is_good() && !conduct.is_backing_off(Duration::ZERO));
-        (0..2).for_each(|_| conduct.on_success());
-        assert!(conduct.is_good());
+        assert!(conduct.is_good() && !conduct.is_backing_off(Duration::ZERO));
     }
 
     #[test]

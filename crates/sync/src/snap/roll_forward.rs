@@ -46,7 +46,7 @@ pub(crate) struct RollInputs<'a> {
     /// Whether a root has had half of its time in the window. Waiting any longer after the last root
     /// that was rolled to would leave a slow link too little time to fetch the blocks.
     pub is_old: &'a dyn Fn(u64) -> bool,
-    /// The oldest block from a given number on that a credible peer offers.
+    /// The oldest block from a given number on that is worth waiting for.
     pub first_offered: &'a dyn Fn(u64) -> Option<u64>,
     /// Whether leaves from before the pivot are still to be written.
     pub old_ranges_are_coming: &'a dyn Fn() -> bool,
