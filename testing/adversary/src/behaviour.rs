@@ -30,6 +30,8 @@ pub enum Behaviour {
     Gappy,
     /// Gives the true bytes in another structure: split, merged, nested, or as another kind of node.
     Reshaper,
+    /// Tries many such structures on the node's own hasher, and lies only when one has the true hash.
+    Grinder,
     /// Answers from a different real root than the one asked for.
     WrongRoot,
     /// Announces headers and blocks that were never signed, and serves a state that fits them.

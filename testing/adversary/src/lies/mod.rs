@@ -303,6 +303,7 @@ impl Liar {
                 let (misbehaviour, raw) = reshaper::reshape(asked, truth(), !self.frank, rng)?;
                 (misbehaviour, vec![Act::Send(raw)].into())
             }
+            Behaviour::Grinder => at_once(reshaper::grind(asked, truth(), rng)?),
             Behaviour::WrongRoot => at_once(from_other_root(asked, replica, rng)?),
             Behaviour::Forger => {
                 let gossip = forger::announce(replica, rng).into_iter().filter(|_| once);

@@ -1,12 +1,14 @@
-//! The `reshaper` peer: the true bytes in another structure.
+//! The `reshaper` and the `grinder`: the true bytes in another structure.
 //!
 //! A flipped bit never survives a hash. What can is a second way of saying the same bytes, which
 //! hashes alike and means something else. So this peer invents nothing: it splits, moves and nests what
 //! is true, and passes one kind of thing off as another.
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes};
 use alloy_rlp::Header;
-use larkspur_trie::{Diff, Entry, Fingerprints, Kind, Leaves, Path};
+use larkspur_trie::{
+    Diff, Entry, Fingerprints, Hasher, Kind, Leaves, NodeRef, Parts, Path, Subtree, Tree,
+};
 use larkspur_wire::{Raw, Request, Response};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -15,6 +17,9 @@ use super::draft::place;
 use super::{Asked, Misbehaviour, SeededRng};
 
 const KEY_NIBBLES: usize = 64;
+
+/// How many structures a `grinder` tries for one answer.
+const GRINDING_TRIES: usize = 16;
 
 /// A liar is banned at its first lie, so one that is to reach a heal must lie in `only_diffs`.
 pub(super) fn reshape(
@@ -27,12 +32,9 @@ pub(super) fn reshape(
         (&asked.request, &mut truth)
         && (only_diffs || rng.random())
     {
-        let ((tree, sketch), encoded) =
-            sketches.iter().zip(diffs).filter(|(_, diff)| !diff.is_empty()).choose(rng)?;
-        let top = Fingerprints::decode(sketch).ok()?.path();
-        let mut diff = Diff::decode(tree.kind(), top, encoded).ok()?;
-        let misbehaviour = reshape_diff(&mut diff, tree.kind(), rng)?;
-        *encoded = diff.encode(tree.kind(), top).into();
+        let (kind, top, mut diff, encoded) = some_diff(sketches, diffs, rng)?;
+        let misbehaviour = reshape_diff(&mut diff, kind, rng)?;
+        *encoded = diff.encode(kind, top).into();
         return Some((misbehaviour, truth.encode(asked.id, asked.encoding)));
     }
     if only_diffs {
@@ -46,6 +48,59 @@ pub(super) fn reshape(
     fields.extend(body);
     raw.payload = Item::List(fields).encode().into();
     Some((misbehaviour, raw))
+}
+
+/// An answer with a diff that has other leaves than the true one and the same hash, if it finds one.
+/// It never does, unless two things have one encoding. So it is not banned, and tries at every answer.
+pub(super) fn grind(
+    asked: &Asked,
+    mut truth: Response,
+    rng: &mut SeededRng,
+) -> Option<(Misbehaviour, Response)> {
+    let (Request::GetTrieDiffs { sketches, .. }, Response::TrieDiffs(diffs)) =
+        (&asked.request, &mut truth)
+    else {
+        return None;
+    };
+    let (kind, top, diff, encoded) = some_diff(sketches, diffs, rng)?;
+    let (true_leaves, true_node) = hash_diff(&diff, kind, top);
+    for _ in 0..GRINDING_TRIES {
+        let mut lie = diff.clone();
+        reshape_diff(&mut lie, kind, rng);
+        let (leaves, node) = hash_diff(&lie, kind, top);
+        if node == true_node && leaves != true_leaves {
+            *encoded = lie.encode(kind, top).into();
+            return Some(("lies with the true hash", truth));
+        }
+    }
+    Some(("answers for which no lie was found", truth))
+}
+
+/// One of the diffs of an answer: its kind, its path, itself, and its place in the answer.
+fn some_diff<'a>(
+    sketches: &[(Tree, Bytes)],
+    diffs: &'a mut [Bytes],
+    rng: &mut SeededRng,
+) -> Option<(Kind, Path, Diff, &'a mut Bytes)> {
+    let ((tree, sketch), encoded) =
+        sketches.iter().zip(diffs).filter(|(_, diff)| !diff.is_empty()).choose(rng)?;
+    let top = Fingerprints::decode(sketch).ok()?.path();
+    Some((tree.kind(), top, Diff::decode(tree.kind(), top, encoded).ok()?, encoded))
+}
+
+/// The leaves of a diff, and the node that it makes if the asker has zeros wherever it says "same".
+fn hash_diff(diff: &Diff, kind: Kind, top: Path) -> (Leaves, Option<NodeRef>) {
+    let (mut leaves, mut subtrees, mut hasher) = (Leaves::default(), Vec::new(), Hasher::default());
+    for (path, entry) in &diff.0 {
+        match entry {
+            Entry::Leaves(sent) => sent.iter().for_each(|(key, value)| leaves.push(*key, value)),
+            Entry::Hash(hash) => subtrees.push(Subtree { path: *path, node: (*hash).into() }),
+            Entry::Same => subtrees.push(Subtree { path: *path, node: B256::ZERO.into() }),
+        }
+    }
+    hasher.add(Parts { subtrees: &subtrees, ..Parts::of(kind, &leaves) }, top.depth());
+    let node = hasher.finish().top(0);
+    (leaves, node)
 }
 
 /// Says one entry of a diff in another way.
