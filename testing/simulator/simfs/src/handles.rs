@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use larkspur_store::{File, FileSystem, Lock, Options, Repair, Result, Store};
@@ -47,7 +47,7 @@ impl State {
     }
 
     fn open(&mut self, fs: &SimFs, file: u64, is_writable: bool) -> Arc<dyn File> {
-        let handle = Arc::new(SimFile { fs: fs.clone(), file, is_writable });
+        let handle = Arc::new(SimFile { fs: fs.clone(), file, is_writable, lost: OnceLock::new() });
         self.opened.retain(|(_, handle)| handle.strong_count() > 0);
         self.opened.push((file, Arc::downgrade(&handle)));
         handle
@@ -292,9 +292,22 @@ struct SimFile {
     fs: SimFs,
     file: u64,
     is_writable: bool,
+    lost: OnceLock<LostAppend>,
+}
+
+/// An uncached append goes on behind its caller's back. One that has failed can still be read, and only
+/// later writes and syncs say that the file lacks it.
+struct LostAppend {
+    offset: u64,
+    bytes: Vec<u8>,
+    errno: Errno,
 }
 
 impl SimFile {
+    fn report_lost_append(&self) -> io::Result<()> {
+        self.lost.get().map_or(Ok(()), |lost| Err(lost.errno.into()))
+    }
+
     fn look<T>(&self, look: impl FnOnce(&mut Contents) -> io::Result<T>) -> io::Result<T> {
         self.fs.call(Call::Read, |state| look(state.disk.contents(self.file)))
     }
@@ -302,7 +315,8 @@ impl SimFile {
 
 impl File for SimFile {
     fn size(&self) -> io::Result<u64> {
-        self.look(|contents| Ok(contents.bytes().len() as u64))
+        let end = self.lost.get().map_or(0, |lost| lost.offset + lost.bytes.len() as u64);
+        self.look(|contents| Ok(end.max(contents.bytes().len() as u64)))
     }
 
     fn links(&self) -> io::Result<u64> {
@@ -312,6 +326,11 @@ impl File for SimFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if let Some(lost) = self.lost.get().filter(|it| offset + buffer.len() as u64 > it.offset) {
+            let rest = offset.checked_sub(lost.offset).and_then(|at| lost.bytes.get(at as usize..));
+            buffer.copy_from_slice(rest.and_then(|it| it.get(..buffer.len())).ok_or(lost.errno)?);
+            return Ok(());
+        }
         self.fs.call(Call::Read, |State { disk, faults, .. }| {
             faults.reads += 1;
             if faults.failing_reads.contains(&(faults.reads - 1)) {
@@ -330,6 +349,7 @@ impl File for SimFile {
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert!(self.is_writable, "a file is written only by the opening that created it");
+        self.report_lost_append()?;
         let state = &mut *self.fs.0.lock();
         let inside = (state.disk.contents(self.file).bytes().len() as u64).saturating_sub(offset);
         let room = state
@@ -346,11 +366,24 @@ impl File for SimFile {
         result
     }
 
+    fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
+        self.report_lost_append()?;
+        let bytes = parts.concat();
+        let errno = match self.write_at(&bytes, offset) {
+            Err(error) if error.kind() == ErrorKind::StorageFull => Errno::NOSPC,
+            Err(error) if !self.fs.is_dead() => Errno::from_io_error(&error).unwrap_or(Errno::IO),
+            written => return written,
+        };
+        self.lost.set(LostAppend { offset, bytes, errno }).ok();
+        Ok(())
+    }
+
     fn allocate(&self, len: u64) -> io::Result<()> {
         self.write_at(&vec![0; len as usize], 0)
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.report_lost_append()?;
         let state = &mut *self.fs.0.lock();
         let (fate, contents) = (state.fate(Call::Sync)?, state.disk.contents(self.file));
         if let Fate::Fails(error) = fate {
