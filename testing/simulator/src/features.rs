@@ -9,6 +9,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use larkspur_adversary::{Behaviour, SeededRng, spread};
 use larkspur_simfs::Survives;
+use larkspur_store::Options;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -76,6 +77,12 @@ pub(crate) enum Feature {
     Restores,
     /// The state is large for the links, so that a download lasts many roots and meets the faults
     LongJoin,
+    /// Some peers look for a lie that has the true hash, and tell no other
+    Grinders,
+    /// Pages have the size that a real node's have
+    RealPages,
+    /// Replies are large and come at once, so that writes bypass the page cache
+    BulkWrites,
 }
 
 impl Setup {
@@ -181,10 +188,32 @@ impl Setup {
                     .iter_mut()
                     .for_each(|peer| peer.bytes_per_second = peer.bytes_per_second.min(rate));
             }
+            Feature::Grinders => {
+                self.peers
+                    .extend(vec![self.fast_peer(Behaviour::Grinder); spread(1..4, rng) as usize]);
+            }
+            Feature::RealPages => self.store.page_bytes = Options::default().page_bytes,
+            Feature::BulkWrites => self.add_bulk_writes(rng),
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
                 Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))
             }),
+        }
+    }
+
+    fn add_bulk_writes(&mut self, rng: &mut SeededRng) {
+        // What counts as a large write follows from the size of a page.
+        if !self.features.iter().any(|it| matches!(it, Feature::TightDisk | Feature::RealPages)) {
+            self.store.page_bytes = 150;
+        }
+        self.shape.accounts += spread(100..300, rng);
+        self.max_request_bytes = spread(40_000..200_000, rng) as usize;
+        self.checkpoint_bytes = self.checkpoint_bytes.max(spread(1 << 20..4 << 20, rng) as usize);
+        let (joiner, at) = (0, self.joiners[0] + millis(1..2_000, rng));
+        let kind = Kind::NearlyFull(spread(10_000..200_000, rng).into());
+        if at < self.calm {
+            let lasts = millis(100..3_000, rng).min(self.calm - at);
+            self.faults.push(Fault { at, lasts, joiner, kind });
         }
     }
 

@@ -44,9 +44,12 @@ fn networks_with_random_features_keep_every_promise_and_converge() {
     let seeds = if std::env::var_os("CI").is_some() { 0..1_000 } else { 0..400 };
     let summary = sweep(seeds, None, |seed| simulate(Setup::draw(seed, &[]), false));
     assert_passed(&summary);
-    for what in
-        ["leaves passed off as hashes", "faults: backup", "roots at which a follower kept up"]
-    {
+    for what in [
+        "leaves passed off as hashes",
+        "answers for which no lie was found",
+        "faults: backup",
+        "roots at which a follower kept up",
+    ] {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
     }
 }

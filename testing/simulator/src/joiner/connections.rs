@@ -8,6 +8,7 @@ use larkspur_net::peer_manager::Action;
 use larkspur_sync::{Connection, Event as EngineEvent, PeerId, Reputation};
 use larkspur_wire::Raw;
 
+use super::waste::Waste;
 use super::{Joiner, JoinerEvent};
 use crate::links::End;
 use crate::promises::{Verdict, Violation};
@@ -30,6 +31,9 @@ impl Joiner {
         let Some(process) = &mut self.process else { return false };
         let is_admitted = process.network_mut().admit(link, other, inbound, env.time.now());
         if is_admitted {
+            if env.setup.timed.is_none() && !self.is_honest(link, env) {
+                self.waste.insert(link, Waste::default());
+            }
             let (lark, subnet) = (env.links.speaks_lark(link), other.host().subnet());
             self.tell(
                 EngineEvent::Connected(link, Connection { lark, subnet, dialled: !inbound }),
@@ -48,6 +52,7 @@ impl Joiner {
     }
 
     pub(crate) fn on_closed(&mut self, link: PeerId, env: &mut Env<'_>) {
+        self.waste.remove(&link);
         if let Some(process) = &mut self.process
             && process.network_mut().has(link)
         {
@@ -80,6 +85,7 @@ impl Joiner {
             if env.setup.timed.is_none() && self.is_honest(link, env) {
                 self.refetch.on_message(&raw, env)?;
             }
+            self.check_waste(link, &raw, env)?;
             self.tell(EngineEvent::Message(link, raw), env);
             return Ok(());
         };
@@ -88,10 +94,30 @@ impl Joiner {
         self.after_disk_work(env)
     }
 
+    /// Waste counts while an honest peer is useful. A node goes on asking the last peer that it has.
+    fn check_waste(&mut self, link: PeerId, raw: &Raw, env: &mut Env<'_>) -> Verdict {
+        let (Some(waste), Some(process)) = (self.waste.get_mut(&link), &mut self.process) else {
+            return Ok(());
+        };
+        if !waste.on_message(raw, env.chain, env.time.now())
+            || process.network_mut().useful().all(|it| self.waste.contains_key(&it))
+        {
+            return Ok(());
+        }
+        env.time.count("wasteful answers beyond the allowance", 1);
+        if self.waste.get_mut(&link).is_some_and(Waste::count_excess) {
+            return Err(Violation::Bound(format!("link {link} is asked on, and wastes on")));
+        }
+        Ok(())
+    }
+
     pub(super) fn send(&mut self, link: PeerId, raw: Raw, env: &mut Env<'_>) {
         if let Some(process) = &mut self.process {
             let (network, own) = (process.network_mut(), End::Joiner(self.index));
             network.on_sent(link, &raw);
+            if let Some(waste) = self.waste.get_mut(&link) {
+                waste.on_sent(&raw, env.time.now());
+            }
             env.links.set_read_limit(link, own, network.read_limit(link));
             env.links.send(link, own, raw, env.time);
         }

@@ -4,8 +4,11 @@ use std::path::{Path, PathBuf};
 
 use larkspur_adversary::{SeededRng, spread};
 use larkspur_simfs::{SimFs, Survives};
+use larkspur_store::Options;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+use crate::promises::{Verdict, Violation};
 
 /// Where a joiner keeps its history of validators.
 pub(super) const VALIDATORS: &str = "/validators";
@@ -27,6 +30,23 @@ pub(super) fn files_in(disk: &SimFs, folder: impl AsRef<Path>) -> Vec<PathBuf> {
 pub(super) fn is_durable(disk: &SimFs) -> bool {
     let is_log = |path: &PathBuf| path.extension().is_some_and(|kind| kind == "log");
     !disk.unsynced_files().iter().any(|path| path.starts_with(SimFs::STORE) && is_log(path))
+}
+
+/// The bound on the store's folder, for a state that has had at most `flat_bytes`.
+pub(super) fn is_within_bound(disk: &SimFs, options: &Options, flat_bytes: usize) -> Verdict {
+    let files = files_in(disk, SimFs::STORE);
+    let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
+    // The bound is for pages of a real node's size. Smaller ones make the index larger in proportion,
+    // and the folder has it up to three times: as a snapshot, as the next one, and in the reserve.
+    let snapshots = files.iter().filter(|file| file.file_stem() == Some("index".as_ref()));
+    let index_bytes = snapshots.map(|file| disk.size(file)).max().unwrap_or(0);
+    let real_index_bytes = index_bytes * options.page_bytes / Options::default().page_bytes;
+    let limit =
+        options.slack_bytes as usize + flat_bytes * 3 / 2 + 3 * (index_bytes - real_index_bytes);
+    if bytes > limit {
+        return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
+    }
+    Ok(())
 }
 
 /// Harms one file: mostly by a flipped byte, and now and then by cutting it short or removing it.

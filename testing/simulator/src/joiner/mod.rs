@@ -7,6 +7,7 @@ mod network;
 mod operator;
 mod process;
 mod refetch;
+mod waste;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use std::time::Duration;
 use larkspur::supervisor::{Folder, Trust};
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{Options, Store};
+use larkspur_store::{Error, Options, Store};
 use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
 use rand::Rng;
 
@@ -27,6 +28,7 @@ use self::network::Network;
 use self::operator::Operator;
 use self::process::{Process, Thread};
 use self::refetch::Refetch;
+use self::waste::Waste;
 use self::watch::{Subject, Watch};
 use crate::links::End;
 use crate::promises::{self, Verdict, Violation};
@@ -60,6 +62,8 @@ pub(crate) struct Joiner {
     ailments: Ailments,
     watch: Watch,
     refetch: Refetch,
+    /// For each link to a bad peer.
+    waste: BTreeMap<PeerId, Waste>,
     /// When its writer last had work.
     wrote_at: Duration,
     poll_at: Duration,
@@ -91,6 +95,7 @@ impl Joiner {
             ailments,
             watch,
             refetch,
+            waste: BTreeMap::new(),
             wrote_at,
             poll_at,
             copies,
@@ -499,9 +504,14 @@ impl Joiner {
         let (new, mut last) = (format!("/backup-{fault}"), self.backup.take());
         // A node that starts from it takes its files for sound.
         let rot = if self.may_be_rotten() { Rot::AtRest } else { Rot::None };
+        let was_full = self.ailments.explain(&Error::Full);
         let verdict = self.check(env, |_, it, env| {
-            let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE)?;
-            frozen.reader().clone_to(Path::new(&new))?;
+            let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE);
+            // On a full disk a store cannot replace a mark that was lost, and none is read without one.
+            if frozen.is_err() && it.store.has_lost_mark() && was_full && it.synced.is_none() {
+                return Ok(());
+            }
+            frozen?.reader().clone_to(Path::new(&new))?;
             if let Some((old, _)) = last.replace((new.clone(), rot)) {
                 disk::files_in(it.disk, old).iter().for_each(|file| it.disk.replace(file, None));
             }

@@ -38,6 +38,12 @@ impl Network {
         self.awaited.contains_key(&link)
     }
 
+    /// The links whose peers the engine finds useful.
+    pub(super) fn useful(&self) -> impl Iterator<Item = PeerId> {
+        let is_useful = |link: &PeerId| self.manager.reputation(*link) == Some(Reputation::Useful);
+        self.awaited.keys().copied().filter(is_useful)
+    }
+
     pub(super) fn on_discovered(&mut self, other: End, now: Duration) {
         let (record, contact) = (format!("{other:?}"), other.contact());
         let discovered =

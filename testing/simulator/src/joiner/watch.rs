@@ -12,8 +12,8 @@ use larkspur_sync::ChainReader;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::disk::{files_in, is_durable};
-use crate::promises::{self, Verdict, Violation, name, promise};
+use super::disk::{is_durable, is_within_bound};
+use crate::promises::{self, Verdict, name, promise};
 use crate::world::Env;
 
 /// The engine says when it is synced, so its word is checked against the documented limit.
@@ -174,12 +174,7 @@ impl Watch {
         let (reader, chain, rng) = (it.store.reader(), env.chain, env.time.rng());
         promises::serves_truly(&reader, chain, rng)?;
         if let Some(flat_bytes) = chain.peak_flat_bytes {
-            let files = files_in(it.disk, SimFs::STORE);
-            let bytes: usize = files.iter().map(|file| it.disk.size(file)).sum();
-            let limit = env.setup.store.slack_bytes as usize + flat_bytes * 3 / 2;
-            if bytes > limit {
-                return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
-            }
+            is_within_bound(it.disk, &env.setup.store, flat_bytes)?;
         }
         if let Some(synced) = &it.synced {
             let readable = it.known.ancestors(synced, reader.held());
