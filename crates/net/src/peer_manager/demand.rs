@@ -18,6 +18,11 @@ pub(super) struct Demand {
 }
 
 impl Demand {
+    /// Whether the peers that we have, however useful, have not kept us at the head.
+    pub(super) fn is_behind(self) -> bool {
+        self.needs_peers && self.has_synced
+    }
+
     /// How many peers we dial, if that many answer.
     pub(super) fn dials(self) -> usize {
         if self.needs_peers { self.max_peers } else { SYNCED_DIALS.min(self.max_peers.div_ceil(3)) }

@@ -33,8 +33,7 @@ impl Lot {
     }
 
     pub(super) fn is_swap_due(self, now: Duration, demand: Demand) -> bool {
-        let is_behind = demand.needs_peers && demand.has_synced;
-        let longest = if is_behind { BEHIND_SWAP_INTERVAL } else { MAX_SWAP_INTERVAL };
+        let longest = if demand.is_behind() { BEHIND_SWAP_INTERVAL } else { MAX_SWAP_INTERVAL };
         now >= self.drawn_at + longest.min(TURNOVER / demand.dials().max(1) as u32)
     }
 

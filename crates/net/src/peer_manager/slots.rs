@@ -210,13 +210,16 @@ impl Slots {
     /// An inbound peer goes if no other may, or else it could leave us none but protected ones.
     fn for_swap(&self, newcomer: Newcomer, eligible: impl Fn(&Slot) -> bool) -> Option<Room> {
         let share = self.census.share(newcomer.host);
+        // The one node that could bring us up to date may once have been found useless.
+        let is_server =
+            newcomer.rank == Rank::Server || (newcomer.holds_state && self.demand.is_behind());
         let may_go = |slot: &&Slot| {
             (self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY))
                 && eligible(slot)
                 && slot.is_settled
                 && !slot.is_protected
                 && slot.is_as_crowded_as(newcomer.host, share)
-                && (slot.rank == Rank::Useless || newcomer.rank == Rank::Server)
+                && (slot.rank == Rank::Useless || is_server)
         };
         let order = |slot: &&Slot| {
             let Connection { inbound, since, .. } = slot.connection;

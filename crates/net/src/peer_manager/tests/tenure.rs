@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use larkspur_wire::Host;
-use larkspur_wire::Reputation::Useful;
+use larkspur_wire::Reputation::{Useful, Useless};
 
 use super::world::{STEP, World, discovered};
 use crate::peer_manager::Discovered;
@@ -131,4 +131,18 @@ fn a_node_with_few_slots_that_has_fallen_behind_tries_ten_others_in_a_minute() {
     world.manager.set_needs_peers(world.now, true);
     world.run(65, |_| Some(Useful));
     assert_eq!(world.dials.len(), 3 + 10);
+}
+
+#[test]
+fn a_node_that_has_fallen_behind_tries_again_a_server_that_it_once_found_useless() {
+    let mut world = World::new(2, false);
+    world.manager.set_needs_peers(world.now, true);
+    world.discover([0], true);
+    world.run(1, |_| Some(Useless));
+    world.discover([1, 2], true);
+    world.run(1, |n| Some(Useful).filter(|_| n > 0));
+    assert!(!world.connected().contains(&0));
+    let dials = world.dials_of(0);
+    world.run(60, |_| Some(Useful));
+    assert!(world.dials_of(0) > dials);
 }
