@@ -83,6 +83,12 @@ pub(crate) enum Feature {
     RealPages,
     /// Replies are large and come at once, so that writes bypass the page cache
     BulkWrites,
+    /// The first joiner is backed up every few roots, from its start to the calm
+    ScheduledBackups,
+    /// The window has up to as many roots as a real network's
+    LongWindow,
+    /// The first joiner is stopped again and again from its start, each time after a few checkpoints
+    StoppedJoin,
 }
 
 impl Setup {
@@ -178,27 +184,44 @@ impl Setup {
             Feature::Restores => {
                 self.add_faults(12, rng, |rng| either(Kind::Backup, Kind::Restore, rng))
             }
-            Feature::LongJoin => {
-                self.shape.accounts += spread(200..800, rng);
-                self.shape.changes *= rng.random_range(1..4);
-                self.checkpoint_bytes =
-                    self.checkpoint_bytes.min(spread(32_000..200_000, rng) as usize);
-                let rate = spread(30_000..60_000, rng);
-                self.peers
-                    .iter_mut()
-                    .for_each(|peer| peer.bytes_per_second = peer.bytes_per_second.min(rate));
-            }
+            Feature::LongJoin => self.lengthen_join(rng),
             Feature::Grinders => {
                 self.peers
                     .extend(vec![self.fast_peer(Behaviour::Grinder); spread(1..4, rng) as usize]);
             }
             Feature::RealPages => self.store.page_bytes = Options::default().page_bytes,
             Feature::BulkWrites => self.add_bulk_writes(rng),
+            Feature::ScheduledBackups => self.schedule_backups(rng),
+            Feature::LongWindow => {
+                let (short, long) = (self.store.retained_roots, spread(24..129, rng));
+                self.store.retained_roots = long;
+                for peer in self.peers.iter_mut().filter(|peer| peer.window == short) {
+                    peer.window = long;
+                }
+            }
+            Feature::StoppedJoin => self.add_early_stops(rng),
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
                 Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))
             }),
         }
+    }
+
+    fn lengthen_join(&mut self, rng: &mut SeededRng) {
+        self.shape.accounts += spread(200..800, rng);
+        self.shape.changes *= rng.random_range(1..4);
+        self.checkpoint_bytes = self.checkpoint_bytes.min(spread(32_000..200_000, rng) as usize);
+        let rate = spread(30_000..60_000, rng);
+        self.peers
+            .iter_mut()
+            .for_each(|peer| peer.bytes_per_second = peer.bytes_per_second.min(rate));
+    }
+
+    fn schedule_backups(&mut self, rng: &mut SeededRng) {
+        let (period, kind) = (self.root_interval * spread(4..40, rng), Kind::Backup);
+        let times = (1..).map(|nth| self.joiners[0] + period * nth);
+        let backup = |at| Fault { at, lasts: Duration::ZERO, joiner: 0, kind };
+        self.faults.extend(times.take_while(|at| *at < self.calm).map(backup));
     }
 
     fn add_bulk_writes(&mut self, rng: &mut SeededRng) {
@@ -215,6 +238,18 @@ impl Setup {
             let lasts = millis(100..3_000, rng).min(self.calm - at);
             self.faults.push(Fault { at, lasts, joiner, kind });
         }
+    }
+
+    fn add_early_stops(&mut self, rng: &mut SeededRng) {
+        self.checkpoint_interval = millis(500..1_000, rng);
+        let mut at = self.joiners[0];
+        for _ in 0..rng.random_range(1..5) {
+            at += self.checkpoint_interval.mul_f64(rng.random_range(1.0..8.0));
+            let (lasts, kind) = (millis(10..1_000, rng), either(Kind::Kill, Kind::PowerLoss, rng));
+            self.faults.push(Fault { at, lasts, joiner: 0, kind });
+            at += lasts;
+        }
+        self.calm = self.calm.max(at);
     }
 
     fn add_crowd(&mut self, rng: &mut SeededRng) {
