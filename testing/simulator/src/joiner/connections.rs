@@ -82,8 +82,8 @@ impl Joiner {
         }
         env.links.set_read_limit(link, End::Joiner(self.index), network.read_limit(link));
         let Some(asked) = asked else {
-            if env.setup.timed.is_none() && self.is_honest(link, env) {
-                self.refetch.on_message(&raw, env)?;
+            if env.setup.timed.is_none() {
+                self.refetch.on_message((link, self.is_honest(link, env)), &raw, env)?;
             }
             self.check_waste(link, &raw, env)?;
             self.tell(EngineEvent::Message(link, raw), env);
@@ -115,6 +115,7 @@ impl Joiner {
         if let Some(process) = &mut self.process {
             let (network, own) = (process.network_mut(), End::Joiner(self.index));
             network.on_sent(link, &raw);
+            self.refetch.on_sent(link, &raw, env.time.now());
             if let Some(waste) = self.waste.get_mut(&link) {
                 waste.on_sent(&raw, env.time.now());
             }

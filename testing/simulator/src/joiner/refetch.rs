@@ -1,10 +1,13 @@
 //! Promise 3 for blocks, judged from the wire: a stop costs none that had time to become durable.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
-use alloy_primitives::B256;
-use larkspur_wire::{Raw, Response};
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::SignedHeader;
+use larkspur_sync::PeerId;
+use larkspur_wire::{Class, Raw, Request, Response};
 
 use crate::promises::{Verdict, promise};
 use crate::world::Env;
@@ -12,8 +15,13 @@ use crate::world::Env;
 /// A block that came this many checkpoint intervals before a stop has had time to become durable.
 const GRACE_INTERVALS: u32 = 2;
 
+/// A node may have given up on a bad peer's answer that takes longer.
+const PROMPT: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct Refetch {
+    /// The blocks that the running process has asked for and when, by link and request.
+    asked: BTreeMap<(PeerId, u64), (Range<u64>, Duration)>,
     /// When each block first reached the running process, by its number and its header's hash.
     received: BTreeMap<(u64, B256), Duration>,
     /// Those that the process before it should have made durable.
@@ -21,9 +29,32 @@ pub(super) struct Refetch {
 }
 
 impl Refetch {
-    /// Takes in a message from an honest peer.
-    pub(super) fn on_message(&mut self, raw: &Raw, env: &Env<'_>) -> Verdict {
+    pub(super) fn on_sent(&mut self, link: PeerId, raw: &Raw, now: Duration) {
+        if raw.asks_for_blocks()
+            && let Ok((id, _, Request::GetBlocks { first, count, .. })) = Request::decode(raw)
+        {
+            self.asked.insert((link, id), (first..first + u64::from(count), now));
+        }
+    }
+
+    /// Takes in a message. That of a bad peer counts if an honest one could have sent it.
+    pub(super) fn on_message(
+        &mut self,
+        (link, is_honest): (PeerId, bool),
+        raw: &Raw,
+        env: &Env<'_>,
+    ) -> Verdict {
+        let Ok(Class::Response { id }) = raw.class() else { return Ok(()) };
+        let Some((numbers, asked_at)) = self.asked.remove(&(link, id)) else { return Ok(()) };
         let Ok(Response::Blocks(blocks)) = Response::decode(raw) else { return Ok(()) };
+        let is_true = |((signed, block), number): (&(SignedHeader, Bytes), u64)| {
+            let real = env.chain.headers.get(number as usize).filter(|_| numbers.contains(&number));
+            real.is_some_and(|real| real.signed() == signed && real.names_block(block))
+        };
+        let is_prompt = env.time.now() < asked_at + PROMPT;
+        if !(is_honest || (is_prompt && blocks.iter().zip(numbers.start..).all(is_true))) {
+            return Ok(());
+        }
         for (signed, _) in blocks {
             let block @ (number, _) = (signed.header.number, signed.header.hash());
             promise(3, !self.kept.contains(&block), || format!("a stop has cost block {number}"))?;
@@ -36,6 +67,7 @@ impl Refetch {
     pub(super) fn on_stopped(&mut self, healthy_since: Duration, env: &Env<'_>) {
         let grace = env.setup.checkpoint_interval * GRACE_INTERVALS;
         self.received.retain(|_, at| healthy_since.max(*at) + grace < env.time.now());
+        self.asked.clear();
         self.kept = std::mem::take(&mut self.received).into_keys().collect();
     }
 }
