@@ -114,10 +114,11 @@ impl Log {
         let start = self.end();
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
+        let (parts, offset) = (records.seal_in_parts(self.salt, start), start.offset.into());
         let written = if uncached {
-            head.append_uncached(records.seal_in_parts(self.salt, start), start.offset.into())
+            head.append_uncached(parts, offset)
         } else {
-            head.write_at(&records.seal(self.salt, start), start.offset.into())
+            head.write_parts(parts, offset)
         };
         self.note_failure(written.map_err(Error::from))?;
         self.tail.lock().end.offset = end;

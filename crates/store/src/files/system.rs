@@ -84,10 +84,20 @@ pub trait File: Send + Sync {
     /// Writes all of `bytes` at `offset`.
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
-    /// Writes `parts` one after another at `offset`, which is the end of a file that still has the
+    /// Writes `parts` one after another at `offset`. Joining them first would double the memory that a
+    /// large block takes.
+    fn write_parts(&self, parts: Vec<Vec<u8>>, mut offset: u64) -> io::Result<()> {
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
+            self.write_at(&part, offset)?;
+            offset += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// The same where `offset` is the end of a file that still has the
     /// name that it was made with. They are large, and need not be kept in the cache.
     fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
-        self.write_at(&parts.concat(), offset)
+        self.write_parts(parts, offset)
     }
 
     /// Makes the file take `len` bytes of the disk, without writing them.
