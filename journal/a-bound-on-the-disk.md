@@ -83,10 +83,41 @@ method and its tickets, and it works on a node that hangs.
 
 - **Small values in large pages cost more than 8 MB a root.** One tree of 40 million slots of 1 to 4 bytes has pages of 28 kB that
   take 1.28 times their leaves. Under uniform changes the bound holds, at 10.3 to 10.5 MB a root.
-- **Pages merge late, and a tree never goes back inline.** After 95% of 12 million leaves were deleted at random, the pages took 40 MB
-  and their snapshot 6, for some 600,000 leaves. A state of many gigabytes that shrank so would exceed the bound, and the node would say so.
+- **A tree never goes back inline.** One that has lost nearly all its slots keeps a page of its own.
 - **The first very large block** can exceed it until the cleaning after that block ends. A run of blocks of 100,000 changes on 10 million
   leaves had 669 to 689 MB after each tenth block, and wrote 141 MB a block.
 
 Outside the store we went through the collections that the node keeps between blocks. Each has a cap or follows the window. Handovers
 are dropped after the trust period. `--request-log` grows without end, as a log does.
+
+## A state that shrinks
+
+We had blamed its size on pages that merge late. That was the lesser half: a delta of deletions is small, so the page under it kept every deleted leaf, looked
+too large to merge, and was no garbage to the cleaner. In a test, one block that deleted seven slots in eight left twelve times the flat size.
+
+After 96% of 12 million leaves were deleted at random, 50,000 a block, 25.3 MB were left (`examples/following.rs`):
+
+| | pages, deltas and snapshot | written a root |
+|---|--:|--:|
+| as it was | 71.1 MB | 38.6 MB |
+| siblings merge below 16 KiB, not 4 | 39.0 MB | 39.5 MB |
+| and a page that loses a sixteenth is written again: **chosen** | 32.3 MB | 42.0 MB |
+
+The blocks of `aged.toml`, reversed every 300 roots, write 3.63 MB a root where they wrote 3.62.
+
+## Large blocks, and why their two bounds are only stated
+
+**Disk.** A block's size on disk is known before it is written, so the node could clean first. But every node would then stop at the same block, for as long as it takes
+to free gigabytes, to spare a large store an excess of a percent or two for a few seconds.
+
+**Memory.** A follower's peak under `--memory 256MiB`, with blocks of 50,000 uniform changes on 10 million leaves (one run of the lab each, on a loaded Xeon):
+
+| | peak |
+|---|--:|
+| as it was | 454 MB |
+| the records are written in their parts, and not joined first: **chosen** | 416 MB |
+| and mimalloc returns memory after 10 ms, not a second (`MIMALLOC_PURGE_DELAY`) | 331 MB |
+| and at once | 296 MB |
+
+The last made the store take 937 ms a block in place of 510. Neither reaches the setting, and either would apply to every join as well, so they are left to an operator who wants them.
+Working out a block in pieces would close this, and was not built. At the default setting, blocks of 95,000 changes peaked at 733 MB.

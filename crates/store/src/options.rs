@@ -50,10 +50,11 @@ impl Options {
         self.page_bytes * if depth < 5 { 1 } else { 4 }
     }
 
-    /// The size below which the pages of a branch become one again. It is far below the size at
-    /// which they were split, so that no page goes back and forth.
+    /// The size below which the pages of a branch become one again. It is half of the size at which they
+    /// were split, so that no page goes back and forth. Any smaller, and their headings and their
+    /// entries in the snapshot could take more than the bound on the disk allows.
     pub(crate) fn merge_limit(&self) -> u64 {
-        self.page_bytes as u64 / 8
+        self.page_bytes as u64 / 2
     }
 
     /// The size from which a write of ranges bypasses the page cache. Several replies make one write

@@ -110,7 +110,7 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path, mut blocks: impl Read) -
             since = Spent::so_far()?;
         }
     }
-    println!("{:?}\nroot {}", store.reader().sizes()?, head.root);
+    println!("{:?}, flat {}\nroot {}", store.reader().sizes()?, store.stored_bytes(), head.root);
     println!("in all: {}", start.report(args.roots, dir)?);
     Ok(())
 }

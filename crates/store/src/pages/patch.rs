@@ -107,6 +107,14 @@ impl Patch {
         leaves == page.entries().len()
     }
 
+    /// By how much the leaves that are decoded have shrunk from the base to `page`.
+    pub(crate) fn lost_bytes(&self, page: &Page) -> usize {
+        let bytes = |entries: &[Entry]| -> usize {
+            entries.iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes()).sum()
+        };
+        bytes(&self.base_entries).saturating_sub(bytes(page.entries()))
+    }
+
     /// Gives each patch the hashes of its edited page's small subtrees, and returns the pages' nodes.
     pub(crate) fn rehash(patches: &mut [(&mut Self, &Page)]) -> Vec<NodeRef> {
         let mut pieces = Vec::with_capacity(2 * patches.len());

@@ -22,6 +22,10 @@ use crate::{Options, Result};
 /// About what one change adds to a delta: a key, a value and a small subtree's hash.
 const CHANGE_BYTES: u64 = 128;
 
+/// A page that loses more than this share of its base gets a new one. Under a delta the deleted leaves
+/// would stay on disk, where no cleaning counts them as garbage.
+const LOST_DIVISOR: usize = 16;
+
 /// What was in a draft's slot.
 #[derive(Debug)]
 enum Origin {
@@ -68,7 +72,8 @@ impl Draft {
         if takes_delta(options, target, &indexed.stored) {
             let (mut page, patch) = Patch::decode(raw, target.reaches())?;
             let before = page.edit(target.edits);
-            if patch.fits(&page) {
+            let most_lost_bytes = indexed.stored.base().bytes() as usize / LOST_DIVISOR;
+            if patch.fits(&page) && patch.lost_bytes(&page) <= most_lost_bytes {
                 let origin = Origin::Delta(indexed.stored.base(), patch);
                 return Ok(Self { tree: target.tree, page, origin, before });
             }

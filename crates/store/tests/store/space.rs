@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
-use larkspur_chain::{AccountState, TrustedHeader};
+use larkspur_chain::{AccountChange, AccountState, Block, TrustedHeader};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
@@ -230,6 +230,24 @@ fn a_store_that_loses_nearly_all_its_state_is_within_its_new_bound_long_before_a
         let is_within = folder_bytes(&disk) <= options.disk_limit_bytes(0);
         assert!(number < 600 || is_within, "{number}: {:?}", store.reader().sizes());
     }
+}
+
+#[test]
+fn pages_that_lose_most_of_their_leaves_merge_before_they_alone_break_the_bound() {
+    let (mut world, disk) = (World::new(0), SimFs::default());
+    let options = Options { page_bytes: 8_000, ..options() };
+    let giant = world.large_block(60_000, 0, 0).accounts[0].key;
+    let mut store = world.import(&disk, options);
+    let (state, slots) = world.state.accounts.get_mut(&giant).unwrap();
+    let gone = slots.extract_if(.., |key, _| key[31] >= 32).map(|(key, _)| (key, Vec::new()));
+    let change =
+        AccountChange { key: giant, wipe: false, state: Some(*state), slots: gone.collect() };
+    let block = Block { accounts: vec![change], ..world.set(&[], &[]) };
+    world.commit(&mut store, block).unwrap();
+    wait_out(&mut world, &mut store);
+
+    let sizes = store.reader().sizes().unwrap();
+    assert!(sizes.pages + sizes.deltas + sizes.index < store.stored_bytes() * 3 / 2, "{sizes:?}");
 }
 
 #[test]
