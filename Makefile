@@ -27,7 +27,7 @@ test: build
 	cargo test $(ALL) --lib link::tests
 	target/release/examples/embed
 
-## test-tutorial: the commands of docs/tutorial.md and the README's fork, as they are written
+## test-tutorial: the commands of docs/running/tutorial.md and the README's fork, as they are written
 test-tutorial: build setup-js
 	@scripts/need curl iproute2
 	scripts/tutorial
@@ -71,7 +71,7 @@ outside: build setup-go
 	@scripts/need e2fsprogs mount
 	cd testing/outside && ! gofmt -l . | grep . && go vet . && $(OWN_MOUNTS) go run . $(OUTSIDE)
 
-## bench: the joins of docs/speed.md, three times each; cases and flags go in BENCH
+## bench: the joins of docs/results/speed.md, three times each; cases and flags go in BENCH
 bench: build
 	@scripts/need python3
 	scripts/bench $(BENCH)
@@ -80,16 +80,18 @@ bench: build
 bench-geth: build setup-go
 	cd testing/interop && go run ./bench $(BENCH)
 
-## reference: docs/commands.md, after a change to the command line
+## reference: docs/running/commands.md, after a change to the command line
 reference: build
-	target/release/larkspur reference > docs/commands.md
+	target/release/larkspur reference > docs/running/commands.md
 
 ## fuzz: every fuzzer for 20 minutes, or for FUZZ_SECONDS
 fuzz: setup
 	scripts/fuzz $(FUZZ_SECONDS)
 
-## lint: formatting, clippy and the API documents, with warnings denied
+## lint: the documents' links, formatting, clippy and the API documents, with warnings denied
 lint: setup doc
+	@scripts/need python3
+	scripts/links
 	cargo fmt --all --check
 	cargo clippy $(ALL) --all-targets -- -D warnings
 	cp Cargo.lock testing/fuzz/ && cd testing/fuzz && cargo fmt --check && cargo clippy --release -- -D warnings

@@ -3,7 +3,7 @@
 **Problem.** The targets, on 20 million leaves and 4 cores, are a join 15 times faster on 15 times
 less CPU, a third of the servers' CPU, and a heal of 63 roots 20 times faster.
 
-**How it is set up, and why.** [docs/interop.md](../docs/interop.md) has the method.
+**How it is set up, and why.** [docs/running/interop.md](../docs/running/interop.md) has the method.
 
 - The chain stands still. geth's join would lose its pivot on a moving one and ours would not, which
   would mix healing into its join time. So join and heal are timed apart.

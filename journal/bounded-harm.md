@@ -4,7 +4,7 @@
 best, and came back to whoever looked best when it was late. Looking best is cheap for an attacker: be near, be fast on what does
 not matter, refuse once quickly. The first round's liars were each bad by habit, and so soon ranked low; none of them chose its moment.
 
-**The design** is in [docs/bound.md](../docs/bound.md). This is how it got there. Times are virtual, from `larkspur-lab replay`
+**The design** is in [docs/design/bound.md](../docs/design/bound.md). This is how it got there. Times are virtual, from `larkspur-lab replay`
 (34 honest peers, a link of 1.2 to 1.4 MB/s or uplinks that add up to that) and from `examples/ideal_join`.
 
 ## Where a task's history lives

@@ -15,4 +15,4 @@ The first run of 200 million was audited whole. But this version fails the lab's
 
 **What the quiet machine showed.** The first figures, a wire ratio of 2.0, were mostly the machine's load.
 Left alone, the first version already fills 1 Gbit/s, and today's is no faster on `unlimited.toml`. What it
-missed was memory (1 GiB) and `churn.toml` (1.65 or more, against 1.5). [docs/speed.md](../docs/speed.md) has both versions.
+missed was memory (1 GiB) and `churn.toml` (1.65 or more, against 1.5). [docs/results/speed.md](../docs/results/speed.md) has both versions.

@@ -4,7 +4,7 @@
 before its author had read the node or the lab's checker, and shares no code with them.
 
 - **The truth is its own:** a state of 30,000 accounts and a giant on go-ethereum's trie, four validators,
-  a block a second, 12 roots kept. Its RLPx and lark/1 frames follow `docs/lark-1.md`, which was enough.
+  a block a second, 12 roots kept. Its RLPx and lark/1 frames follow `docs/design/lark-1.md`, which was enough.
 - **The faults are the kernel's.** Each node has an ext4 file system on a loop device, which is shut down
   without a flush, frozen, or filled. That takes root; without it those three are left out, and it says so.
 - **Joiners meet servers only through relays,** which lie, cut, and count each leaf that is delivered twice.

@@ -21,4 +21,4 @@ A changed leaf is a *delta* beside its page until its page's deltas come to half
 deltas too: 200,000 healed leaves would otherwise rewrite 1.6 GB of pages.
 
 **What it costs.** A point read is a seek rather than a get, in two columns.
-The figures are in [what a node costs](../docs/cost.md), and those for other sizes in [page-size.md](page-size.md).
+The figures are in [what a node costs](../docs/results/cost.md), and those for other sizes in [page-size.md](page-size.md).

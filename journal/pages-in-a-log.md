@@ -15,7 +15,7 @@ all pay it. RocksDB also took 40 processor minutes and libclang to build, and on
 
 Fresh figures flatter RocksDB twofold, and cold it cannot ask for a block's reads together.
 
-**Chosen:** the files, [as described](../docs/store.md). Whole nodes on `following.toml`, on one shared 32-core Xeon under a
+**Chosen:** the files, [as described](../docs/design/store.md). Whole nodes on `following.toml`, on one shared 32-core Xeon under a
 load of 60 to 300, by `scripts/follow-cost`:
 
 | CPU a root of 2,000 changes | RocksDB | the log |

@@ -2,7 +2,7 @@
 
 **Problem.** With five serious bugs planted together, all of `cargo test` passed. Two tests cited for
 promise 4 passed with the freshness check removed. So nobody knew which of the tests that
-[promises.md](../docs/promises.md) cites could fail at all.
+[promises.md](../docs/design/promises.md) cites could fail at all.
 
 **Method.** 43 bugs were planted in one build, each behind its own value of an environment variable, and
 the cited tests were run once for each bug. One build for each would have taken a minute a bug; this took

@@ -1,7 +1,7 @@
 # Rolling forward is the default, and the pivot keeps up with the head
 
 **Why it is the default.** [At first](healing-against-blocks.md) it was not, so that healing would stay the well-trodden path. But it
-was as fast or faster wherever it was measured, on ideal links and [on many machines](../docs/scale.md). Healing is kept
+was as fast or faster wherever it was measured, on ideal links and [on many machines](../docs/results/scale.md). Healing is kept
 in use another way: benchmarks and fault tests also run with `--roll-forward never`, and so does a share of the simulator's seeds.
 
 **The problem.** The pivot moved only when peers dropped it. Its blocks were fetched as they were made, and waited in memory for up

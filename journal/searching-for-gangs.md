@@ -2,7 +2,7 @@
 
 **The problem.** Three hand-written attacks, on healing, on one code and on blocks, stalled a node without a lie. The first
 round's checks missed them because each simulated bad peer had one habit, acted alone, and never chose its moment. Scripting those
-three would test a new scheduler only against the old one's faults. [docs/gangs.md](../docs/gangs.md) describes what we built instead.
+three would test a new scheduler only against the old one's faults. [docs/testing/gangs.md](../docs/testing/gangs.md) describes what we built instead.
 
 Times are virtual unless they are the lab's. Searches ran at the lowest priority on a shared 32-core Xeon at a load of 50 to 300,
 so we give the number of strategies tried as well as the minutes.

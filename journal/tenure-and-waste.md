@@ -5,7 +5,7 @@ fastest in a join, so the synced node kept only them, and they then held it twel
 with junk about unknown validators, and with diffs that could not be judged: a join took 1.6 to 3.3 times as long.
 
 **Why the checks missed it.** The simulator ran no peer manager, its gangs only sent true bytes, and the lab stopped judging a joiner once it
-had synced. The argument in [docs/bound.md](../docs/bound.md) began with "a third of the *connected* peers", which is what the gang could change.
+had synced. The argument in [docs/design/bound.md](../docs/design/bound.md) began with "a third of the *connected* peers", which is what the gang could change.
 
 ## Who is kept
 

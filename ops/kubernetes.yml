@@ -57,5 +57,5 @@ spec:
       volumes: [{ name: network, configMap: { name: larkspur } }]
   volumeClaimTemplates:
     - metadata: { name: data }
-      # See Sizing in docs/operating.md.
+      # See Sizing in docs/running/operating.md.
       spec: { accessModes: [ReadWriteOnce], resources: { requests: { storage: 350Gi } } }

@@ -13,7 +13,7 @@ import (
 
 const (
 	fillerBytes = 1 << 20
-	// The bound of docs/store.md. Besides the filler, this state has less than another MiB.
+	// The bound of docs/design/store.md. Besides the filler, this state has less than another MiB.
 	mostFolderBytes = 128<<20 + 3*(fillerBytes+1<<20)/2
 )
 

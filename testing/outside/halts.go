@@ -1,7 +1,7 @@
 package main
 
 // A small network of three nodes, whose validators misdate headers, sign two histories, and stand still for
-// longer than they are trusted. It is restarted as docs/operating.md says.
+// longer than they are trusted. It is restarted as docs/running/operating.md says.
 
 import (
 	"math"

@@ -1,6 +1,6 @@
 package main
 
-// What "Validators that change" in docs/promises.md says. Every node follows the chain's handovers;
+// What "Validators that change" in docs/design/promises.md says. Every node follows the chain's handovers;
 // here the trust period is short enough to run out.
 
 import (

@@ -40,8 +40,8 @@ var claims = map[string]string{
 	"restarted": "5: after a restart it serves nobody until it has a fresh root",
 	"alive":     "no panic, no hang, and memory within bounds",
 	"identity":  "it keeps its identity",
-	"http":      "the limits and errors of docs/rpc.md",
-	"folder":    "what docs/operating.md says of the data folder and of stopping",
+	"http":      "the limits and errors of docs/running/rpc.md",
+	"folder":    "what docs/running/operating.md says of the data folder and of stopping",
 }
 
 type verdict struct {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// The largest page of docs/store.md. The state is some seventy times that.
+	// The largest page of docs/design/store.md. The state is some seventy times that.
 	pageBytes = 128 << 10
 	// What healing may fetch for each block that was made meanwhile: 50 changes, at 300 bytes each.
 	bytesPerBlock = 15_000

@@ -1,4 +1,4 @@
-//! Larkspur's sync engine, verifier and store inside another program: `docs/library.md` explains.
+//! Larkspur's sync engine, verifier and store inside another program: `docs/running/library.md` explains.
 //!
 //! The engine has no sockets, threads or clock, so a whole join fits in one loop. Here the only
 //! peer is a second store; a real client would put its own network where `answer` is called.

@@ -20,7 +20,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 /// Runs the commands that the manual gives for a halted network.
 fn follow_the_manual(place: &Place) {
-    let manual = include_str!("../../../../docs/operating.md");
+    let manual = include_str!("../../../../docs/running/operating.md");
     let section = manual.split_once("### Restarting a halted network").unwrap().1;
     let section = section.split_once("\n#").unwrap().0;
     let blocks = section.split("```sh").skip(1).map(|rest| rest.split_once("```").unwrap().0);

@@ -1,4 +1,4 @@
-//! Making, signing and submitting blocks from the command line. `docs/tutorial.md` has the plain
+//! Making, signing and submitting blocks from the command line. `docs/running/tutorial.md` has the plain
 //! case, and is run by `make test-tutorial`.
 
 use std::os::unix::fs::PermissionsExt;

@@ -1,6 +1,6 @@
 //! The requests in flight, and the rules for who is asked and for how long.
 //!
-//! `docs/bound.md` has the argument that these rules bound the harm that any gang of peers can do.
+//! `docs/design/bound.md` has the argument that these rules bound the harm that any gang of peers can do.
 
 mod active_peers;
 mod attempts;

@@ -3,7 +3,7 @@
 //! A strategy is two lists in which the first entry that matches applies: claims say what a member
 //! announces, and rules say what it does about a request. Where nothing matches, it is honest.
 //! Conditions speak only of what a peer can see on the wire, so no strategy depends on how the
-//! engine schedules. `docs/gangs.md` describes the TOML form.
+//! engine schedules. `docs/testing/gangs.md` describes the TOML form.
 
 use std::fmt;
 use std::str::FromStr;

@@ -1,7 +1,7 @@
 //! `larkspur-lab project`: the joins of a network that is too large to run.
 //!
 //! This is a model of flows, and none of the node's code runs in it. Its costs were measured on
-//! one-core machines, and `docs/scale.md` holds it against those runs. A joiner keeps the peers that
+//! one-core machines, and `docs/results/scale.md` holds it against those runs. A joiner keeps the peers that
 //! it drew, bad ones too, and a share that it leaves unused is lost. Round trips, disks, faults and
 //! the differences between machines are left out.
 

@@ -2,7 +2,7 @@
 //!
 //! It is made of the parts that the machines wrote, in the same way for one machine as for a
 //! thousand. A run is `ok` only on evidence: a part that is missing, or a joiner that was not
-//! audited, fails it. `docs/lab.md` describes each field.
+//! audited, fails it. `docs/testing/lab.md` describes each field.
 
 pub(crate) mod following;
 mod html;
