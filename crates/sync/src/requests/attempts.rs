@@ -173,10 +173,6 @@ impl Attempts {
         !self.by_id.contains_key(&id)
     }
 
-    pub(super) fn is_late(&self, id: AttemptId, now: Duration) -> bool {
-        self.by_id.get(&id).is_some_and(|attempt| attempt.status(now) == Status::Late)
-    }
-
     pub(super) fn on_asked(&mut self, id: AttemptId, peer: PeerId) {
         self.set(id, peer, Holder::Asked);
     }
