@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use alloy_primitives::B256;
 use larkspur_chain::Untrusted;
 use larkspur_trie::{Path, Proven, Span, Tree};
 
@@ -10,7 +9,7 @@ use super::types::{Cell, Giant, PeerReport, Phase, Progress, Report};
 use crate::peers::Peers;
 use crate::requests::Reply;
 use crate::snap::SnapSync;
-use crate::task::Task;
+use crate::task::{Pivot, Task};
 
 /// A tree is a giant from this size on.
 const GIANT_BYTES: f64 = 4e6;
@@ -20,9 +19,6 @@ const MAX_GIANTS: usize = 8;
 
 /// The map has a cell for each first byte of a key.
 const CELLS: usize = 256;
-
-/// This many pivots are remembered, so that each is counted once. An older one gets no replies.
-const RECENT_PIVOTS: usize = 16;
 
 /// A tree with more than this share of the state says nothing about the trees yet to be found.
 const OUTLIER_SHARE: f64 = 0.03;
@@ -45,8 +41,8 @@ pub(crate) struct Recorder {
     /// Whether requests are now held back by our own processor or disk, and for how long in all.
     is_held_back: bool,
     held_back: Duration,
-    /// The roots of the last pivots, newest first.
-    pivots: Vec<B256>,
+    /// The newest pivot that a range has come from.
+    pivot: Pivot,
     /// The pivot of the last range in each 256th of the accounts.
     map: Vec<Option<u64>>,
     /// The share of the accounts downloaded by this process, and the bytes that came with them
@@ -96,10 +92,9 @@ impl Recorder {
         self.progress.verified_slots += slots as u64;
         self.progress.verified_codes += codes as u64;
         let Some(span) = span else { return };
-        if !self.pivots.contains(&pivot.root) {
+        if pivot.number >= self.pivot.number && pivot.root != self.pivot.root {
             self.progress.pivots += 1;
-            self.pivots.insert(0, pivot.root);
-            self.pivots.truncate(RECENT_PIVOTS);
+            self.pivot = pivot;
         }
         let outlier_bytes = OUTLIER_SHARE * snap.accounts().total_bytes().unwrap_or(0.0);
         match &assignment.task {
