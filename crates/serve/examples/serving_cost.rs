@@ -6,9 +6,7 @@
 //! `--age` first **changes the store**, so that its pages have deltas as they do after days of
 //! following. The root from before is then measured too, at which every one of those is undone.
 
-use std::collections::HashSet;
 use std::error::Error;
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, U256, keccak256};
@@ -38,7 +36,6 @@ struct Meter {
     times: [Duration; 3],
     sent: usize,
     leaves: usize,
-    counts_aligned: bool,
 }
 
 fn main() -> Result<()> {
@@ -51,7 +48,7 @@ fn main() -> Result<()> {
     }
     let meter = |root, encoding| {
         let (reader, times) = (store.reader(), Default::default());
-        Meter { reader, root, encoding, times, sent: 0, leaves: 0, counts_aligned: false }
+        Meter { reader, root, encoding, times, sent: 0, leaves: 0 }
     };
     let held = store.reader().held();
     for header in [&held[0], &held[held.len() - 1]].into_iter().take(held.len()) {
@@ -67,13 +64,6 @@ fn main() -> Result<()> {
             );
         }
     }
-    let (view, start, mut sent) = (store.reader().working(), Instant::now(), 0);
-    view.cursor().send_as_they_lie(BYTES as usize, |reply| sent += reply.len())?;
-    println!("as they lie, without proofs: {sent} bytes in {:.1?}", start.elapsed());
-    let mut all = meter(store.root(), Encoding::Packed);
-    all.counts_aligned = true;
-    all.download()?;
-    println!("in whole bytes: {:.2} bytes a leaf", all.sent as f64 / all.leaves as f64);
     for (name, request) in costliest(store.root()) {
         let mut meter = meter(store.root(), Encoding::Packed);
         let response = meter.ask(&request)?;
@@ -121,40 +111,6 @@ fn changes(view: &View, span: Span) -> Result<Vec<AccountChange>> {
     Ok(changes)
 }
 
-/// The size of a reply in the tightest format of whole bytes that we know: the store's, with slot
-/// numbers for keys, an account's flags in its tag, and each code hash once.
-fn aligned_bytes(response: &Response) -> usize {
-    static NUMBERED: LazyLock<HashSet<B256>> =
-        LazyLock::new(|| (0..1024).map(|it| keccak256(B256::from(U256::from(it)))).collect());
-    let none = Leaves::default();
-    let (accounts, slots, counts, proof) = match response {
-        Response::AccountRange { accounts, inline, slots, proof } => {
-            (accounts, slots, inline.iter().map(|it| it.slots).collect(), proof)
-        }
-        Response::StorageRanges { slots, counts, proof } => (&none, slots, counts.clone(), proof),
-        _ => return 0,
-    };
-    let key_bytes = |last: &mut B256, key: &B256| {
-        33 - (larkspur_trie::shared_nibbles(&std::mem::replace(last, *key), key) / 2).min(6)
-    };
-    let mut bytes = counts.len() + proof.iter().map(|node| node.len() + 3).sum::<usize>();
-    let (mut last, mut codes, mut start) = (B256::ZERO, HashSet::new(), 0);
-    for (key, slim) in accounts.iter() {
-        let code = Account::links(slim).1;
-        let saved = if code != larkspur_trie::EMPTY_CODE && !codes.insert(code) { 30 } else { 0 };
-        bytes += key_bytes(&mut last, key) + slim.len() - 3 - usize::from(slim.len() > 57) - saved;
-    }
-    for count in counts {
-        last = B256::ZERO;
-        for (key, value) in slots.slice(start..start + count as usize) {
-            let keyed = key_bytes(&mut last, key);
-            bytes += value.len() + if NUMBERED.contains(key) { 2 } else { keyed };
-        }
-        start += count as usize;
-    }
-    bytes
-}
-
 fn costliest(root: B256) -> [(&'static str, Request); 4] {
     let hashes: Vec<_> = (0..MAX_ITEMS).map(|number| keccak256(number.to_be_bytes())).collect();
     let paths = hashes.iter().map(|key| Some((Tree::Accounts, Path::new(key, 20)))).collect();
@@ -176,8 +132,8 @@ impl Meter {
         let response = answer(&self.reader, request, self.encoding)?;
         let read = Instant::now();
         let raw = response.encode(1, self.encoding);
-        self.sent += if self.counts_aligned { aligned_bytes(&response) } else { raw.payload.len() };
         drop(response);
+        self.sent += raw.payload.len();
         let encoded = Instant::now();
         let response = Response::decode(&raw)?;
         self.times[0] += read - start;

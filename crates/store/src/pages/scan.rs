@@ -94,18 +94,6 @@ impl<'a> PageLeaves<'a> {
         Self { path: Path::ROOT, runs: Runs::one(packed.into()), changes: Vec::new() }
     }
 
-    /// Appends its runs and its changes as they lie, without the hashes.
-    pub(crate) fn append_as_they_lie(mut self, out: &mut Vec<u8>) -> Result<(), Malformed> {
-        while self.runs.next_run()? {
-            let len = self.runs.rest.len() - self.runs.after_run;
-            out.extend_from_slice(take(&mut self.runs.rest, len)?);
-        }
-        for Change { key, value, nested } in self.changes {
-            [key.as_slice(), &[0], value, nested].iter().for_each(|it| out.extend_from_slice(it));
-        }
-        Ok(())
-    }
-
     /// Appends its slots from the key `from` on.
     pub(crate) fn append_slots(self, from: &B256, out: &mut Leaves) -> Result<(), Malformed> {
         let start = out.len();

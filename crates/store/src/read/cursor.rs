@@ -102,25 +102,6 @@ impl<'a> Cursor<'a> {
         })
     }
 
-    /// An experiment: gives `send` all pages of the state as they lie, about `bytes` at a time.
-    pub fn send_as_they_lie(&mut self, bytes: usize, mut send: impl FnMut(Vec<u8>)) -> Result<()> {
-        let (mut next, mut out) = (Some(Tree::Accounts), Vec::with_capacity(2 * bytes));
-        while let Some(tree) = next {
-            self.scan_pages(tree, &B256::ZERO, |page| {
-                page.append_as_they_lie(&mut out)?;
-                if out.len() > bytes {
-                    send(std::mem::replace(&mut out, Vec::with_capacity(2 * bytes)));
-                }
-                Ok(true)
-            })?;
-            let rest = tree.account().map_or(Some(Span::ALL), |key| Span::ALL.after(&key));
-            let account = rest.and_then(|it| self.shared.index.read().next_with_pages(it.first));
-            next = account.map(Tree::Storage);
-        }
-        send(out);
-        Ok(())
-    }
-
     /// Shows `visit` the pages of `tree` from the one that `from` is in, for as long as it returns true.
     fn scan_pages(
         &mut self,
