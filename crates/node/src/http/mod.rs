@@ -4,6 +4,7 @@
 //! disk, and they do so on a separate pool: everything else answers while the disk is stalled.
 
 mod guard;
+mod latency;
 mod listener;
 mod metrics;
 mod page;
@@ -103,6 +104,7 @@ impl Server {
         listener.set_nonblocking(true)?;
         let runtime = runtime::Builder::new_multi_thread()
             .thread_name("http")
+            .on_thread_start(latency::ask_for_short_slices)
             .worker_threads(THREADS)
             .max_blocking_threads(READ_THREADS)
             .enable_all()
