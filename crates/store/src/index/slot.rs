@@ -5,7 +5,7 @@ use larkspur_trie::NodeRef;
 use crate::pages::Stored;
 
 /// Names a branch of the index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct BranchId(pub(super) u32);
 
 /// What lies under a path. `node` is the trie node that starts there.

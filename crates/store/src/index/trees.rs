@@ -149,7 +149,7 @@ impl Index {
     /// A branch's slots at `version`, whose layers must not have expired.
     pub(crate) fn children_at(&self, id: BranchId, version: Version) -> Children {
         let Branch { slots, latest } = &self.branches[id.0 as usize];
-        self.history.undo(slots, *latest, version)
+        self.history.slots_at(id, slots, *latest, version)
     }
 
     pub(crate) fn version(&self) -> Version {
