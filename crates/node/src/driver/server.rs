@@ -7,12 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Wake, Waker};
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, cost};
 use larkspur_wire::{Host, Raw, Request, Response};
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use super::shared::Shared;
 use crate::allocator::release_spare_memory;
@@ -39,22 +40,25 @@ pub(super) enum Service {
 
 /// The service of each thread.
 pub(super) fn threads() -> impl Iterator<Item = Service> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
     std::iter::repeat_n(Service::State, cores.min(MAX_THREADS)).chain([Service::Blocks])
 }
 
-/// The requests that wait for one service.
+/// The requests that wait for one service, and its threads that wait for requests.
 struct Pending {
     /// A request's permit keeps it charged to its sender while it waits.
     queue: Mutex<Queue<(Raw, Permit)>>,
-    wake: Condvar,
+    /// The last is woken first. If threads took turns, each would fault in megabytes of buffers.
+    idle: Mutex<Vec<Thread>>,
 }
 
-/// A peer has room for its next answer.
+/// There is a new request, or a peer has room for its next answer.
 impl Wake for Pending {
     fn wake(self: Arc<Self>) {
         let _nobody_is_about_to_wait = self.queue.lock();
-        self.wake.notify_one();
+        if let Some(thread) = self.idle.lock().pop() {
+            thread.unpark();
+        }
     }
 }
 
@@ -73,7 +77,7 @@ impl Server {
             shared,
             log,
             pending: [(); 2].map(|()| {
-                Arc::new(Pending { queue: Mutex::new(Queue::bounded()), wake: Condvar::new() })
+                Arc::new(Pending { queue: Mutex::new(Queue::bounded()), idle: Mutex::default() })
             }),
             nodes: Mutex::default(),
             served_bytes: AtomicU64::new(0),
@@ -97,8 +101,9 @@ impl Server {
     pub(super) fn enqueue(&self, peer: PeerId, request: Raw, permit: Permit) {
         let service = if request.asks_for_blocks() { Service::Blocks } else { Service::State };
         let pending = &self.pending[service as usize];
-        if pending.queue.lock().push(peer, request.payload.len(), (request, permit)).is_ok() {
-            pending.wake.notify_one();
+        let queued = pending.queue.lock().push(peer, request.payload.len(), (request, permit));
+        if queued.is_ok() {
+            pending.wake_by_ref();
         }
     }
 
@@ -109,7 +114,7 @@ impl Server {
     pub(super) fn wake_all(&self) {
         for pending in &self.pending {
             let _nobody_is_about_to_wait = pending.queue.lock();
-            pending.wake.notify_all();
+            pending.idle.lock().iter().for_each(Thread::unpark);
         }
     }
 
@@ -140,19 +145,24 @@ impl Server {
 
     fn next(&self, pending: &Arc<Pending>, net: &Network) -> Option<(Turn, (Raw, Permit))> {
         let waker = Waker::from(pending.clone());
-        let (mut queue, mut is_idle) = (pending.queue.lock(), false);
-        while !self.shared.is_stopping() {
+        let (this, began, mut is_idle) = (thread::current(), Instant::now(), false);
+        loop {
+            let mut queue = pending.queue.lock();
+            pending.idle.lock().retain(|thread| thread.id() != this.id());
+            if self.shared.is_stopping() {
+                return None;
+            }
             if let Some(next) = queue.pop(|peer| net.has_room(peer, &waker)) {
                 return Some(next);
             }
-            if is_idle {
-                pending.wake.wait(&mut queue);
-            } else if pending.wake.wait_for(&mut queue, IDLE_TIME).timed_out() {
+            pending.idle.lock().push(this.clone());
+            drop(queue);
+            if !is_idle && began.elapsed() >= IDLE_TIME {
                 is_idle = true;
-                MutexGuard::unlocked(&mut queue, release_spare_memory);
+                release_spare_memory();
             }
+            if is_idle { thread::park() } else { thread::park_timeout(IDLE_TIME) }
         }
-        None
     }
 
     fn record(&self, peer: PeerId, request: &Request, response: &Response) {
