@@ -10,6 +10,7 @@ Figures are of the code as it was then.
 - [Scheduling by lot, so that no gang can hold a task](bounded-harm.md)
 - [The worst gang is searched for, not scripted](searching-for-gangs.md)
 - [The bound was attacked by someone who had not built it](attacking-the-bound.md)
+- [Each special case of the scheduler was switched off and measured](fewer-mechanisms.md)
 - [A slow link is left to a few peers](slow-links.md)
 - [Healing fetches single nodes, not small ranges](healing-by-nodes.md)
 - [Healing by diffs: the joiner sends one byte for each hash that it has](healing-by-diffs.md)

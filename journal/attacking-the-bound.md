@@ -23,6 +23,8 @@ the simulator does not use these charges, and a disk that is slow for everybody 
 
 ## Found and left
 
+Both were [taken up later](fewer-mechanisms.md#two-finds-that-were-left).
+
 **Peers that pose as followers slow a block at every hop.** They take [turns](offering-blocks-in-turn.md) from real ones. The search cannot show
 this, since it has one victim. So the real `Announcer` was run on every node of a random network, in which each dials twelve, and a block of 158 kB
 arrives a fixed time after it is offered. These are the seconds until the last node has it, from one run each. A root comes every 2 s.

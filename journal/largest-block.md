@@ -22,7 +22,7 @@ to be small was late, so it was asked of twice as many peers each time. The copi
 
 - *Pause the deadline while bytes arrive.* Then a gang holds any task by sending junk slowly. Not built.
 - *Cap the copies.* Then silent peers fill the cap. Not built.
-- *Send nothing over 512 KiB unless the request has room for it.* For a block the server sends the header, which has the
+- *Send nothing over 512 KiB ([now 64](fewer-mechanisms.md)) unless the request has room for it.* For a block the server sends the header, which has the
   size. For a code it sends nothing, and after three refusals the asker asks for that code alone, expecting 8 MiB. A gang
   that refuses three times gains a long deadline, but the request then goes to four peers by lot. Chosen.
 
