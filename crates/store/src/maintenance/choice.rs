@@ -23,6 +23,18 @@ const NEARLY_EMPTY_DIVISOR: u64 = 8;
 /// About what a commit record takes besides its `Meta`.
 const COMMIT_FRAME_BYTES: u64 = 32;
 
+/// However large commits grow, with gaps or orphans, a step moves this many times as much.
+const COMMITS_PER_STEP: u64 = 8;
+
+fn commit_bytes(writer: &Writer) -> u64 {
+    writer.meta().length() as u64 + COMMIT_FRAME_BYTES
+}
+
+/// What a usual step of maintenance moves. The least moves half of it.
+pub(super) fn step_bytes(writer: &Writer) -> u64 {
+    writer.options().file_bytes.max(COMMITS_PER_STEP * commit_bytes(writer))
+}
+
 /// How hard files are cleaned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CleaningMode {
@@ -44,10 +56,9 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     let is_routine_due = own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
     // Each step of moving a file ends in a commit, which is garbage at once. Without counting those,
     // cleaning could go round and round among the files that it has written itself.
-    let commit_bytes = writer.meta().length() as u64 + COMMIT_FRAME_BYTES;
+    let (commit_bytes, step_bytes) = (commit_bytes(writer), step_bytes(writer));
     let freed_bytes = |file: &FileUse| {
-        let steps = 2 * file.live_bytes / options.file_bytes + 1;
-        file.garbage_bytes().saturating_sub(steps * commit_bytes)
+        file.garbage_bytes().saturating_sub(2 * file.live_bytes * commit_bytes / step_bytes)
     };
     let frees_enough = |file: &FileUse, cost| freed_bytes(file) > file.bytes / cost;
     let is_worth_it = |file: &FileUse| match mode {
@@ -68,17 +79,19 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     files.retain(|(number, file)| *number < tail && file.live_bytes > 0 && is_worth_it(file));
     files.sort_by_key(|(_, file)| (file.live_bytes << 16) / file.bytes);
 
-    let mut most_bytes = space.file_bytes(options);
+    let mut most_bytes = space.file_bytes(options).max(step_bytes);
     if let CleaningMode::DiskShort { free_bytes } = mode {
         most_bytes = most_bytes.min(free_bytes / 2);
     }
-    let (mut chosen, mut live_bytes) = (BTreeSet::new(), 0);
+    let (mut chosen, mut live_bytes, mut gain_bytes) = (BTreeSet::new(), 0, 0);
     for (number, file) in files {
         live_bytes += file.live_bytes;
         if live_bytes >= most_bytes && !chosen.is_empty() {
             break;
         }
         chosen.insert(number);
+        gain_bytes += freed_bytes(file).saturating_sub(file.bytes / URGENT_COST);
     }
-    chosen
+    // However little they have, the last step ends in a commit too.
+    if gain_bytes > commit_bytes { chosen } else { BTreeSet::new() }
 }

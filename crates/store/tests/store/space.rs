@@ -214,6 +214,21 @@ fn blocks_that_replace_whole_trees_cost_held_roots_and_not_the_bound() {
 }
 
 #[test]
+fn a_download_whose_commits_are_larger_than_its_files_is_still_cleaned() {
+    let (world, disk) = (World::sized(0, 3_000, 0), SimFs::default());
+    let source = world.import(&SimFs::default(), options());
+    let options = Options { file_bytes: 1_000, ..tight_options() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    // Every other 256th of the keys, so that each commit lists over a hundred gaps.
+    for byte in (0..=255).step_by(2).cycle().take(400) {
+        let span = larkspur_trie::Path::new(&B256::repeat_byte(byte), 2).span();
+        store.write(&world.range(&source, Tree::Accounts, span, usize::MAX)).unwrap();
+    }
+    let sizes = store.reader().sizes().unwrap();
+    assert!(sizes.garbage < options.slack_bytes, "{sizes:?}");
+}
+
+#[test]
 fn a_store_that_loses_nearly_all_its_state_is_within_its_new_bound_long_before_a_thousand_roots() {
     let (mut world, disk) = (World::sized(0, 0, 0), SimFs::default());
     let giant = world.large_block(50_000, 0, 0).accounts[0].key;
