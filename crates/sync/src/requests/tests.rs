@@ -180,3 +180,14 @@ fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
     bench.peers.review_allowances(now);
     assert_eq!(bench.peers[late].capacity(0.0).roots, None);
 }
+
+#[test]
+fn a_reply_waits_unverified_while_the_backlog_has_no_room_for_it() {
+    let mut bench = Bench::with_peers(1);
+    let (peer, id) = bench.next_round()[0];
+    let raw = Response::ByteCodes(vec![vec![1; CODE_BYTES].into()]).encode(id, Encoding::Snap);
+    bench.scheduler.on_reply((peer, &mut bench.peers[peer]), id, raw, bench.now).unwrap();
+    let empty = Backlog::new(2 * CODE_BYTES, TICK).usage();
+    assert!(bench.scheduler.next_to_verify(empty.plus(CODE_BYTES + 1)).is_none());
+    assert!(bench.scheduler.next_to_verify(empty.plus(CODE_BYTES / 2)).is_some());
+}

@@ -78,6 +78,18 @@ fn an_invented_first_leaf_is_refused_beside_a_real_one_just_before_the_origin() 
 }
 
 #[test]
+fn invented_leaves_are_refused_on_the_path_of_a_real_one_outside_the_range() {
+    for others in [&[][..], &["1"], &["f"], &["1", "f"], &["80009"]] {
+        let tree = tree_of(others.iter().chain(&["80005"]).map(|digits| key(digits)));
+        for invented in [&["8"][..], &["80002"], &["80007"], &["8", "80003"], &["80006", "80007"]] {
+            let leaves = Vec::from_iter(invented.iter().map(|digits| (key(digits), vec![1])));
+            let reply = tree.prove(from(leaves[0].0), leaves);
+            assert!(tree.verify(&reply).is_err(), "{invented:?} beside {others:?}");
+        }
+    }
+}
+
+#[test]
 fn an_altered_value_is_refused_also_on_the_edge_that_the_proof_shows() {
     assert_refused(|_, reply, at| reply.leaves[at].1[0] ^= 2);
     assert_refused(|_, reply, _| reply.leaves[19].1[0] ^= 2);
