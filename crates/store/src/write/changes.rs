@@ -107,9 +107,9 @@ impl Changes {
         self.codes.push((hash, put_code(&hash, code, &mut self.records)));
     }
 
-    /// Adds the changes to other pages that another thread has worked out.
+    /// Adds the changes to other pages and code that another thread has worked out.
     pub(super) fn append(&mut self, mut other: Self) {
-        debug_assert!(other.codes.is_empty() && other.dropped_codes.is_empty());
+        debug_assert!(other.held_copies.is_empty() && other.dropped_codes.is_empty());
         let shift = |range: &mut Range<usize>, by| *range = range.start + by..range.end + by;
         for PageChange { content, revert, .. } in &mut other.pages {
             if let Content::Page { record, .. } = content {
@@ -120,6 +120,8 @@ impl Changes {
         for branch in &mut other.branches {
             branch.page += self.pages.len() as u32;
         }
+        other.codes.iter_mut().for_each(|(_, record)| shift(record, self.records.len()));
+        self.codes.extend(other.codes);
         self.records.append(other.records);
         self.pages.extend(other.pages);
         self.reverts.extend(other.reverts);

@@ -1,6 +1,5 @@
 //! Working out a write before it is made. Nothing here changes the store.
 
-use alloy_primitives::map::B256Set;
 use larkspur_trie::Tree;
 
 use super::accounts::update_accounts;
@@ -42,7 +41,7 @@ fn plan_merging_below(
         }
         planner.add_merges(changes.merges)?;
     };
-    plan_codes(&planner, set, &mut changes);
+    plan_codes(&planner, set, &mut changes)?;
 
     if set.roots == StorageRoots::Named {
         set.split().0.iter().for_each(|edit| meta.gaps.remove(edit.span));
@@ -79,28 +78,29 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
 }
 
 /// Adds the new code, and settles the debts that wait for it and that nothing else has touched.
-fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) {
-    let (settled, mut added) = (changes.debts.len(), B256Set::default());
-    changes.records.reserve(set.codes.iter().map(|(_, code)| code.len() + EDIT_BYTES).sum());
-    for (hash, code) in &set.codes {
-        changes.named_codes.push(*hash);
-        if !planner.new_codes.contains(hash) || !added.insert(*hash) {
-            continue;
-        }
-        changes.add_code(*hash, code);
-        changes.added_bytes += code.len() as i64;
-        // Code that nobody waits for may never be named at all.
-        if planner.debts.waiting_for(*hash).next().is_none() {
-            changes.released_code_bytes += code.len() as u64;
-        }
-        for (account, debt) in planner.debts.waiting_for(*hash) {
-            if changes.debts[..settled].binary_search_by_key(&account, |it| it.account).is_err() {
+fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) -> Result<()> {
+    changes.named_codes.extend(set.codes.iter().map(|(hash, _)| hash));
+    let (mut new, mut unseen) = (set.codes.clone(), planner.new_codes.clone());
+    new.retain(|(hash, _)| unseen.remove(hash));
+    let touched = Vec::from_iter(changes.debts.iter().map(|change| change.account));
+    in_chunks(&new, changes, |codes, out| {
+        for (hash, code) in codes {
+            out.add_code(*hash, code);
+            out.added_bytes += code.len() as i64;
+            let mut waiting = planner.debts.waiting_for(*hash).peekable();
+            // Code that nobody waits for may never be named at all.
+            if waiting.peek().is_none() {
+                out.released_code_bytes += code.len() as u64;
+            }
+            for (account, debt) in waiting.filter(|(it, _)| touched.binary_search(it).is_err()) {
                 let debt = debt.owes_storage().then(|| Debt { code: None, ..debt.clone() });
-                changes.debts.push(DebtChange { account, debt, proven: false });
+                out.debts.push(DebtChange { account, debt, proven: false });
             }
         }
-    }
+        Ok(())
+    })?;
     changes.debts.sort_by_key(|it| it.account);
+    Ok(())
 }
 
 #[cfg(test)]

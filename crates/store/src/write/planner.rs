@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
+use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
 use rayon::prelude::*;
 
@@ -131,15 +131,33 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// Has `work` add the changes for a few of `targets` at a time to `out`.
-pub(super) fn in_chunks<'a>(
-    targets: &[Target<'a>],
+/// Something that a write adds records for: a target, or a code.
+pub(super) trait Work: Sync {
+    /// The size of the records that it reads, and of the leaves or code that it brings.
+    fn old_and_new_bytes(&self) -> (usize, usize);
+}
+
+impl Work for Target<'_> {
+    fn old_and_new_bytes(&self) -> (usize, usize) {
+        (self.stored().map_or(0, |stored| stored.bytes() as usize), self.brought_bytes())
+    }
+}
+
+impl Work for &(B256, Bytes) {
+    fn old_and_new_bytes(&self) -> (usize, usize) {
+        (0, self.1.len())
+    }
+}
+
+/// Has `work` add the changes for a few of `items` at a time to `out`.
+pub(super) fn in_chunks<T: Work>(
+    items: &[T],
     out: &mut Changes,
-    work: impl Fn(&[Target<'a>], &mut Changes) -> Result<()> + Sync,
+    work: impl Fn(&[T], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
-    let chunks = chunks(targets);
+    let chunks = chunks(items);
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
-    let is_large = targets.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;
+    let is_large = items.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;
     // The storage of a chunk of accounts may be much larger than the other chunks of its write.
     let is_shared_out = rayon::current_thread_index().is_some();
     if !(is_large || is_shared_out) || chunks.len() <= 1 {
@@ -147,7 +165,7 @@ pub(super) fn in_chunks<'a>(
     }
     // Each chunk has a buffer of its own even on one core. The allocator would return a single large
     // one to the kernel each time, and faulting it in again costs as much as filling it.
-    let work_apart = |(chunk, new_bytes): (&[Target<'a>], usize)| {
+    let work_apart = |(chunk, new_bytes): (&[T], usize)| {
         let mut part = Changes::default();
         part.records.reserve(new_bytes + new_bytes / 4);
         work(chunk, &mut part).map(|()| part)
@@ -162,18 +180,17 @@ pub(super) fn in_chunks<'a>(
     Ok(())
 }
 
-/// Runs of targets, each with the size of the leaves that it brings.
-fn chunks<'t, 'a>(mut targets: &'t [Target<'a>]) -> Vec<(&'t [Target<'a>], usize)> {
+/// Runs of items, each with the size of what it brings.
+fn chunks<T: Work>(mut items: &[T]) -> Vec<(&[T], usize)> {
     let mut chunks = Vec::new();
-    while !targets.is_empty() {
+    while !items.is_empty() {
         let (mut len, mut old_bytes, mut new_bytes) = (0, 0, 0);
-        while len < targets.len() && old_bytes + new_bytes < CHUNK_BYTES {
-            old_bytes += targets[len].stored().map_or(0, |stored| stored.bytes() as usize);
-            new_bytes += targets[len].brought_bytes();
-            len += 1;
+        while len < items.len() && old_bytes + new_bytes < CHUNK_BYTES {
+            let (old, new) = items[len].old_and_new_bytes();
+            (len, old_bytes, new_bytes) = (len + 1, old_bytes + old, new_bytes + new);
         }
-        chunks.push((&targets[..len], new_bytes));
-        targets = &targets[len..];
+        chunks.push((&items[..len], new_bytes));
+        items = &items[len..];
     }
     chunks
 }

@@ -12,6 +12,9 @@ use crate::{Error, Options, Result};
 /// A file is a 64th of the store, so that a lost one costs little and few have to be open.
 const FILES: u64 = 64;
 
+/// Writes in bulk fill files of a 16th of the store, and of at least 16 times the least size.
+const BULK_FILES: u64 = 16;
+
 /// No file is meant to be larger, since cleaning needs room for one and a clone copies one.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
@@ -94,6 +97,11 @@ impl Space {
     /// The size at which the head is ended.
     pub(crate) fn file_bytes(&self, options: &Options) -> u64 {
         (self.live_bytes / FILES).min(MAX_FILE_BYTES).max(options.file_bytes)
+    }
+
+    /// The same for writes in bulk. The device is idle while one file is ended and the next begun.
+    pub(super) fn bulk_file_bytes(&self, options: &Options) -> u64 {
+        (self.live_bytes / BULK_FILES).min(MAX_FILE_BYTES).max(BULK_FILES * options.file_bytes)
     }
 
     /// Notes that the log now ends at `end`.

@@ -24,10 +24,6 @@ use crate::{DebtChange, Error, Options, Result};
 /// Slots that are set under one lock of the index. A reader waits for at most this many.
 const SET_TOGETHER: usize = 64;
 
-/// The device is idle while one file is ended and the next begun, so writes in bulk fill files of
-/// this many times the least size.
-const BULK_FILES: u64 = 16;
-
 /// When a write becomes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Durability {
@@ -177,9 +173,11 @@ impl Writer {
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
         let is_bulk = durability == Durability::LaterInBulk;
-        let least = if is_bulk { BULK_FILES * self.options.file_bytes } else { 0 };
-        let start =
-            log.append(records, self.space.file_bytes(&self.options).max(least), is_bulk)?;
+        let file_bytes = match is_bulk {
+            true => self.space.bulk_file_bytes(&self.options),
+            false => self.space.file_bytes(&self.options),
+        };
+        let start = log.append(records, file_bytes, is_bulk)?;
         if durability == Durability::Now {
             log.sync()?;
         }
