@@ -5,6 +5,9 @@ use larkspur_trie::{Leaves, Path, ReadTrie, Tree};
 
 use crate::{Cursor, Error, Result};
 
+/// Room for the leaves that a sketch asks for, so that their list does not grow four times.
+const ROOM_BYTES: usize = 1024;
+
 impl ReadTrie for Cursor<'_> {
     type Error = Error;
 
@@ -13,7 +16,7 @@ impl ReadTrie for Cursor<'_> {
     }
 
     fn leaves_under(&mut self, tree: Tree, path: &Path, most: usize) -> Result<Option<Leaves>> {
-        let mut leaves = Leaves::default();
+        let mut leaves = Leaves::with_capacity(ROOM_BYTES);
         let are_few = self.scan_span(tree, path.span(), |key, value| {
             leaves.push(*key, value);
             leaves.len() <= most

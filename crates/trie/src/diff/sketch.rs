@@ -91,8 +91,8 @@ impl Sketch {
 
     /// The part at exactly `path`.
     pub(crate) fn part(&self, path: &Path) -> Option<NodeRef> {
-        let at = self.0.binary_search_by(|(at, _)| at.cmp(path)).ok()?;
-        Some(self.0[at].1)
+        // A sketch is short, and has left the processor's cache by the time that it is answered.
+        self.0.iter().find(|(at, _)| at == path).map(|(_, node)| *node)
     }
 
     /// The local node at `path`, which may have several parts below it.
