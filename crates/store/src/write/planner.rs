@@ -1,11 +1,12 @@
 //! What every step of a plan reads, and the steps that are the same for accounts and for storage.
 
 use std::collections::BTreeSet;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use alloy_primitives::map::B256Set;
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
-use rayon::prelude::*;
 
 use super::changes::Changes;
 use super::draft::Draft;
@@ -165,19 +166,36 @@ pub(super) fn in_chunks<T: Work>(
     }
     // Each chunk has a buffer of its own even on one core. The allocator would return a single large
     // one to the kernel each time, and faulting it in again costs as much as filling it.
-    let work_apart = |(chunk, new_bytes): (&[T], usize)| {
+    let work_apart = |&(chunk, new_bytes): &(&[T], usize)| {
         let mut part = Changes::default();
         part.records.reserve(new_bytes + new_bytes / 4);
         work(chunk, &mut part).map(|()| part)
     };
-    let parts: Result<Vec<_>> = match rayon::current_num_threads() {
-        1 => chunks.into_iter().map(work_apart).collect(),
-        _ => chunks.into_par_iter().with_max_len(1).map(work_apart).collect(),
-    };
-    for part in parts? {
-        out.append(part);
+    for part in map_on_all_cores(&chunks, work_apart) {
+        out.append(part?);
     }
     Ok(())
+}
+
+/// Maps `items` on this thread and on the pool's.
+///
+/// When verifying keeps every core busy, a thread that is woken waits milliseconds for its turn. So
+/// all are woken at once, and this one starts without them. In a parallel iterator each wakes the next.
+fn map_on_all_cores<T: Sync, R: Send + Sync>(items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let results = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
+    let next = AtomicUsize::new(0);
+    let take_turns = || loop {
+        let index = next.fetch_add(1, Ordering::Relaxed);
+        let Some(item) = items.get(index) else { return };
+        results[index].get_or_init(|| map(item));
+    };
+    rayon::in_place_scope(|scope| {
+        for _ in 1..rayon::current_num_threads().min(items.len()) {
+            scope.spawn(|_| take_turns());
+        }
+        take_turns();
+    });
+    results.into_iter().map(|result| result.into_inner().expect("each item was taken")).collect()
 }
 
 /// Runs of items, each with the size of what it brings.

@@ -24,7 +24,7 @@ const MAX_SLACK_BYTES: usize = 12 << 20;
 /// Nothing is asked for while this much waits to be verified or written, however large the limit is.
 /// It keeps every thread busy. More would only delay the code that accounts wait for, and each account
 /// that is written meanwhile becomes a debt, which slows the writer further.
-const MAX_QUEUED_BYTES: usize = 128 << 20;
+const MAX_QUEUED_BYTES: usize = 80 << 20;
 
 /// No reply is verified while a write has waited for one part in this many of the interval.
 const WRITER_DELAY_DIVISOR: u32 = 4;

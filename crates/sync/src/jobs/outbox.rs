@@ -14,7 +14,7 @@ use crate::task::Pivot;
 /// A write gathers at most one part in this many of the checkpoint limit, so that several are on
 /// their way at once, and at most this much, beyond which nothing is gained.
 const WRITES_IN_LIMIT: usize = 12;
-const MAX_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 16 << 20;
 
 /// The longest that an idle store is kept waiting for replies that are being verified.
 const MAX_WAIT: Duration = Duration::from_millis(100);
