@@ -38,6 +38,7 @@ Figures are of the code as it was then.
 - [One hasher, many nodes at a time](hashing-in-batches.md)
 - [Hashing by the depths at which keys part](hashing-by-depth.md)
 - [Ten gigabits: one write for many replies, packed on all cores, past the page cache](ten-gigabits.md)
+- [A range goes straight into its records, and the writer does not wait to be helped](straight-into-records.md)
 - [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
 - [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
 - [A heal over a held root is provisional](provisional-heals.md)

@@ -50,23 +50,8 @@ So a record is now checksummed where it is packed, and only its frame is touched
 That last step shows no gain across machines, and was not compared on one. All steps together were: run in turn, the old code took
 67.1, 27.2 and 27.2 s, and the new 15.6, 15.4 and 14.4.
 
-## Left
+## Where that left it
 
-**The aim of 1.5 times a plain copy, which is 12.2 s, is missed.** The worst runs took 1.92 times on one machine, and 2.37 on another. Two limits remain.
-
-*Hashing.* With AVX2 a join takes 610 to 740 ns of processor time a leaf, two thirds of them to verify. On the scenario's twelve
-threads that is at least 10 s, if they never wait for each other.
-
-*Waiting.* On a 32-core Xeon with AVX-512, at a load of about 15 from other work, three joins took 20.6, 21.3 and 20.8 s and kept only five cores
-busy. So faster hashing alone does not help. We sampled the threads' stacks there:
-
-| | |
-|---|---|
-| the writer runs alone, 44% of the time | 43 to 47 ns a leaf, which is 9 s for the state |
-| it waits for its workers, 35% | About twelve are runnable, but they get on at the pace of four. We do not know why. |
-| it is idle, or waits for the append, 17% | The appending thread is busy for two thirds of the time at 0.6 GB/s. It copies and writes in turn, which caps it near 0.95 GB/s on a disk that takes 1.9. |
-
-The first two seconds go to code: accounts arrive before the codes that they name, and we estimate that 350,000 become debts. Holding back
-account requests until code catches up would mend that. We did not, since a gang that sits on its requests could then hold up all accounts.
-
-The next design to try is the first option above, for the pages inside a reply only. It takes work off the writer, where the steps here only spread it.
+The worst runs took 1.92 times a plain copy on one machine and 2.37 on another, against an aim of 1.5. With AVX2 a join took 610 to 740 ns of
+processor time a leaf. The writer ran alone for 44% of the time, and waited for its workers for 35%: about twelve were runnable, but they got on at
+the pace of four, and we did not know why. [The next entry](straight-into-records.md) goes on from here.
