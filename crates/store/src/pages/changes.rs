@@ -8,10 +8,10 @@ use std::cmp::Ordering;
 use std::ops::Range;
 
 use alloy_primitives::B256;
-use larkspur_trie::{Kind, Malformed, Unpacker, precedes};
+use larkspur_trie::{Kind, Malformed, precedes};
 
 use super::entry::{Entry, Extent, INLINE, count_before, pack, unpack_inline};
-use crate::codec::{put_bytes, put_bytes_with, require, take_bytes, take_hash};
+use crate::codec::{put_bytes, require, take_bytes, take_hash};
 
 /// Appends the changes that turn `from` into `to`. The values of both are in `buffer`.
 pub(crate) fn encode_changes(
@@ -55,57 +55,15 @@ fn encode_change(
     out.extend_from_slice(&key.0);
     put_bytes(value.of(buffer), out);
     if kind == Kind::Account {
-        if same_slots || new.is_none() {
-            put_bytes(&[], out);
-        } else {
-            let mut encoded = Ok(());
-            put_bytes_with(out, |out| {
-                encoded = encode_inline_changes(old_slots.of(buffer), slots.of(buffer), out);
-            });
-            encoded?;
+        let mut nested = Vec::new();
+        if !same_slots && new.is_some() {
+            let from = unpack_inline(buffer, old_slots.range())?;
+            let to = unpack_inline(buffer, slots.range())?;
+            encode_changes(Kind::Slot, buffer, (&from, &to), &mut nested)?;
         }
+        put_bytes(&nested, out);
     }
     Ok(())
-}
-
-/// The same for inline storage, which is compared as it lies packed.
-fn encode_inline_changes(from: &[u8], to: &[u8], out: &mut Vec<u8>) -> Result<(), Malformed> {
-    let (mut from, mut to) = ((Unpacker::default(), from), (Unpacker::default(), to));
-    let (mut old, mut new) = (next_slot(&mut from)?, next_slot(&mut to)?);
-    loop {
-        let order = match (&old, &new) {
-            (None, None) => return Ok(()),
-            (Some((old, _)), Some((new, _))) if old == new => Ordering::Equal,
-            (Some((old, _)), Some((new, _))) => old.cmp(new),
-            (Some(_), None) => Ordering::Less,
-            (None, Some(_)) => Ordering::Greater,
-        };
-        let change = match order {
-            Ordering::Less => old.map(|(key, _)| (key, &[][..])),
-            Ordering::Equal if old == new => None,
-            Ordering::Equal | Ordering::Greater => new,
-        };
-        if let Some((key, value)) = change {
-            out.extend_from_slice(&key.0);
-            put_bytes(value, out);
-        }
-        if order.is_le() {
-            old = next_slot(&mut from)?;
-        }
-        if order.is_ge() {
-            new = next_slot(&mut to)?;
-        }
-    }
-}
-
-#[inline(always)]
-fn next_slot<'a>(
-    (unpacker, rest): &mut (Unpacker, &'a [u8]),
-) -> Result<Option<(B256, &'a [u8])>, Malformed> {
-    if rest.is_empty() {
-        return Ok(None);
-    }
-    unpacker.unpack(Kind::Slot, rest).map(|(key, value)| Some((key, value.as_slice())))
 }
 
 /// The entries after the changes that fill `range` of `buffer`. `applies` is shown the key and the

@@ -13,7 +13,7 @@ use super::changes::{apply_changes, encode_changes, merge_changes};
 use super::entry::{Entry, Extent, lie_under, unpack};
 use super::hashes::{Outline, Piece, hash_leaves, hash_outlines};
 use super::page::Page;
-use super::record::{Heading, RawPage, Tag, put_subtree, tag};
+use super::record::{Heading, RawPage, Run, Tag, put_subtree, tag};
 use crate::codec::{put_bytes_with, require};
 use crate::files::{RecordKind, Records};
 
@@ -61,16 +61,16 @@ impl Patch {
             unread_changes: Vec::new(),
         };
         let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-        let (_, changes) = raw.for_each_run(|run| {
-            let is_decoded = wanted(run.path);
+        let (_, changes) = raw.for_each_run(|Run { subtree, is_changed, leaves }| {
+            let is_decoded = wanted(&subtree.path);
             if is_decoded {
-                let leaves = Extent::append(raw.bytes(run.leaves.clone()), &mut buffer).range();
-                unpack((tree.kind(), run.path), &buffer, leaves, &mut patch.base_entries)?;
+                let leaves = Extent::append(raw.bytes(leaves), &mut buffer).range();
+                unpack((tree.kind(), &subtree.path), &buffer, leaves, &mut patch.base_entries)?;
             }
-            if is_decoded || run.is_changed {
+            if is_decoded || is_changed {
                 patch.listed.push(Listed { index: patch.subtrees.len(), is_decoded });
             }
-            patch.subtrees.push(run.subtree());
+            patch.subtrees.push(subtree);
             Ok(())
         })?;
 

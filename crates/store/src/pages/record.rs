@@ -77,16 +77,11 @@ pub(super) fn put_subtree(Subtree { path, node }: &Subtree, heading: &Heading, o
     }
 }
 
-/// The path and the node of a small subtree. The node stays bytes until it is copied to its place.
 #[inline(always)]
-fn take_subtree<'a>(
-    input: &mut &'a [u8],
-    heading: &'a Heading,
-) -> Result<(Path, &'a [u8]), Malformed> {
+fn take_subtree(input: &mut &[u8], heading: &Heading) -> Result<Subtree, Malformed> {
     let path = take_path(input, &heading.path)?;
-    let is_page = path.depth() == heading.path.depth();
-    let node = if is_page { heading.node.as_slice() } else { take_bytes(input)? };
-    require((1..=32).contains(&node.len())).map(|()| (path, node))
+    let node = if path.depth() == heading.path.depth() { heading.node } else { take_node(input)? };
+    Ok(Subtree { path, node })
 }
 
 /// Adds a base that has the leaves of `piece`, whose small subtrees are `subtrees`.
@@ -148,21 +143,13 @@ pub(crate) struct RawPage {
 }
 
 /// A small subtree of a page.
-pub(super) struct Run<'a> {
-    pub path: &'a Path,
-    /// Its node as it is now.
-    node: &'a [u8],
+pub(super) struct Run {
+    /// Its path, and its node as it is now.
+    pub subtree: Subtree,
     /// Whether that node is from the delta.
     pub is_changed: bool,
     /// Where the base's packed leaves are, among the page's [bytes](RawPage::bytes).
     pub leaves: Range<usize>,
-}
-
-impl Run<'_> {
-    #[inline(always)]
-    pub(super) fn subtree(&self) -> Subtree {
-        Subtree { path: *self.path, node: NodeRef::from_slice(self.node) }
-    }
 }
 
 impl RawPage {
@@ -257,7 +244,7 @@ impl RawPage {
     #[inline]
     pub(super) fn for_each_run(
         &self,
-        mut visit: impl FnMut(Run<'_>) -> Result<(), Malformed>,
+        mut visit: impl FnMut(Run) -> Result<(), Malformed>,
     ) -> Result<(Heading, Range<usize>), Malformed> {
         let mut rest = self.base();
         let base = Heading::take(&mut rest)?;
@@ -272,18 +259,18 @@ impl RawPage {
         let mut next_listed = || (!listed.is_empty()).then(|| take_subtree(&mut listed, &now));
         let (mut newer, mut last) = (next_listed().transpose()?, None::<Path>);
         while !rest.is_empty() {
-            let (path, mut node) = take_subtree(&mut rest, &base)?;
+            let mut subtree = take_subtree(&mut rest, &base)?;
             let (len, end) = (take_bytes(&mut rest)?.len(), self.base.end - rest.len());
-            require(len > 0 && last.is_none_or(|last| last.lies_before(&path)))?;
-            last = Some(path);
+            require(len > 0 && last.is_none_or(|last| last.lies_before(&subtree.path)))?;
+            last = Some(subtree.path);
             let mut is_changed = false;
-            if let Some((listed_path, listed_node)) = &newer
-                && *listed_path == path
+            if let Some(Subtree { path, node }) = &newer
+                && *path == subtree.path
             {
-                (node, is_changed) = (listed_node, true);
+                (subtree.node, is_changed) = (*node, true);
                 newer = next_listed().transpose()?;
             }
-            visit(Run { path: &path, node, is_changed, leaves: end - len..end })?;
+            visit(Run { subtree, is_changed, leaves: end - len..end })?;
         }
         require(last.is_some() && newer.is_none())?;
         Ok((now, changes))
@@ -296,8 +283,8 @@ impl RawPage {
             Vec::with_capacity((self.base.len() / TYPICAL_LEAF_BYTES).next_power_of_two());
         let mut known = Vec::with_capacity(17);
         let (Heading { path, node, .. }, changes) = self.for_each_run(|run| {
-            known.push(run.subtree());
-            unpack((kind, run.path), &self.buffer, run.leaves, &mut entries)
+            known.push(run.subtree);
+            unpack((kind, &run.subtree.path), &self.buffer, run.leaves, &mut entries)
         })?;
         if known.len() > 1 {
             known.insert(0, Subtree { path, node });
