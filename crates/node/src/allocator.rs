@@ -1,16 +1,14 @@
 //! Handing back the memory that the allocator keeps for a thread.
 
-/// Call it when a thread is about to sit idle. mimalloc keeps half a megabyte for each size of
-/// large block that a thread has used, until that thread allocates again. With the two dozen threads
-/// of a node that follows, that comes to tens of megabytes.
-pub(crate) fn release_spare_memory() {
-    mimalloc::collect(false);
-}
+/// mimalloc lets go of an empty page when this many collections have passed it. Forcing one would also
+/// give the whole heap's free pages to the kernel, and faulting those in again costs 3 ms a root.
+const COLLECTIONS: usize = 32;
 
-/// The same, and gives the whole heap's free pages back to the kernel. Call it between two roots.
-///
-/// Left alone, the allocator keeps them for seconds and makes barely used blocks of them, which then
-/// stay. That is 30 MB of a following node. Faulting them in again would slow a join, which never rests.
-pub(crate) fn release_all_spare_memory() {
-    mimalloc::collect(true);
+/// Call it when a thread is about to sit idle. mimalloc keeps a page of up to half a megabyte for each
+/// size of block that a thread has used. With the two dozen threads of a node that follows and answers
+/// reads, that comes to 30 MB.
+pub(crate) fn release_spare_memory() {
+    for _ in 0..COLLECTIONS {
+        mimalloc::collect(false);
+    }
 }
