@@ -4,6 +4,7 @@
 //! rewriting that the page would soon have needed. Pages that only held roots read are moved as
 //! they are, so no root keeps a file from going.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use alloy_primitives::B256;
@@ -21,10 +22,10 @@ use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_dra
 pub(super) struct Cleaning {
     files: BTreeSet<u32>,
     /// What was in them when it began, last first. Some of it has been written again since.
-    pages: Vec<(Tree, Path)>,
-    codes: Vec<B256>,
+    pages: Vec<(Location, (Tree, Path))>,
+    codes: Vec<(Location, B256)>,
     /// Listed once `pages` is empty, since any of those can become held until then.
-    held: Option<Vec<HeldPage>>,
+    held: Option<Vec<(Location, HeldPage)>>,
 }
 
 impl Cleaning {
@@ -65,7 +66,7 @@ impl Cleaning {
             self.move_held(writer, bytes, &mut changes)?;
         }
         while (changes.records.len() as u64) < bytes
-            && let Some(hash) = self.codes.pop()
+            && let Some((_, hash)) = self.codes.pop()
         {
             writer.shared().code(&hash)?.inspect(|code| changes.add_code(hash, code));
         }
@@ -88,7 +89,7 @@ impl Cleaning {
             last_first(held)
         });
         while (out.records.len() as u64) < bytes
-            && let Some(page) = held.pop()
+            && let Some((_, page)) = held.pop()
         {
             if shared.index.read().holds(&page) {
                 out.move_held(page, &RawPage::read_by_node(&shared.log, page.node, &page.stored)?);
@@ -100,12 +101,12 @@ impl Cleaning {
     fn move_pages(
         &self,
         writer: &Writer,
-        places: &[(Tree, Path)],
+        places: &[(Location, (Tree, Path))],
         out: &mut Changes,
     ) -> Result<()> {
         let (shared, mut whole) = (writer.shared(), Vec::new());
         let is_inside = |record: &Location| self.files.contains(&record.start.file);
-        for &(tree, path) in places.iter().rev() {
+        for &(_, (tree, path)) in places.iter().rev() {
             let Slot::Page { node, stored } = shared.index.read().slot(tree, &path) else {
                 continue;
             };
@@ -135,7 +136,7 @@ impl Cleaning {
     }
 }
 
-fn last_first<T>(mut items: Vec<(Location, T)>) -> Vec<T> {
-    items.sort_unstable_by_key(|(record, _)| *record);
-    items.into_iter().rev().map(|(_, item)| item).collect()
+fn last_first<T>(mut items: Vec<(Location, T)>) -> Vec<(Location, T)> {
+    items.sort_unstable_by_key(|(record, _)| Reverse(*record));
+    items
 }
