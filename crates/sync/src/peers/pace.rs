@@ -59,7 +59,7 @@ pub(crate) struct Pace {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
     /// From the request to the reply.
-    elapsed: Duration,
+    pub elapsed: Duration,
     /// The part of that after the peer's previous reply, in which it worked on this one alone.
     working: Duration,
 }

@@ -37,6 +37,8 @@ pub(crate) struct Peer {
     /// Whether it is asked only for blocks, because it has overdrawn that.
     is_suspended: bool,
     is_late_with_blocks: bool,
+    /// Whether it sent the last block that it was asked for within the patience that blocks get.
+    is_punctual: bool,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
@@ -58,6 +60,7 @@ impl Peer {
             allowance,
             is_suspended: false,
             is_late_with_blocks: false,
+            is_punctual: false,
             reputation: Reputation::Unknown,
         }
     }
@@ -144,6 +147,14 @@ impl Peer {
 
     pub(crate) fn set_late_with_blocks(&mut self, is_late: bool) {
         self.is_late_with_blocks = is_late;
+    }
+
+    pub(crate) fn is_punctual(&self) -> bool {
+        self.is_punctual
+    }
+
+    pub(crate) fn set_punctual(&mut self, is_punctual: bool) {
+        self.is_punctual = is_punctual;
     }
 
     pub(super) fn set_suspended(&mut self, is_suspended: bool) {

@@ -195,3 +195,28 @@ fn a_node_whose_own_root_is_stale_looks_for_peers_even_once_it_has_a_new_header(
     joiner.turn(&chain, |_| false);
     assert!(joiner.needs_peers);
 }
+
+#[test]
+fn a_peer_that_is_first_to_offer_a_block_and_sits_on_it_delays_it_no_longer_than_the_next_offer() {
+    const SITTER: u64 = 5;
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.offers_blocks = true;
+    let is_at_head =
+        |joiner: &Joiner, chain: &Chain| joiner.synced_at().as_ref() == Some(chain.head());
+    let change = |chain: &mut Chain| {
+        chain.change_slots(GIANT, |slots| slots.values_mut().for_each(|value| *value += 1));
+    };
+    change(&mut chain);
+    joiner.run(&chain, |_| true, |joiner| is_at_head(joiner, &chain));
+
+    change(&mut chain);
+    joiner.claims.extend([(0, 0..=1), (1, 0..=1)]);
+    joiner.connect(SITTER);
+    joiner.run(&chain, |exchange| exchange.peer != SITTER, |joiner| !joiner.withheld.is_empty());
+    joiner.claims.clear();
+    (0..3).for_each(|_| joiner.turn(&chain, |exchange| exchange.peer != SITTER));
+    assert!(is_at_head(&joiner, &chain));
+    let is_blocks = |exchange: &&Exchange| matches!(exchange.request, Request::GetBlocks { .. });
+    assert_eq!(joiner.answered.iter().filter(is_blocks).count(), 2, "one for each block");
+}
