@@ -94,7 +94,7 @@ impl Checker {
             seed: scenario.seed,
         });
         let spawn = |(node, target): (usize, &Target)| {
-            let pace = if target.joiner { JOINER_PACE } else { SERVER_PACE } * crate::thrift();
+            let pace = if target.joiner { JOINER_PACE } else { SERVER_PACE };
             let alike = targets.iter().filter(|other| other.joiner == target.joiner).count();
             let period = (pace * alike as u32).max(MIN_PERIOD);
             let (shared, (restart, restarts)) = (shared.clone(), channel());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::UdpSocket;
 use tokio::time::timeout;
 
@@ -19,6 +19,8 @@ use super::route::{Envelope, Next, Routes};
 const MAX_DATAGRAM_BYTES: usize = 1500;
 /// A link that is this far behind drops datagrams, as a router with a full queue does.
 const MAX_BACKLOG: Duration = Duration::from_secs(1);
+/// One socket takes the datagrams of all of a machine's nodes. The kernel grants at most `net.core.rmem_max`.
+const TUNNEL_BUFFER_BYTES: usize = 4 << 20;
 /// How long an outsider's stand-in is kept while no node writes to it. Home routers keep theirs as
 /// long.
 const STAND_IN_IDLE: Duration = Duration::from_secs(120);
@@ -39,7 +41,7 @@ pub(super) fn start(routes: &Arc<Routes>) -> io::Result<()> {
         doors: (0..routes.nodes())
             .map(|node| bind(routes.addresses.door(node), shared))
             .collect::<Result<_, _>>()?,
-        tunnel: routes.tunnel().map(|address| bind(address, false)).transpose()?,
+        tunnel: routes.tunnel().map(bind_tunnel).transpose()?,
         stand_ins: Mutex::default(),
     });
     for node in 0..routes.nodes() {
@@ -55,6 +57,12 @@ fn bind(address: SocketAddr, shared: bool) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     socket.bind(&address.into())?;
     UdpSocket::from_std(socket.into())
+}
+
+fn bind_tunnel(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = bind(address, false)?;
+    SockRef::from(&socket).set_recv_buffer_size(TUNNEL_BUFFER_BYTES)?;
+    Ok(socket)
 }
 
 async fn receive(socket: &UdpSocket) -> (Vec<u8>, SocketAddr) {

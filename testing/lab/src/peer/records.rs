@@ -14,6 +14,7 @@ pub(super) struct Records {
     tally_file: PathBuf,
     /// What it did before it was last started.
     earlier: BTreeMap<String, u64>,
+    written: Option<BTreeMap<String, u64>>,
     progress_file: Option<PathBuf>,
     progress: BTreeMap<NodeId, f64>,
     log: Option<RequestLog>,
@@ -30,7 +31,7 @@ impl Records {
         log: Option<RequestLog>,
     ) -> Self {
         let earlier = read(&tally_file).unwrap_or_default();
-        Self { tally_file, earlier, progress_file, progress: BTreeMap::new(), log }
+        Self { tally_file, earlier, written: None, progress_file, progress: BTreeMap::new(), log }
     }
 
     /// Whether it did this before it was last started.
@@ -43,16 +44,20 @@ impl Records {
         self.progress.get(&node).copied()
     }
 
-    /// Reads the joiners' progress, and writes the tally of all its runs.
+    /// Reads the joiners' progress, and writes the tally of all its runs if that has changed.
     pub(super) fn exchange(&mut self, tally: &BTreeMap<Misbehaviour, u64>) -> io::Result<()> {
         self.progress = self.progress_file.as_deref().and_then(read).unwrap_or_default();
         let mut all = self.earlier.clone();
         for (misbehaviour, count) in tally {
             *all.entry(misbehaviour.to_string()).or_default() += count;
         }
-        let draft = self.tally_file.with_extension("draft");
-        fs::write(&draft, serde_json::to_vec(&all)?)?;
-        fs::rename(draft, &self.tally_file)
+        if self.written.as_ref() != Some(&all) {
+            let draft = self.tally_file.with_extension("draft");
+            fs::write(&draft, serde_json::to_vec(&all)?)?;
+            fs::rename(draft, &self.tally_file)?;
+            self.written = Some(all);
+        }
+        Ok(())
     }
 
     /// Logs a truthful reply, if a log is kept.

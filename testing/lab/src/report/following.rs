@@ -56,32 +56,13 @@ impl Following {
         Self(spells)
     }
 
-    /// The furthest that it fell behind the chain. A node is synced at any fresh root, and has not
-    /// fallen behind while it only works off the lag that it arrived with.
+    /// The furthest that it was seen behind the chain. That includes the lag that it arrived with.
     pub(super) fn max_lag_roots(&self, chain: &[Entry]) -> u64 {
-        let mut most = 0;
-        for spell in &self.0 {
-            let (mut number, mut lags) = (0, Vec::new());
-            for stretch in spell {
-                // A node that heals or does not answer has come no further than it last said.
-                number = stretch.seen.number.unwrap_or(number);
-                lags.push((
-                    lag(chain, number, stretch.from_ms),
-                    lag(chain, number, stretch.until_ms),
-                ));
-            }
-            // One more root may be made just as it fetches its blocks.
-            let is_gaining =
-                |pair: &&[(u64, u64)]| pair[0].1 <= pair[0].0 + 1 && pair[1].1 < pair[0].1;
-            let gaining = lags.windows(2).take_while(|pair| is_gaining(pair)).count();
-            if let [(at_start, at_end)] = lags[gaining..]
-                && at_end <= at_start + 1
-            {
-                // The run ended, or a fault came, before it could be seen to do anything else.
-                most = most.max(at_end - at_start);
-                continue;
-            }
-            most = lags[gaining..].iter().map(|(_, at_end)| *at_end).fold(most, u64::max);
+        let (mut number, mut most) = (None, 0);
+        for stretch in self.0.iter().flatten() {
+            // A node that heals or does not answer has come no further than it last said.
+            number = stretch.seen.number.or(number);
+            most = most.max(number.map_or(0, |number| lag(chain, number, stretch.until_ms)));
         }
         most
     }

@@ -203,7 +203,7 @@ fn a_joiners_lag_counts_from_when_it_was_synced_and_not_under_a_fault() {
         let following = vec![stretch(13_000, left_at_ms, 3), stretch(left_at_ms, 19_000, 9)];
         merged(|[_, joining]| joining.nodes[0].following = following).joiners[0].max_lag_roots
     };
-    assert_eq!([13_500, 17_000].map(lag_after_arriving_at_block_3), [0, 5]);
+    assert_eq!([13_500, 17_000].map(lag_after_arriving_at_block_3), [3, 5]);
 }
 
 #[test]

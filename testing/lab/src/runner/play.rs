@@ -202,7 +202,6 @@ fn is_recovering(node: &Node) -> bool {
 #[derive(Default)]
 struct Rounds {
     measure_ms: u64,
-    folders_ms: u64,
     save_ms: u64,
 }
 
@@ -222,9 +221,6 @@ impl Rounds {
         if now_ms >= self.measure_ms {
             self.measure_ms = now_ms + MEASURE_MS;
             measure(stage)?;
-        }
-        if now_ms >= self.folders_ms {
-            self.folders_ms = now_ms + MEASURE_MS * u64::from(crate::thrift());
             measure_folders(stage);
         }
         if now_ms >= self.save_ms && stage.part.run.machines > 1 {

@@ -69,7 +69,7 @@ impl Interrupt {
 
     /// Sleeps for a tick. All the lab's waiting goes through here, so all of it can be interrupted.
     pub(super) fn tick(&self) -> Result<()> {
-        std::thread::sleep(TICK * crate::thrift());
+        std::thread::sleep(TICK);
         if self.0.load(Relaxed) { Err(Error::Interrupted) } else { Ok(()) }
     }
 }

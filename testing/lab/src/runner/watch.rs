@@ -99,7 +99,7 @@ fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, alike: usize, mut awaited: 
     let client = Client::new(http);
     let slower = (alike as f64 / FULL_PACE_NODES).max(1.0);
     let [status_interval, ready_interval] =
-        [STATUS_INTERVAL, READY_INTERVAL * crate::thrift()].map(|time| time.mul_f64(slower));
+        [STATUS_INTERVAL, READY_INTERVAL].map(|time| time.mul_f64(slower));
     let mut asked_ms = 0;
     while let Some(seen) = seen.upgrade() {
         let awaits_read = matches!(awaited, Awaited::Read(_));
