@@ -5,6 +5,10 @@
 //! nobody. Every node that we lack lies in such a bucket of the known node nearest to it, so a small
 //! network is found whole in a few rounds, and with few records that we have already.
 //!
+//! In a large one, every node hears of the same nodes first, and bad nodes list only each other. So
+//! a joiner's queries go to the nodes that we heard of last, all over the range of ids, and also ask for the
+//! buckets in which we know fewer nodes than their width suggests.
+//!
 //! Places in the list and turns to be queried are shared out by subnet, so that many identities on
 //! a few addresses cannot become all that we know. A node that has not answered yet counts for the
 //! subnet that told us of it, since a made-up record can name any.
@@ -22,7 +26,7 @@ use super::record::Queryable;
 use crate::census::Census;
 
 /// The nodes that we remember as starting points. The peer manager keeps its own list for dialling.
-const MAX_NODES: usize = 256;
+const MAX_NODES: usize = 1024;
 
 /// A node is forgotten when it has failed to answer this many times in a row.
 const MAX_FAILURES: u32 = 3;
@@ -48,6 +52,13 @@ const WIDEST: [u64; 3] = [256, 255, 254];
 /// A bucket in which we know fewer nodes than this is asked for too: they may all be dead or lying.
 const ENOUGH_KNOWN: usize = 3;
 
+/// So are this many of the thinnest, singly, among those with fewer nodes than a full bucket.
+const THIN_BUCKETS: usize = 2;
+const FULL_BUCKET: usize = 16;
+
+/// The last nodes that we heard of are queried first. With a fifth as many, the crawl stays in one place.
+const RECENT_NODES: u64 = 100;
+
 /// The FINDNODE requests for one node. Each is a list of distances from it.
 pub(super) struct Query {
     pub(super) node: Queryable,
@@ -58,6 +69,8 @@ struct Entry {
     node: Queryable,
     /// The host that it counts for.
     sponsor: Host,
+    /// How many nodes we had heard of before it.
+    heard: u64,
     is_bootnode: bool,
     is_queried: bool,
     failures: u32,
@@ -68,13 +81,24 @@ pub(super) struct Crawl {
     local: NodeId,
     bootnodes: HashSet<NodeId>,
     entries: HashMap<NodeId, Entry>,
+    /// How many nodes we have heard of.
+    heard: u64,
     random_queries: u32,
+    /// How many more queries go to the nodes nearest to us.
+    neighbour_queries: usize,
 }
 
 impl Crawl {
     /// The nodes with the ids `bootnodes` are never forgotten once they have been inserted.
     pub(super) fn new(local: NodeId, bootnodes: HashSet<NodeId>) -> Self {
-        Self { local, bootnodes, entries: HashMap::new(), random_queries: 0 }
+        Self {
+            local,
+            bootnodes,
+            entries: HashMap::new(),
+            heard: 0,
+            random_queries: 0,
+            neighbour_queries: 0,
+        }
     }
 
     pub(super) fn nodes(&self) -> impl Iterator<Item = &Queryable> {
@@ -88,6 +112,10 @@ impl Crawl {
     /// Whether we have the node's record, and it does not count as dead.
     pub(super) fn is_alive(&self, id: NodeId) -> bool {
         self.entries.get(&id).is_some_and(|entry| entry.failures < MAX_FAILURES)
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.entries.len() >= MAX_NODES
     }
 
     /// Takes note of a node, and says whether it is new to us.
@@ -105,7 +133,7 @@ impl Crawl {
         if id == self.local {
             return false;
         }
-        if self.entries.len() >= MAX_NODES {
+        if self.is_full() {
             self.forget_one();
         }
         let (is_bootnode, sponsor) = (self.is_bootnode(id), node.relay().unwrap_or(node.host()));
@@ -114,12 +142,14 @@ impl Crawl {
             Entry {
                 node,
                 sponsor,
+                heard: self.heard,
                 is_bootnode,
                 is_queried: false,
                 failures: 0,
                 last_failure: None,
             },
         );
+        self.heard += 1;
         true
     }
 
@@ -167,19 +197,25 @@ impl Crawl {
         });
         entries.into_iter().take(NEIGHBOURS).for_each(|(_, entry)| entry.is_queried = false);
         // They may list nearer ones.
-        2 * NEIGHBOURS
+        self.neighbour_queries = 2 * NEIGHBOURS;
+        self.neighbour_queries
     }
 
-    /// A query of a node that has had none: a bootnode, or else the nearest to us from the subnets
-    /// that have had the fewest.
-    pub(super) fn next_query(&mut self) -> Option<Query> {
+    /// A query of a node that has had none: a bootnode, or else one from the subnets that have had the
+    /// fewest. That is the nearest to us, since our neighbours must hear of us. A joiner, unless it is
+    /// looking for those, takes a recent one near a random id.
+    pub(super) fn next_query(&mut self, is_joiner: bool) -> Option<Query> {
         let queried = self.census(|entry| entry.is_queried);
-        let (&id, _) = (self.entries.iter().filter(|(_, entry)| !entry.is_queried)).min_by_key(
-            |(id, entry)| {
-                (!entry.is_bootnode, queried.share(entry.sponsor), distance(&self.local, id))
-            },
-        )?;
-        self.query(id)
+        let wants_neighbour = !is_joiner || self.neighbour_queries > 0;
+        let target = if wants_neighbour { self.local } else { NodeId::random() };
+        let order = |(id, entry): &(&NodeId, &Entry)| {
+            let is_old = !wants_neighbour && entry.heard + RECENT_NODES < self.heard;
+            (!entry.is_bootnode, queried.share(entry.sponsor), is_old, distance(&target, id))
+        };
+        let (&id, _) =
+            self.entries.iter().filter(|(_, entry)| !entry.is_queried).min_by_key(order)?;
+        self.neighbour_queries = self.neighbour_queries.saturating_sub(1);
+        self.query(id, wants_neighbour)
     }
 
     /// A query of any node, in case it has news.
@@ -190,10 +226,10 @@ impl Crawl {
             2 => self.random(|entry| !entry.is_queried),
             _ => None,
         };
-        self.query(preferred.or_else(|| self.random(|_| true))?)
+        self.query(preferred.or_else(|| self.random(|_| true))?, false)
     }
 
-    fn query(&mut self, id: NodeId) -> Option<Query> {
+    fn query(&mut self, id: NodeId, wants_neighbour: bool) -> Option<Query> {
         let known = self.known_by_distance_from(id);
         let buckets_with = |count: Range<usize>| {
             (NEAREST..=FARTHEST).filter(move |&at| count.contains(&known[at])).map(|at| at as u64)
@@ -208,9 +244,15 @@ impl Crawl {
             requests.extend(WIDEST.map(|at| vec![at]));
         } else {
             requests.push(buckets_with(1..ENOUGH_KNOWN).collect());
-            // The bucket that we are in ourselves leads to our neighbours.
-            let toward_us = distance(&id, &self.local).bit_len();
-            requests.extend((known[toward_us] >= ENOUGH_KNOWN).then(|| vec![toward_us as u64]));
+            if wants_neighbour {
+                // The bucket that we are in ourselves leads to our neighbours.
+                let toward_us = distance(&id, &self.local).bit_len();
+                requests.extend((known[toward_us] >= ENOUGH_KNOWN).then(|| vec![toward_us as u64]));
+            } else {
+                let mut thin: Vec<_> = buckets_with(1..FULL_BUCKET).collect();
+                thin.sort_by_key(|&at| known[at as usize] << (FARTHEST - at as usize));
+                requests.extend(thin.into_iter().take(THIN_BUCKETS).map(|at| vec![at]));
+            }
         }
         requests.retain(|distances| !distances.is_empty());
         Some(Query { node: entry.node.clone(), requests })
@@ -281,12 +323,14 @@ mod tests {
     }
 
     #[test]
-    fn each_node_is_queried_once_from_the_nearest_outward() {
+    fn each_node_is_queried_once_and_our_neighbours_first() {
         let mut crawl = Crawl::new(NodeId::random(), HashSet::new());
         (0..20).for_each(|_| assert!(crawl.insert(node_at("127.0.0.1"))));
-        let queries: Vec<_> = std::iter::from_fn(|| crawl.next_query()).collect();
-        assert_eq!(queries.len(), 20);
-        assert!(queries.is_sorted_by_key(|query| distance(&crawl.local, &query.node.id())));
+        let (local, nearest) = (crawl.local, crawl.refresh_neighbours());
+        let queries = std::iter::from_fn(|| crawl.next_query(true));
+        let distances: Vec<_> = queries.map(|query| distance(&local, &query.node.id())).collect();
+        assert_eq!(distances.len(), 20);
+        assert!((0..nearest).all(|at| distances[at..].iter().min() == Some(&distances[at])));
     }
 
     #[test]
@@ -294,10 +338,10 @@ mod tests {
         let mut crawl = Crawl::new(NodeId::random(), HashSet::new());
         let honest: Vec<_> = (0..20).map(|subnet| node_at(&format!("10.0.{subnet}.1"))).collect();
         honest.iter().for_each(|node| _ = crawl.insert(node.clone()));
-        (0..1_000).for_each(|n| _ = crawl.insert(node_at(&format!("10.1.{}.1", n % 3))));
+        (0..2 * MAX_NODES).for_each(|n| _ = crawl.insert(node_at(&format!("10.1.{}.1", n % 3))));
 
         assert_eq!(crawl.known_by_distance_from(crawl.local).iter().sum::<usize>(), 23);
-        let queried: Vec<_> = (0..23).map(|_| crawl.next_query().unwrap().node.id()).collect();
+        let queried: Vec<_> = (0..23).map(|_| crawl.next_query(true).unwrap().node.id()).collect();
         assert!(honest.iter().all(|node| queried.contains(&node.id())));
     }
 }

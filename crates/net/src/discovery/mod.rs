@@ -29,6 +29,8 @@ mod scope;
 mod service;
 mod socket_filter;
 mod table;
+#[cfg(test)]
+mod tests;
 mod votes;
 
 use std::sync::Arc;

@@ -17,6 +17,10 @@ const RESTING_PAUSE: Duration = Duration::from_secs(60);
 /// each other at first.
 const NEIGHBOURS_PAUSE: Duration = Duration::from_secs(600);
 
+/// A joiner's burst has this many queries, however few peers it wants. It must draw them from many more
+/// nodes than those that everybody hears of first, and this about fills the peer manager's table.
+const JOINER_BURST: usize = 300;
+
 pub(super) struct Schedule {
     started: Duration,
     /// How many more nodes may be queried without a pause.
@@ -40,9 +44,10 @@ impl Schedule {
     }
 
     /// Takes note of how many peers the peer manager wants.
-    pub(super) fn set_wanted_nodes(&mut self, wanted_nodes: usize) {
+    pub(super) fn set_wanted_nodes(&mut self, wanted_nodes: usize, is_joiner: bool) {
         if wanted_nodes > self.wanted_nodes {
-            (self.burst, self.pause) = (wanted_nodes, SHORTEST_PAUSE);
+            self.burst = if is_joiner { JOINER_BURST } else { wanted_nodes };
+            self.pause = SHORTEST_PAUSE;
         }
         self.wanted_nodes = wanted_nodes;
     }
@@ -89,7 +94,7 @@ mod tests {
     /// The random queries and the refreshes of neighbours in the second hour.
     fn steady_state(wanted_nodes: usize) -> (usize, usize) {
         let mut schedule = Schedule::new(Duration::ZERO);
-        schedule.set_wanted_nodes(wanted_nodes);
+        schedule.set_wanted_nodes(wanted_nodes, false);
         let ticks = (0..2 * 14_400).map(|tick| SHORTEST_PAUSE * tick);
         let taken = ticks
             .map(|now| (schedule.take_random_query(now), schedule.take_neighbour_refresh(now)));
@@ -107,7 +112,7 @@ mod tests {
     fn beginning_to_want_peers_brings_one_burst() {
         let mut schedule = Schedule::new(Duration::ZERO);
         for expected in [50, 0] {
-            schedule.set_wanted_nodes(50);
+            schedule.set_wanted_nodes(50, false);
             assert_eq!(
                 std::iter::from_fn(|| schedule.take_from_burst(|| Some(()))).count(),
                 expected

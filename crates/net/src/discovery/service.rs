@@ -9,8 +9,9 @@ use discv5::{Discv5, Enr, Event};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
+use super::REQUEST_TIMEOUT;
 use super::bootnodes::{Bootnodes, Located};
 use super::crawl::{Crawl, Query};
 use super::dial_back::{self, Responder};
@@ -19,10 +20,14 @@ use super::record::{Node, Queryable, Source};
 use super::schedule::{self, Schedule};
 use super::table::Table;
 use crate::hub::Hub;
-use crate::peer_manager::Discovered;
+use crate::peer_manager::{Discovered, PeerManager};
 
 /// Requests in flight. Their answers fit a socket's default receive buffer many times over.
 const MAX_REQUESTS: usize = 64;
+
+/// Under heavy loss the `discv5` crate leaves some requests without an end, and they would use up those
+/// places for good. This allows for its own timeouts, of a handshake and then of the request.
+const MAX_REQUEST_TIME: Duration = REQUEST_TIMEOUT.saturating_mul(3);
 
 /// How a request of ours ended.
 enum Outcome {
@@ -102,8 +107,10 @@ impl Service {
                 Some(event) = events.recv() => self.on_event(event),
                 Some(bootnode) = located.recv() => self.on_located(&bootnode),
             }
+            let is_joiner = self.is_joiner();
             while self.requests.len() < MAX_REQUESTS
-                && let Some(query) = self.schedule.take_from_burst(|| self.crawl.next_query())
+                && let Some(query) =
+                    self.schedule.take_from_burst(|| self.crawl.next_query(is_joiner))
             {
                 self.send_query(query);
             }
@@ -147,9 +154,14 @@ impl Service {
         changes.address
     }
 
+    fn is_joiner(&self) -> bool {
+        !self.hub.inspect(PeerManager::has_synced)
+    }
+
     fn on_tick(&mut self) {
         let now = self.started.elapsed();
-        self.schedule.set_wanted_nodes(self.hub.inspect(|manager| manager.wanted_nodes()));
+        self.schedule
+            .set_wanted_nodes(self.hub.inspect(|manager| manager.wanted_nodes()), self.is_joiner());
         if self.schedule.take_neighbour_refresh(now) {
             self.schedule.allow_burst(self.crawl.refresh_neighbours());
         }
@@ -237,7 +249,8 @@ impl Service {
     /// A node of another chain is not dialled, but it is queried: it may list nodes of ours.
     fn learn(&mut self, node: &Node) {
         self.offer_if_on_our_chain(node);
-        if node.queryable().is_some_and(|node| self.crawl.insert(node)) {
+        // Once the list is full, nodes that it has forgotten would be news for ever.
+        if node.queryable().is_some_and(|node| self.crawl.insert(node)) && !self.crawl.is_full() {
             self.schedule.on_new_node();
         }
     }
@@ -269,6 +282,11 @@ impl Service {
         answer: impl Future<Output = Result<T, discv5::RequestError>> + Send + 'static,
         outcome: fn(T) -> Outcome,
     ) {
-        self.requests.spawn(async move { (node, answer.await.map_or(Outcome::Timeout, outcome)) });
+        self.requests.spawn(async move {
+            match timeout(MAX_REQUEST_TIME, answer).await {
+                Ok(Ok(answer)) => (node, outcome(answer)),
+                _ => (node, Outcome::Timeout),
+            }
+        });
     }
 }

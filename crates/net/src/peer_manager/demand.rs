@@ -29,8 +29,12 @@ impl Demand {
     }
 
     /// How many slots inbound peers may have. Anyone can dial us, so the rest are kept for peers
-    /// that we chose.
+    /// that we chose. A joiner has nothing to serve, and those who dial it most are a gang.
     pub(super) fn max_inbound(self) -> usize {
-        self.max_peers - if self.needs_peers { self.max_peers / 2 } else { self.dials() }
+        match (self.has_synced, self.needs_peers) {
+            (false, _) => self.max_peers.div_ceil(4),
+            (true, true) => self.max_peers.div_ceil(2),
+            (true, false) => self.max_peers - self.dials(),
+        }
     }
 }

@@ -111,7 +111,10 @@ impl DialScheduler {
 
 /// The nodes that may be dialled, the best last.
 fn candidates(round: &Round) -> Vec<Candidate> {
-    let idle = round.table.nodes().filter(|(_, node)| node.is_idle());
+    // Most rounds find no room, and should not cost more in a large network.
+    let has_room = round.slots.has_room_for_any();
+    let idle = (round.table.nodes())
+        .filter(|(_, node)| node.is_idle() && (has_room || node.expected_rank() == Rank::Static));
     let mut candidates: Vec<_> = idle
         .filter_map(|(id, node)| {
             let due = node.due(round.starving);
@@ -128,6 +131,9 @@ fn candidates(round: &Round) -> Vec<Candidate> {
         .filter(|it| it.newcomer.rank == Rank::Static || !round.banned.contains(it.newcomer.host))
         .filter(|it| round.wants_strangers || it.newcomer.rank >= Rank::Server)
         .collect();
+    if candidates.is_empty() {
+        return candidates;
+    }
     candidates.sort_by_key(|it| (it.newcomer.rank, Reverse(it.failures), it.ticket));
     // Failed dials count only against a relay, because anyone can sign a record that names any address.
     let tried = round.table.nodes().filter_map(|(_, node)| match node.is_idle() {

@@ -75,6 +75,8 @@ pub struct PeerManager {
     local: NodeId,
     demand: Demand,
     table: Table,
+    /// Whether a record has come since the last poll.
+    has_discovered: bool,
     bans: Bans,
     lot: Lot,
     /// What a peer may send unasked apart from headers, if there is a limit.
@@ -105,6 +107,7 @@ impl PeerManager {
                 since: Duration::ZERO,
             },
             table: Table::default(),
+            has_discovered: false,
             bans: Bans::default(),
             lot: Lot::new(seed),
             floor,
@@ -138,6 +141,7 @@ impl PeerManager {
         let id = discovered.contact.id();
         if id != self.local {
             self.table.entry(now, id).on_discovered(discovered);
+            self.has_discovered = true;
         }
     }
 
@@ -265,6 +269,9 @@ impl PeerManager {
     pub fn poll(&mut self, now: Duration) -> Vec<Action> {
         if !self.demand.needs_peers {
             self.drop_surplus(now);
+        }
+        if std::mem::take(&mut self.has_discovered) {
+            self.lot.on_server_subnets(now, self.table.server_subnets(), self.demand);
         }
         let round = Round {
             now,

@@ -10,10 +10,13 @@
 //! - It is useless, or the newcomer is more promising than it was when it came.
 //! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
 //!   exempt. That is all that speed earns, and a synced node takes no notice of it.
+//! - We dialled it before discovery had seen much of the network, and all such slots are drawn again.
+//!   Peers that share a subnet are left to the first rule.
 //! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
 //!   connected longest stay, since they were there before any attack.
 
 use std::cmp::Reverse;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Reputation};
@@ -65,6 +68,8 @@ pub(super) struct Slot {
     is_settled: bool,
     /// Whether it is static, or one of the fastest peers that we dialled.
     is_protected: bool,
+    /// Whether it is waiting to be swapped in a redraw.
+    is_provisional: bool,
     /// How many slots its subnet and its host have.
     share: Share,
     /// Its subnet's, so that coming back under another key is no second chance.
@@ -121,6 +126,7 @@ pub(super) struct Slots {
     census: Census,
     starving: bool,
     is_swap_due: bool,
+    is_redraw_due: bool,
 }
 
 impl Slots {
@@ -140,14 +146,16 @@ impl Slots {
                 initial_rank: node.rank(Reputation::Unknown),
                 is_settled: now >= connection.since + min_stay,
                 is_protected: rank == Rank::Static,
+                is_provisional: rank != Rank::Static && lot.is_provisional(connection),
                 share: Share::default(),
                 ticket: lot.ticket(connection.host.subnet()),
             }
         };
         let occupied = table.connections().map(slot).collect();
         let (reserved, census) = Default::default();
-        let is_swap_due = lot.is_swap_due(now, demand);
-        let mut slots = Self { now, demand, occupied, reserved, census, starving, is_swap_due };
+        let (is_swap_due, is_redraw_due) = (lot.is_swap_due(now, demand), lot.is_redraw_due(now));
+        let mut slots =
+            Self { now, demand, occupied, reserved, census, starving, is_swap_due, is_redraw_due };
         if demand.needs_peers {
             slots.protect_the_fastest();
         }
@@ -191,6 +199,12 @@ impl Slots {
             .or_else(|| self.for_swap(newcomer, eligible))
     }
 
+    /// Whether there is room for the best newcomer that is not static: a server from a new subnet.
+    pub(super) fn has_room_for_any(&self) -> bool {
+        let host = Host::of(Ipv4Addr::BROADCAST.into());
+        self.for_dialled(Newcomer { host, rank: Rank::Server, holds_state: true }).is_some()
+    }
+
     /// Whether `newcomer` may have `slot` without waiting for a swap. A new peer is given work before it
     /// is found out, and identities never run out, so it is judged by the servers that its subnet has.
     /// To take from a less crowded subnet most of those must be useful.
@@ -214,16 +228,17 @@ impl Slots {
         let is_server =
             newcomer.rank == Rank::Server || (newcomer.holds_state && self.demand.is_behind());
         let may_go = |slot: &&Slot| {
-            (self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY))
+            let is_due =
+                self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY);
+            let is_redrawn = self.is_redraw_due && slot.is_provisional && slot.share.subnet == 1;
+            (is_redrawn || (is_due && slot.is_settled && !slot.is_protected))
                 && eligible(slot)
-                && slot.is_settled
-                && !slot.is_protected
                 && slot.is_as_crowded_as(newcomer.host, share)
                 && (slot.rank == Rank::Useless || is_server)
         };
         let order = |slot: &&Slot| {
             let Connection { inbound, since, .. } = slot.connection;
-            (inbound, slot.rank > Rank::Useless, slot.ticket, since)
+            (inbound, slot.rank > Rank::Useless, !slot.is_provisional, slot.ticket, since)
         };
         self.occupied.iter().filter(may_go).min_by_key(order).copied().map(Room::Swap)
     }
@@ -244,7 +259,9 @@ impl Slots {
 
     /// Counts `room` as taken by a dial to `host`.
     pub(super) fn reserve(&mut self, host: Host, room: Room) {
-        self.is_swap_due &= !matches!(room, Room::Swap(_));
+        if matches!(room, Room::Swap(_)) {
+            (self.is_swap_due, self.is_redraw_due) = (false, false);
+        }
         if let Room::Displace(displaced) | Room::Swap(displaced) = room {
             self.occupied.retain(|slot| slot.connection.peer != displaced.connection.peer);
         }

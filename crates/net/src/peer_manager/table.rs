@@ -4,10 +4,10 @@
 //! so any number of identities on a few addresses push out only each other.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use larkspur_wire::PeerId;
+use larkspur_wire::{Host, PeerId};
 
 use super::node::{Connection, Node, Rank};
 use crate::census::Census;
@@ -42,6 +42,13 @@ impl Table {
 
     pub(super) fn nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
         self.nodes.iter().map(|(id, node)| (*id, node))
+    }
+
+    /// How many subnets have a server, or have told us of one.
+    pub(super) fn server_subnets(&self) -> usize {
+        let servers = self.nodes.values().filter(|node| node.holds_state());
+        let subnets: BTreeSet<_> = servers.filter_map(Node::sponsor).map(Host::subnet).collect();
+        subnets.len()
     }
 
     pub(super) fn connections(&self) -> impl Iterator<Item = (&Node, Connection)> {

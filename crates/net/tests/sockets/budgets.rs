@@ -56,7 +56,7 @@ fn a_liar_that_reconnects_is_charged_for_what_its_last_connection_left_in_our_qu
 
 #[test]
 fn peers_that_do_not_read_share_one_budget_and_do_not_cost_another_subnet_its_reply() {
-    let node = Node::start(Config { memory_bytes: 32 * MIB, ..config() });
+    let node = Node::start(Config { memory_bytes: 32 * MIB, max_peers: 100, ..config() });
     let mut honest = Client::in_subnet(1, &node);
     let (honest_peer, _) = node.connected();
     let deaf: Vec<_> = (0..20).map(|_| (Client::in_subnet(2, &node), node.connected().0)).collect();

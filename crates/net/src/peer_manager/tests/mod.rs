@@ -166,7 +166,7 @@ fn the_only_useful_peer_is_back_within_two_seconds_however_many_useless_nodes_cl
 #[test]
 fn inbound_peers_cannot_take_the_slots_that_a_joiner_dials_for() {
     let mut world = World::new(10, true);
-    assert_eq!((100..200).filter(|&n| world.inbound(n).is_ok()).count(), 5);
+    assert_eq!((100..200).filter(|&n| world.inbound(n).is_ok()).count(), 3);
     world.discover(0..10, true);
     world.run(1, |_| Some(Unknown));
     assert_eq!(world.connected(), (0..10).collect());

@@ -101,15 +101,29 @@ fn records_that_one_subnet_has_made_up_take_one_turn_however_many_subnets_they_n
 
 #[test]
 fn a_gang_that_also_fills_the_inbound_slots_does_not_keep_all_the_dialled_ones() {
-    let mut world = World::new(10, true);
-    world.address = |n| n << 8;
-    world.rate = |_| Some(1_000_000);
-    assert!((100..105).all(|n| world.inbound(n).is_ok()));
-    world.discover(105..110, true);
-    world.run(1, |_| Some(Useful));
-    world.discover(0..20, true);
+    for (has_synced, inbound_slots) in [(false, 3), (true, 5)] {
+        let mut world = World::new(10, !has_synced);
+        world.manager.set_needs_peers(world.now, true);
+        world.address = |n| n << 8;
+        world.rate = |_| Some(1_000_000);
+        assert_eq!((100..105).filter(|n| world.inbound(*n).is_ok()).count(), inbound_slots);
+        world.discover(100..110, true);
+        world.run(1, |_| Some(Useful));
+        assert_eq!(world.connected(), (100..110).collect());
+        world.discover(0..20, true);
+        world.run(120, |_| Some(Useful));
+        assert!(world.connected().iter().any(|n| *n < 20));
+    }
+}
+
+#[test]
+fn a_flood_of_subnets_after_the_first_minute_does_not_displace_the_fastest_half() {
+    let mut world = joiner(75, 0);
+    world.run(60, |_| Some(Useful));
+    let fastest: BTreeSet<_> = world.connected().into_iter().filter(|n| is_gang(*n)).collect();
+    world.discover((1000..1900).filter(|n| !is_gang(*n)), true);
     world.run(120, |_| Some(Useful));
-    assert!(world.connected().iter().any(|n| *n < 20));
+    assert!(world.connected().is_superset(&fastest));
 }
 
 #[test]
