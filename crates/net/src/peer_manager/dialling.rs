@@ -12,7 +12,7 @@ use larkspur_wire::Host;
 
 use super::bans::Banned;
 use super::demand::Demand;
-use super::lot::Lot;
+use super::draw::Draw;
 use super::node::Rank;
 use super::slots::{Newcomer, Slots};
 use super::table::Table;
@@ -57,7 +57,7 @@ pub(super) struct Round<'a> {
     pub(super) table: &'a Table,
     pub(super) slots: Slots,
     pub(super) banned: Banned,
-    pub(super) lot: Lot,
+    pub(super) draw: Draw,
     pub(super) starving: bool,
     /// Whether nodes that are not known to hold state are worth dialling at all.
     pub(super) wants_strangers: bool,
@@ -124,7 +124,7 @@ fn candidates(round: &Round) -> Vec<Candidate> {
                 sponsor: node.sponsor()?,
                 failures: node.failures(),
                 due,
-                ticket: round.lot.ticket(id),
+                ticket: round.draw.ticket(id),
                 turn: Share::default(),
             })
         })
@@ -148,7 +148,7 @@ fn candidates(round: &Round) -> Vec<Candidate> {
     }
     // Otherwise the best of its many tickets would put a crowded subnet first in every turn.
     candidates.sort_by_cached_key(|it| {
-        let ticket = round.lot.ticket(it.sponsor.subnet());
+        let ticket = round.draw.ticket(it.sponsor.subnet());
         (it.newcomer.rank, Reverse(it.turn), Reverse(it.failures), ticket)
     });
     candidates

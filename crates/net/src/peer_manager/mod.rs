@@ -5,7 +5,7 @@
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
 //! - Rank earns work, not tenure. All of a synced node's dialled peers, and half of a joiner's, are
-//!   kept at random, and one is swapped now and then (`lot`).
+//!   kept at random, and one is swapped now and then (`draw`).
 //! - A peer that overdraws its allowance for unasked bytes is dropped, unless we cannot do without it.
 //! - The wait after that or after a lie belongs to the address, not to the key (`bans`).
 //! - However many promising strangers are discovered, every node gets its dial (`dialling`).
@@ -13,7 +13,7 @@
 mod bans;
 mod demand;
 mod dialling;
-mod lot;
+mod draw;
 mod node;
 mod slots;
 mod table;
@@ -27,7 +27,7 @@ use larkspur_wire::{Floor, Host, PeerId, Reputation};
 use self::bans::Bans;
 use self::demand::Demand;
 use self::dialling::{DialScheduler, Round};
-use self::lot::Lot;
+use self::draw::Draw;
 pub use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, Room, Slots};
@@ -78,7 +78,7 @@ pub struct PeerManager {
     /// Whether a record has come since the last poll.
     has_discovered: bool,
     bans: Bans,
-    lot: Lot,
+    draw: Draw,
     /// What a peer may send unasked apart from headers, if there is a limit.
     floor: Option<Floor>,
     /// The number and the size of the newest header.
@@ -109,7 +109,7 @@ impl PeerManager {
             table: Table::default(),
             has_discovered: false,
             bans: Bans::default(),
-            lot: Lot::new(seed),
+            draw: Draw::new(seed),
             floor,
             head: (0, 0),
             scheduler: DialScheduler::default(),
@@ -271,7 +271,7 @@ impl PeerManager {
             self.drop_surplus(now);
         }
         if std::mem::take(&mut self.has_discovered) {
-            self.lot.on_server_subnets(now, self.table.server_subnets(), self.demand);
+            self.draw.on_server_subnets(now, self.table.server_subnets(), self.demand);
         }
         let round = Round {
             now,
@@ -279,7 +279,7 @@ impl PeerManager {
             table: &self.table,
             slots: self.slots(now),
             banned: self.bans.banned(now, &self.table, false),
-            lot: self.lot,
+            draw: self.draw,
             starving: self.is_starving(),
             // Otherwise they are mostly joiners, whose own dial ours would only cross.
             wants_strangers: self.wanted_nodes() > 0,
@@ -359,7 +359,7 @@ impl PeerManager {
     }
 
     fn slots(&self, now: Duration) -> Slots {
-        Slots::new(now, self.demand, &self.table, self.lot, self.is_starving())
+        Slots::new(now, self.demand, &self.table, self.draw, self.is_starving())
     }
 
     fn make_room(
@@ -382,7 +382,7 @@ impl PeerManager {
             Room::Free => {}
             Room::Displace(slot) => self.disconnect(now, slot.connection.peer, reason),
             Room::Swap(slot) => {
-                self.lot.on_swap(now);
+                self.draw.on_swap(now);
                 self.disconnect(now, slot.connection.peer, reason);
             }
         }

@@ -22,7 +22,7 @@ use std::time::Duration;
 use larkspur_wire::{Host, PeerId, Reputation};
 
 use super::demand::Demand;
-use super::lot::Lot;
+use super::draw::Draw;
 use super::node::{Connection, Node, Rank};
 use super::table::Table;
 use crate::census::{Census, Share};
@@ -134,7 +134,7 @@ impl Slots {
         now: Duration,
         demand: Demand,
         table: &Table,
-        lot: Lot,
+        draw: Draw,
         starving: bool,
     ) -> Self {
         let min_stay = if starving { STARVING_MIN_STAY } else { MIN_STAY };
@@ -146,14 +146,14 @@ impl Slots {
                 initial_rank: node.rank(Reputation::Unknown),
                 is_settled: now >= connection.since + min_stay,
                 is_protected: rank == Rank::Static,
-                is_provisional: rank != Rank::Static && lot.is_provisional(connection),
+                is_provisional: rank != Rank::Static && draw.is_provisional(connection),
                 share: Share::default(),
-                ticket: lot.ticket(connection.host.subnet()),
+                ticket: draw.ticket(connection.host.subnet()),
             }
         };
         let occupied = table.connections().map(slot).collect();
         let (reserved, census) = Default::default();
-        let (is_swap_due, is_redraw_due) = (lot.is_swap_due(now, demand), lot.is_redraw_due(now));
+        let (is_swap_due, is_redraw_due) = (draw.is_swap_due(now, demand), draw.is_redraw_due(now));
         let mut slots =
             Self { now, demand, occupied, reserved, census, starving, is_swap_due, is_redraw_due };
         if demand.needs_peers {

@@ -29,7 +29,7 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
 
 /// One draw, which holds until a peer has been swapped.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Lot {
+pub(super) struct Draw {
     secret: u64,
     drawn_at: Duration,
     /// When the last redraw began, and how many subnets there were to draw from.
@@ -37,7 +37,7 @@ pub(super) struct Lot {
     subnets: usize,
 }
 
-impl Lot {
+impl Draw {
     pub(super) fn new(secret: u64) -> Self {
         Self { secret, drawn_at: Duration::ZERO, redrawn_at: Duration::ZERO, subnets: 0 }
     }
