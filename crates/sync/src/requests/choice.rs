@@ -9,11 +9,16 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::peers::{GANG_SHARE, Peer, Peers, quantile};
+use crate::task::{Assignment, Task};
 
 /// A peer that has not been measured is taken to be an ordinary one, across an ocean on a home
 /// line. A low guess would let the only measured peers be as slow as they liked.
 const ORDINARY_ROUND_TRIP: Duration = Duration::from_millis(200);
 const ORDINARY_RATE: f64 = 2e6;
+
+/// One round asks for no more copies of blocks than our link carries in this many seconds, or this many bytes.
+const ROUND_SECONDS: f64 = 0.5;
+const MIN_ROUND_BYTES: f64 = 50_000.0;
 
 /// A peer's place in the queue for new work: the least goes first. It is when the peer would deliver an
 /// urgent request, so that both its round trip and its rate count. Only verified replies improve it.
@@ -42,6 +47,19 @@ pub(super) fn draw(
     let least = candidates.iter().map(handicap).min()?;
     candidates.retain(|id| handicap(id) == least);
     candidates.choose_weighted(rng, |id| peers.weight(&peers[*id])).ok().copied()
+}
+
+/// How many peers are asked at once for a task that so many have failed at.
+///
+/// Blocks cannot be cut, and all the copies of one may come together. On a thin link each would then be
+/// late, and the next round wider still. That link is at least as fast as the fastest peer.
+pub(super) fn round_width(assignment: &Assignment, failures: usize, peers: &Peers) -> usize {
+    if failures == 0 || !matches!(assignment.task, Task::Blocks(_)) {
+        return 1 + failures;
+    }
+    let rates = peers.all().filter_map(|peer| peer.pace().measured_rate());
+    let room = rates.map(|rate| rate * ROUND_SECONDS).fold(MIN_ROUND_BYTES, f64::max);
+    (room as usize / assignment.expected_bytes.max(1)).clamp(1, 1 + failures)
 }
 
 /// A random number that a peer keeps. It belongs to the subnet, so that coming back does not draw it again.

@@ -102,6 +102,9 @@ pub(super) struct Network {
     /// The most leaves that a block changes. The mean is half of this.
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(..=10_000))]
     pub(super) changes: u32,
+    /// The downlink of a following node, in Mbit/s.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    pub(super) follower_mbits: u32,
     /// The virtual time after which a join counts as stalled.
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     pub(super) limit: Duration,
@@ -211,7 +214,7 @@ impl Course {
         let fast = FAST * self.network.scale;
         let (mut window, mut uplink) = (RETAINED_ROOTS, fast);
         let mut timed = Timed {
-            downlink: fast,
+            downlink: self.network.follower_mbits * 125_000,
             uplink: None,
             roll_forward: RollForward::Always,
             gang_dials_after: ROOT_INTERVAL * CATCH_UP_ROOTS as u32,
@@ -222,7 +225,7 @@ impl Course {
             (timed.roll_forward, timed.gang_dials_after) = (roll_forward, Duration::ZERO);
             match limit {
                 Limit::Downlink => timed.downlink = rate,
-                Limit::Uplinks => uplink = rate / honest,
+                Limit::Uplinks => (timed.downlink, uplink) = (fast, rate / honest),
             }
         }
         let honest_have_blocks =

@@ -25,6 +25,14 @@ fn no_gang_of_a_third_that_has_been_found_exceeds_its_allowance() {
 }
 
 #[test]
+fn a_gang_cannot_have_a_follower_fill_its_thin_link_with_copies_of_blocks() {
+    let flags = "--course follow --follower-mbits 2 --changes 1000 --limit 30s --seeds 0";
+    let mut command = kept_strategies(flags);
+    command.files.retain(|file| file.ends_with("block-copies.toml"));
+    assert!(command.files.len() == 1 && replay(&command).unwrap());
+}
+
+#[test]
 fn a_join_ends_when_all_peers_but_one_are_in_the_gang() {
     let flags = "--gang 49 --honest 1 --course short-downlink --seeds 0 --limit 5m";
     assert!(replay(&kept_strategies(flags)).unwrap());
