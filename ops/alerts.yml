@@ -20,7 +20,7 @@ groups:
         expr: larkspur_equivocations_total > 0
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has seen the validators sign two histories. Its log has both headers."
+          summary: "{{ $labels.instance }} has seen the validators sign conflicting headers. Its log has both."
 
       - alert: LarkspurFellBehind
         expr: larkspur_synced == 0 and max_over_time(larkspur_synced[1h]) == 1
@@ -62,7 +62,7 @@ groups:
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} holds fewer roots than the window. Raise its --memory, unless its folder is near its bound."
+          summary: "{{ $labels.instance }} holds fewer roots than --retained-roots. Raise its --memory, unless its store is near larkspur_store_limit_bytes."
 
       - alert: LarkspurRootOld
         expr: larkspur_root_age_seconds > larkspur_root_max_age_seconds / 2

@@ -222,7 +222,7 @@ impl fmt::Display for Reason {
                 f.write_str("the validators have changed, and the network file has no trust_period")
             }
             Self::Equivocation(headers) => {
-                write!(f, "the validators have equivocated: {headers}")
+                write!(f, "the validators have equivocated: {headers} cannot be in one chain")
             }
             Self::UnknownValidators(epoch) => {
                 write!(
@@ -240,7 +240,9 @@ impl fmt::Display for Reason {
                 write!(f, "checking the files after an unclean stop: {percent}% done")
             }
             Self::Downloading => f.write_str("downloading the state"),
-            Self::Healing => f.write_str("healing what changed during the download"),
+            Self::Healing => {
+                f.write_str("healing: fetching the parts of the state that have changed")
+            }
             Self::CatchingUp => f.write_str("catching up with the newest root"),
             Self::Following => f.write_str("following the chain"),
         }

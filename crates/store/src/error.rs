@@ -43,7 +43,7 @@ pub enum Error {
         expected: u64,
     },
     /// The store was asked to hold, or build on, a root that it does not have in full.
-    #[error("the store is not whole at root {0}")]
+    #[error("the store is not complete at root {0}")]
     Incomplete(B256),
     /// Any other failure of the disk.
     #[error("{0}")]

@@ -287,7 +287,7 @@ impl Engine {
                 let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
                 if subnet.is_some_and(|subnet| syncer.on_forgery(task, subnet)) {
                     tracing::warn!(
-                        "unrelated peers all contradict one trie node; checking again from the root"
+                        "peers in several subnets all contradict a trie node that we hold; healing again from the root"
                     );
                 } else {
                     self.on_lie(reply.peer(), &forgery);

@@ -89,7 +89,7 @@ impl Offenders {
                 worst.map(|it| format!("{} ({:.1} s)", it.addr, it.seconds)).collect();
             let (count, worst) = (stallers.len(), worst.join(", "));
             info!(
-                "requests had to be asked of other peers; {count} held them up lately, longest {worst}"
+                "late requests were sent to other peers; {count} peers held them up in the last minute, the longest: {worst}"
             );
         }
     }

@@ -62,7 +62,7 @@ pub enum Error {
     #[error("the data folder already has a state, or is being given one")]
     Occupied,
     /// There is nothing to export.
-    #[error("the store holds no whole root yet")]
+    #[error("the store holds no complete root yet")]
     NoRoot,
     /// The store failed.
     #[error(transparent)]

@@ -57,36 +57,36 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
     let room_bytes = report.disk_room_bytes.map(|bytes| bytes as f64);
     [
         ("synced", "1 if the node answers reads.", flag(report.state == State::Synced)),
-        ("stuck", "1 if the node cannot go on as things are.", flag(report.advice.is_some())),
+        ("stuck", "1 if the node cannot go on. /status says why.", flag(report.advice.is_some())),
         ("reachable", "1 if other nodes can connect to it.", status.reachable.and_then(flag)),
         ("progress_ratio", "How much of the join is done.", Some(report.progress)),
         ("time_left_seconds", "Estimated time until synced.", report.seconds_left),
-        ("root_number", "The newest root held whole.", status.number.and_then(count)),
-        ("roots_given_up", "Roots not held for lack of room.", count(status.roots_given_up)),
-        ("root_age_seconds", "The age of the newest root held.", status.root_age_seconds),
+        ("root_number", "The newest block whose state is complete.", status.number.and_then(count)),
+        ("roots_given_up", "Recent roots dropped to save space.", count(status.roots_given_up)),
+        ("root_age_seconds", "The age of the newest complete root.", status.root_age_seconds),
         (
             "root_max_age_seconds",
-            "The age at which a root is stale.",
+            "The age beyond which a root is not fresh, and reads are refused.",
             Some(status.root_max_age_seconds),
         ),
         (
             "trust_left_seconds",
-            "Time until the validators' trust expires.",
+            "Time until the validators are no longer trusted, unless they sign again.",
             status.trust_left_seconds,
         ),
         ("trust_period_seconds", "The network's trust period.", status.trust_period_seconds),
         ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
-        ("epoch", "Handovers between validators so far.", count(status.epoch)),
-        ("stored_bytes", "Leaves and code downloaded.", count(progress.stored_bytes)),
-        ("remaining_bytes", "Leaves and code to come.", progress.remaining_bytes.and_then(count)),
-        ("undurable_bytes", "Verified data not yet durable.", count(status.undurable_bytes)),
-        ("debts", "Accounts that lack storage or code.", count(progress.debts)),
-        ("heal_pending_nodes", "Nodes that healing knows it needs.", count(progress.heal_pending)),
+        ("epoch", "How often the set of validators has changed.", count(status.epoch)),
+        ("stored_bytes", "Accounts, storage and code in the store.", count(progress.stored_bytes)),
+        ("remaining_bytes", "Estimated bytes to come.", progress.remaining_bytes.and_then(count)),
+        ("undurable_bytes", "Verified data not yet synced to disk.", count(status.undurable_bytes)),
+        ("debts", "Accounts whose storage or code is still to be fetched.", count(progress.debts)),
+        ("heal_pending_nodes", "Trie nodes that healing has queued.", count(progress.heal_pending)),
         ("heal_gaining", "1 if healing outruns the chain.", report.heal_gaining.and_then(flag)),
-        ("disk_free_bytes", "Room on the disk.", report.disk_free_bytes.and_then(count)),
-        ("disk_room_bytes", "Room left with the store at its bound.", room_bytes),
+        ("disk_free_bytes", "Free space on the disk.", report.disk_free_bytes.and_then(count)),
+        ("disk_room_bytes", "Free space if the store grew to its size limit.", room_bytes),
         ("store_bytes", "The size of the store's files.", report.store_bytes.and_then(count)),
-        ("store_limit_bytes", "The bound on that size.", report.store_limit_bytes.and_then(count)),
+        ("store_limit_bytes", "The store's size limit.", report.store_limit_bytes.and_then(count)),
     ]
     .map(|(name, help, value)| (named(name, help), value))
     .into()
@@ -115,19 +115,19 @@ fn labelled(report: &Report) -> Vec<(Opts, Option<f64>)> {
 fn counters(report: &Report) -> Vec<(Opts, f64)> {
     let (status, progress) = (&report.status, &report.status.progress);
     [
-        ("verified_bytes_total", "Leaves and code verified.", progress.verified_bytes as f64),
+        ("verified_bytes_total", "State data verified.", progress.verified_bytes as f64),
         ("verified_accounts_total", "Accounts downloaded.", progress.verified_accounts as f64),
         ("verified_slots_total", "Storage slots downloaded.", progress.verified_slots as f64),
         ("verified_codes_total", "Contracts' codes downloaded.", progress.verified_codes as f64),
         ("heal_bytes_total", "Bytes fetched by healing.", progress.heal_bytes as f64),
         ("heal_seconds_total", "Time spent healing.", progress.heal_seconds),
-        ("heal_passes_total", "Heal passes begun.", progress.heal_passes as f64),
+        ("heal_passes_total", "Walks of the trie begun by healing.", progress.heal_passes as f64),
         ("pivots_total", "Roots that ranges were verified against.", progress.pivots as f64),
-        ("checkpoints_total", "Checkpoints written.", status.checkpoints as f64),
+        ("checkpoints_total", "Times that progress was synced to disk.", status.checkpoints as f64),
         ("disk_wait_seconds_total", "Time requests waited for the disk.", status.disk_wait_seconds),
         ("served_bytes_total", "State and blocks sent to peers.", status.served_bytes as f64),
         ("equivocations_total", "Conflicting signed headers.", status.equivocations as f64),
-        ("lies_total", "Proven lies from peers.", status.lies as f64),
+        ("lies_total", "False or malformed messages from peers.", status.lies as f64),
     ]
     .map(|(name, help, value)| (named(name, help), value))
     .into()

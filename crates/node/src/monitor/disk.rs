@@ -41,17 +41,17 @@ impl Disk {
         }
         if let Some(room_bytes) = self.room_bytes(progress).filter(|bytes| *bytes < 0) {
             return Some(format!(
-                "The disk is {} too small for this state, and has {} free. The node cleans harder, \
-                 which wears the disk, and stops if that is not enough. Make room; the node need \
-                 not be stopped.",
+                "The disk is {} too small for this state, and has {} free. The node compacts its \
+                 files more often, which wears the disk, and stops syncing if that is not enough. \
+                 Make room; the node need not be stopped.",
                 units::size(room_bytes.unsigned_abs()),
                 units::size(free_bytes),
             ));
         }
         let store = self.store.filter(|store| store.bytes > store.limit_bytes)?;
         Some(format!(
-            "The store takes {}, and its bound is {}. The node is cleaning it. If this lasts, \
-             `larkspur db stats` shows what takes the room.",
+            "The store takes {}, and its size limit is {}. The node is cleaning it. If this \
+             lasts, `larkspur db stats` shows what takes the room.",
             units::size(store.bytes),
             units::size(store.limit_bytes),
         ))
@@ -95,6 +95,6 @@ mod tests {
             assert_eq!(disk(advised_bytes).warning(&progress), None);
             assert!(disk(advised_bytes - 1).warning(&progress).unwrap().contains("too small"));
         }
-        assert!(disk(GB, 16 * GB, &progress).warning(&progress).unwrap().contains("its bound"));
+        assert!(disk(GB, 16 * GB, &progress).warning(&progress).unwrap().contains("size limit"));
     }
 }

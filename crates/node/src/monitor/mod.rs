@@ -157,15 +157,16 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     let mut warnings = Vec::new();
     if let Some(headers) = status.last_equivocation {
         warnings.push(format!(
-            "The validators have equivocated: {headers}. What this node answers may not \
-             be the network's. Tell whoever runs the network; the log has both signed headers."
+            "The validators have equivocated: {headers} cannot be in one chain. What this node \
+             answers may not be the network's. Tell whoever runs the network; the log has both signed headers."
         ));
     }
     warnings.extend(disk.warning(&status.progress));
     if status.roots_given_up > 0 {
         warnings.push(
-            "Recent blocks are too large for this node to hold the whole window of roots. It refuses \
-             reads and requests at the oldest ones. Raise --memory, unless the data folder is near its bound."
+            "Recent blocks are so large that this node holds fewer roots than --retained-roots, and \
+             refuses reads and requests at the oldest ones. Raise --memory. That will not help if \
+             the store is near its size limit (store_limit_bytes in /status)."
                 .to_owned(),
         );
     }

@@ -135,7 +135,9 @@ impl Access {
                 if !reader.check_files(go_on)? {
                     return Ok(None);
                 }
-                info!("the last stop was unclean; the files have been checked, and are sound");
+                info!(
+                    "the last stop was unclean; the files have been checked, and none is damaged"
+                );
                 self.state.write().is_checked = true;
             }
             Ok(Some(Event::FilesChecked))

@@ -31,13 +31,13 @@ impl Folder {
         let store = Store::open_on(self.fs.clone(), &self.path, self.options.clone())?;
         if store.torn_bytes() > 0 {
             warn!(
-                "the last {} bytes of the store's log are no complete write, as after a crash, and are left out",
+                "the last {} bytes of the store's log are an unfinished write, as is normal after a crash, and are ignored",
                 store.torn_bytes()
             );
         }
         if store.has_lost_mark() {
             warn!(
-                "the store's note of where its log ends is garbled, as after a power cut; if the last files of the log are gone too, the store has gone back to an earlier state"
+                "the store's file `mark`, which says where its log ends, is unreadable, as can happen in a power cut; if the last files of the log were lost too, the store has gone back to an earlier state"
             );
         }
         Ok(store)

@@ -170,7 +170,9 @@ impl Supervisor {
                 if repair.lost_bytes == 0 {
                     warn!("the store can be read again, and has lost nothing of its state");
                 } else {
-                    warn!("the store is mended, and will fetch again what it lost: {repair}");
+                    warn!(
+                        "the store dropped the damaged records, and will fetch them again: {repair}"
+                    );
                 }
                 (self.last_repair, self.remedy.repair, self.logged) = (Some(repair), false, None);
                 Ok(Some((store, is_checked)))

@@ -83,7 +83,7 @@ fn a_data_folder_that_another_node_has_open_is_left_to_it() {
     let node = place.start(RUN);
     node.wait_for("no_peers");
     place.refuses(RUN, 1, &["data", "locked"]);
-    place.refuses("verify --datadir data", 1, &["no whole root"]);
+    place.refuses("verify --datadir data", 1, &["no complete root"]);
     node.wait_for("no_peers");
     node.stop();
 }

@@ -87,7 +87,9 @@ fn the_background_scrub_finds_rot_in_a_page_that_nobody_reads() {
     rot_unseen(&place);
 
     let node = place.start(&line);
-    node.wait_for_log("is mended, and will fetch again what it lost: lost 1 pages and 0 codes");
+    node.wait_for_log(
+        "dropped the damaged records, and will fetch them again: lost 1 pages and 0 codes",
+    );
     assert_recovers(&node);
     node.stop();
     place.output("verify --datadir data");

@@ -63,7 +63,7 @@ impl Frozen {
             }
             return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
         }
-        Err(Error::Io("the store is in use, and its mark cannot be read; try again".into()))
+        Err(Error::Io("the store is in use, and its file `mark` cannot be read; try again".into()))
     }
 }
 

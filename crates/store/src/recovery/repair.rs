@@ -129,7 +129,7 @@ fn drop_damage(
         Vec::new(),
     );
     if torn.mark {
-        repair.log_damage.push("its mark cannot be read".into());
+        repair.log_damage.push("its file `mark` cannot be read".into());
     }
     // A page may have been wrong when it was written, which only its hashes show. They take most of
     // the time, so they are left out if the log has damage that explains why a repair is wanted.

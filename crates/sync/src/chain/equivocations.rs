@@ -71,7 +71,7 @@ impl Equivocations {
         tracing::error!(
             first = evidence(first),
             second = evidence(second),
-            "the validators have equivocated: header {} ({}) and header {} ({})",
+            "the validators have equivocated: header {} ({}) and header {} ({}) cannot be in one chain",
             first.number,
             first.hash(),
             second.number,

@@ -32,7 +32,7 @@ pub(crate) struct Peer {
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
-    /// For the backoff of them.
+    /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked only for blocks, because it has overdrawn that.
     is_suspended: bool,

@@ -35,7 +35,7 @@ pub(crate) struct Args {
     #[arg(long = "key", value_name = "FILE")]
     keys: Vec<PathBuf>,
 
-    /// Make the block a handover, with this address among the next validators; may be repeated
+    /// Make the block hand over to new validators, with this address among them; may be repeated
     #[arg(long = "next-validator", value_name = "ADDRESS", value_delimiter = ',')]
     next_validators: Vec<Address>,
 }
@@ -61,7 +61,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let network = args.network.as_deref().map(crate::network::read).transpose()?;
     let changes: Changes = read_json(&args.changes)?;
     let (parent, root, block) = args.source.with(|store| {
-        let (parent, state) = store.reader().latest().context("the node holds no whole root")?;
+        let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let block = changes.to_block(&state)?;
         Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))

@@ -22,15 +22,15 @@ fn contents(store: &Store) -> Vec<(&'static str, String)> {
     let mut rows = vec![("network", store.network().to_string())];
     rows.extend(match store.head() {
         Some(head) => {
-            [("whole at", format!("block {}", head.number)), ("root", head.root.to_string())]
+            [("complete at", format!("block {}", head.number)), ("root", head.root.to_string())]
         }
         None => {
-            [("whole at", "no root yet".to_owned()), ("debts", store.debts().len().to_string())]
+            [("complete at", "no root yet".to_owned()), ("debts", store.debts().len().to_string())]
         }
     });
     rows.push((
         "stored",
-        format!("about {} of leaves and code", units::size(store.stored_bytes())),
+        format!("about {} of accounts, storage and code", units::size(store.stored_bytes())),
     ));
     rows
 }
@@ -38,12 +38,12 @@ fn contents(store: &Store) -> Vec<(&'static str, String)> {
 fn sizes(sizes: Sizes) -> Vec<(&'static str, String)> {
     let Sizes { pages, deltas, code, garbage, index, reserve } = sizes;
     let rows = [
-        ("pages", pages, "leaves, packed, and the hashes of small subtrees"),
-        ("deltas", deltas, "leaves changed since their page was written"),
+        ("pages", pages, "accounts and storage slots, packed, with some hashes"),
+        ("deltas", deltas, "changes to pages that have not been rewritten yet"),
         ("code", code, "each contract's, once"),
         ("garbage", garbage, "replaced records, until they are cleaned"),
         ("index", index, "where the pages and code are"),
-        ("reserve", reserve, "room for cleaning a full disk"),
+        ("reserve", reserve, "kept free for cleaning when the disk is full"),
         ("total", pages + deltas + code + garbage + index + reserve, "on disk"),
     ];
     rows.map(|(name, bytes, what)| (name, format!("{:>9}  {what}", units::size(bytes)))).into()

@@ -146,7 +146,7 @@ fn fit(text: &str) -> String {
     text.lines().map(|line| truncate_str(line, columns, "…")).collect::<Vec<_>>().join("\n")
 }
 
-/// The lines under the bar: the pace, counts, then a small bar for each giant tree or for the heal pass.
+/// The lines under the bar: the pace, counts, then a small bar for each large storage tree or for the heal pass.
 fn details(report: &Report) -> String {
     let (status, progress) = (&report.status, &report.status.progress);
     let [stored, healed, served] =
@@ -164,10 +164,10 @@ fn details(report: &Report) -> String {
     );
     let mut add = |name: String, share: f64, note: String| {
         let filled = "━".repeat((share.clamp(0.0, 1.0) * WIDTH as f64) as usize);
-        text += &format!("\n{name:<16}{filled:─<WIDTH$} {:>3.0}% {note}", share * 100.0);
+        text += &format!("\n{name:<18}{filled:─<WIDTH$} {:>3.0}% {note}", share * 100.0);
     };
     for giant in progress.giants.iter().take(3) {
-        let name = format!("giant {:.8}", giant.account.to_string());
+        let name = format!("storage {:.8}", giant.account.to_string());
         add(name, giant.done.into(), format!("of {}", units::size(giant.bytes)));
     }
     if progress.phase == Phase::Heal {

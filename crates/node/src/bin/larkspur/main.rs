@@ -66,7 +66,7 @@ enum Command {
     Run(Box<run::Args>),
     /// Show what a running node is doing
     Status(status::Args),
-    /// Rehash all that is under a node's root, and name what is damaged
+    /// Check every hash of a node's state, and name what is damaged
     Verify(verify::Args),
     /// Copy a node's state to a folder that another node can start from
     Backup(backup::Args),

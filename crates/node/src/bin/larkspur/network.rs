@@ -21,7 +21,7 @@ use crate::store::Source;
 pub(crate) enum Command {
     /// Print the file of a new network. `larkspur init` then adds its genesis
     New(New),
-    /// Print a synced node's network file, with the validators now in office and a new trust period
+    /// Print a synced node's network file, with the current validators and a new trust period
     Current(Current),
     /// Print the file with which a halted network goes on from one node's newest block. No node need run
     Restart(Restart),
@@ -45,7 +45,7 @@ pub(crate) struct Restart {
     #[command(flatten)]
     source: Source,
 
-    /// A validator from now on; may be repeated [default: those in office after that block]
+    /// A validator from now on; may be repeated [default: those who were to sign the next block]
     #[arg(long = "validator", value_name = "ADDRESS", value_delimiter = ',')]
     validators: Vec<Address>,
 
@@ -145,7 +145,7 @@ fn restart(Restart { network, source, mut validators, output }: Restart) -> Resu
     network.check_chain(&last).context("the node's newest block is not this network's")?;
     if validators.is_empty() {
         validators = in_office_after(&last, &network, &source)
-            .context("cannot tell who is in office; name them with --validator")?;
+            .context("cannot tell who the validators are; name them with --validator")?;
     }
     let network = network.restarted(&last, validators, UNIX_EPOCH.elapsed()?.as_millis() as u64);
     let text = network.to_toml();

@@ -19,7 +19,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 /// Rehashes the newest root of `store`, and prints what it has verified.
 pub(crate) fn verify(store: &Store) -> Result<()> {
     if store.head().is_none() {
-        bail!("the store has no whole root yet; `larkspur run` goes on with its join");
+        bail!("the store has no complete root yet; `larkspur run` goes on with its join");
     }
     let bar = bar("verifying {wide_bar:.blue/dim} {percent:>3}%, {eta} left");
     let audit = store.audit(|share| bar.set_position((share * STEPS) as u64));

@@ -78,7 +78,7 @@ function showMap(status) {
     const keys = `0x${index.toString(16).padStart(2, "0")}…`;
     return element("i", {
       style: whole ? "--tint: var(--good); --done: 100%" : `--tint: ${tint(pivot)}; --done: ${done * 100}%`,
-      title: whole ? `${keys} whole` : `${keys} ${percent(done)}${pivot === null ? "" : `, pivot ${pivot}`}`,
+      title: whole ? `${keys} complete` : `${keys} ${percent(done)}${pivot === null ? "" : `, pivot ${pivot}`}`,
     });
   }));
 
@@ -90,13 +90,13 @@ function showMap(status) {
     keys.push(key(`linear-gradient(to right, ${[pivots[0], ...pivots].map(tint)})`, range, "ramp"));
   }
   if (healed < 1 && status.map.some((cell) => cell.done && cell.pivot === null)) keys.push(key("var(--soft)", "before the restart"));
-  show("legend", ...keys, key("var(--good)", "whole at one root"), key("var(--empty)", "to come"));
+  show("legend", ...keys, key("var(--good)", "complete at one root"), key("var(--empty)", "to come"));
 }
 
 function showTrees(status) {
   const row = (name, drawn, note) => [element("span", {}, name), drawn, element("small", {}, note)];
   const rows = status.giants.slice(0, 5).map(({ account, done, bytes }) =>
-    row(`Giant ${account.slice(0, 8)}…`, bar(done), `${percent(done)} of ${size(bytes)}`));
+    row(`Storage ${account.slice(0, 8)}…`, bar(done), `${percent(done)} of ${size(bytes)}`));
   if (status.phase === "heal") {
     const trend = { true: ", gaining", false: ", not gaining" }[status.heal_gaining] ?? "";
     rows.push(row(`Heal pass ${status.heal_passes}`, bar(status.heal_share, "--tint: var(--good)"),
