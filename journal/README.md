@@ -1,29 +1,76 @@
 # Journal
 
-One file for each key decision: the problem, what was tried, the numbers, and what was guessed wrongly.
-Figures are of the code as it was then.
+One entry for each key decision: the problem, what was tried, the numbers, and what we guessed wrongly. The first line of each
+says whether it still stands. Its figures, names and commands are those of its day. For the system as it is now, read
+[ARCHITECTURE.md](../ARCHITECTURE.md); for the words, the [glossary](../docs/glossary.md).
 
-## Syncing
+## Ten decisions
 
-- [Scheduling: cut by density, pace by rate, and free rather than cancel](scheduling.md)
+The aim is a verified join from liars that is as fast as a plain copy from a friend. We measure it as the *wire ratio*: a join's
+time over the time that the state's bytes need on the same link. One rule was there from the start, and the rest builds on it. Every hash in
+the store is computed from the leaves in the store, so whatever goes wrong, comparing hashes with a trusted root finds it.
+
+**A join should be limited by its link.**
+
+1. **Send fewer bytes than the state has.** The link was already full from start to end, so no scheduler could do better. Replies now leave out
+   all that the receiver can derive. A leaf takes 43.4 bytes where `snap/1` takes 52.5, and a long join's wire ratio went from 1.02
+   to 0.93. [Packed ranges](packed-ranges.md), [sending less](sending-less.md).
+2. **Hash many trie nodes at a time.** Hashing is most of a joiner's work, and one node at a time cannot use vector instructions. One hasher
+   builds all trees of a reply together, eight nodes to a call. With AVX-512 it takes 122 ns a leaf; the first version, on four lanes,
+   took 300 or more. [In batches](hashing-in-batches.md), [by depth](hashing-by-depth.md).
+3. **Keep the state in a log of pages, and not in a database.** On RocksDB a changed leaf cost 110 µs, of which hashing needed under 10, and tuning
+   moved that by a tenth. With our own store, applying a block of 2,000 changes went from over 220 ms to 62.
+   [Pages in a log](pages-in-a-log.md).
+
+**The state changes while it is copied.**
+
+4. **Apply blocks to the part that is already downloaded.** Healing costs 500 to 1,000 bytes for each changed leaf, and a block says the same in 65. At
+   5,000 changes a second the wire ratio went from 1.23 to 1.03. Blocks are never needed: healing finds whatever they miss.
+   [The comparison](healing-against-blocks.md), [rolling forward](rolling-forward.md).
+5. **Heal by differences.** A fetched branch has up to 16 hashes, of which the joiner lacks one or two. So it sends one byte for each hash that it has, and
+   gets back only what differs. With 1% of the leaves changed that is 27% of the bytes. [Healing by diffs](healing-by-diffs.md).
+
+**A third of the peers are hostile, and have read the code.**
+
+6. **Give late work to random peers.** Looking like the best peer is cheap for an attacker. Sixteen of fifty peers, without one wrong byte, kept a
+   join of 6.9 s from ending in a minute. Now a late task goes to twice as many peers each time, drawn at random, and no peer can lengthen its own
+   deadline. Among such peers the wire ratio is 0.92. [The search for attacks](searching-for-gangs.md), [the rules](bounded-harm.md).
+7. **Keep peers at random, and limit the useless bytes of each.** A node kept its fastest peers, so attackers were fast until it had synced, and then held
+   it 31 roots behind. Now it is one behind. [Who is kept, and waste](tenure-and-waste.md).
+8. **Charge addresses, and not connections.** Every queue had a bound, but a new key got a new queue. One address took a node from 99 MiB to 5,957 MiB
+   in 21 s. With one budget that outlasts connections, it stays at 124. [Budgets](budgets-by-address.md), [slots](slots-by-subnet.md).
+
+**It must run for years.**
+
+9. **Damage costs only what was damaged.** One flipped bit could cost the whole store. Now every record can be checked by itself, a bad one is dropped,
+   and healing fetches it again: 29 kB for one bit in a page. [Damage](damage-costs-a-page.md), [without a full repair](mending.md).
+10. **Test the code that ships, with all features mixed at random.** The simulator passed 200,000 seeds on code that one valid block could crash, because
+    it tried features one at a time and imitated part of the node. Rebuilt, it showed three defects that had taken a review to find, in its first 500 seeds.
+    [The simulator](swarm.md), [what our checks missed](what-the-checks-missed.md).
+
+## Index
+
+### Syncing
+
+- [Scheduling: cut by density, pace by rate, and free rather than cancel](scheduling.md) (partly replaced)
 - [The engine was taken apart before its rules were changed](engine-owners.md)
-- [Scheduling by lot, so that no gang can hold a task](bounded-harm.md)
+- [Late work goes to random peers, so that no gang can hold a task](bounded-harm.md) (partly replaced)
 - [The worst gang is searched for, not scripted](searching-for-gangs.md)
 - [The bound was attacked by someone who had not built it](attacking-the-bound.md)
 - [Each special case of the scheduler was switched off and measured](fewer-mechanisms.md)
 - [A slow link is left to a few peers](slow-links.md)
-- [Healing fetches single nodes, not small ranges](healing-by-nodes.md)
+- [Healing fetches single nodes, not small ranges](healing-by-nodes.md) (partly replaced)
 - [Healing by diffs: the joiner sends one byte for each hash that it has](healing-by-diffs.md)
 - [A debt is asked for only where its account is confirmed](confirming-debts.md)
 - [One flag told a leaf from an extension, and a node now doubts itself](doubting-ourselves.md)
-- [Healing is the method, and blocks help only when it is outrun](healing-against-blocks.md) (overturned)
+- [Healing is the method, and blocks help only when it is outrun](healing-against-blocks.md) (replaced)
 - [Rolling forward is the default, and the pivot keeps up with the head](rolling-forward.md)
 - [Blocks that wait are saved, and the 2 s count from verification](waiting-blocks.md)
-- [What a heal of 63 roots costs, and what is left](heal-cost.md)
-- [A block does not wait long for a peer that has never answered](first-block-wait.md)
-- [A root source gives heads, and nothing else](root-source.md)
+- [What a heal of 63 roots costs, and what is left](heal-cost.md) (partly replaced)
+- [A block does not wait long for a peer that has never answered](first-block-wait.md) (replaced)
+- [A root source gives heads, and nothing else](root-source.md) (partly replaced)
 
-## The chain
+### The chain
 
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
 - [Blocks are replayed over an unfinished heal](replaying-blocks.md)
@@ -33,74 +80,75 @@ Figures are of the code as it was then.
 - [A handover is a header, and trust runs out](handovers.md)
 - [A restart begins an epoch, and a new network file begins a new node](restarting-a-network.md)
 
-## Hashing and the store
+### Hashing and the store
 
-- [One hasher, many nodes at a time](hashing-in-batches.md)
+- [One hasher, many nodes at a time](hashing-in-batches.md) (partly replaced)
 - [Hashing by the depths at which keys part](hashing-by-depth.md)
 - [Ten gigabits: one write for many replies, packed on all cores, past the page cache](ten-gigabits.md)
 - [A range goes straight into its records, and the writer does not wait to be helped](straight-into-records.md)
 - [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
 - [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
 - [A heal over a held root is provisional](provisional-heals.md)
-- [Damage costs a page, and a synced mark tells it from a torn write](damage-costs-a-page.md)
-- [Cleaning, and collecting code](cleaning.md)
+- [Damage costs a page, and a synced mark tells it from a torn write](damage-costs-a-page.md) (partly replaced)
+- [Cleaning, and collecting code](cleaning.md) (partly replaced)
 - [One bound on the data folder, which the cleaner enforces](a-bound-on-the-disk.md)
 - [From 76 ms a root to 44: where a change's time went](cost-of-a-change.md)
 - [Following for less: one buffer, fewer wake-ups, and prefetching late](following-for-less.md)
-- [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md) (the first store, on RocksDB)
-- [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md) (the first store, on RocksDB)
-- [Held roots are versions in memory over a snapshot](held-roots.md) (the first store, on RocksDB)
-- [Following: writes and memory were brought within budget, and CPU was not](following-cost.md) (the first store, on RocksDB)
-- [Every disk failure has the remedy of a crash](one-remedy-for-disks.md)
+- [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md) (replaced)
+- [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md) (replaced)
+- [Held roots are versions in memory over a snapshot](held-roots.md) (replaced)
+- [Following: writes and memory were brought within budget, and CPU was not](following-cost.md) (replaced)
+- [Every disk failure has the remedy of a crash](one-remedy-for-disks.md) (partly replaced)
 - [A state file is sorted on disk, and header 0 needs no signature](loading-a-state.md)
 
-## The network
+### The network
 
-- [Ranges travel packed, with small storage trees inside them](packed-ranges.md)
+- [Ranges travel packed, with small storage trees inside them](packed-ranges.md) (partly replaced)
 - [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
-- [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md) (partly overturned)
-- [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly overturned)
-- [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly overturned)
-- [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md)
-- [Memory and processor time are charged to addresses](budgets-by-address.md) (partly overturned)
+- [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md) (partly replaced)
+- [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly replaced)
+- [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly replaced)
+- [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md) (partly replaced)
+- [Memory and processor time are charged to addresses](budgets-by-address.md) (partly replaced)
 - [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md)
-- [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md)
+- [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md) (partly replaced)
 - [A node follows one report of its address, and asks to be dialled back](own-address.md)
 - [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
 
-## On many machines
+### On many machines
 
-- [Two costs of serving that only small machines showed](cold-disks-and-old-roots.md)
+- [Two costs of serving that only small machines showed](cold-disks-and-old-roots.md) (replaced)
 - [Blocks do not wait behind ranges](blocks-before-ranges.md)
-- [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (overturned)
+- [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (replaced)
 
-## Running a node
+### Running a node
 
 - [Each node is one process with a whole copy](one-process-one-copy.md)
 - [Ordinary tools: what a block must have, and a WebSocket of our own](ordinary-tools.md)
-- [A network from the command line, and a pinned state that is not a node](command-line-and-pinning.md)
+- [A network from the command line, and a pinned state that is not a node](command-line-and-pinning.md) (partly replaced)
 - [A reason must say what happened](true-reasons.md)
 - [The time left, and what limits a join](time-left.md)
 - [The HTTP listener makes room for a new client instead of refusing it](http-listener.md)
 - [In a fleet: what a probe may say, and an image with nothing in it](in-a-fleet.md)
 
-## Testing
+### Testing
 
-- [The simulator: small, awkward states, and checks that were made to fail](simulator.md)
-- [Each seed draws its own features, and the simulator runs the node's own policy](swarm.md)
+- [What our checks missed, round by round](what-the-checks-missed.md)
+- [The simulator: small, awkward states, and checks that were made to fail](simulator.md) (partly replaced)
+- [Each seed draws its own features, and the simulator runs the node's own policy](swarm.md) (partly replaced)
 - [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
 - [The promises, checked from outside](outside-check.md)
-- [A review of the store, the engine and the driver](review-of-the-core.md)
+- [A review of the store, the engine and the driver](review-of-the-core.md) (replaced)
 - [The tests of the promises were made to fail](planted-bugs.md)
-- [The store, crashed at every call and harmed in every record](crashing-the-store.md)
+- [The store, crashed at every call and harmed in every record](crashing-the-store.md) (partly replaced)
 - [No block, and no moment of read errors, may cost a store](one-fault-on-every-node.md)
 - [A bad page is mended where it is, and files are checked in the order of the disk](mending.md)
 - [The store is fuzzed with a random subset of features for each seed](fuzzing-the-store.md)
 
-## The lab
+### The lab
 
 - [The synthetic state is a function of leaf numbers](lab-state-by-number.md)
 - [The lab's links are a relay with timetables](lab-links.md)
@@ -111,7 +159,7 @@ Figures are of the code as it was then.
 - [Eight nodes to a machine, at the full state and rate of change](eight-nodes-to-a-machine.md)
 - [The lab leaves nothing behind, even when it is killed](lab-leaves-nothing.md)
 
-## Measuring
+### Measuring
 
 - [The first version is the baseline](first-version.md)
-- [Measuring against go-ethereum](against-go-ethereum.md)
+- [Measuring against go-ethereum](against-go-ethereum.md) (partly replaced)

@@ -1,5 +1,7 @@
 # One bound on the data folder, which the cleaner enforces
 
+**Status: stands.** The node now also gives up its oldest roots if what only they read would break the bound.
+
 **The problem.** [Cleaning](cleaning.md) was tuned on a state that neither grows nor is backed up, and nothing checked its
 result. Four ordinary things broke it:
 

@@ -1,5 +1,7 @@
 # Whether a root is the chain's is asked at each read
 
+**Status: stands.**
+
 **Problem.** A root source went from block A2 to B4. The node, which was healing to A2, finished that heal
 *after* hearing of B4, declared A2, and answered a balance from it. It dropped its headers only when a new one had
 the next number and another parent, so a jump of two hid the reorganisation.

@@ -1,9 +1,12 @@
 # Measuring against go-ethereum
 
+**Status: partly replaced.** The method stands. The figures are of the first store and of healing node by node, both since replaced;
+[the current ones](../docs/results/speed.md) are elsewhere.
+
 **Problem.** The targets, on 20 million leaves and 4 cores, are a join 15 times faster on 15 times
 less CPU, a third of the servers' CPU, and a heal of 63 roots 20 times faster.
 
-**How it is set up, and why.** [docs/running/interop.md](../docs/running/interop.md) has the method.
+**How it is set up, and why.** [Against other clients](../docs/testing/other-clients.md#the-benchmark-against-go-ethereum) has the method.
 
 - The chain stands still. geth's join would lose its pivot on a moving one and ours would not, which
   would mix healing into its join time. So join and heal are timed apart.
@@ -59,7 +62,7 @@ figure back to 4. That run's joins took 6.1, 7.9 and 5.9 s against 90.5, 83.5 an
 
 ## On a quieter machine
 
-The run in the README, at commit `5a11977a`. The last column is the machine's load.
+At commit `5a11977a`. The last column is the machine's load.
 
 | joiner | servers | join, s | joiner CPU, s | server CPU, s | peak memory, MB | received, MB | written, MB | on disk, MB | heal, s | heal CPU, s | heal received, MB | load |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -1,5 +1,9 @@
 # The bound was attacked by someone who had not built it
 
+**Status: partly replaced.** The excuse for replies after an outage is gone, since a late true reply is no longer charged at all. Both
+finds under "Found and left" have since been acted on: peers that dialled us get only every other turn to hear of a block, and a join
+waits only for blocks that over a third of its peers have. [The bound](../docs/design/bound.md) has today's rules.
+
 **The question.** Can a third of the peers, who collude and have read the code, keep a node behind, get honest peers
 suspended, slow a join by more than a quarter plus 3 s, or cause a panic or a wrong answer? The attack took about 20 minutes,
 not the hour that was meant, on a machine with a load of over 100. So all times below are virtual. It was half reading, and half running.

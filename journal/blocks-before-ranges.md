@@ -1,5 +1,7 @@
 # Blocks do not wait behind ranges
 
+**Status: stands.**
+
 **Problem.** With 50 one-core servers each filling a 250 Mbit/s link, only 88% of roots were on a
 machine before the next was made, and some nodes fell 9 roots behind. The same servers with little
 to send had 99.97%.

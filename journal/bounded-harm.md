@@ -1,11 +1,15 @@
-# Scheduling by lot, so that no gang can hold a task
+# Late work goes to random peers, so that no gang can hold a task
+
+**Status: partly replaced.** Random retries, deadlines and the vote on the pivot stand. The copies of "Small tasks" and the taking back
+of late blocks from busy peers were removed, as they bought nothing. Who is kept as a peer, and wasted bytes, needed
+[more rules](tenure-and-waste.md).
 
 **The problem.** Sixteen of fifty peers, who never sent a wrong byte, could keep a join from ending. Work went to whoever looked
 best, and came back to whoever looked best when it was late. Looking best is cheap for an attacker: be near, be fast on what does
 not matter, refuse once quickly. The first round's liars were each bad by habit, and so soon ranked low; none of them chose its moment.
 
 **The design** is in [docs/design/bound.md](../docs/design/bound.md). This is how it got there. Times are virtual, from `larkspur-lab replay`
-(34 honest peers, a link of 1.2 to 1.4 MB/s or uplinks that add up to that) and from `examples/ideal_join`.
+(34 honest peers, a link of 1.2 to 1.4 MB/s or uplinks that add up to that) and from `larkspur-lab ideal`.
 
 ## Where a task's history lives
 

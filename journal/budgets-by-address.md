@@ -1,6 +1,7 @@
-# Partly overturned: memory and processor time are charged to addresses
+# Memory and processor time are charged to addresses
 
-[Since then](tenure-and-waste.md), a peer that gossips too much is dropped, and not read slowly.
+**Status: partly replaced.** The budgets stand. Reading a chatty peer slowly ("Junk that breaks no rule") gave way to
+[an allowance](tenure-and-waste.md#waste), past which the peer is dropped.
 
 **Problem.** One address, sending at 300 Mbit/s, took a synced node from 99 MiB to 5,957 MiB in 21 s. The node
 stopped following at once, and blamed its clock. Forged headers kept the engine's thread checking signatures,

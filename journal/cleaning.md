@@ -1,6 +1,7 @@
 # Cleaning, and collecting code
 
-Overturned in part: how much garbage is allowed, and when shared files are cleaned, now follow from [the bound](a-bound-on-the-disk.md).
+**Status: partly replaced.** One log, the collection of code and the reserve stand. How much garbage is allowed, and when files shared
+with a backup are cleaned, now follow from [one bound](a-bound-on-the-disk.md).
 
 **The problem.** The first store had 118 MB for a state of 0.9 MB, 3,000 blocks after a giant tree and 2,000 codes were
 destroyed. A log that is only appended to must do better, within 8 MB of writes a root and 1.5 times the state on disk.

@@ -1,5 +1,8 @@
 # Two costs of serving that only small machines showed
 
+**Status: replaced.** Both defects and both fixes were in the first store, on RocksDB, which gave way to
+[pages in a log](pages-in-a-log.md).
+
 Both were invisible on a machine whose memory holds the whole state and whose joins are short.
 
 ## A scan read its pages one disk request at a time

@@ -1,5 +1,9 @@
 # A network from the command line, and a pinned state that is not a node
 
+**Status: partly replaced.** Commands no longer ask the node for a clone: they
+[read its files directly](a-bound-on-the-disk.md#reading-a-running-node). The node's address is now
+[the name of a file](in-a-fleet.md), and not its contents. The rest stands.
+
 **Problem.** Starting a network meant writing a validator, because only a program could encode a block and work out
 its root. And a fork of a node died when its block left the window, while a backup answered no reads.
 

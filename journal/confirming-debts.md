@@ -1,5 +1,7 @@
 # A debt is asked for only where its account is confirmed
 
+**Status: stands.**
+
 **Two defects with one cause.** A debt says what an account named when it was written. After a restart or a move of the
 pivot, the engine did not know whether that was still so, and asked anyway.
 

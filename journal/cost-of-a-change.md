@@ -1,5 +1,7 @@
 # From 76 ms a root to 44: where a change's time went
 
+**Status: stands.** The work went on in [following for less](following-for-less.md), which has later figures.
+
 **The problem.** The first version of [the new store](pages-in-a-log.md) took 76 ms for a root of 2,000 changes at 200 million
 leaves. The aim for a whole node is 50.
 

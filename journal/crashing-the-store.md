@@ -1,5 +1,8 @@
 # The store, crashed at every call and harmed in every record
 
+**Status: partly replaced.** The method and the fixes stand. One bad page is now [dropped without a full repair](mending.md), and a
+malformed account ("Limits") [no longer causes a panic](one-fault-on-every-node.md).
+
 **Problem.** We replaced RocksDB by a storage engine of our own, which nobody had tried to break. All of `cargo test` had
 passed with the first store's syncs removed.
 

@@ -1,5 +1,8 @@
 # Discovery asks each node for the parts of its table in which we know nobody
 
+**Status: partly replaced.** The crawl stands. Dialling the nearest nodes first, in the last paragraph, gave way to
+[a random order](tenure-and-waste.md#who-is-kept).
+
 **Problem.** A join without link limits takes seconds, so finding fifty peers must take a fraction
 of one. A Kademlia lookup is made for another job: the sixteen nodes nearest to one id, three
 requests at a time. And each record that arrives costs a signature check (76 µs), known or not.

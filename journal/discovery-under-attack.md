@@ -1,5 +1,7 @@
 # Discovery trusts an address by who named it, and is paced from outside
 
+**Status: stands.**
+
 ## Records that aim us at someone else
 
 **Problem.** A record that came in an answer was checked with `may_relay`. One that came in a handshake was

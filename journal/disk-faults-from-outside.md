@@ -1,5 +1,7 @@
 # Disk faults come from a preloaded library with a ledger
 
+**Status: stands.**
+
 **Problem.** `power-loss` must really drop what was not synced, and `disk-stall`, `disk-full` and
 `disk_rate` must act on the unmodified node, without root. SIGKILL alone drops nothing: the kernel
 keeps the dead process's dirty pages, so a node that never syncs would pass.

@@ -1,5 +1,7 @@
 # One flag told a leaf from an extension, and a node now doubts itself
 
+**Status: stands.**
+
 **Problem.** One diff from a peer without keys stopped a heal for good. All eight honest peers were then called liars, and
 the liar was not. A slot with a value of 31 bytes is encoded as `[key, 0xa0 ‖ 0x9f ‖ value]`. So is an extension to depth 64
 whose child has the "hash" `0x9f ‖ value`, but for one flag, and the hasher set that flag whenever a path ended at depth 64.

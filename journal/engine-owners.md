@@ -1,5 +1,7 @@
 # The engine was taken apart before its rules were changed
 
+**Status: stands.**
+
 **The problem.** `Engine` had 22 fields, 20 of them visible to the whole crate, and 52 methods in seven files that imported
 each other. Whether the store was complete had to be read from five fields. The bytes being verified were a counter that
 five places adjusted by hand. Nobody could say what a change to the scheduler would touch, and the scheduler had to be replaced.

@@ -1,5 +1,8 @@
 # The fault scenarios, on seeds chosen beforehand
 
+**Status: stands.** It is a record of runs, oldest first. The first two sections are of the first store, on RocksDB; a damaged file
+[no longer costs the whole store](damage-costs-a-page.md).
+
 `scripts/faults OUT_DIR` runs four scenarios on seeds 101 to 105, each with the usual checkpoint limit of
 128 MiB and with 4 MiB. The machine was a shared 32-core Xeon, so the times are only a rough guide.
 

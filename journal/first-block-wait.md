@@ -1,5 +1,8 @@
 # A block does not wait long for a peer that has never answered
 
+**Status: replaced.** The special wait of 500 ms is gone. Every kind of request now has [one deadline](bounded-harm.md#deadlines),
+which its holder cannot lengthen.
+
 **Problem.** `testing/scenarios/short/needle.toml` never started, in all of seven runs: its only honest peer
 stayed at block 0 with the chain connected, began to heal after 5 s, and never recovered, since nobody
 else could serve it well.

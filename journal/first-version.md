@@ -1,5 +1,7 @@
 # The first version is the baseline
 
+**Status: stands.** It records the first version. "Today" in it means the end of the first round of work.
+
 Commit `5b3c6db7` is the first that joins from end to end. Speed is compared with it. Its lab has no bad
 peers, so its node is run by today's lab (`--larkspur`), on scenarios without them.
 
@@ -15,4 +17,4 @@ The first run of 200 million was audited whole. But this version fails the lab's
 
 **What the quiet machine showed.** The first figures, a wire ratio of 2.0, were mostly the machine's load.
 Left alone, the first version already fills 1 Gbit/s, and today's is no faster on `unlimited.toml`. What it
-missed was memory (1 GiB) and `churn.toml` (1.65 or more, against 1.5). [docs/results/speed.md](../docs/results/speed.md) has both versions.
+missed was memory (1 GiB) and `churn.toml` (1.65 or more, against 1.5).

@@ -1,5 +1,8 @@
 # Following: writes and memory were brought within budget, and CPU was not
 
+**Status: replaced.** This is about the first store, on RocksDB, which gave way to [pages in a log](pages-in-a-log.md). Its last
+paragraph is why.
+
 **The problem.** The budget for a root of 2,000 changes is 100 ms of CPU, 2 MB written and 400 MB of
 memory. `examples/following.rs` at a704b2c3, on 200 million leaves, wrote 3.05 MB a root over 192 roots
 and peaked at 442 MB.

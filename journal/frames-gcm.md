@@ -1,5 +1,7 @@
 # Two lark/1 nodes leave RLPx's frames for AES-GCM
 
+**Status: stands.** Code, which travels uncompressed here, has since been [compressed inside its message](sending-less.md).
+
 **Problem.** A whole join has about 10 ns of processor time for each byte. RLPx authenticates frames
 with a running keccak, which cannot be computed in parallel lanes because each block depends on the last.
 

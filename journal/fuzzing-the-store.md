@@ -1,5 +1,8 @@
 # The store is fuzzed with a random subset of features for each seed
 
+**Status: stands.** Of the two cases that it lets pass, the second is gone: the node now tells unreadable files from a dead device by
+writing a new file.
+
 **The problem.** The store's tests crashed it at every call and harmed every record, and passed on code that one valid block
 could abort. They all used one kind of state and one script. The defects that a review found each needed two things together:
 cleaning and shrinking, a lost snapshot and a lost code, a reopening and a prepared block.
@@ -37,7 +40,7 @@ than any seed has, and has its own test.
 
 - **Cleaning that never ends.** On a nearly full disk, files are cleaned for a 32nd of garbage. The commits that cleaning itself
   writes were more than that, so it went round among its own files for ever. That takes small files or a large commit, such as one
-  that lists a few thousand orphans. Those commits now count against what a file would free. Seed 7 showed it at once, and I took that
+  that lists a few thousand orphans. Those commits now count against what a file would free. Seed 7 showed it at once, and we took that
   for an artefact of 300-byte files and made the files larger. Seed 683 showed it again.
 - **A sync of the wrong file.** An opening synced the last file in the folder. That could be one without a header, left from earlier
   damage and no part of the log. The real last file was then vouched for by the mark, and lost at the next power cut. Seed 3,556

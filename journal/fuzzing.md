@@ -1,5 +1,7 @@
 # Fuzzers that get past the first check
 
+**Status: stands.**
+
 **Problem.** Random bytes fail a length, a MAC or a hash, and never reach the code behind it. A peer can
 pass all three. So the fuzzers in `testing/fuzz/` build RLP whose lengths add up, send their data in authentic
 packets and frames, and tamper with real proofs of trees that `alloy-trie` built.

@@ -1,5 +1,8 @@
 # A handover is a header, and trust runs out
 
+**Status: stands.** What a peer may send unasked now grows [with each header](tenure-and-waste.md#waste), and not with the set in the
+network file.
+
 **Problem.** Changing the validators took a new network file on every node. A node with the old one called its honest
 peers liars.
 
@@ -17,7 +20,7 @@ between sets that recur. A header that we cannot check is kept, one for each pee
 
 - A reply with any handover in it completed its task, so the next went to the best-ranked peer again. With 16 of 48
   peers answering one at a time and twice as fast, 1,000 handovers took about 145 round trips, in 115 of which the gang
-  set the pace. No reply now completes the task, so the rest goes by lot, and the test allows fewer than 100.
+  set the pace. No reply now completes the task, so the rest goes to random peers, and the test allows fewer than 100.
 - To find where another history parts from ours, we asked one epoch earlier each time. Each answer counted as a failure,
   and 200 epochs were not done in five minutes of virtual time. It is now a bisection, and such answers are not held
   against the peer.

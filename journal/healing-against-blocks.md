@@ -1,6 +1,7 @@
-# Overturned: healing is the method, and blocks help only when it is outrun
+# Healing is the method, and blocks help only when it is outrun
 
-Rolling forward is now [the default](rolling-forward.md).
+**Status: replaced.** Applying blocks to a partial download [is now the default](rolling-forward.md), and the mode `outrun` is gone.
+The measurements here are still the reason.
 
 **The problem.** A download that outlasts the window is a patchwork of roots. Healing mends it from hashes
 alone, at 500 to 1,000 bytes for each changed leaf. The blocks between the pivots say the same in about 65

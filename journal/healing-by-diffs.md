@@ -1,5 +1,7 @@
 # Healing by diffs: the joiner sends one byte for each hash that it has
 
+**Status: stands.**
+
 **The problem.** A healed branch carries up to 16 hashes, of which the joiner lacks one or two. `returning.toml` moved 162 MB in 29 s
 to mend about 300,000 leaves.
 
@@ -43,7 +45,7 @@ asked for, leaves included. Deriving a child's sketch from its parent's was trie
 `larkspur-lab run testing/scenarios/returning.toml` gave 11.0, 11.5, 11.7 and 12.9 s in four runs at a load of 110 to 180, for 48 to 49 MB
 in both directions together. The aims are 12 s and 55 MB.
 
-The thresholds, on that scenario at full size, by `ideal_join`:
+The thresholds, on that scenario at full size, by `larkspur-lab ideal`:
 
 | | received, MB | sent, MB | seconds |
 |---|--:|--:|--:|
@@ -61,7 +63,7 @@ That was the wrong guess: the estimate was 8.3 MB upstream, and it is 10.5. By e
 against 28.4, at 1%), and the join with `--roll-forward never` was no faster.
 
 A download leaves the uplink idle, so healing what older pivots have left now starts when a tenth of the download is left. Wire
-ratios by `ideal_join`, with `--roll-forward never`:
+ratios by `larkspur-lab ideal`, with `--roll-forward never`:
 
 | healing starts | `home.toml` | `treadmill.toml` | `churn.toml` |
 |---|--:|--:|--:|

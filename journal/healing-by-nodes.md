@@ -1,5 +1,8 @@
 # Healing fetches single nodes, not small ranges
 
+**Status: partly replaced.** Healing from `snap/1` peers still fetches single nodes. Between Larkspur nodes it goes
+[by diffs](healing-by-diffs.md), which also replaced the shortcut for deep heals.
+
 **The problem.** Near the bottom of the tree a heal walks two or three more levels, a round trip each, to reach
 one leaf. Fetching the small subtree as a range would take one.
 

@@ -1,5 +1,7 @@
 # Held roots are versions in memory over a snapshot
 
+**Status: replaced.** This is about the first store, on RocksDB. Held roots are now [read by undoing](held-roots-by-undo.md).
+
 **The problem.** 128 roots must stay readable, for 2 MB of writes and 100 ms a root, in 400 MB. Rewriting
 pages under engine snapshots had measured 23 to 38 MB a root before this project began.
 

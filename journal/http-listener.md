@@ -1,5 +1,7 @@
 # The HTTP listener makes room for a new client instead of refusing it
 
+**Status: stands.**
+
 **Problem.** The RPC library counts a request as in progress from the moment that its head arrives, and
 answers 429 beyond 128. So 128 requests with half a body shut the RPC. A request with half a head was
 worse: it had not reached the router, where the 30 s timeout was, and nothing ever closed it. Nothing

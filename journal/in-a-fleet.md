@@ -1,5 +1,7 @@
 # In a fleet: what a probe may say, and an image with nothing in it
 
+**Status: stands.**
+
 **Problem.** Whoever adds hundreds of nodes a day runs them under an orchestrator. That needs an image, a liveness probe,
 and a port that Prometheus may reach without also reaching JSON-RPC. There was only `/ready`, which as a liveness probe would
 kill every join.

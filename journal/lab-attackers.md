@@ -1,5 +1,7 @@
 # The lab's attackers share only the handshake with the node
 
+**Status: stands.** The cap on unasked bytes that it mentions is now [an allowance](tenure-and-waste.md#waste).
+
 **Problem.** One address could take a node to 6.4 GiB, and three could shut all joiners out, and no scenario
 could show it. Every bad peer was built on the node's own network layer, so it had one identity, backed off
 politely and rationed what it sent. And all nodes of a run were in one /24, so nothing that goes by address

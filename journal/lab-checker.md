@@ -1,5 +1,7 @@
 # The checker judges visits, and leaves claims for the chain's log
 
+**Status: stands.**
+
 **Problem.** A node moves on while it is asked, and an answer at `latest` does not say which block it
 is of. The checker must be strict without raising false alarms on a crowded machine, and must work on a
 machine that has no chain log.

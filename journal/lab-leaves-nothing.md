@@ -1,5 +1,7 @@
 # The lab leaves nothing behind, even when it is killed
 
+**Status: stands.**
+
 **Problem.** A run has up to hundreds of processes and tens of gigabytes of files. A lab that is
 killed by a job runner or for lack of memory runs no destructor and no signal handler.
 

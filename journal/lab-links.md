@@ -1,5 +1,7 @@
 # The lab's links are a relay with timetables
 
+**Status: stands.**
+
 **Problem.** The wire ratio divides by a link's rate, so an error in the link is an error in the
 project's one figure. The link must be imposed from outside the node and without root, be shared as
 TCP would share it, and leave the cores to the nodes.

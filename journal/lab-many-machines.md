@@ -1,5 +1,8 @@
 # On many machines, the nodes still live on loopback
 
+**Status: stands.** The way that it rejects was later added as an option,
+[without the relay](../docs/testing/lab.md#without-the-relay).
+
 **Problem.** A run on many machines must impose each node's links, hold many nodes on a machine with
 one address, need no coordinator, and survive a machine's power cut.
 

@@ -1,5 +1,7 @@
 # The synthetic state is a function of leaf numbers
 
+**Status: stands.**
+
 **Problem.** The lab needs 200 million leaves in the order of their keys, in 3 GB on one core, and a
 second opinion on every value at every block that owes nothing to the store. On a run across
 machines, a joiner's machine has neither the base nor the chain's log, and must still check reads.

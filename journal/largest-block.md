@@ -1,5 +1,8 @@
 # The largest block is 8 MiB, and nobody is sent one by surprise
 
+**Status: stands.** Two numbers have changed: an item needs room in its request from 64 KiB on, not 512, and a code is taken to be
+large after as many refusals as there are peers, from 3 to 24.
+
 **Problem.** No size was fixed, and each path had its own. RPC refused a block of over 4 MiB. An answer could add a
 large block or code to 2 MiB of others and pass devp2p's 10 MiB. A peer that sent a code of over about 1 MiB could be
 called a liar. The checks missed all this because the lab's blocks have about 200 KB and its codes at most 24 KB.
@@ -24,7 +27,7 @@ to be small was late, so it was asked of twice as many peers each time. The copi
 - *Cap the copies.* Then silent peers fill the cap. Not built.
 - *Send nothing over 512 KiB ([now 64](fewer-mechanisms.md)) unless the request has room for it.* For a block the server sends the header, which has the
   size. For a code it sends nothing, and after three refusals the asker asks for that code alone, expecting 8 MiB. A gang
-  that refuses three times gains a long deadline, but the request then goes to four peers by lot. Chosen.
+  that refuses three times gains a long deadline, but the request then goes to four random peers. Chosen.
 
 **Later:** twenty codes of 600 kB took 47 s from one honest peer, since each needed its own three refusals, and each refusal
 rested the peer for longer. Now each code that proves large lets two more be taken for large at their first refusal.

@@ -1,5 +1,7 @@
 # A state file is sorted on disk, and header 0 needs no signature
 
+**Status: stands.**
+
 **Problem.** The store loads leaves in the order of their hashed keys. A genesis file is in any order,
 and even geth's dump, whose accounts are in that order, lists slots by number and names an account
 only after its slots. One account can have 30 million of them. So neither the file nor one account

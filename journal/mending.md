@@ -1,5 +1,7 @@
 # A bad page is mended where it is, and files are checked in the order of the disk
 
+**Status: stands.**
+
 **The problem.** One bad page closed the store, and the repair read and rehashed all of it, read the accounts again, and then
 checked all files once more, since the stop had not been clean. At 1.5 billion leaves that took 235 s. The check after a kill
 read pages by key on one thread, took 80 s, and began again after every repair.

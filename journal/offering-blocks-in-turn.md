@@ -1,5 +1,7 @@
 # A block is offered to one follower at a time
 
+**Status: stands.** Every other turn is now for a peer that we dialled, because of [an attack](attacking-the-bound.md#found-and-left).
+
 **The problem.** A node announced each block to all its peers at once. On thin uplinks they all asked at once, every reply was
 late, and each was asked for again elsewhere. With 50 followers at 10 Mbit/s each was sent every block four times. And each link carried
 up to six messages for each root: a header, and a `Holding` for the block and for the root, both ways.

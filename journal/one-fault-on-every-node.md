@@ -1,5 +1,7 @@
 # No block, and no moment of read errors, may cost a store
 
+**Status: stands.** A failed read is now tried three more times, not once, before it counts as a bad sector.
+
 **The problem.** Every node applies the same blocks with the same code, so a fault that one block can reach stops all of them.
 A review found one, three wrong answers, and a repair that turned 128 MB into 28 in a tenth of a second of `EIO`.
 

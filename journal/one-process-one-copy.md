@@ -1,5 +1,8 @@
 # Each node is one process with a whole copy
 
+**Status: stands.** The embedded store is now [our own](pages-in-a-log.md), and its index in memory does grow with the state, by about
+60 bytes a page.
+
 **The problem.** The state is 180 GB and the network has 40,000 nodes. That sounds like a job for a
 distributed database, so the first question was whether a node should be one.
 

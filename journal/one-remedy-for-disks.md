@@ -1,5 +1,8 @@
 # Every disk failure has the remedy of a crash
 
+**Status: partly replaced.** Closing and reopening is still the remedy for every failure. Copying the store to repair it went with
+RocksDB: a repair is now [made in place](damage-costs-a-page.md).
+
 **The problem.** A full disk, a failed write and a flipped bit each leave the engine's memory ahead of the
 disk, or the disk ahead of the truth.
 
@@ -13,6 +16,3 @@ store, carrying over no hash. The invariant then holds by construction, and heal
 
 **What it costs.** A repair rewrites the whole store and needs room for a second copy while it runs. A store
 whose manifest is lost cannot be opened at all, and is set aside.
-
-**Since then** the store has [left RocksDB](pages-in-a-log.md). Closing and reopening is still the one remedy, but a repair is
-[made in place](damage-costs-a-page.md).

@@ -1,5 +1,7 @@
 # Ordinary tools: what a block must have, and a WebSocket of our own
 
+**Status: stands.**
+
 **Problem.** `cast block`, anvil, Hardhat and Go's `ethclient` all failed on our block JSON, which had
 eleven fields. The first round's tests used viem and ethers, which accept any object as a block, so nothing
 noticed. A client with a typed header refuses one that lacks a single field. The four now run in `make interop`.

@@ -1,5 +1,8 @@
 # The promises, checked from outside
 
+**Status: stands.** It is a log of checks, oldest first, and each section describes the code of its day. What a section leaves open is
+often closed by a later one. [What our checks missed](what-the-checks-missed.md) is the short account.
+
 `make outside` runs [testing/outside/](../testing/outside). It was designed and written from the README and docs/ alone,
 before its author had read the node or the lab's checker, and shares no code with them.
 

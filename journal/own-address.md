@@ -1,5 +1,7 @@
 # A node follows one report of its address, and asks to be dialled back
 
+**Status: stands.**
+
 **Problem.** Twenty nodes with default flags in network namespaces, one of them the bootnode: each of the
 other 19 had one peer, gave `127.0.0.1` as its address, and warned of nothing. A record without an address
 goes into nobody's table, so the bootnode had nobody to list. The `discv5` crate fills in the address once

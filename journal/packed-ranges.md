@@ -1,5 +1,8 @@
 # Ranges travel packed, with small storage trees inside them
 
+**Status: partly replaced.** Small storage trees still travel with their accounts. The encoding gave way to
+[a smaller one](sending-less.md).
+
 **Problem.** A join is bound by its link, so each byte beyond the leaves themselves is wire ratio.
 snap/1 spends up to five bytes of RLP on a leaf, and a second request on each contract's storage.
 

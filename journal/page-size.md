@@ -1,5 +1,8 @@
 # Pages stay at 8 KB, and small subtrees at 128 leaves
 
+**Status: replaced.** This is about the first store, on RocksDB, which gave way to [pages in a log](pages-in-a-log.md). There a page
+has up to 32 KiB, and a small subtree 32 leaves.
+
 **The question.** Larger pages and subtrees make fewer records, and more to read and hash for one leaf.
 They are `Options::page_bytes` and `SMALL_SUBTREE`, so each side is a change of one number to 3820daaf.
 

@@ -1,5 +1,8 @@
 # Pages are cut by size, and hashes are kept apart from them
 
+**Status: replaced.** This is about the first store, on RocksDB, which gave way to [pages in a log](pages-in-a-log.md). There a page is
+a subtree, with its hashes inside it.
+
 **The problem.** A record for each leaf costs 1,709 ns a leaf and is written 5.8 times (measured before
 this project began), so leaves must be packed. The plan was a page for each small subtree, under its path.
 
@@ -21,4 +24,4 @@ A changed leaf is a *delta* beside its page until its page's deltas come to half
 deltas too: 200,000 healed leaves would otherwise rewrite 1.6 GB of pages.
 
 **What it costs.** A point read is a seek rather than a get, in two columns.
-The figures are in [what a node costs](../docs/results/cost.md), and those for other sizes in [page-size.md](page-size.md).
+The figures for this size and for others are in [page-size.md](page-size.md).

@@ -1,5 +1,7 @@
 # Pages in a log, under the top of the trie in memory
 
+**Status: stands.**
+
 **The problem.** On RocksDB one changed leaf cost about 110 µs, of which its hashing needed under 10. It took 5.7 lookups
 and six reads of files, and [tuning](following-cost.md) had moved that by a tenth. Following, healing and rolling forward
 all pay it. RocksDB also took 40 processor minutes and libclang to build, and one bit in its log could discard the store.

@@ -1,6 +1,7 @@
-# Partly overturned: who is connected is one ranking, and one rule for giving way
+# Who is connected is one ranking, and one rule for giving way
 
-[Since then](tenure-and-waste.md), having been useful no longer earns a dial or a slot.
+**Status: partly replaced.** Dropping a peer only once a newcomer has answered, and the rule for silence, stand. Who gives way is now
+decided [by subnet](slots-by-subnet.md), and having been useful [no longer earns a dial or a slot](tenure-and-waste.md#who-is-kept).
 
 **Problem.** The wishes pull apart. A joiner wants every slot filled with good servers at once; a
 server must leave room for joiners; bad nodes must not hold places, yet none may be shut out for

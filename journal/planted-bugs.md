@@ -1,5 +1,7 @@
 # The tests of the promises were made to fail
 
+**Status: stands.**
+
 **Problem.** With five serious bugs planted together, all of `cargo test` passed. Two tests cited for
 promise 4 passed with the freshness check removed. So nobody knew which of the tests that
 [promises.md](../docs/design/promises.md) cites could fail at all.

@@ -1,5 +1,7 @@
 # A heal over a held root is provisional
 
+**Status: stands.**
+
 **The problem.** A follower heals in place: under a root source at every root, and otherwise when a block is late. It went on
 saying `synced` at its last root, which it could still read by undoing the heal in memory. But the undo data was never on
 disk, and cleaning removed the records that the heal had replaced. So a power cut, a clean stop or a backup left no complete

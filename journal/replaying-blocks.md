@@ -1,5 +1,7 @@
 # Blocks are replayed over an unfinished heal
 
+**Status: stands.**
+
 **Problem.** A whole node missed some blocks, began to heal, and lost its only peer. Validators then handed it all 25
 missing blocks. It applied none, and reported success for 24; after a restart, for all. Blocks were applied only to a
 whole store, and `larkspur_submitBlock` reported success whenever the node was *not* one block short.

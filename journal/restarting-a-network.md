@@ -1,5 +1,7 @@
 # A restart begins an epoch, and a new network file begins a new node
 
+**Status: stands.**
+
 **Problem.** A network that stood still past its trust period, or whose validators signed two histories, could not be got
 going with our own commands. `network current` needs a synced node, and there was none. The manual said to edit the file by
 hand, which needed a hash that no command showed. Nobody had followed those steps; a test now runs the manual's own text.

@@ -1,5 +1,9 @@
 # A review of the store, the engine and the driver
 
+**Status: replaced.** It reviewed the first store, on RocksDB, and the first scheduler. Neither exists now, and nor do the files named
+here or the limits under "Left" that concern them: see [pages in a log](pages-in-a-log.md), [damage](damage-costs-a-page.md) and
+[the new scheduler](bounded-harm.md).
+
 The simulator has a disk in memory, no threads and tiny states. So someone who had not written them
 read `store`, `sync` and `node/src/driver` line by line, for what it cannot see. No path was found that
 declares, reads or serves unverified data on a healthy disk. What was found is about damage and size.

@@ -1,5 +1,9 @@
 # Scheduling: cut by density, pace by rate, and free rather than cancel
 
+**Status: partly replaced.** The first three points of the design stand. The rules for slow peers and for choosing the pivot gave way
+to [random retries and a vote](bounded-harm.md), the pivot now [keeps up with the head](rolling-forward.md), and thin links
+[have a remedy](slow-links.md).
+
 **The problem.** The link has to stay full to the last second, from peers of any speed, a third of them bad, over
 trees of three slots and of thirty million.
 

@@ -1,5 +1,7 @@
 # The worst gang is searched for, not scripted
 
+**Status: stands.**
+
 **The problem.** Three hand-written attacks, on healing, on one code and on blocks, stalled a node without a lie. The first
 round's checks missed them because each simulated bad peer had one habit, acted alone, and never chose its moment. Scripting those
 three would test a new scheduler only against the old one's faults. [docs/testing/gangs.md](../docs/testing/gangs.md) describes what we built instead.

@@ -1,5 +1,7 @@
 # Ranges leave out what the receiver can derive, and code is compressed
 
+**Status: stands.**
+
 **Problem.** A join received 0.99 of `flat_bytes` at best, with its link full from start to end. Blocks, duplicates
 and healing came on top, so no scheduler could bring a long join under 1. Only fewer bytes could.
 

@@ -1,6 +1,7 @@
-# Partly overturned: serving is shared by cost, and a cost is more than bytes
+# Serving is shared by cost, and a cost is more than bytes
 
-Measured time is now [charged too](attacking-the-bound.md), where it is more.
+**Status: partly replaced.** The table of costs stands. Against what is argued here, a request is now charged
+[its measured time](attacking-the-bound.md#found-and-fixed) where that is more.
 
 **Problem.** A leech asks for what is costliest, and some requests take many reads and yield nothing.
 Taking turns by request, or charging by bytes sent, would give it most of a server.

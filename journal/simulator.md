@@ -1,5 +1,9 @@
 # The simulator: small, awkward states, and checks that were made to fail
 
+**Status: partly replaced.** The kind of states and the checks stand. The disk in memory gave way to
+[a simulated file system](crashing-the-store.md), and the one validator and fixed setups to
+[random features and the node's real policy](swarm.md). Most fixes in the first table went with [the first scheduler](bounded-harm.md).
+
 **Problem.** A scenario takes a minute and tries one ordering. The engine's bugs are in orderings: a
 reply that arrives as the store fails, a pivot that moves in the middle of a heal.
 

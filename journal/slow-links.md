@@ -1,9 +1,11 @@
 # A slow link is left to a few peers
 
+**Status: stands.** One detail is gone: a good reply clears a peer's failures again, and does not only halve them.
+
 **The problem.** A request is sized to take its peer two seconds. Fifty peers on a 2 Mbit/s link get 5 KB/s each, so every request is the
 smallest there is, and carries 4 to 5 KB of proof. The first round knew this, and left it because a slow link cannot be told from fifty slow peers.
 
-Figures are bytes received over the state's size, from `examples/ideal_join`: `home.toml` (12 Mbit/s, 16 of 50 peers bad), and the same at
+Figures are bytes received over the state's size, from `larkspur-lab ideal`: `home.toml` (12 Mbit/s, 16 of 50 peers bad), and the same at
 2 Mbit/s with `--scale 0.1`, 30 changes a root and a root every 2 s. They are from before ranges were made smaller.
 
 | | 12 Mbit/s | 2 Mbit/s |
@@ -21,10 +23,10 @@ ranges from an old pivot came so late that rolling forward was given up.
 slow peers, and shorter than a request in order to shrink to a few fast ones.
 
 **So the node tries.** If each peer delivers under 125 KB/s, it halves the peers for 6 s, and goes back if the total falls by a fifth. The engine
-sees only whole replies, so the round after a cut looks 10 to 25% faster than the link is, while the half-received replies of the benched peers drain.
+sees only whole replies, so the round after a cut looks 10 to 25% faster than the link is, while the half-received replies of the inactive peers drain.
 Taking that for the best rate made every later round a failure. A trial that fails costs about 3 s, and is made only in joins with 24 s or more to go.
 
-**The few are chosen by lot**, with a ticket that belongs to the subnet. By rank they would be the gang.
+**The few are chosen at random**, with a ticket that belongs to the subnet. By rank they would be the gang.
 
 Three small things showed in the same traces:
 
@@ -48,7 +50,7 @@ reply verifies whatever the cache has forgotten since, and copies of a task that
 | `home.toml`, received over the state's size: mean of seeds 22 to 25 | 0.970 (0.964 to 0.978) | 0.950 (0.943 to 0.954) |
 | the same at 2 Mbit/s, as above: mean of seeds 22 to 33 | 1.119 (1.028 to 1.223) | 1.079 (1.039 to 1.132) |
 
-The last two rows are from `examples/ideal_join`. At 2 Mbit/s one run says little: 10 of the 12 seeds gained, and the scenario's own, 22, went from 1.083 to 1.098.
+The last two rows are from `larkspur-lab ideal`. At 2 Mbit/s one run says little: 10 of the 12 seeds gained, and the scenario's own, 22, went from 1.083 to 1.098.
 
 **What it does not save.** Only nodes on the path to the first key are named, and only those that had arrived when the request was made. With many requests
 in flight those are the top few, and a new pivot changes them. A cache for each connection on the server would know more, but the server would then hold state

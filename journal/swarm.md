@@ -1,5 +1,8 @@
 # Each seed draws its own features, and the simulator runs the node's own policy
 
+**Status: partly replaced.** The design stands. The first two "Wrong guesses" loosened checks after seeds had failed. Both checks have
+been restored, and the node fixed: see [what our checks missed](what-the-checks-missed.md#checks-that-were-loosened).
+
 **Problem.** The simulator passed 200,000 seeds on code that one valid block could crash. Every serious defect that a review
 then found lay between two features that no seed had together (a root source set the validators to one; handovers excluded wrong
 times), or in the driver and the peer manager, which the simulator only imitated, or needed an old store. All four bugs planted in

@@ -1,5 +1,7 @@
 # Ten gigabits: one write for many replies, packed on all cores, past the page cache
 
+**Status: stands.**
+
 **Problem.** On `ten-gig.toml` a join took 29 to 60 s, where the link needs 8.1. Replies were verified on eight threads, but one thread cut
 them into pages, packed them, and copied them into the page cache: 215 ns a leaf on a busy Xeon, about half of it the kernel's. Appending
 a gigabyte there took 1.6 to 2.3 s of processor time through the cache, and 0.09 s with `O_DIRECT`.

@@ -1,5 +1,8 @@
 # Rank earns no tenure, and each peer has an allowance for waste
 
+**Status: partly replaced.** Random swaps and the two allowances stand. A late true reply is no longer charged, and the timer that
+freed a task 5 s after its deadline is gone. [The bound](../docs/design/bound.md) has today's rules.
+
 **Problem.** The [rules for requests](bounded-harm.md) held, and sixteen of fifty peers went around them without a lie. They were the
 fastest in a join, so the synced node kept only them, and they then held it twelve roots behind. Or they filled a thin link with gossip,
 with junk about unknown validators, and with diffs that could not be judged: a join took 1.6 to 3.3 times as long.

@@ -1,5 +1,8 @@
 # Each trap is staged by hand, beside the simulator
 
+**Status: stands.** The two fixes under "Found" were made to the first scheduler, which [was replaced](bounded-harm.md); their tests
+remain.
+
 **Problem.** The simulator meets the traps of other clients by chance, and cannot say which it has met.
 `crates/sync/tests/traps` stages each by name, on the real engine, store and serving code in virtual time.
 

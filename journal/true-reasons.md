@@ -1,5 +1,7 @@
 # A reason must say what happened
 
+**Status: stands.**
+
 **Problem.** A new user was told "no peers are connected", with advice about NAT, in three cases where peers had
 connected: they dropped us, our network file trusted nobody, and our validators were not theirs. `clock_off` was said
 after a pause and under a flood, with a good clock. The first round's tests waited for `no_peers` on nodes that had no

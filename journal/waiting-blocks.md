@@ -1,5 +1,7 @@
 # Blocks that wait are saved, and the 2 s count from verification
 
+**Status: stands.**
+
 **Problem.** Promise 3 lets verified data wait at most 2 s to be durable. [Rolling forward](rolling-forward.md) fetches no block before it
 can be applied, but it fetches several at once. One that overtook another stayed in memory for as long as peers withheld the earlier one.
 The documents admitted this, and the simulator exempted it.

@@ -1,5 +1,7 @@
 # A header names its genesis, and a fresh header beats a higher one
 
+**Status: stands.**
+
 **Problem.** A signature covered the network's id, and nothing else that tells one chain from another. After a reset
 with the same id and validators, one replayed header had the highest number, became the head, was not fresh, and left
 every node in `no_fresh_root`. A second header for a known number was dropped without a word.
