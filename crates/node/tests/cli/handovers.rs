@@ -155,7 +155,11 @@ fn after_two_headers_for_one_number_nothing_is_read_from_the_history_that_lost()
     let loser = place.start(&format!("{RUN} --datadir loser"));
     set_balance(&place, "data", KEPT, 111);
     set_balance(&place, "loser", KEPT, 666);
-    let lost = loser.call("eth_getBlockByNumber", json!(["0x1", false]))["result"]["hash"].clone();
+    // A node confirms its first block a moment before it begins to answer reads.
+    loser.wait_for("following");
+    let block = loser.call("eth_getBlockByNumber", json!(["0x1", false]));
+    let lost = block["result"]["hash"].clone();
+    assert!(lost.is_string(), "{block}");
     loser.stop();
 
     write_edited(&place, "quick.toml", |network| network.root_interval = Duration::from_secs(1));
