@@ -15,7 +15,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 1. **Send fewer bytes than the state has.** The link was already full from start to end, so no scheduler could do better. Replies now leave out
    all that the receiver can derive. A leaf takes 43.4 bytes where `snap/1` takes 52.5, and a long join's wire ratio went from 1.02
    to 0.93. [Packed ranges](packed-ranges.md), [sending less](sending-less.md).
-2. **Hash many trie nodes at a time.** Hashing is most of a joiner's work, and one node at a time cannot use vector instructions. One hasher
+2. **Hash many trie nodes at a time.** Hashing is a joiner's largest cost, and one node at a time cannot use vector instructions. One hasher
    builds all trees of a reply together, eight nodes to a call. With AVX-512 it takes 122 ns a leaf; the first version, on four lanes,
    took 300 or more. [In batches](hashing-in-batches.md), [by depth](hashing-by-depth.md).
 3. **Keep the state in a log of pages, and not in a database.** On RocksDB a changed leaf cost 110 µs, of which hashing needed under 10, and tuning
@@ -56,7 +56,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The engine was taken apart before its rules were changed](engine-owners.md)
 - [Late work goes to random peers, so that no gang can hold a task](bounded-harm.md) (partly replaced)
 - [The worst gang is searched for, not scripted](searching-for-gangs.md)
-- [The bound was attacked by someone who had not built it](attacking-the-bound.md)
+- [The bound was attacked by someone who had not built it](attacking-the-bound.md) (partly replaced)
 - [Each special case of the scheduler was switched off and measured](fewer-mechanisms.md)
 - [A slow link is left to a few peers](slow-links.md)
 - [Healing fetches single nodes, not small ranges](healing-by-nodes.md) (partly replaced)

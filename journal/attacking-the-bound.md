@@ -1,8 +1,7 @@
 # The bound was attacked by someone who had not built it
 
-**Status: partly replaced.** The excuse for replies after an outage is gone, since a late true reply is no longer charged at all. Both
-finds under "Found and left" have since been acted on: peers that dialled us get only every other turn to hear of a block, and a join
-waits only for blocks that over a third of its peers have. [The bound](../docs/design/bound.md) has today's rules.
+**Status: partly replaced.** The excuse for replies after an outage [is gone](fewer-mechanisms.md#deleted), since a late true reply is
+no longer charged at all. Both finds under "Found and left" were [taken up later](fewer-mechanisms.md#two-finds-that-were-left).
 
 **The question.** Can a third of the peers, who collude and have read the code, keep a node behind, get honest peers
 suspended, slow a join by more than a quarter plus 3 s, or cause a panic or a wrong answer? The attack took about 20 minutes,
@@ -26,8 +25,6 @@ A request now costs its measured time if that is more, and the shares are equal.
 the simulator does not use these charges, and a disk that is slow for everybody is charged to everybody.
 
 ## Found and left
-
-Both were [taken up later](fewer-mechanisms.md#two-finds-that-were-left).
 
 **Peers that pose as followers slow a block at every hop.** They take [turns](offering-blocks-in-turn.md) from real ones. The search cannot show
 this, since it has one victim. So the real `Announcer` was run on every node of a random network, in which each dials twelve, and a block of 158 kB

@@ -1,7 +1,7 @@
 # Late work goes to random peers, so that no gang can hold a task
 
-**Status: partly replaced.** Random retries, deadlines and the vote on the pivot stand. The copies of "Small tasks" and the taking back
-of late blocks from busy peers were removed, as they bought nothing. Who is kept as a peer, and wasted bytes, needed
+**Status: partly replaced.** Random retries, deadlines and the vote on the pivot stand. The copies of "Small tasks", and taking late
+blocks back from busy peers, [were removed](fewer-mechanisms.md#deleted). Who is kept as a peer, and wasted bytes, needed
 [more rules](tenure-and-waste.md).
 
 **The problem.** Sixteen of fifty peers, who never sent a wrong byte, could keep a join from ending. Work went to whoever looked

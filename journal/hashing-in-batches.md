@@ -1,7 +1,7 @@
 # One hasher, many nodes at a time
 
 **Status: partly replaced.** There is still one hasher for everything. Encoding nodes with holes gave way to
-[hashing by depth](hashing-by-depth.md), and AVX2 now has code of our own too.
+[hashing by depth](hashing-by-depth.md), and AVX2 now has [code of our own](straight-into-records.md) too.
 
 **The problem.** A leaf costs about 1.5 Keccak permutations, and a join has under a microsecond a leaf
 for everything. Hashing node by node cannot use vector lanes, and most storage trees have fewer than

@@ -2,7 +2,7 @@
 
 **Status: partly replaced.** Displacing from the most crowded subnet stands. Swapping the slowest peers, and a subnet's memory of its
 bad servers, gave way to [random swaps](tenure-and-waste.md#who-is-kept). The first turn for a new subnet ("More subnets than slots")
-was removed: one request in half a minute defeated it.
+[was removed](fewer-mechanisms.md#deleted).
 
 **Problem.** Three addresses held all 138 inbound slots of a server, and none of five joiners got in until they left. And
 220 identities on one address, answering rightly at 1 kB a second, held all 150 slots of a joiner, which had 7% of the state

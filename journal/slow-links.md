@@ -1,6 +1,7 @@
 # A slow link is left to a few peers
 
-**Status: stands.** One detail is gone: a good reply clears a peer's failures again, and does not only halve them.
+**Status: stands.** One detail [is gone](fewer-mechanisms.md#deleted): a good reply clears a peer's failures, and does not only halve
+them.
 
 **The problem.** A request is sized to take its peer two seconds. Fifty peers on a 2 Mbit/s link get 5 KB/s each, so every request is the
 smallest there is, and carries 4 to 5 KB of proof. The first round knew this, and left it because a slow link cannot be told from fifty slow peers.

@@ -1,7 +1,7 @@
 # A crowd is spread by dialling the nearest nodes first
 
 **Status: replaced.** Nodes are now dialled [in random order, and swapped now and then](tenure-and-waste.md#who-is-kept). The allowance
-for late replies in the last section is gone too: such replies are not charged at all.
+for late replies in the last section [is gone too](fewer-mechanisms.md#deleted).
 
 **Problem.** Every joiner hears first of the same few dozen nodes, those in the bootnodes' tables, and it
 dialled in the order in which it had heard. A useful peer is never given up, so the crowd stayed there.

@@ -1,5 +1,7 @@
 # A range goes straight into its records, and the writer does not wait to be helped
 
+**Status: stands.**
+
 **Problem.** [A join at 10 Gbit/s](ten-gigabits.md) still took 1.8 to 2.4 times a plain copy. We timed each step of the writer, and sampled all threads.
 Every reply went through the code that edits a page: a list of entries, a search for contracts, a cut, and a second hashing of each page's top node. That
 took 107 ns a leaf, nearly always to fill a slot that was empty. And six million tiny storage trees were each copied and sorted on the writer's own thread.

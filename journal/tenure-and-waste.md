@@ -1,7 +1,7 @@
 # Rank earns no tenure, and each peer has an allowance for waste
 
-**Status: partly replaced.** Random swaps and the two allowances stand. A late true reply is no longer charged, and the timer that
-freed a task 5 s after its deadline is gone. [The bound](../docs/design/bound.md) has today's rules.
+**Status: partly replaced.** Random swaps and the two allowances stand. The charge for a late true reply, and the timer that freed a
+task 5 s after its deadline, [were removed](fewer-mechanisms.md#deleted).
 
 **Problem.** The [rules for requests](bounded-harm.md) held, and sixteen of fifty peers went around them without a lie. They were the
 fastest in a join, so the synced node kept only them, and they then held it twelve roots behind. Or they filled a thin link with gossip,
