@@ -214,11 +214,12 @@ impl Syncer {
         Some(Checkpoint { blocks: blocks_are_due.then(|| self.waiting_blocks.take(next)) })
     }
 
-    /// The first block that the node would fetch if it crashed now.
+    /// The first block that the node would fetch if it crashed now. It would try the base on disk
+    /// again, even one that the follower has given up.
     fn first_unapplied_block(&self, headers: &Headers) -> u64 {
         let after_base = self.held.base.map(|base| base.saturating_add(1));
         match after_base {
-            Some(next) if next >= headers.oldest_number() && self.base().is_some() => next,
+            Some(next) if next >= headers.oldest_number() => next,
             _ => self.held.next_block.map_or(u64::MAX, |next| next.number),
         }
     }
