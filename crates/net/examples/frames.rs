@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, channel};
 use std::time::Instant;
 
-use larkspur_net::{Config, Event, Network, random_key};
+use larkspur_net::{Config, Event, NetworkHandle, random_key};
 use larkspur_wire::{Encoding, Request, Response};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
@@ -23,7 +23,7 @@ const TOTAL_BYTES: usize = 2 << 30;
 const WINDOW: usize = 4;
 
 struct Node {
-    network: Network,
+    network: NetworkHandle,
     events: Receiver<Event>,
     threads: Vec<PathBuf>,
 }
@@ -32,7 +32,7 @@ impl Node {
     fn start(lark: bool) -> Result<Self> {
         let (before, (sender, events)) = (threads()?, channel());
         let config = Config { lark, ..Config::new(random_key(), 1, "127.0.0.1:0".parse()?) };
-        let network = Network::start(config, move |event| _ = sender.send(event))?;
+        let network = NetworkHandle::start(config, move |event| _ = sender.send(event))?;
         Ok(Self { network, events, threads: threads()?.difference(&before).cloned().collect() })
     }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use larkspur_wire::{Floor, MAX_MESSAGE_BYTES, eth};
 use secp256k1::SecretKey;
 
-/// The settings of a [`Network`](crate::Network).
+/// The settings of a [`NetworkHandle`](crate::NetworkHandle).
 #[derive(Clone, Debug)]
 pub struct Config {
     /// Who we are.
@@ -24,7 +24,7 @@ pub struct Config {
     pub bootnodes: Vec<String>,
     /// The peers that we always want, in the same form.
     pub static_peers: Vec<String>,
-    /// What [`Network::known_peers`](crate::Network::known_peers) gave in the last run. One
+    /// What [`NetworkHandle::known_peers`](crate::NetworkHandle::known_peers) gave in the last run. One
     /// that cannot be parsed is skipped.
     pub known_peers: Vec<String>,
     /// If set, the ENRs of the only nodes that discovery tells others of.
@@ -44,18 +44,18 @@ pub struct Config {
     /// A lower limit of the same kind, which holds until we have synced.
     pub max_gossip_bytes: usize,
     /// What one peer may send unasked in any protocol, beyond the headers that
-    /// [exist](crate::Network::report_head) and a share of what it has
-    /// [delivered](crate::Network::report_delivered). Requests count too until we have synced, since
+    /// [exist](crate::NetworkHandle::report_head) and a share of what it has
+    /// [delivered](crate::NetworkHandle::report_delivered). Requests count too until we have synced, since
     /// till then we have nothing to serve. A peer that sends more is dropped, and its address waits.
     pub unasked: Option<Floor>,
     /// Whether we need peers from the start: see
-    /// [`Network::set_needs_peers`](crate::Network::set_needs_peers).
+    /// [`NetworkHandle::set_needs_peers`](crate::NetworkHandle::set_needs_peers).
     pub needs_peers: bool,
     /// Whether we offer lark/1 beside snap/1.
     pub lark: bool,
     /// If set, we offer eth too, with this Status.
     pub eth: Option<eth::Status>,
-    /// If set, nobody is dialled before [`Network::start_dialling`](crate::Network::start_dialling).
+    /// If set, nobody is dialled before [`NetworkHandle::start_dialling`](crate::NetworkHandle::start_dialling).
     pub hold_dials: bool,
 }
 

@@ -1,9 +1,9 @@
 //! RLPx connections, discovery, and who is connected.
 //!
-//! [`Network`] is the handle, and [`Event`]s come back. Behind it:
+//! [`NetworkHandle`] starts and steers it, and [`Event`]s come back. Behind it:
 //!
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
-//! - `connection` drives that over one socket, and `link` is the part of it that other threads see;
+//! - `connection` drives that over one socket, and `handle` is the part of it that other threads see;
 //! - `limits` charges each connection for the memory, processor time and bandwidth that it takes;
 //! - `discovery` finds nodes by discv5;
 //! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
@@ -15,29 +15,29 @@
 
 mod bind;
 mod census;
+mod close_reasons;
 mod config;
 mod connection;
 mod dialler;
 mod discovery;
-mod endings;
 mod event;
+mod handle;
 mod hub;
 mod identity;
 mod limits;
-mod link;
 mod listener;
 mod network;
 mod node_url;
 pub mod peer_manager;
 pub mod rlpx;
 
+pub use close_reasons::CloseReason;
 pub use config::{Config, Error};
 pub use discovery::record;
 pub use discv5::Enr;
-pub use endings::Ending;
 pub use event::{Event, PeerInfo};
 pub use identity::{Contact, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};
 pub use limits::Permit;
-pub use network::Network;
+pub use network::NetworkHandle;
 pub use node_url::{Enode, NodeUrl, is_host_name};

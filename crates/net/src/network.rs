@@ -10,9 +10,9 @@ use larkspur_wire::{PeerId, Raw, Reputation, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
 
+use crate::close_reasons::CloseReason;
 use crate::config::{Config, Error};
 use crate::discovery::Discovery;
-use crate::endings::Ending;
 use crate::event::{Event, PeerInfo};
 use crate::hub::Hub;
 use crate::identity::Contact;
@@ -23,20 +23,20 @@ use crate::{bind, dialler, listener};
 /// One thread carries gigabits of lark/1. The second is for the keccak MAC of standard frames.
 const MAX_THREADS: usize = 2;
 
-/// Tasks stop at once, unless [`Network::stop`] was called from one of them.
+/// Tasks stop at once, unless [`NetworkHandle::stop`] was called from one of them.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running network. It stops when [`stop`](Self::stop) is called or the last clone is dropped.
 ///
 /// No other call blocks, and a call about a peer that has gone does nothing.
 #[derive(Clone)]
-pub struct Network {
+pub struct NetworkHandle {
     hub: Arc<Hub>,
     discovery: Discovery,
     threads: Arc<Threads>,
 }
 
-impl Network {
+impl NetworkHandle {
     /// Binds the sockets and starts to look for peers, on threads of its own. `on_event` is called
     /// on those threads, and must not block.
     pub fn start(
@@ -77,21 +77,21 @@ impl Network {
     /// A message of a protocol that the peer does not speak is dropped. A peer that lets its
     /// [`unsent`](Self::unsent) bytes pass 16 MiB is disconnected.
     pub fn send(&self, peer: PeerId, raw: Raw) {
-        if let Some(link) = self.hub.link(peer) {
-            link.send(raw);
+        if let Some(handle) = self.hub.handle(peer) {
+            handle.send(raw);
         }
     }
 
     /// The bytes queued for `peer` that its socket has not taken yet.
     pub fn unsent(&self, peer: PeerId) -> u64 {
-        self.hub.link(peer).map_or(0, |link| link.outbox.unsent_bytes() as u64)
+        self.hub.handle(peer).map_or(0, |handle| handle.outbox.unsent_bytes() as u64)
     }
 
     /// Whether `peer` has read enough of its answers to be given another. If not, `waker` is woken
     /// when it may have, on one of the network's threads.
     pub fn has_room(&self, peer: PeerId, waker: &Waker) -> bool {
         let has_spare_memory = self.hub.budgets.has_spare_memory();
-        self.hub.link(peer).is_none_or(|link| link.outbox.has_room(has_spare_memory, waker))
+        self.hub.handle(peer).is_none_or(|handle| handle.outbox.has_room(has_spare_memory, waker))
     }
 
     /// How large the answer to a request should be at most. It shrinks as messages fill the memory.
@@ -101,7 +101,7 @@ impl Network {
 
     /// The bytes read from `peer` so far, with those of a message that is still arriving.
     pub fn received(&self, peer: PeerId) -> u64 {
-        self.hub.link(peer).map_or(0, |link| link.traffic.received())
+        self.hub.handle(peer).map_or(0, |handle| handle.traffic.received())
     }
 
     /// Says how good a peer has been, which decides whether it keeps its slot. A liar is
@@ -162,15 +162,15 @@ impl Network {
         peer: PeerId,
         final_bytes: impl FnOnce(&mut Sealer, &Layout) -> Vec<u8> + Send + 'static,
     ) {
-        if let Some(link) = self.hub.link(peer) {
-            let layout = link.layout.clone();
-            link.outbox.close_with(Box::new(move |sealer| final_bytes(sealer, &layout)));
+        if let Some(handle) = self.hub.handle(peer) {
+            let layout = handle.layout.clone();
+            handle.outbox.close_with(Box::new(move |sealer| final_bytes(sealer, &layout)));
         }
     }
 
     /// How the latest dials and connections ended, each with its number of nodes, commonest first.
-    pub fn endings(&self) -> Vec<(Ending, usize)> {
-        self.hub.endings.lock().tally()
+    pub fn close_reasons(&self) -> Vec<(CloseReason, usize)> {
+        self.hub.close_reasons.lock().tally()
     }
 
     /// Who is connected, oldest first.

@@ -7,7 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use larkspur_chain::Untrusted;
-use larkspur_net::Ending;
+use larkspur_net::CloseReason;
 
 use crate::{Equivocation, units};
 
@@ -21,11 +21,11 @@ pub enum Reason {
     NoValidators,
     /// Nobody is connected, and no node has answered. This and the next two say how the latest
     /// attempts ended, and for how many nodes.
-    NoPeers(Vec<(Ending, usize)>),
+    NoPeers(Vec<(CloseReason, usize)>),
     /// Nobody is connected, because nodes answer and then disconnect.
-    DroppedByPeers(Vec<(Ending, usize)>),
+    DroppedByPeers(Vec<(CloseReason, usize)>),
     /// Nobody is connected, because the nodes that answer are of no use to us.
-    UnsuitablePeers(Vec<(Ending, usize)>),
+    UnsuitablePeers(Vec<(CloseReason, usize)>),
     /// Peers' headers fail the check against our network file, the last one for this cause.
     HeadersRejected(Untrusted),
     /// The newest trusted root is too old, or none has been heard of.
@@ -250,8 +250,8 @@ impl fmt::Display for Reason {
 }
 
 /// The commonest endings, such as "3 nodes stopped answering; 1 node named another network".
-fn listed(endings: &[(Ending, usize)]) -> String {
-    let phrase = |(ending, count): &(Ending, usize)| {
+fn listed(endings: &[(CloseReason, usize)]) -> String {
+    let phrase = |(ending, count): &(CloseReason, usize)| {
         format!("{count} {} {ending}", if *count == 1 { "node" } else { "nodes" })
     };
     endings.iter().take(3).map(phrase).collect::<Vec<_>>().join("; ")

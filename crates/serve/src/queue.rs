@@ -30,7 +30,7 @@ pub struct Queue<T> {
     hosts: BTreeMap<PeerId, Host>,
     /// Only peers with something waiting have a lane.
     lanes: BTreeMap<PeerId, Lane<T>>,
-    accounts: BTreeMap<Party, Account>,
+    usages: BTreeMap<Party, Usage>,
     departed: VecDeque<Turn>,
     /// What the subnet served last had been charged when its turn came. No subnet counts as less.
     floor: u64,
@@ -52,7 +52,7 @@ enum Party {
 }
 
 #[derive(Debug, Default)]
-struct Account {
+struct Usage {
     /// How many connections, open or departed, are charged to it.
     connections: usize,
     /// Messages that have been taken and not charged yet.
@@ -93,7 +93,7 @@ impl<T> Queue<T> {
             is_bounded: false,
             hosts: BTreeMap::new(),
             lanes: BTreeMap::new(),
-            accounts: BTreeMap::new(),
+            usages: BTreeMap::new(),
             departed: VecDeque::new(),
             floor: 0,
         }
@@ -104,7 +104,7 @@ impl<T> Queue<T> {
         let known = self.hosts.insert(peer, host);
         assert!(known.is_none(), "a connection is added once");
         for party in (Turn { peer, host }).parties() {
-            self.accounts.entry(party).or_default().connections += 1;
+            self.usages.entry(party).or_default().connections += 1;
         }
     }
 
@@ -116,10 +116,10 @@ impl<T> Queue<T> {
             && let Some(oldest) = self.departed.pop_front()
         {
             for party in oldest.parties() {
-                let account = self.accounts.get_mut(&party).expect("it has a connection");
-                account.connections -= 1;
-                if account.connections == 0 {
-                    self.accounts.remove(&party);
+                let usage = self.usages.get_mut(&party).expect("it has a connection");
+                usage.connections -= 1;
+                if usage.connections == 0 {
+                    self.usages.remove(&party);
                 }
             }
         }
@@ -147,8 +147,8 @@ impl<T> Queue<T> {
         let turn = turns.filter(|turn| ready(turn.peer)).min_by_key(|turn| {
             // A cost is known only afterwards, and until then nobody must take every thread.
             turn.parties().map(|party| {
-                let account = &self.accounts[&party];
-                (account.in_service, account.charged, party)
+                let usage = &self.usages[&party];
+                (usage.in_service, usage.charged, party)
             })
         })?;
         let lane = self.lanes.get_mut(&turn.peer)?;
@@ -165,9 +165,9 @@ impl<T> Queue<T> {
     /// charged even if the peer has disconnected meanwhile.
     pub fn charge(&mut self, turn: Turn, cost: u64) {
         for party in turn.parties() {
-            if let Some(account) = self.accounts.get_mut(&party) {
-                account.in_service = account.in_service.saturating_sub(1);
-                account.charged = account.charged.saturating_add(cost);
+            if let Some(usage) = self.usages.get_mut(&party) {
+                usage.in_service = usage.in_service.saturating_sub(1);
+                usage.charged = usage.charged.saturating_add(cost);
             }
         }
     }
@@ -186,15 +186,15 @@ impl<T> Queue<T> {
     fn begin(&mut self, turn: &Turn) {
         let mut above = None;
         for party in turn.parties() {
-            let charged = self.accounts[&party].charged;
+            let charged = self.usages[&party].charged;
             let floor = match above.replace(party) {
-                Some(above) => &mut self.accounts.entry(above).or_default().floor,
+                Some(above) => &mut self.usages.entry(above).or_default().floor,
                 None => &mut self.floor,
             };
             *floor = charged.max(*floor);
             let start = *floor;
-            let account = self.accounts.entry(party).or_default();
-            (account.charged, account.in_service) = (start, account.in_service + 1);
+            let usage = self.usages.entry(party).or_default();
+            (usage.charged, usage.in_service) = (start, usage.in_service + 1);
         }
     }
 }
@@ -308,7 +308,7 @@ mod tests {
             queue.charge(turn, cost);
         }
         assert!(given[0].abs_diff(given[1]) <= 1000, "{given:?}");
-        assert!(queue.accounts.len() < 2 * MAX_DEPARTED);
+        assert!(queue.usages.len() < 2 * MAX_DEPARTED);
     }
 
     #[test]

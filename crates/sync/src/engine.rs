@@ -12,7 +12,7 @@ use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Verdict, Verified};
 use crate::peers::{Connection, Peers};
-use crate::phase::{Submissions, Surroundings, Syncer};
+use crate::phase::{Context, Submissions, Syncer};
 use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
 use crate::task::Task;
@@ -343,7 +343,7 @@ impl Engine {
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
         let unix_ms = self.clock.unix_ms();
-        let around = Surroundings { chain, peers, requests, now, unix_ms };
+        let around = Context { chain, peers, requests, now, unix_ms };
         syncer.advance(around);
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));

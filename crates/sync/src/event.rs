@@ -6,7 +6,7 @@ use larkspur_chain::TrustedHeader;
 use larkspur_store::{Result, Store};
 use larkspur_wire::{PeerId, Raw, Reputation};
 
-use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, Written};
+use crate::jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
 use crate::peers::Connection;
 use crate::phase::{Ready, Resume, Submission};
 
@@ -37,7 +37,7 @@ pub enum Event {
     /// A [`Job::Sketch`] is done.
     Sketched(Sketches),
     /// The oldest [`Job::Write`] is done.
-    Written(Written),
+    Written(WriteResult),
     /// The [`Job::Checkpoint`] is done.
     Checkpointed,
 }

@@ -44,7 +44,7 @@ pub use clock::{Now, TICK};
 pub use config::{Config, RollForward};
 pub use engine::Engine;
 pub use event::{Action, Event, Job, Offence};
-pub use jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, Written};
+pub use jobs::{Checkpoint, ReadSketches, Sketches, Verified, Verify, Write, WriteResult};
 pub use larkspur_wire::{PeerId, Reputation, Subnet};
 pub use peers::Connection;
 pub use phase::{Ready, Rejection, Resume, Submission};

@@ -1,8 +1,8 @@
 //! What following the chain costs a store: CPU, writes, memory and disk use a root.
 //!
-//!     cargo run --release --example following -- testing/scenarios/standard.toml BASE --roots 1000
+//!     cargo run --release --example following -- testing/scenarios/standard.toml STATE --roots 1000
 //!
-//! `BASE` is the scenario's first state, and is made if it is missing. The blocks are applied to a
+//! `STATE` is the scenario's first state, and is made if it is missing. The blocks are applied to a
 //! copy of it, one after another without a pause. They are drawn by a second process, so that every
 //! figure is the store's alone. Linux only.
 
@@ -28,7 +28,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 struct Args {
     scenario: PathBuf,
-    base: PathBuf,
+    first_state: PathBuf,
     /// How many blocks to apply.
     #[arg(long, default_value_t = 1000)]
     roots: u32,
@@ -52,16 +52,16 @@ fn main() -> Result<()> {
     if args.draw {
         return draw(&scenario, args.roots);
     }
-    if !args.base.exists() {
-        scenario.generate(&args.base, &drop)?;
-        println!("made {}; run this again to measure", args.base.display());
+    if !args.first_state.exists() {
+        scenario.generate(&args.first_state, &drop)?;
+        println!("made {}; run this again to measure", args.first_state.display());
         return Ok(());
     }
     let mut drawer = Command::new(env::current_exe()?);
     let mut drawer =
         drawer.args(env::args().skip(1)).arg("--draw").stdout(Stdio::piped()).spawn()?;
     let copy = tempfile::tempdir()?;
-    clone_store(&args.base, copy.path())?;
+    clone_store(&args.first_state, copy.path())?;
     if args.unshared {
         unshare(copy.path())?;
     }
@@ -91,7 +91,7 @@ fn follow(args: &Args, scenario: &Scenario, dir: &Path, mut blocks: impl Read) -
     let retained_roots = scenario.chain.retained_roots;
     let mut store = Store::open(dir, Options { retained_roots, ..Options::default() })?;
     let validators = Validators::new(scenario.seed, &scenario.chain);
-    let mut head = store.head().context("the base is not whole")?;
+    let mut head = store.head().context("the first state is not complete")?;
     let start = Spent::so_far()?;
     let (mut since, mut slowest) = (start, Duration::ZERO);
     for number in 1..=args.roots {

@@ -19,7 +19,7 @@ pub(crate) struct Actor {
     /// The network file.
     #[arg(long)]
     network: PathBuf,
-    /// Its key, and its own clone of the base.
+    /// Its key, and its own clone of the first state.
     #[arg(long)]
     datadir: PathBuf,
     /// Where it listens, and dials from.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use larkspur_adversary::gang::Strategy;
 use larkspur_simulator::ideal::{Cost, Join};
-use larkspur_state::{Base, clone_store};
+use larkspur_state::{FirstState, clone_store};
 use larkspur_store::{Options, Store};
 
 use crate::scenario::{Behaviour, Rate, Scenario};
@@ -21,7 +21,7 @@ pub struct Args {
     scale: f64,
     /// This scenario's entry in the lab's cache, to save making the state.
     #[arg(long)]
-    base: Option<PathBuf>,
+    first_state: Option<PathBuf>,
     /// Start the joiner on the first state, after this share of the leaves has changed and those
     /// blocks are gone. Later blocks are empty.
     #[arg(long, value_name = "SHARE")]
@@ -40,7 +40,7 @@ pub struct Args {
 /// Runs `larkspur-lab ideal`.
 pub fn main(args: &Args) -> Result<()> {
     let (scenario, scratch) = (Scenario::load(&args.scenario, args.scale)?, tempfile::tempdir()?);
-    let base: Base = match &args.base {
+    let first_state: FirstState = match &args.first_state {
         Some(cached) => {
             clone_store(&cached.join("state"), scratch.path())?;
             serde_json::from_slice(&std::fs::read(cached.join("base.json"))?)?
@@ -49,7 +49,7 @@ pub fn main(args: &Args) -> Result<()> {
     };
     let options =
         Options { retained_roots: scenario.chain.retained_roots + 2, ..Options::default() };
-    let join = join(args, &scenario, &base, Store::open(scratch.path(), options)?)?;
+    let join = join(args, &scenario, &first_state, Store::open(scratch.path(), options)?)?;
     let honest = join.peers.iter().filter(|(behaviour, ..)| *behaviour == Behaviour::Honest);
     let wire_rate =
         honest.map(|(_, uplink, _)| f64::from(*uplink)).sum::<f64>().min(join.downlink.into());
@@ -60,7 +60,7 @@ pub fn main(args: &Args) -> Result<()> {
             traced_bytes = trace(cost, traced_bytes);
         }
     })?;
-    let (seconds, flat_bytes) = (cost.time.as_secs_f64(), base.flat_bytes as f64);
+    let (seconds, flat_bytes) = (cost.time.as_secs_f64(), first_state.flat_bytes as f64);
     println!("MB of {:.1} received: {}", flat_bytes / 1e6, megabytes(&cost.received));
     println!("MB sent: {}", megabytes(&cost.sent));
     println!("CPU: {:.1?} joining, {:.1?} serving", cost.joining_cpu, cost.serving_cpu);
@@ -75,7 +75,7 @@ pub fn main(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn join(args: &Args, scenario: &Scenario, base: &Base, served: Store) -> Result<Join> {
+fn join(args: &Args, scenario: &Scenario, first_state: &FirstState, served: Store) -> Result<Join> {
     let (joiner, chain) =
         (scenario.joiners.first().context("there is no joiner")?, &scenario.chain);
     let rate = |limit: Option<Rate>| {
@@ -84,9 +84,9 @@ fn join(args: &Args, scenario: &Scenario, base: &Base, served: Store) -> Result<
     let peers = scenario.peers.iter().flat_map(|group| {
         std::iter::repeat_n((group.behaviour, rate(group.uplink), group.rtt), group.count as usize)
     });
-    let changing_blocks = args
-        .changed
-        .map(|share| (share * base.leaves as f64 / f64::from(chain.changes_per_root)) as u32);
+    let changing_blocks = args.changed.map(|share| {
+        (share * first_state.leaves as f64 / f64::from(chain.changes_per_root)) as u32
+    });
     let missed_blocks = match changing_blocks {
         Some(blocks) => Some(blocks + chain.retained_roots),
         None if joiner.from_backup => {

@@ -1,6 +1,6 @@
-//! How the flat size of the state changes from block to block. See [`Base::flat_bytes`].
+//! How the flat size of the state changes from block to block. See [`FirstState::flat_bytes`].
 //!
-//! [`Base::flat_bytes`]: crate::Base::flat_bytes
+//! [`FirstState::flat_bytes`]: crate::Base::flat_bytes
 
 use std::collections::BTreeSet;
 

@@ -5,9 +5,9 @@
 //! are needed, so a [`Model`] knows every value at every block while holding only a few bytes for
 //! each contract and each change. It never reads a store, which is why it can judge one.
 
-mod base;
 mod blocks;
 pub mod dump;
+mod first_state;
 mod flat;
 mod genesis;
 mod history;
@@ -24,7 +24,7 @@ pub mod units;
 mod validators;
 mod zipf;
 
-pub use base::{Base, clone_store, generate};
+pub use first_state::{FirstState, clone_store, generate};
 pub use flat::FlatGrowth;
 pub use genesis::Genesis;
 pub use history::Leaf;

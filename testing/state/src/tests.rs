@@ -291,18 +291,18 @@ proptest! {
     fn a_store_that_loads_the_state_and_its_blocks_has_the_roots_of_alloy_trie(mut model in any_model()) {
         let dir = tempfile::tempdir().unwrap();
         let mut store = Store::open(dir.path(), Options::default()).unwrap();
-        let base = model.genesis().import(&mut store, &|_| {}).unwrap();
-        assert_eq!((base.root, base.leaves), (model.root(0), model.genesis().state().leaves()));
+        let first_state = model.genesis().import(&mut store, &|_| {}).unwrap();
+        assert_eq!((first_state.root, first_state.leaves), (model.root(0), model.genesis().state().leaves()));
         let blocks: Vec<_> = (0..8).map(|_| model.advance()).collect();
-        store.declare(Validators::new(1, &Chain::default()).first(base.root)).unwrap();
+        store.declare(Validators::new(1, &Chain::default()).first(first_state.root)).unwrap();
         assert_eq!(store.prepare(&blocks).unwrap().root(), model.root(8));
 
         let (accounts, codes) = streamed(model.genesis());
-        let view = store.reader().at(&base.root).unwrap();
+        let view = store.reader().at(&first_state.root).unwrap();
         let flat = |(key, (_, slots)): (&B256, &(_, Leaves))| {
             32 + view.account(key).unwrap().unwrap().slim().len() + slots.bytes()
         };
-        assert_eq!(base.flat_bytes as usize, accounts.iter().map(flat).chain(codes.into_values()).sum::<usize>());
+        assert_eq!(first_state.flat_bytes as usize, accounts.iter().map(flat).chain(codes.into_values()).sum::<usize>());
     }
 
     #[test]

@@ -2,11 +2,11 @@
 
 use std::io;
 
-use crate::endings::Ending;
+use crate::close_reasons::CloseReason;
 use crate::rlpx::{Breach, DisconnectReason};
 
 #[derive(Debug, thiserror::Error)]
-pub(super) enum End {
+pub(super) enum ConnectionError {
     #[error(transparent)]
     Socket(#[from] io::Error),
     #[error("the peer sent {0}")]
@@ -29,30 +29,32 @@ pub(super) enum End {
     Closed,
 }
 
-impl End {
+impl ConnectionError {
     /// What an operator is told of an established connection.
-    pub(super) fn ending(&self) -> Ending {
+    pub(super) fn close_reason(&self) -> CloseReason {
         match self {
-            Self::Socket(_) => Ending::HungUp,
-            Self::Breach(_) => Ending::Lied,
-            Self::Left(reason) => Ending::Left(*reason),
-            Self::OtherNetwork => Ending::OtherNetwork,
-            Self::NoSnap => Ending::NoSnap,
-            Self::Timeout => Ending::TimedOut,
-            Self::Refused(_) | Self::Evicted | Self::Overdrawn | Self::Closed => Ending::Dropped,
+            Self::Socket(_) => CloseReason::HungUp,
+            Self::Breach(_) => CloseReason::Lied,
+            Self::Left(reason) => CloseReason::Left(*reason),
+            Self::OtherNetwork => CloseReason::OtherNetwork,
+            Self::NoSnap => CloseReason::NoSnap,
+            Self::Timeout => CloseReason::TimedOut,
+            Self::Refused(_) | Self::Evicted | Self::Overdrawn | Self::Closed => {
+                CloseReason::Dropped
+            }
         }
     }
 
     /// What an operator is told of a dial that failed.
-    pub(super) fn ending_of_dial(&self) -> Ending {
+    pub(super) fn close_reason_of_dial(&self) -> CloseReason {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, TimedOut, UnexpectedEof};
         match self {
             Self::Socket(error) => match error.kind() {
-                BrokenPipe | ConnectionReset | UnexpectedEof => Ending::HungUpInHandshake,
-                cause => Ending::Unreachable(cause),
+                BrokenPipe | ConnectionReset | UnexpectedEof => CloseReason::HungUpInHandshake,
+                cause => CloseReason::Unreachable(cause),
             },
-            Self::Timeout => Ending::Unreachable(TimedOut),
-            _ => self.ending(),
+            Self::Timeout => CloseReason::Unreachable(TimedOut),
+            _ => self.close_reason(),
         }
     }
 

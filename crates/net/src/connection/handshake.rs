@@ -11,14 +11,14 @@ use larkspur_wire::{Gossip, Host, Protocol, Raw, eth};
 use secp256k1::PublicKey;
 use tokio::net::TcpStream;
 
-use super::end::End;
+use super::end::ConnectionError;
 use super::keepalive;
 use super::socket::{self, Reader, Writer};
 use crate::event::PeerInfo;
+use crate::handle::ConnectionHandle;
 use crate::hub::{Admission, Hub};
 use crate::identity::{Contact, node_id};
-use crate::limits::{Account, MessageKind};
-use crate::link::Link;
+use crate::limits::{MessageKind, PeerBudget};
 use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
 
 /// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
@@ -30,16 +30,16 @@ const BANNED_RECHECK: Duration = Duration::from_secs(1);
 
 /// A connection that is ready for messages.
 pub(super) struct Established {
-    pub(super) link: Arc<Link>,
+    pub(super) handle: Arc<ConnectionHandle>,
     pub(super) admission: Admission,
     pub(super) reader: Reader,
     pub(super) writer: Writer,
 }
 
-pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established, End> {
-    let account = hub.budgets.open(Host::of(contact.addr.ip()));
-    within_limits(hub, &account, async {
-        let (reader, writer) = socket::dial(hub, &account, contact).await?;
+pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established, ConnectionError> {
+    let budget = hub.budgets.open(Host::of(contact.addr.ip()));
+    within_limits(hub, &budget, async {
+        let (reader, writer) = socket::dial(hub, &budget, contact).await?;
         Handshake::new(hub, reader, writer, false).finish(contact.key, contact.addr).await
     })
     .await
@@ -49,17 +49,17 @@ pub(super) async fn accept(
     hub: &Arc<Hub>,
     stream: TcpStream,
     addr: SocketAddr,
-) -> Result<Established, End> {
+) -> Result<Established, ConnectionError> {
     let addr = SocketAddr::new(addr.ip().to_canonical(), addr.port());
-    let account = hub.budgets.open(Host::of(addr.ip()));
-    within_limits(hub, &account, async {
+    let budget = hub.budgets.open(Host::of(addr.ip()));
+    within_limits(hub, &budget, async {
         // A liar that was answered, or even refused, would be back at once with more junk.
-        while hub.is_banned(account.host()) {
+        while hub.is_banned(budget.host()) {
             tokio::time::sleep(BANNED_RECHECK).await;
         }
-        let (remote, reader, writer) = socket::accept(hub, &account, stream).await?;
+        let (remote, reader, writer) = socket::accept(hub, &budget, stream).await?;
         let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;
-        account.refund_handshake();
+        budget.refund_handshake();
         Ok(established)
     })
     .await
@@ -68,13 +68,13 @@ pub(super) async fn accept(
 /// Runs `handshake` until it ends, takes too long, or is evicted for the memory that it holds.
 async fn within_limits(
     hub: &Hub,
-    account: &Account,
-    handshake: impl Future<Output = Result<Established, End>>,
-) -> Result<Established, End> {
+    budget: &PeerBudget,
+    handshake: impl Future<Output = Result<Established, ConnectionError>>,
+) -> Result<Established, ConnectionError> {
     tokio::select! {
         established = handshake => established,
-        () = keepalive::awake_for(hub, TIMEOUT_SECONDS) => Err(End::Timeout),
-        () = account.evicted() => Err(End::Evicted),
+        () = keepalive::awake_for(hub, TIMEOUT_SECONDS) => Err(ConnectionError::Timeout),
+        () = budget.evicted() => Err(ConnectionError::Evicted),
     }
 }
 
@@ -91,7 +91,11 @@ impl<'a> Handshake<'a> {
         Self { hub, eth: *hub.eth.lock(), reader, writer, inbound }
     }
 
-    async fn finish(mut self, remote: PublicKey, addr: SocketAddr) -> Result<Established, End> {
+    async fn finish(
+        mut self,
+        remote: PublicKey,
+        addr: SocketAddr,
+    ) -> Result<Established, ConnectionError> {
         let (client, layout) = self.exchange_hellos(remote).await?;
         let lark = layout.version(Protocol::Lark).is_some();
         let info = PeerInfo {
@@ -103,10 +107,15 @@ impl<'a> Handshake<'a> {
             lark,
             inbound: self.inbound,
         };
-        let link = Arc::new(Link::new(info, layout, self.reader.traffic(), self.reader.account()));
-        match self.take_slot(&link).await {
+        let handle = Arc::new(ConnectionHandle::new(
+            info,
+            layout,
+            self.reader.traffic(),
+            self.reader.budget(),
+        ));
+        match self.take_slot(&handle).await {
             Ok(admission) => {
-                Ok(Established { link, admission, reader: self.reader, writer: self.writer })
+                Ok(Established { handle, admission, reader: self.reader, writer: self.writer })
             }
             Err(end) => {
                 let reason =
@@ -117,7 +126,10 @@ impl<'a> Handshake<'a> {
         }
     }
 
-    async fn exchange_hellos(&mut self, remote: PublicKey) -> Result<(String, Layout), End> {
+    async fn exchange_hellos(
+        &mut self,
+        remote: PublicKey,
+    ) -> Result<(String, Layout), ConnectionError> {
         let mut offered = vec![Protocol::Snap];
         offered.extend(self.hub.config.lark.then_some(Protocol::Lark));
         offered.extend(self.eth.map(|_| Protocol::Eth));
@@ -135,36 +147,42 @@ impl<'a> Handshake<'a> {
         Ok((theirs.client, layout))
     }
 
-    async fn take_slot(&mut self, link: &Arc<Link>) -> Result<Admission, End> {
-        if link.layout.version(Protocol::Snap).is_none() {
-            return Err(End::NoSnap);
+    async fn take_slot(
+        &mut self,
+        handle: &Arc<ConnectionHandle>,
+    ) -> Result<Admission, ConnectionError> {
+        if handle.layout.version(Protocol::Snap).is_none() {
+            return Err(ConnectionError::NoSnap);
         }
         let hub = self.hub;
-        let admit = || hub.admit(link).map_err(End::Refused);
+        let admit = || hub.admit(handle).map_err(ConnectionError::Refused);
         let early = self.inbound.then(admit).transpose()?;
-        self.exchange_statuses(link).await?;
+        self.exchange_statuses(handle).await?;
         early.map_or_else(admit, Ok)
     }
 
     /// Sends our Status in each protocol that has one, and then waits for the peer's.
-    async fn exchange_statuses(&mut self, link: &Link) -> Result<(), End> {
-        let layout = &link.layout;
+    async fn exchange_statuses(
+        &mut self,
+        handle: &ConnectionHandle,
+    ) -> Result<(), ConnectionError> {
+        let layout = &handle.layout;
         let eth = self.eth.zip(layout.version(Protocol::Eth));
         let eth = eth.map(|(status, version)| status.encode(version));
         let lark = Gossip::Status { network: self.hub.config.network }.encode();
         let ours: Vec<_> =
-            eth.into_iter().chain([lark]).filter_map(|raw| link.frame(raw)).collect();
+            eth.into_iter().chain([lark]).filter_map(|raw| handle.frame(raw)).collect();
         let mut awaited: Vec<u8> = ours.iter().map(|frame| frame.id).collect();
         self.writer.send(ours).await?;
 
         while !awaited.is_empty() {
             let (frame, memory) = self.reader.frame().await?;
-            link.account.charge_message(MessageKind::Gossip, memory.bytes());
+            handle.budget.charge_message(MessageKind::Gossip, memory.bytes());
             let id = frame.id;
             let Some(raw) = layout.raw(frame)? else { continue };
             awaited.remove(awaited.iter().position(|&at| at == id).ok_or(Breach::Unexpected)?);
             if !self.is_our_network(&raw)? {
-                return Err(End::OtherNetwork);
+                return Err(ConnectionError::OtherNetwork);
             }
         }
         Ok(())

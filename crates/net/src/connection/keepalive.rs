@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
+use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::Hub;
-use crate::link::{Link, Traffic};
 use crate::rlpx::PING;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -23,13 +23,13 @@ const MIN_TIMEOUT_TICKS: u32 = 10;
 const MAX_TIMEOUT_TICKS: u32 = 30;
 
 /// Pings when needed, and returns when the peer is given up.
-pub(super) async fn until_silent(hub: &Hub, link: &Link) {
+pub(super) async fn until_silent(hub: &Hub, handle: &ConnectionHandle) {
     let (mut keepalive, mut ticks) = (Keepalive::default(), hub.ticks(TICK));
     loop {
         ticks.tick().await;
-        match keepalive.tick(&link.traffic) {
+        match keepalive.tick(&handle.traffic) {
             Verdict::Fine => {}
-            Verdict::Ping => link.outbox.push_empty(PING),
+            Verdict::Ping => handle.outbox.push_empty(PING),
             Verdict::Dead => return,
         }
     }

@@ -20,15 +20,15 @@ use larkspur_wire::{Class, PeerId, Protocol, Raw, Reputation, eth};
 use tokio::net::TcpStream;
 use tracing::debug;
 
-use self::end::End;
+use self::end::ConnectionError;
 use self::handshake::Established;
 use self::socket::{Reader, Writer};
-use crate::endings::Ending;
+use crate::close_reasons::CloseReason;
 use crate::event::Event;
+use crate::handle::{ConnectionHandle, Next, Outbox};
 use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::limits::MessageKind;
-use crate::link::{Link, Next, Outbox};
 use crate::rlpx::{Breach, PING, PONG};
 
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
@@ -46,7 +46,7 @@ pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
         Ok(established) => run(hub, established).await,
         Err(end) => {
             debug!(addr = %contact.addr, %end, "a dial failed");
-            hub.endings.lock().record(contact.id(), end.ending_of_dial());
+            hub.close_reasons.lock().record(contact.id(), end.close_reason_of_dial());
         }
     }
 }
@@ -62,29 +62,31 @@ pub(crate) async fn accept(hub: Arc<Hub>, stream: TcpStream, addr: SocketAddr) {
 }
 
 async fn run(hub: Arc<Hub>, established: Established) {
-    let Established { link, admission, mut reader, writer } = established;
-    let (peer, info) = (admission.peer, link.info.clone());
+    let Established { handle, admission, mut reader, writer } = established;
+    let (peer, info) = (admission.peer, handle.info.clone());
     debug!(peer, addr = %info.addr, inbound = info.inbound, client = info.client, "connected");
     hub.emit(Event::Connected { peer, info });
 
-    let mut writing = pin!(write(writer, &link.outbox));
+    let mut writing = pin!(write(writer, &handle.outbox));
     let (end, may_write) = tokio::select! {
-        Err(end) = read(&hub, peer, &link, &mut reader) => (end, true),
-        () = keepalive::until_silent(&hub, &link) => (End::Timeout, true),
-        () = link.account.evicted() => (End::Evicted, true),
-        () = link.outbox.closed() => (End::Closed, true),
-        written = &mut writing => (written.map_or_else(End::from, |()| End::Closed), false),
+        Err(end) = read(&hub, peer, &handle, &mut reader) => (end, true),
+        () = keepalive::until_silent(&hub, &handle) => (ConnectionError::Timeout, true),
+        () = handle.budget.evicted() => (ConnectionError::Evicted, true),
+        () = handle.outbox.closed() => (ConnectionError::Closed, true),
+        written = &mut writing => (written.map_or_else(ConnectionError::from, |()| ConnectionError::Closed), false),
     };
-    debug!(peer, addr = %link.info.addr, %end, "disconnected");
-    link.outbox.close(end.disconnect_reason());
-    if matches!(end, End::Breach(_)) {
+    debug!(peer, addr = %handle.info.addr, %end, "disconnected");
+    handle.outbox.close(end.disconnect_reason());
+    if matches!(end, ConnectionError::Breach(_)) {
         hub.report_peer(peer, Reputation::Liar);
     }
-    let has_lied = link.has_lied.load(Ordering::SeqCst);
-    if has_lied || matches!(end, End::Overdrawn) {
-        link.account.charge_offence();
+    let has_lied = handle.has_lied.load(Ordering::SeqCst);
+    if has_lied || matches!(end, ConnectionError::Overdrawn) {
+        handle.budget.charge_offence();
     }
-    hub.endings.lock().record(link.info.node, if has_lied { Ending::Lied } else { end.ending() });
+    hub.close_reasons
+        .lock()
+        .record(handle.info.node, if has_lied { CloseReason::Lied } else { end.close_reason() });
     drop(admission);
     hub.emit(Event::Disconnected { peer });
 
@@ -99,7 +101,7 @@ async fn run(hub: Arc<Hub>, established: Established) {
     tokio::select! {
         biased;
         _ = say_why => {}
-        () = link.account.evicted() => {}
+        () = handle.budget.evicted() => {}
         () = async {}, if lingering.is_none() => {}
         () = tokio::time::sleep(LINGER) => {}
     }
@@ -109,22 +111,22 @@ async fn run(hub: Arc<Hub>, established: Established) {
 async fn read(
     hub: &Hub,
     peer: PeerId,
-    link: &Link,
+    handle: &ConnectionHandle,
     reader: &mut Reader,
-) -> Result<Infallible, End> {
+) -> Result<Infallible, ConnectionError> {
     loop {
         let (frame, memory) = reader.frame().await?;
         let (payload_bytes, bytes) = (frame.payload.len(), memory.bytes());
         if frame.id == PING {
-            link.outbox.push_empty(PONG);
+            handle.outbox.push_empty(PONG);
         }
-        let raw = link.layout.raw(frame)?;
-        let kind = classify(raw.as_ref(), link);
+        let raw = handle.layout.raw(frame)?;
+        let kind = classify(raw.as_ref(), handle);
         // It was let in because a reply is awaited, but it is something else.
         if kind != MessageKind::AwaitedReply && payload_bytes > hub.max_unrequested_bytes() {
             return Err(Breach::Oversized.into());
         }
-        link.account.charge_message(kind, bytes);
+        handle.budget.charge_message(kind, bytes);
         hub.note(|manager, now| {
             if kind == MessageKind::Request {
                 manager.on_request(now, peer);
@@ -135,11 +137,11 @@ async fn read(
                 _ => manager.on_unasked(now, peer, payload_bytes + FRAME_BYTES),
             }
         })
-        .map_err(|_| End::Overdrawn)?;
+        .map_err(|_| ConnectionError::Overdrawn)?;
         match raw {
-            Some(raw) if raw.protocol == Protocol::Eth => answer_eth(&raw, link)?,
+            Some(raw) if raw.protocol == Protocol::Eth => answer_eth(&raw, handle)?,
             Some(raw) => {
-                let permit = link.traffic.pause_for(link.account.permit(kind, memory)).await;
+                let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
                 hub.emit(Event::Message { peer, raw, permit });
             }
             None => drop(memory),
@@ -148,20 +150,20 @@ async fn read(
 }
 
 /// The kind of a message, which is `None` if it belongs to the base protocol.
-fn classify(raw: Option<&Raw>, link: &Link) -> MessageKind {
+fn classify(raw: Option<&Raw>, handle: &ConnectionHandle) -> MessageKind {
     match raw.map(Raw::class) {
-        Some(Ok(Class::Response { .. })) if link.account.take_reply() => MessageKind::AwaitedReply,
+        Some(Ok(Class::Response { .. })) if handle.budget.take_reply() => MessageKind::AwaitedReply,
         Some(Ok(Class::Request)) => MessageKind::Request,
         _ => MessageKind::Gossip,
     }
 }
 
 /// We hold no Ethereum blocks or transactions, so every eth request gets an empty answer.
-fn answer_eth(raw: &Raw, link: &Link) -> Result<(), Breach> {
-    if let Some(version) = link.layout.version(Protocol::Eth)
+fn answer_eth(raw: &Raw, handle: &ConnectionHandle) -> Result<(), Breach> {
+    if let Some(version) = handle.layout.version(Protocol::Eth)
         && let Some(answer) = eth::empty_answer(raw, version)?
     {
-        link.send(answer);
+        handle.send(answer);
     }
     Ok(())
 }

@@ -12,12 +12,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
-use super::end::End;
+use super::end::ConnectionError;
 use crate::bind;
+use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{Account, Charge, Throttle};
-use crate::link::{FinalBytes, Traffic};
+use crate::limits::{Charge, PeerBudget, Throttle};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
 };
@@ -37,29 +37,29 @@ const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// Connects to `contact`, and does the RLPx handshake.
 pub(super) async fn dial(
     hub: &Arc<Hub>,
-    account: &Arc<Account>,
+    budget: &Arc<PeerBudget>,
     contact: Contact,
-) -> Result<(Reader, Writer), End> {
+) -> Result<(Reader, Writer), ConnectionError> {
     let stream = bind::connect(hub.config.listen, contact.addr).await?;
-    let (mut source, mut sink) = split(hub, account.host(), stream)?;
+    let (mut source, mut sink) = split(hub, budget.host(), stream)?;
     let initiator = Initiator::new(&hub.config.key, &contact.key);
     sink.write(initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;
-    Ok((Reader { source, opener, account: account.clone() }, Writer { sink, sealer }))
+    Ok((Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
 }
 
 /// Does the RLPx handshake with a dialler, and returns the key that it claims.
 pub(super) async fn accept(
     hub: &Arc<Hub>,
-    account: &Arc<Account>,
+    budget: &Arc<PeerBudget>,
     stream: TcpStream,
-) -> Result<(PublicKey, Reader, Writer), End> {
-    let (mut source, mut sink) = split(hub, account.host(), stream)?;
+) -> Result<(PublicKey, Reader, Writer), ConnectionError> {
+    let (mut source, mut sink) = split(hub, budget.host(), stream)?;
     let auth = source.packet().await?;
-    account.pay_for_handshake().await;
+    budget.pay_for_handshake().await;
     let rlpx::Accepted { remote, ack, sealer, opener } = rlpx::accept(&hub.config.key, &auth)?;
     sink.write(&ack).await?;
-    Ok((remote, Reader { source, opener, account: account.clone() }, Writer { sink, sealer }))
+    Ok((remote, Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
 }
 
 fn split(hub: &Arc<Hub>, host: Host, stream: TcpStream) -> io::Result<(Source, Sink)> {
@@ -76,29 +76,29 @@ fn split(hub: &Arc<Hub>, host: Host, stream: TcpStream) -> io::Result<(Source, S
 /// The frames that arrive.
 pub(super) struct Reader {
     source: Source,
-    account: Arc<Account>,
+    budget: Arc<PeerBudget>,
     pub(super) opener: Opener,
 }
 
 impl Reader {
     /// The next message, and the charge for its memory. A Disconnect ends the connection.
-    pub(super) async fn frame(&mut self) -> Result<(Frame, Charge), End> {
-        let (account, traffic) = (&self.account, self.traffic());
-        traffic.pause_for(account.pace()).await;
+    pub(super) async fn frame(&mut self) -> Result<(Frame, Charge), ConnectionError> {
+        let (budget, traffic) = (&self.budget, self.traffic());
+        traffic.pause_for(budget.pace()).await;
         let head = self.source.read(self.opener.wants()).await?;
-        self.opener.limit(account.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()));
+        self.opener.limit(budget.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()));
         self.opener.feed(head)?;
 
-        let mut memory = account.charge_memory(self.opener.wants());
-        traffic.pause_for(account.memory_within_limit()).await;
+        let mut memory = budget.charge_memory(self.opener.wants());
+        traffic.pause_for(budget.memory_within_limit()).await;
         let body = self.source.read(self.opener.wants()).await?;
         // Decompressing allocates before it is charged. Waiting again means that the limit is passed
         // by at most one message for each thread, however many bodies end at once.
-        traffic.pause_for(account.memory_within_limit()).await;
+        traffic.pause_for(budget.memory_within_limit()).await;
         let frame = self.opener.feed(body)?.expect("a head and a body make a frame");
         memory.grow_to(frame.payload.len());
         match frame.id {
-            DISCONNECT => Err(End::Left(DisconnectReason::decode(&frame.payload))),
+            DISCONNECT => Err(ConnectionError::Left(DisconnectReason::decode(&frame.payload))),
             _ => Ok((frame, memory)),
         }
     }
@@ -110,8 +110,8 @@ impl Reader {
         tokio::io::copy_buf(&mut rest, &mut tokio::io::sink()).await
     }
 
-    pub(super) fn account(&self) -> Arc<Account> {
-        self.account.clone()
+    pub(super) fn budget(&self) -> Arc<PeerBudget> {
+        self.budget.clone()
     }
 
     pub(super) fn traffic(&self) -> Arc<Traffic> {
@@ -168,7 +168,7 @@ impl Source {
     }
 
     /// A whole packet of the handshake.
-    async fn packet(&mut self) -> Result<Vec<u8>, End> {
+    async fn packet(&mut self) -> Result<Vec<u8>, ConnectionError> {
         let mut packet = self.read(PREFIX_BYTES).await?;
         let rest = rlpx::packet_bytes([packet[0], packet[1]])? - PREFIX_BYTES;
         packet.extend(self.read(rest).await?);

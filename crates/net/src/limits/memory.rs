@@ -92,28 +92,28 @@ impl MemoryBudget {
     }
 
     /// Opens the account of a connection with `host`.
-    pub(super) fn open(self: &Arc<Self>, host: Host) -> Arc<MemoryAccount> {
+    pub(super) fn open(self: &Arc<Self>, host: Host) -> Arc<PeerMemory> {
         let (mut ledger, evicted) = (self.ledger.lock(), Arc::<SetOnce<()>>::default());
         let id = ledger.next_id;
         ledger.next_id += 1;
         let entry = Entry { host, bytes: 0, charged_at_ms: 0, evicted: evicted.clone() };
         ledger.entries.insert(id, entry);
-        Arc::new(MemoryAccount { budget: self.clone(), id, evicted })
+        Arc::new(PeerMemory { budget: self.clone(), id, evicted })
     }
 }
 
 /// One connection's part of the budget.
-pub(super) struct MemoryAccount {
+pub(super) struct PeerMemory {
     budget: Arc<MemoryBudget>,
     id: u64,
     evicted: Arc<SetOnce<()>>,
 }
 
-impl MemoryAccount {
+impl PeerMemory {
     /// Charges a message of `payload_bytes`. If that passes the limit somebody is evicted, who may
     /// be this connection.
     pub(super) fn charge(self: &Arc<Self>, payload_bytes: usize) -> Charge {
-        let mut charge = Charge { account: self.clone(), bytes: 0, charged_at_ms: 0 };
+        let mut charge = Charge { peer: self.clone(), bytes: 0, charged_at_ms: 0 };
         charge.grow_to(payload_bytes);
         charge
     }
@@ -135,7 +135,7 @@ impl MemoryAccount {
     }
 }
 
-impl Drop for MemoryAccount {
+impl Drop for PeerMemory {
     fn drop(&mut self) {
         let entry = self.budget.ledger.lock().entries.remove(&self.id);
         assert!(entry.is_some_and(|entry| entry.bytes == 0));
@@ -144,7 +144,7 @@ impl Drop for MemoryAccount {
 
 /// The memory of one message. It counts until it is dropped.
 pub(crate) struct Charge {
-    account: Arc<MemoryAccount>,
+    peer: Arc<PeerMemory>,
     bytes: usize,
     charged_at_ms: u128,
 }
@@ -161,16 +161,16 @@ impl Charge {
         if more == 0 {
             return;
         }
-        let budget = &self.account.budget;
+        let budget = &self.peer.budget;
         let mut ledger = budget.ledger.lock();
         let now_ms = budget.started.elapsed().as_millis();
-        let entry = ledger.entries.get_mut(&self.account.id).expect("the account is open");
+        let entry = ledger.entries.get_mut(&self.peer.id).expect("the connection is open");
         entry.bytes += more;
         entry.charged_at_ms += more as u128 * now_ms;
         self.bytes += more;
         self.charged_at_ms += more as u128 * now_ms;
         ledger.bytes += more;
-        if self.account.evicted.initialized() {
+        if self.peer.evicted.initialized() {
             ledger.evicted_bytes += more;
         }
         ledger.evict(budget.limit_bytes, now_ms);
@@ -179,14 +179,14 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let budget = &self.account.budget;
+        let budget = &self.peer.budget;
         let mut ledger = budget.ledger.lock();
         let was_over = ledger.bytes > budget.limit_bytes;
-        let entry = ledger.entries.get_mut(&self.account.id).expect("the account is open");
+        let entry = ledger.entries.get_mut(&self.peer.id).expect("the connection is open");
         entry.bytes -= self.bytes;
         entry.charged_at_ms -= self.charged_at_ms;
         ledger.bytes -= self.bytes;
-        if self.account.evicted.initialized() {
+        if self.peer.evicted.initialized() {
             ledger.evicted_bytes -= self.bytes;
         }
         if was_over && ledger.bytes <= budget.limit_bytes {
@@ -210,7 +210,7 @@ mod tests {
     }
 
     fn is_evicted(charge: &Charge) -> bool {
-        charge.account.evicted.initialized()
+        charge.peer.evicted.initialized()
     }
 
     #[test]
@@ -251,8 +251,8 @@ mod tests {
         let budget = MemoryBudget::new(10 * MB);
         let left_behind = hold(&budget, [10, 0, 1, 1], 9 * MB);
         let next = hold(&budget, [10, 0, 0, 1], 2 * MB);
-        assert!(timeout(Duration::from_secs(60), next.account.within_limit()).await.is_err());
-        tokio::join!(next.account.within_limit(), async { drop(left_behind) });
+        assert!(timeout(Duration::from_secs(60), next.peer.within_limit()).await.is_err());
+        tokio::join!(next.peer.within_limit(), async { drop(left_behind) });
         drop(next);
         let ledger = budget.ledger.lock();
         assert_eq!((ledger.entries.len(), ledger.bytes, ledger.evicted_bytes), (0, 0, 0));

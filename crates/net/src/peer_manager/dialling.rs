@@ -14,7 +14,7 @@ use super::bans::Banned;
 use super::demand::Demand;
 use super::draw::Draw;
 use super::node::Rank;
-use super::slots::{Newcomer, Slots};
+use super::slots::{Newcomer, PeerSlots};
 use super::table::Table;
 use crate::census::{Census, Share};
 use crate::identity::Contact;
@@ -55,7 +55,7 @@ pub(super) struct Round<'a> {
     pub(super) now: Duration,
     pub(super) demand: Demand,
     pub(super) table: &'a Table,
-    pub(super) slots: Slots,
+    pub(super) slots: PeerSlots,
     pub(super) banned: Banned,
     pub(super) draw: Draw,
     pub(super) starving: bool,

@@ -30,7 +30,7 @@ use self::dialling::{DialScheduler, Round};
 use self::draw::Draw;
 pub use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
-use self::slots::{Newcomer, Room, Slots};
+use self::slots::{Newcomer, PeerSlots, Room};
 use self::table::Table;
 use crate::identity::{Contact, NodeId};
 use crate::rlpx::DisconnectReason;
@@ -358,8 +358,8 @@ impl PeerManager {
         }
     }
 
-    fn slots(&self, now: Duration) -> Slots {
-        Slots::new(now, self.demand, &self.table, self.draw, self.is_starving())
+    fn slots(&self, now: Duration) -> PeerSlots {
+        PeerSlots::new(now, self.demand, &self.table, self.draw, self.is_starving())
     }
 
     fn make_room(

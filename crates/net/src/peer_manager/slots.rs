@@ -59,7 +59,7 @@ impl Newcomer {
 
 /// An occupied slot.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Slot {
+pub(super) struct PeerSlot {
     pub(super) connection: Connection,
     pub(super) rank: Rank,
     /// Its rank before any report on it. A newcomer that ranks higher need not wait for a report.
@@ -76,7 +76,7 @@ pub(super) struct Slot {
     ticket: u64,
 }
 
-impl Slot {
+impl PeerSlot {
     fn is_outranked_by(&self, newcomer: Newcomer) -> bool {
         match self.rank {
             Rank::Useful | Rank::Static => false,
@@ -110,17 +110,17 @@ impl Slot {
 pub(super) enum Room {
     Free,
     /// This peer must be disconnected first.
-    Displace(Slot),
+    Displace(PeerSlot),
     /// The same, for the swap that is due.
-    Swap(Slot),
+    Swap(PeerSlot),
 }
 
 /// The slots at one moment. Changing it changes no connection, so dials can be planned on it.
-pub(super) struct Slots {
+pub(super) struct PeerSlots {
     now: Duration,
     demand: Demand,
     /// From the first to be given up to the last.
-    occupied: Vec<Slot>,
+    occupied: Vec<PeerSlot>,
     /// The hosts of the dials for which a slot has been [reserved](Self::reserve).
     reserved: Vec<Host>,
     census: Census,
@@ -129,7 +129,7 @@ pub(super) struct Slots {
     is_redraw_due: bool,
 }
 
-impl Slots {
+impl PeerSlots {
     pub(super) fn new(
         now: Duration,
         demand: Demand,
@@ -140,7 +140,7 @@ impl Slots {
         let min_stay = if starving { STARVING_MIN_STAY } else { MIN_STAY };
         let slot = |(node, connection): (&Node, Connection)| {
             let rank = node.rank(connection.reputation);
-            Slot {
+            PeerSlot {
                 connection,
                 rank,
                 initial_rank: node.rank(Reputation::Unknown),
@@ -182,17 +182,18 @@ impl Slots {
             return Some(Room::Free);
         }
         // A joiner is not worth a server that was found useless, which in a crowd is often only busy.
-        let eligible = |slot: &Slot| {
+        let eligible = |slot: &PeerSlot| {
             (self.starving || newcomer.holds_state || slot.initial_rank < Rank::Server)
                 && !(has_all_dials && slot.connection.inbound)
         };
-        let is_outranked = |slot: &Slot| {
+        let is_outranked = |slot: &PeerSlot| {
             slot.is_outranked_by(newcomer)
                 && (self.starving || self.is_promising(newcomer, slot))
                 && (!has_all_dials || slot.rank == Rank::Useless)
         };
         let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
-        let is_excess = |slot: &Slot| has_excess && slot.connection.inbound && !slot.is_protected;
+        let is_excess =
+            |slot: &PeerSlot| has_excess && slot.connection.inbound && !slot.is_protected;
         (self.first(|slot| eligible(slot) && is_outranked(slot)))
             .or_else(|| self.most_crowded(newcomer, eligible))
             .or_else(|| self.first(|slot| eligible(slot) && is_excess(slot)))
@@ -208,7 +209,7 @@ impl Slots {
     /// Whether `newcomer` may have `slot` without waiting for a swap. A new peer is given work before it
     /// is found out, and identities never run out, so it is judged by the servers that its subnet has.
     /// To take from a less crowded subnet most of those must be useful.
-    fn is_promising(&self, newcomer: Newcomer, slot: &Slot) -> bool {
+    fn is_promising(&self, newcomer: Newcomer, slot: &PeerSlot) -> bool {
         let servers = self.occupied.iter().filter(|slot| {
             slot.connection.host.subnet() == newcomer.host.subnet() && slot.holds_state()
         });
@@ -222,12 +223,12 @@ impl Slots {
     /// The peer that is swapped for `newcomer`, if a swap is due or no peer is useful. It leaves the
     /// subnets' shares no less even, and only a server takes the place of a peer that is not useless.
     /// An inbound peer goes if no other may, or else it could leave us none but protected ones.
-    fn for_swap(&self, newcomer: Newcomer, eligible: impl Fn(&Slot) -> bool) -> Option<Room> {
+    fn for_swap(&self, newcomer: Newcomer, eligible: impl Fn(&PeerSlot) -> bool) -> Option<Room> {
         let share = self.census.share(newcomer.host);
         // The one node that could bring us up to date may once have been found useless.
         let is_server =
             newcomer.rank == Rank::Server || (newcomer.holds_state && self.demand.is_behind());
-        let may_go = |slot: &&Slot| {
+        let may_go = |slot: &&PeerSlot| {
             let is_due =
                 self.is_swap_due || (self.starving && self.now >= slot.connection.since + MIN_STAY);
             let is_redrawn = self.is_redraw_due && slot.is_provisional && slot.share.subnet == 1;
@@ -236,7 +237,7 @@ impl Slots {
                 && slot.is_as_crowded_as(newcomer.host, share)
                 && (slot.rank == Rank::Useless || is_server)
         };
-        let order = |slot: &&Slot| {
+        let order = |slot: &&PeerSlot| {
             let Connection { inbound, since, .. } = slot.connection;
             (inbound, slot.rank > Rank::Useless, !slot.is_provisional, slot.ticket, since)
         };
@@ -271,8 +272,8 @@ impl Slots {
 
     /// The dialled peers that we have too many of, the first to be dropped first. Useless peers go
     /// first, then those that share a subnet with another, and then the lowest tickets.
-    pub(super) fn surplus(&self) -> Vec<Slot> {
-        let dialled = |slot: &&Slot| !slot.connection.inbound && slot.rank != Rank::Static;
+    pub(super) fn surplus(&self) -> Vec<PeerSlot> {
+        let dialled = |slot: &&PeerSlot| !slot.connection.inbound && slot.rank != Rank::Static;
         let mut better = Census::default();
         let mut surplus: Vec<_> = (self.occupied.iter().rev().filter(dialled))
             .map(|&slot| {
@@ -287,30 +288,30 @@ impl Slots {
     }
 
     /// The peer whose turn is over. It is never of a subnet with no more slots than the newcomer's.
-    fn next_to_rotate(&self, newcomer: Newcomer) -> Option<Slot> {
+    fn next_to_rotate(&self, newcomer: Newcomer) -> Option<PeerSlot> {
         let has_all_inbound = self.inbound() >= self.demand.max_inbound();
         let share = self.census.share(newcomer.host);
         // A synced node needs none of its inbound peers, and in time all have been useful to it.
         let kept = if self.demand.needs_peers { Rank::Useful } else { Rank::Static };
         let seniors = self.seniors();
-        let may_go = |slot: &&Slot| {
+        let may_go = |slot: &&PeerSlot| {
             slot.rank < kept
                 && (slot.connection.inbound || !has_all_inbound)
                 && slot.is_as_crowded_as(newcomer.host, share)
                 && (self.has_had_turn(slot) || slot.is_outranked_by(newcomer))
                 && !seniors.contains(&slot.connection.peer)
         };
-        let order = |slot: &&Slot| {
+        let order = |slot: &&PeerSlot| {
             (slot.rank >= Rank::Useful, !self.is_idle(slot), !self.has_had_turn(slot))
         };
         self.occupied.iter().filter(may_go).min_by_key(order).copied()
     }
 
-    fn has_had_turn(&self, slot: &Slot) -> bool {
+    fn has_had_turn(&self, slot: &PeerSlot) -> bool {
         slot.connection.inbound && self.now >= slot.connection.since + INBOUND_TURN
     }
 
-    fn is_idle(&self, slot: &Slot) -> bool {
+    fn is_idle(&self, slot: &PeerSlot) -> bool {
         slot.connection.asked_at.is_none_or(|at| self.now >= at + IDLE_TIME)
     }
 
@@ -330,14 +331,18 @@ impl Slots {
         self.occupied.len() - self.inbound() + self.reserved.len()
     }
 
-    fn first(&self, gives_way: impl Fn(&Slot) -> bool) -> Option<Room> {
+    fn first(&self, gives_way: impl Fn(&PeerSlot) -> bool) -> Option<Room> {
         self.occupied.iter().copied().find(gives_way).map(Room::Displace)
     }
 
     /// The worst peer of the most crowded subnet, if `newcomer` makes the shares more even.
-    fn most_crowded(&self, newcomer: Newcomer, eligible: impl Fn(&Slot) -> bool) -> Option<Room> {
+    fn most_crowded(
+        &self,
+        newcomer: Newcomer,
+        eligible: impl Fn(&PeerSlot) -> bool,
+    ) -> Option<Room> {
         let share = self.census.share(newcomer.host);
-        let gives_way = |slot: &&Slot| {
+        let gives_way = |slot: &&PeerSlot| {
             // A peer that we may need state from is not exchanged for one that has none.
             let is_needed = self.demand.needs_peers || !slot.connection.inbound;
             slot.has_more_than(newcomer.host, share, 2)

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
-use larkspur_net::{Config, Error, Network, random_key};
+use larkspur_net::{Config, Error, NetworkHandle, random_key};
 use larkspur_wire::{Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, eth};
 
 use crate::support::{Client, Node, config, pair, reply, until};
@@ -130,7 +130,7 @@ fn the_connection_that_a_killed_node_left_behind_does_not_block_its_next() {
 
 #[test]
 fn a_port_in_use_and_a_broken_peer_list_are_errors() {
-    let (node, start) = (Node::start(config()), |config| Network::start(config, drop).err());
+    let (node, start) = (Node::start(config()), |config| NetworkHandle::start(config, drop).err());
     let taken = Config { listen: node.network.local_addr(), ..config() };
     assert!(matches!(start(taken), Some(Error::Listen { .. })));
     let broken = vec!["enode://nonsense".to_owned()];

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use larkspur_net::rlpx::{self, Frame, Hello, Initiator, Layout, Opener, Sealer};
-use larkspur_net::{Config, Contact, Event, Network, PeerId, PeerInfo, Permit, random_key};
+use larkspur_net::{Config, Contact, Event, NetworkHandle, PeerId, PeerInfo, Permit, random_key};
 use larkspur_wire::{Encoding, Protocol, Raw, Response};
 use socket2::{Domain, Socket, Type};
 
@@ -33,7 +33,7 @@ pub(crate) fn reply(id: u64, bytes: usize) -> Raw {
 }
 
 pub(crate) struct Node {
-    pub(crate) network: Network,
+    pub(crate) network: NetworkHandle,
     pub(crate) events: Receiver<Event>,
 }
 
@@ -41,7 +41,7 @@ impl Node {
     pub(crate) fn start(config: Config) -> Self {
         let (sender, events) = channel();
         Self {
-            network: Network::start(config, move |event| _ = sender.send(event)).unwrap(),
+            network: NetworkHandle::start(config, move |event| _ = sender.send(event)).unwrap(),
             events,
         }
     }

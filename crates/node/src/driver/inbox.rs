@@ -170,7 +170,7 @@ impl Drop for Batch<'_> {
 
 #[cfg(test)]
 mod tests {
-    use larkspur_net::{Config, Event as NetEvent, Network, random_key};
+    use larkspur_net::{Config, Event as NetEvent, NetworkHandle, random_key};
     use larkspur_wire::Gossip;
 
     use super::*;
@@ -181,7 +181,7 @@ mod tests {
             let (sender, events) = crossbeam_channel::unbounded();
             let config = Config::new(random_key(), 1, ([127, 0, 0, 1], 0).into());
             let on_event = move |event| _ = sender.send(event);
-            (Network::start(Config { static_peers, ..config }, on_event).unwrap(), events)
+            (NetworkHandle::start(Config { static_peers, ..config }, on_event).unwrap(), events)
         };
         let (ours, events) = start(Vec::new());
         let (theirs, their_events) = start(vec![ours.enode()]);

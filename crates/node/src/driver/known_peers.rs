@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
-use larkspur_net::Network;
+use larkspur_net::NetworkHandle;
 use larkspur_store::OsFileSystem;
 
 use super::shared::Shared;
@@ -25,7 +25,7 @@ pub(super) fn load(path: &Path) -> Vec<String> {
 }
 
 /// Saves the list whenever it has changed, until the node stops and unparks this thread.
-pub(super) fn keep(path: &Path, shared: &Shared, net: &Network) {
+pub(super) fn keep(path: &Path, shared: &Shared, net: &NetworkHandle) {
     let (mut pause, mut saved) = (FIRST_PAUSE, Vec::new());
     loop {
         thread::park_timeout(pause);

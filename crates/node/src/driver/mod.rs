@@ -76,7 +76,7 @@ pub enum StartError {
 /// A running node. It stops when it is dropped.
 pub struct Node {
     network: Arc<Network>,
-    net: larkspur_net::Network,
+    net: larkspur_net::NetworkHandle,
     shared: Arc<Shared>,
     server: Arc<Server>,
     trust: Arc<Trust>,
@@ -126,7 +126,8 @@ impl Node {
             known_peers: known_peers::load(&datadir.peers()),
             ..config::net(&network, &settings, key)
         };
-        let net = larkspur_net::Network::start(config, router(shared.clone(), server.clone()))?;
+        let net =
+            larkspur_net::NetworkHandle::start(config, router(shared.clone(), server.clone()))?;
 
         let node = Self {
             network,
@@ -155,7 +156,7 @@ impl Node {
     fn spawn(
         &self,
         name: &str,
-        run: impl FnOnce(Arc<Shared>, larkspur_net::Network) + Send + 'static,
+        run: impl FnOnce(Arc<Shared>, larkspur_net::NetworkHandle) + Send + 'static,
     ) -> io::Result<()> {
         let (shared, net) = (self.shared.clone(), self.net.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {

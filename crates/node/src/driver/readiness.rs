@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkspur_chain::{Distrust, Header, Untrusted};
-use larkspur_net::{Ending, Network};
+use larkspur_net::{CloseReason, NetworkHandle};
 use larkspur_store::Error;
 use larkspur_sync::{Now, Phase};
 
@@ -19,7 +19,7 @@ const STALLED_WRITE: Duration = Duration::from_secs(30);
 /// Nothing useful for this long is more than a change of peers or pivot.
 const UNSERVED: Duration = Duration::from_secs(5);
 
-pub(super) fn not_synced(shared: &Shared, net: &Network) -> Reason {
+pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
     if let Some(reason) = disk_trouble(shared).or_else(|| trust_trouble(shared)) {
         return reason;
     }
@@ -29,7 +29,7 @@ pub(super) fn not_synced(shared: &Shared, net: &Network) -> Reason {
         return reason;
     }
     if report.peers.is_empty() {
-        return without_peers(net.endings(), report.rejected_header);
+        return without_peers(net.close_reasons(), report.rejected_header);
     }
     if report.unknown_validators > 0 && (report.head.is_none() || stale.is_some()) {
         return Reason::UnknownValidators(shared.chain.validators().newest_epoch());
@@ -82,18 +82,22 @@ fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
 }
 
 /// Goes by the commonest way in which the latest connections ended.
-fn without_peers(endings: Vec<(Ending, usize)>, rejected_header: Option<Untrusted>) -> Reason {
-    match (endings.first().map(|(ending, _)| *ending), rejected_header) {
-        (Some(Ending::Lied), Some(why)) => Reason::HeadersRejected(why),
-        (Some(Ending::Lied | Ending::OtherNetwork | Ending::NoSnap), _) => {
-            Reason::UnsuitablePeers(endings)
+fn without_peers(
+    close_reasons: Vec<(CloseReason, usize)>,
+    rejected_header: Option<Untrusted>,
+) -> Reason {
+    match (close_reasons.first().map(|(ending, _)| *ending), rejected_header) {
+        (Some(CloseReason::Lied), Some(why)) => Reason::HeadersRejected(why),
+        (Some(CloseReason::Lied | CloseReason::OtherNetwork | CloseReason::NoSnap), _) => {
+            Reason::UnsuitablePeers(close_reasons)
         }
-        (Some(Ending::Left(_) | Ending::HungUp | Ending::HungUpInHandshake), _) => {
-            Reason::DroppedByPeers(endings)
+        (Some(CloseReason::Left(_) | CloseReason::HungUp | CloseReason::HungUpInHandshake), _) => {
+            Reason::DroppedByPeers(close_reasons)
         }
-        (Some(Ending::Unreachable(_) | Ending::TimedOut | Ending::Dropped) | None, _) => {
-            Reason::NoPeers(endings)
-        }
+        (
+            Some(CloseReason::Unreachable(_) | CloseReason::TimedOut | CloseReason::Dropped) | None,
+            _,
+        ) => Reason::NoPeers(close_reasons),
     }
 }
 

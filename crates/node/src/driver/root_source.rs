@@ -14,7 +14,7 @@ use std::{io, thread};
 
 use alloy_primitives::{B256, FixedBytes, U64};
 use larkspur_chain::{EthChain, Header, Network, TrustedHeader};
-use larkspur_net::Network as Net;
+use larkspur_net::NetworkHandle as Net;
 use larkspur_sync::Event;
 use larkspur_wire::eth;
 use serde::Deserialize;

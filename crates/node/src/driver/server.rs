@@ -10,7 +10,7 @@ use std::task::{Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use larkspur_net::{Network, NodeId, PeerId, PeerInfo, Permit, Reputation};
+use larkspur_net::{NetworkHandle, NodeId, PeerId, PeerInfo, Permit, Reputation};
 use larkspur_serve::{Queue, RequestLog, Turn, cost};
 use larkspur_wire::{Host, Raw, Request, Response};
 use parking_lot::Mutex;
@@ -118,7 +118,7 @@ impl Server {
         }
     }
 
-    pub(super) fn run(&self, service: Service, net: &Network) {
+    pub(super) fn run(&self, service: Service, net: &NetworkHandle) {
         // On Linux this applies to the calling thread alone.
         #[cfg(target_os = "linux")]
         if service == Service::State {
@@ -143,7 +143,7 @@ impl Server {
         }
     }
 
-    fn next(&self, pending: &Arc<Pending>, net: &Network) -> Option<(Turn, (Raw, Permit))> {
+    fn next(&self, pending: &Arc<Pending>, net: &NetworkHandle) -> Option<(Turn, (Raw, Permit))> {
         let waker = Waker::from(pending.clone());
         let (this, began, mut is_idle) = (thread::current(), Instant::now(), false);
         loop {

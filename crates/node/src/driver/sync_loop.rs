@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use alloy_rlp::Encodable;
-use larkspur_net::{Network, PeerId};
+use larkspur_net::{NetworkHandle, PeerId};
 use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -15,7 +15,7 @@ use super::shared::Shared;
 const CHECKER_NICENESS: i32 = 7;
 
 /// Runs the engine until the node stops.
-pub(super) fn run(shared: &Shared, net: &Network, engine: Engine) {
+pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine) {
     let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
     let checkers = checkers.thread_name(|_| "checker".into());
     // On Linux this applies to the calling thread alone.
@@ -40,7 +40,7 @@ pub(super) fn run(shared: &Shared, net: &Network, engine: Engine) {
 
 struct SyncLoop<'a> {
     shared: &'a Shared,
-    net: &'a Network,
+    net: &'a NetworkHandle,
     engine: Engine,
     /// The store's writer has rayon's own threads. If it shared these, each step of a write would wait
     /// for the replies that were queued before it.

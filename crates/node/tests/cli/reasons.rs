@@ -39,7 +39,7 @@ fn start_with(place: &Place, network: &Network, peer: &str) -> Running {
 
 #[test]
 fn a_peer_that_drops_us_is_quoted_and_one_that_has_gone_is_unreachable() {
-    let handle = Arc::new(OnceLock::<larkspur_net::Network>::new());
+    let handle = Arc::new(OnceLock::<larkspur_net::NetworkHandle>::new());
     let own = handle.clone();
     let drop_at_once = move |event| {
         if let Event::Connected { peer, .. } = event {
@@ -51,7 +51,8 @@ fn a_peer_that_drops_us_is_quoted_and_one_that_has_gone_is_unreachable() {
         }
     };
     let config = Config::new(random_key(), 7, "127.0.0.1:0".parse().unwrap());
-    let peer = handle.get_or_init(|| larkspur_net::Network::start(config, drop_at_once).unwrap());
+    let peer =
+        handle.get_or_init(|| larkspur_net::NetworkHandle::start(config, drop_at_once).unwrap());
 
     let place = Place::new();
     let node = place.start(&format!("{RUN} --peer {}", peer.enode()));

@@ -18,4 +18,4 @@ pub(crate) use self::verify::Verdict;
 pub use self::verify::{Verified, Verify};
 pub(crate) use self::waiting::{SavedBlock, WaitingBlocks};
 pub(crate) use self::write::{Change, Held, Outcome};
-pub use self::write::{Checkpoint, Write, Written};
+pub use self::write::{Checkpoint, Write, WriteResult};

@@ -31,7 +31,7 @@ pub(crate) enum Change {
 
 /// What a [`Write`] did.
 #[derive(Debug)]
-pub struct Written {
+pub struct WriteResult {
     pub(crate) outcome: Outcome,
     pub(crate) held: Held,
 }
@@ -78,7 +78,7 @@ pub(crate) enum Outcome {
 
 impl Write {
     /// Makes the change. After an error the store must be opened again.
-    pub fn run(self, store: &mut Store) -> Result<Written> {
+    pub fn run(self, store: &mut Store) -> Result<WriteResult> {
         let outcome = match self.0 {
             Change::Proven(proven) => Outcome::Stored(store.write_all(&proven)?),
             Change::Healed(spans) => Outcome::Stored(store.write(&Proven::from_healed(spans))?),
@@ -95,7 +95,7 @@ impl Write {
             }
             Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
         };
-        Ok(Written { outcome, held: Held::of(store) })
+        Ok(WriteResult { outcome, held: Held::of(store) })
     }
 }
 

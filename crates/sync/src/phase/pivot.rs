@@ -51,7 +51,7 @@ pub(super) struct PivotSelector {
 
 /// All that a choice of the pivot depends on.
 #[derive(Clone, Copy)]
-pub(super) struct Situation<'a> {
+pub(super) struct PivotInputs<'a> {
     pub pivot: Option<Pivot>,
     /// The lowest number that would be progress.
     pub lowest: u64,
@@ -96,20 +96,20 @@ impl PivotSelector {
     }
 
     /// The pivot to use from now on.
-    pub(super) fn select(&mut self, situation: Situation<'_>) -> Option<Pivot> {
-        if !std::mem::take(&mut self.in_doubt) && situation.pivot.is_some() {
-            return situation.pivot;
+    pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
+        if !std::mem::take(&mut self.in_doubt) && inputs.pivot.is_some() {
+            return inputs.pivot;
         }
         // What others merely say is heard only when no credible peer offers anything.
-        let mut candidates = self.count_votes(situation, |peer| peer.is_credible(situation.now));
+        let mut candidates = self.count_votes(inputs, |peer| peer.is_credible(inputs.now));
         if candidates.is_empty() {
-            candidates = self.count_votes(situation, |_| true);
+            candidates = self.count_votes(inputs, |_| true);
         }
-        let advanced = situation.pivot.filter(|_| situation.may_advance);
+        let advanced = inputs.pivot.filter(|_| inputs.may_advance);
         let stride_seconds = self.root_interval.as_secs_f64() * self.stride as f64;
-        let stride = if situation.seconds_left < stride_seconds { 1 } else { self.stride };
+        let stride = if inputs.seconds_left < stride_seconds { 1 } else { self.stride };
         let advanced = advanced.and_then(|current| self.advance(current, stride, &candidates));
-        advanced.or_else(|| self.choose(situation.pivot, situation.passes_lost, &candidates))
+        advanced.or_else(|| self.choose(inputs.pivot, inputs.passes_lost, &candidates))
     }
 
     /// The newer root to move to from a pivot that is still held, if it is time.
@@ -127,10 +127,10 @@ impl PivotSelector {
     /// The roots that would be progress and that any of the `voters` holds, oldest first.
     fn count_votes(
         &self,
-        situation: Situation<'_>,
+        inputs: PivotInputs<'_>,
         voters: impl Fn(&Peer) -> bool,
     ) -> Vec<Candidate> {
-        let Situation { lowest, headers, peers, unix_ms, .. } = situation;
+        let PivotInputs { lowest, headers, peers, unix_ms, .. } = inputs;
         let ballots: Vec<_> = (peers.all().filter(|peer| voters(peer)))
             .filter_map(|peer| Some((peer.holdings().roots()?, peers.weight(peer))))
             .collect();

@@ -12,7 +12,7 @@ use larkspur_trie::Proven;
 use larkspur_wire::PeerId;
 
 use super::follower::Follower;
-use super::pivot::{PivotSelector, Situation};
+use super::pivot::{PivotInputs, PivotSelector};
 use super::readiness::{Readiness, Ready};
 use super::resume::Resume;
 use super::submissions::{Rejection, Submissions};
@@ -21,7 +21,7 @@ use crate::chain::{Chain, Fetcher, Freshness, Headers};
 use crate::config::{Config, RollForward};
 use crate::jobs::{
     Backlog, Change, Checkpoint, HealReply, Held, Outbox, Outcome, ReadSketches, Sketches, Usage,
-    WaitingBlocks, Write, Written,
+    WaitingBlocks, Write, WriteResult,
 };
 use crate::peers::Peers;
 use crate::requests::Scheduler;
@@ -61,7 +61,7 @@ enum Mode {
 
 /// The parts of the engine that a [`Syncer`] consults and does not own.
 #[derive(Clone, Copy)]
-pub(crate) struct Surroundings<'a> {
+pub(crate) struct Context<'a> {
     pub chain: &'a Chain,
     pub peers: &'a Peers,
     pub requests: &'a Scheduler,
@@ -141,8 +141,8 @@ impl Syncer {
     }
 
     /// The permission to answer, at the step in which it is earned.
-    pub(crate) fn update_readiness(&mut self, around: Surroundings<'_>) -> Option<Ready> {
-        let Surroundings { chain, now, unix_ms, .. } = around;
+    pub(crate) fn update_readiness(&mut self, around: Context<'_>) -> Option<Ready> {
+        let Context { chain, now, unix_ms, .. } = around;
         let heard = chain.headers().newest().map(|header| &**header);
         let held = self.held.newest.as_ref().filter(|held| !chain.is_abandoned(held));
         let mut held = held.map(|held| &**held);
@@ -297,7 +297,7 @@ impl Syncer {
     }
 
     /// Takes in the result of the oldest write.
-    pub(crate) fn on_written(&mut self, Written { outcome, held }: Written, now: Duration) {
+    pub(crate) fn on_written(&mut self, WriteResult { outcome, held }: WriteResult, now: Duration) {
         self.held = held;
         match (outcome, &self.mode) {
             (Outcome::Stored(stored), _) => self.on_stored(stored),
@@ -341,8 +341,8 @@ impl Syncer {
     }
 
     /// Takes the store one step further, if it can go without a peer's reply.
-    pub(crate) fn advance(&mut self, around: Surroundings<'_>) {
-        let Surroundings { chain, peers, now, .. } = around;
+    pub(crate) fn advance(&mut self, around: Context<'_>) {
+        let Context { chain, peers, now, .. } = around;
         let head = match &self.mode {
             Mode::Committing { .. } | Mode::Replaying => return,
             Mode::Complete(head) => Some(head.clone()),
@@ -380,8 +380,8 @@ impl Syncer {
     }
 
     /// The blocks to apply to the base, from a validator or from peers, and the header of the last.
-    fn next_blocks(&mut self, around: Surroundings<'_>) -> Option<(Vec<Bytes>, TrustedHeader)> {
-        let Surroundings { chain, peers, now, .. } = around;
+    fn next_blocks(&mut self, around: Context<'_>) -> Option<(Vec<Bytes>, TrustedHeader)> {
+        let Context { chain, peers, now, .. } = around;
         let (base, fetched) = (self.follower.base(), self.follower.next_blocks(chain.blocks()));
         let is_coming = || {
             let next = base.map_or(0, |base| base.number.saturating_add(1));
@@ -402,10 +402,10 @@ impl Syncer {
     }
 
     /// Goes on by ranges and healing, toward a pivot whose number is at least `lowest`.
-    fn sync(&mut self, lowest: u64, complete: bool, around: Surroundings<'_>) {
-        let Surroundings { chain, peers, now, .. } = around;
+    fn sync(&mut self, lowest: u64, complete: bool, around: Context<'_>) {
+        let Context { chain, peers, now, .. } = around;
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
-        let pivot = self.pivot.select(Situation {
+        let pivot = self.pivot.select(PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
             passes_lost: self.snap.passes_lost(),
@@ -438,7 +438,7 @@ impl Syncer {
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
-    fn may_advance_pivot(&self, lead_bytes: f64, around: Surroundings<'_>) -> bool {
+    fn may_advance_pivot(&self, lead_bytes: f64, around: Context<'_>) -> bool {
         let (Some(roller), Some(pivot)) = (&self.roller, self.snap.pivot()) else { return false };
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
@@ -451,8 +451,8 @@ impl Syncer {
     }
 
     /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.
-    fn roll_forward(&mut self, lead_bytes: f64, around: Surroundings<'_>) -> Option<Range<u64>> {
-        let Surroundings { chain, requests, now, .. } = around;
+    fn roll_forward(&mut self, lead_bytes: f64, around: Context<'_>) -> Option<Range<u64>> {
+        let Context { chain, requests, now, .. } = around;
         let (roller, pivot) = (self.roller.as_mut()?, self.snap.pivot()?.number);
         // Blocks that arrive meanwhile are applied together, and no more are fetched than can be.
         if !self.backlog.is_written(self.last_roll_write) {
@@ -523,7 +523,7 @@ impl Syncer {
 }
 
 /// The oldest block from `number` on that is worth waiting for, if it could be checked.
-fn first_block_offered(number: u64, around: Surroundings<'_>) -> Option<u64> {
+fn first_block_offered(number: u64, around: Context<'_>) -> Option<u64> {
     let first = around.peers.first_common_block(number, around.now)?;
     around.chain.can_check_block(first).then_some(first)
 }

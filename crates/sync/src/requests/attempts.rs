@@ -19,7 +19,7 @@ pub(super) type AttemptId = u64;
 
 /// What earlier attempts at the same work have shown.
 #[derive(Clone, Debug, Default)]
-pub(super) struct History {
+pub(super) struct PastAttempts {
     /// Every peer that has had it.
     pub tried: BTreeSet<PeerId>,
     /// How many requests for it have come to nothing since it last advanced. The next attempt goes
@@ -29,7 +29,7 @@ pub(super) struct History {
 
 /// How one peer's request ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Ending {
+pub(super) enum RequestOutcome {
     /// It proved all of the task.
     Complete,
     /// It proved a fair part of the task.
@@ -42,7 +42,7 @@ pub(super) enum Ending {
 #[derive(Debug)]
 pub(super) struct Attempt {
     assignment: Arc<Assignment>,
-    earlier: History,
+    earlier: PastAttempts,
     started: Duration,
     /// When it is late. No holder can put this off.
     deadline: Duration,
@@ -54,12 +54,12 @@ enum Holder {
     Asked,
     /// Its reply has arrived, and is not verified yet.
     Replied,
-    Ended(Ending),
+    Ended(RequestOutcome),
 }
 
 /// Where an attempt stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Status {
+pub(super) enum AttemptState {
     /// A reply is due, or is being verified.
     Waiting,
     /// No reply has come by the deadline.
@@ -91,18 +91,18 @@ impl Attempt {
         self.holders.keys().copied()
     }
 
-    pub(super) fn status(&self, now: Duration) -> Status {
+    pub(super) fn status(&self, now: Duration) -> AttemptState {
         let any = |state| self.holders.values().any(|holder| *holder == state);
-        if any(Holder::Ended(Ending::Complete)) {
-            Status::Complete
+        if any(Holder::Ended(RequestOutcome::Complete)) {
+            AttemptState::Complete
         } else if self.has_reply() {
-            Status::Waiting
+            AttemptState::Waiting
         } else if self.has_advanced() || !any(Holder::Asked) {
-            Status::Unfinished
+            AttemptState::Unfinished
         } else if now > self.deadline {
-            Status::Late
+            AttemptState::Late
         } else {
-            Status::Waiting
+            AttemptState::Waiting
         }
     }
 
@@ -112,16 +112,16 @@ impl Attempt {
     }
 
     pub(super) fn has_advanced(&self) -> bool {
-        self.holders.values().any(|holder| *holder == Holder::Ended(Ending::Partial))
+        self.holders.values().any(|holder| *holder == Holder::Ended(RequestOutcome::Partial))
     }
 
     /// The history for the next attempt at whatever this one leaves open.
-    pub(super) fn history(&self) -> History {
+    pub(super) fn history(&self) -> PastAttempts {
         if self.has_advanced() {
-            return History { tried: self.holders().collect(), failures: 0 };
+            return PastAttempts { tried: self.holders().collect(), failures: 0 };
         }
         let tried = self.earlier.tried.iter().copied().chain(self.holders()).collect();
-        History { tried, failures: self.earlier.failures + self.holders.len() }
+        PastAttempts { tried, failures: self.earlier.failures + self.holders.len() }
     }
 }
 
@@ -137,7 +137,7 @@ impl Attempts {
     pub(super) fn begin(
         &mut self,
         assignment: Assignment,
-        earlier: History,
+        earlier: PastAttempts,
         now: Duration,
         deadline: Duration,
     ) -> AttemptId {
@@ -165,7 +165,11 @@ impl Attempts {
     }
 
     /// The attempts whose status `which` picks.
-    pub(super) fn ids(&self, now: Duration, which: impl Fn(Status) -> bool) -> Vec<AttemptId> {
+    pub(super) fn ids(
+        &self,
+        now: Duration,
+        which: impl Fn(AttemptState) -> bool,
+    ) -> Vec<AttemptId> {
         self.by_id.iter().filter(|(_, it)| which(it.status(now))).map(|(id, _)| *id).collect()
     }
 
@@ -181,8 +185,8 @@ impl Attempts {
         self.set(id, peer, Holder::Replied);
     }
 
-    pub(super) fn on_ended(&mut self, id: AttemptId, peer: PeerId, ending: Ending) {
-        self.set(id, peer, Holder::Ended(ending));
+    pub(super) fn on_ended(&mut self, id: AttemptId, peer: PeerId, outcome: RequestOutcome) {
+        self.set(id, peer, Holder::Ended(outcome));
     }
 
     /// A request may outlive its attempt, and then has nothing to update.

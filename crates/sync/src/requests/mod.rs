@@ -6,7 +6,7 @@ mod active_peers;
 mod attempts;
 mod choice;
 mod dispatch;
-mod link;
+mod downlink;
 mod proof_cache;
 mod scheduler;
 mod table;

@@ -16,7 +16,7 @@ const SAMPLE_BYTES: u64 = 1024;
 
 /// Real contracts from all over the state, since a request for invented ones is cheap to turn down.
 #[derive(Debug)]
-pub struct Arsenal {
+pub struct KnownContracts {
     contracts: Vec<B256>,
     codes: Vec<B256>,
 }
@@ -29,7 +29,7 @@ fn from_anywhere(rng: &mut SeededRng) -> Span {
     Span { first: any_key(rng), ..Span::ALL }
 }
 
-impl Arsenal {
+impl KnownContracts {
     /// Samples the newest state for requests of up to `items` accounts, paths or hashes.
     pub fn gather(replica: &Replica, items: usize, seed: u64) -> Self {
         let rng = &mut SeededRng::seed_from_u64(seed);

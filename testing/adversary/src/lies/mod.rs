@@ -28,7 +28,7 @@ use rand::{Rng, SeedableRng};
 use crate::Behaviour;
 use crate::SeededRng;
 pub use laggard::Lag;
-pub use leech::Arsenal;
+pub use leech::KnownContracts;
 pub use replica::Replica;
 pub use waster::{Chatter, unknown_header};
 
@@ -245,8 +245,8 @@ impl Liar {
     }
 
     /// One more costly request for a `leech` to send.
-    pub fn leech(&mut self, arsenal: &Arsenal, replica: &Replica) -> Option<Raw> {
-        let (misbehaviour, raw) = arsenal.fire(replica, &mut self.rng)?;
+    pub fn leech(&mut self, contracts: &KnownContracts, replica: &Replica) -> Option<Raw> {
+        let (misbehaviour, raw) = contracts.fire(replica, &mut self.rng)?;
         self.count(misbehaviour);
         Some(raw)
     }

@@ -180,9 +180,9 @@ fn a_sybil_answers_rightly_and_takes_a_second_for_each_kilobyte_of_state() {
 fn a_leech_asks_for_what_a_server_really_has() {
     let (chain, mut liar) = (chain(), Liar::new(Behaviour::Leech, 1, 0));
     let replica = chain.replica(Behaviour::Honest);
-    let arsenal = Arsenal::gather(replica, 100, 1);
+    let contracts = KnownContracts::gather(replica, 100, 1);
     for _ in 0..100 {
-        let raw = liar.leech(&arsenal, replica).unwrap();
+        let raw = liar.leech(&contracts, replica).unwrap();
         let (_, encoding, request) = Request::decode(&raw).unwrap();
         assert_eq!((raw.class(), request.bytes()), (Ok(Class::Request), u64::MAX));
         assert!(request.root().is_none() || !replica.answer(&request, encoding).is_refusal());

@@ -41,8 +41,8 @@ pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 impl Ledger {
-    pub(crate) fn entry(&self, shelf: &str, inode: u64) -> PathBuf {
-        self.dir.join(shelf).join(inode.to_string())
+    pub(crate) fn entry(&self, cache_entry: &str, inode: u64) -> PathBuf {
+        self.dir.join(cache_entry).join(inode.to_string())
     }
 
     /// Records that the file or folder at `path` has been synced.
@@ -76,10 +76,10 @@ impl Ledger {
     }
 
     /// Sets an entry in one step.
-    pub(crate) fn publish(&self, contents: &[u8], shelf: &str, inode: u64) -> io::Result<()> {
+    pub(crate) fn publish(&self, contents: &[u8], cache_entry: &str, inode: u64) -> io::Result<()> {
         let draft = self.dir.join("draft");
         fs::write(&draft, contents)?;
-        fs::rename(draft, self.entry(shelf, inode))
+        fs::rename(draft, self.entry(cache_entry, inode))
     }
 
     /// Pins the files in `folder`, and returns its listing.
@@ -114,8 +114,8 @@ impl Ledger {
             let metadata = pin?.metadata()?;
             if metadata.nlink() == 1 && !named.contains(&metadata.ino()) {
                 // The pin goes last: until then no new file can take the number.
-                for shelf in ["copies", "lengths", "pins"] {
-                    if_present(fs::remove_file(self.entry(shelf, metadata.ino())))?;
+                for cache_entry in ["copies", "lengths", "pins"] {
+                    if_present(fs::remove_file(self.entry(cache_entry, metadata.ino())))?;
                 }
             }
         }

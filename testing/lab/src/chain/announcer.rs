@@ -6,14 +6,14 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use larkspur_chain::TrustedHeader;
-use larkspur_net::{Contact, Event, Network, PeerId};
+use larkspur_net::{Contact, Event, NetworkHandle, PeerId};
 use larkspur_wire::{Gossip, MAX_HEADERS, Raw, Request, Response};
 
-use super::audience::{Audience, Role, Step};
 use super::producer::Made;
+use super::recipients::{Recipients, Role, Step};
 use crate::scenario;
 
-/// How often the audience is looked at: soon enough after a kill that no root is late.
+/// How often the recipients are looked at: soon enough after a kill that no root is late.
 const TICK: Duration = Duration::from_millis(100);
 
 /// A peer with this much unread gets no more answers.
@@ -28,9 +28,9 @@ pub(super) enum News {
 }
 
 pub(super) struct Announcer {
-    network: Network,
+    network: NetworkHandle,
     contacts: Vec<Contact>,
-    audience: Audience,
+    recipients: Recipients,
     /// The index of the node at each connection.
     peers: HashMap<PeerId, usize>,
     /// Consecutive blocks, oldest first.
@@ -42,14 +42,14 @@ pub(super) struct Announcer {
 
 impl Announcer {
     pub(super) fn new(
-        network: Network,
+        network: NetworkHandle,
         guests: Vec<(Role, Contact)>,
         chain: &scenario::Chain,
     ) -> Self {
         let roles = guests.iter().map(|(role, _)| *role);
         Self {
             network,
-            audience: Audience::new(roles, chain.root_interval, Instant::now()),
+            recipients: Recipients::new(roles, chain.root_interval, Instant::now()),
             contacts: guests.into_iter().map(|(_, contact)| contact).collect(),
             peers: HashMap::new(),
             recent: VecDeque::new(),
@@ -76,7 +76,7 @@ impl Announcer {
     }
 
     fn seat(&mut self) {
-        for step in self.audience.steps(Instant::now()) {
+        for step in self.recipients.steps(Instant::now()) {
             match step {
                 Step::Dial(node) => self.network.dial(self.contacts[node]),
                 Step::Drop(node) => {
@@ -129,7 +129,7 @@ impl Announcer {
                     return self.network.disconnect(peer);
                 };
                 self.peers.insert(peer, node);
-                self.audience.seen(node, Instant::now());
+                self.recipients.seen(node, Instant::now());
                 self.announce(peer, MAX_HEADERS);
             }
             Event::Message { peer, raw, .. } => {
@@ -138,13 +138,13 @@ impl Announcer {
                     .is_some_and(|number| number.saturating_add(1) >= self.head())
                     && let Some(node) = self.peers.get(&peer)
                 {
-                    self.audience.seen(*node, Instant::now());
+                    self.recipients.seen(*node, Instant::now());
                 }
             }
             Event::Disconnected { peer } => {
                 let left = self.peers.remove(&peer);
                 if let Some(node) = left.filter(|node| !self.peers.values().any(|at| at == node)) {
-                    self.audience.gone(node);
+                    self.recipients.gone(node);
                 }
             }
         }
@@ -191,9 +191,9 @@ mod tests {
     use super::*;
     use crate::chain::{NETWORK_ID, Validators};
 
-    fn start(on_event: impl Fn(Event) + Send + Sync + 'static) -> Network {
+    fn start(on_event: impl Fn(Event) + Send + Sync + 'static) -> NetworkHandle {
         let config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
-        Network::start(config, on_event).unwrap()
+        NetworkHandle::start(config, on_event).unwrap()
     }
 
     #[test]

@@ -1,13 +1,13 @@
 //! The lab's chain: it makes a block each root interval, signs its root, and serves no state.
 //!
 //! `producer` makes the blocks and writes the [`Log`]; `announcer` announces them over lark/1, to the
-//! few nodes that `audience` picks.
+//! few nodes that `recipients` picks.
 
 mod announcer;
-mod audience;
 mod log;
 mod process;
 mod producer;
+mod recipients;
 
 use larkspur_chain::Network;
 

@@ -7,11 +7,11 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use larkspur_net::Network;
+use larkspur_net::NetworkHandle;
 
 use super::announcer::{Announcer, News};
-use super::audience::Role;
 use super::producer::Producer;
+use super::recipients::Role;
 use crate::actor::{Actor, Error, contact, lines};
 use crate::scenario::Scenario;
 
@@ -20,9 +20,9 @@ use crate::scenario::Scenario;
 pub struct Args {
     #[command(flatten)]
     actor: Actor,
-    /// The base, which is cloned again if that clone is lost or damaged.
+    /// The first state, which is cloned again if that clone is lost or damaged.
     #[arg(long)]
-    base: Option<PathBuf>,
+    first_state: Option<PathBuf>,
     /// The log of roots, outside the data folder.
     #[arg(long)]
     log: PathBuf,
@@ -55,7 +55,7 @@ pub fn main(args: Args) -> Result<(), Error> {
     let config = args.actor.config(&args.actor.network()?, 0)?;
     let (news, heard) = channel();
     let events = news.clone();
-    let network = Network::start(config, move |event| {
+    let network = NetworkHandle::start(config, move |event| {
         events.send(News::Net(event)).ok();
     })?;
     let announcer = Announcer::new(network, guests, &scenario.chain);
@@ -66,10 +66,10 @@ pub fn main(args: Args) -> Result<(), Error> {
         eprintln!("{error}");
         let lost =
             matches!(error, Error::NoState | Error::Store(larkspur_store::Error::Damaged(_)));
-        match &args.base {
-            Some(base) if lost => match renew(&datadir.state(), base) {
+        match &args.first_state {
+            Some(first_state) if lost => match renew(&datadir.state(), first_state) {
                 Ok(()) => continue,
-                Err(error) => eprintln!("cannot clone the base: {error}"),
+                Err(error) => eprintln!("cannot clone the first state: {error}"),
             },
             _ if matches!(error, Error::Store(_)) => {}
             _ => return Err(error),
@@ -78,10 +78,10 @@ pub fn main(args: Args) -> Result<(), Error> {
     }
 }
 
-/// Replaces the store in `dir` by a new clone of `base`.
-fn renew(dir: &Path, base: &Path) -> io::Result<()> {
+/// Replaces the store in `dir` by a new clone of `first_state`.
+fn renew(dir: &Path, first_state: &Path) -> io::Result<()> {
     fs::remove_dir_all(dir)?;
-    larkspur_state::clone_store(base, dir)
+    larkspur_state::clone_store(first_state, dir)
 }
 
 /// Makes blocks until the store fails.

@@ -138,25 +138,25 @@ impl Judge {
         if started_ms.is_some_and(|started_ms| started_ms > visit.sent_ms) {
             return None;
         }
-        let mut hearing = Hearing { judge: self, node, visit };
-        hearing.presence();
-        hearing.statuses()?;
-        hearing.completion();
-        visit.probes.iter().for_each(|probe| hearing.probe(probe));
+        let mut check = VisitCheck { judge: self, node, visit };
+        check.presence();
+        check.statuses()?;
+        check.completion();
+        visit.probes.iter().for_each(|probe| check.probe(probe));
         let right: Vec<_> =
-            visit.reads.iter().map(|(read, answer)| hearing.read(read, answer)).collect();
+            visit.reads.iter().map(|(read, answer)| check.read(read, answer)).collect();
         *right.first()?
     }
 }
 
 /// One visit being judged.
-struct Hearing<'a> {
+struct VisitCheck<'a> {
     judge: &'a mut Judge,
     node: usize,
     visit: &'a Visit,
 }
 
-impl Hearing<'_> {
+impl VisitCheck<'_> {
     fn case(&self) -> &Case {
         &self.judge.cases[self.node]
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use larkspur_net::{Config, Contact, Error, Event, Network, NodeId, PeerId, random_key};
+use larkspur_net::{Config, Contact, Error, Event, NetworkHandle, NodeId, PeerId, random_key};
 use larkspur_wire::{Class, Encoding, Request, Response};
 use parking_lot::Mutex;
 
@@ -18,20 +18,20 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The checker's end of the network.
 pub(super) struct Prober {
-    network: Network,
-    switchboard: Arc<Mutex<Switchboard>>,
+    network: NetworkHandle,
+    router: Arc<Mutex<Router>>,
 }
 
 /// Who waits for which node's events.
 #[derive(Default)]
-struct Switchboard {
+struct Router {
     dialling: HashMap<NodeId, Sender<Event>>,
     connected: HashMap<PeerId, Sender<Event>>,
     /// Connections that came after their caller had given up.
     strays: Vec<PeerId>,
 }
 
-impl Switchboard {
+impl Router {
     fn route(&mut self, event: Event) {
         let caller = match &event {
             Event::Connected { peer, info } => {
@@ -54,22 +54,22 @@ impl Prober {
     pub(super) fn start() -> Result<Self, Error> {
         let mut config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
         (config.max_peers, config.needs_peers) = (0, false);
-        let switchboard = Arc::new(Mutex::new(Switchboard::default()));
-        let events = switchboard.clone();
-        let network = Network::start(config, move |event| events.lock().route(event))?;
-        Ok(Self { network, switchboard })
+        let router = Arc::new(Mutex::new(Router::default()));
+        let events = router.clone();
+        let network = NetworkHandle::start(config, move |event| events.lock().route(event))?;
+        Ok(Self { network, router })
     }
 
     /// Connects to a node, if it lets us in.
     pub(super) fn call(&self, contact: &Contact) -> Option<Call<'_>> {
-        let strays = std::mem::take(&mut self.switchboard.lock().strays);
+        let strays = std::mem::take(&mut self.router.lock().strays);
         strays.into_iter().for_each(|peer| self.network.disconnect(peer));
 
         let (caller, events) = channel();
-        self.switchboard.lock().dialling.insert(contact.id(), caller);
+        self.router.lock().dialling.insert(contact.id(), caller);
         self.network.dial(*contact);
         let first = events.recv_timeout(TIMEOUT).ok();
-        self.switchboard.lock().dialling.remove(&contact.id());
+        self.router.lock().dialling.remove(&contact.id());
         let Event::Connected { peer, .. } = first.or_else(|| events.try_recv().ok())? else {
             return None;
         };
@@ -80,7 +80,7 @@ impl Prober {
 
 /// A connection to one node, which is closed when this is dropped.
 pub(super) struct Call<'a> {
-    network: &'a Network,
+    network: &'a NetworkHandle,
     peer: PeerId,
     events: Receiver<Event>,
     deadline: Instant,

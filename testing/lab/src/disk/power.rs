@@ -27,8 +27,8 @@ pub struct Loss {
 /// Starts a new ledger, in which all that is under `data` is synced.
 pub(super) fn settle(ledger: &Ledger, data: &Path) -> io::Result<()> {
     if_present(fs::remove_dir_all(&ledger.dir))?;
-    for shelf in ["pins", "lengths", "copies", "listings"] {
-        fs::create_dir_all(ledger.dir.join(shelf))?;
+    for cache_entry in ["pins", "lengths", "copies", "listings"] {
+        fs::create_dir_all(ledger.dir.join(cache_entry))?;
     }
     walk(data)?.iter().try_for_each(|(path, _)| ledger.synced(path))?;
     ledger.synced(data)

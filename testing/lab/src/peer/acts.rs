@@ -2,7 +2,7 @@
 
 use larkspur_adversary::lies::{Act, BadFrame};
 use larkspur_net::rlpx::{Layout, Sealer};
-use larkspur_net::{Network, PeerId};
+use larkspur_net::{NetworkHandle, PeerId};
 
 /// The id of the first message after the base protocol's, which every connection knows.
 const FIRST_ID: u8 = 0x10;
@@ -13,7 +13,7 @@ const UNKNOWN_ID: u8 = 0x7f;
 /// Snappy's way of saying that 4 GiB follow.
 const HUGE_LENGTH: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 0x0f];
 
-pub(super) fn perform(network: &Network, peer: PeerId, act: Act) {
+pub(super) fn perform(network: &NetworkHandle, peer: PeerId, act: Act) {
     match act {
         Act::Send(raw) => network.send(peer, raw),
         Act::HangUp => network.close_with(peer, |_, _| Vec::new()),

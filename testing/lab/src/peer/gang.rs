@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_adversary::gang::{Asking, Gang, Member, Strategy, first_item};
 use larkspur_adversary::lies::{Act, Asked, Replica};
-use larkspur_net::{Contact, Network, NodeId, PeerId};
+use larkspur_net::{Contact, NetworkHandle, NodeId, PeerId};
 use larkspur_wire::{Gossip, Raw, Request};
 
 use super::records::Records;
@@ -89,7 +89,7 @@ impl GangMember {
         peer: PeerId,
         raw: &Raw,
         replica: &Replica,
-        network: &Network,
+        network: &NetworkHandle,
     ) -> bool {
         let now = self.started.elapsed();
         let Ok((id, encoding, request)) = Request::decode(raw) else {
@@ -120,7 +120,7 @@ impl GangMember {
         &mut self,
         replica: &Replica,
         records: &Records,
-        network: &Network,
+        network: &NetworkHandle,
     ) -> Vec<(PeerId, Request, Act)> {
         self.redial(network);
         let (now, mut due) = (self.started.elapsed(), Vec::new());
@@ -135,7 +135,7 @@ impl GangMember {
         due
     }
 
-    fn redial(&mut self, network: &Network) {
+    fn redial(&mut self, network: &NetworkHandle) {
         if self.dialled_at.is_some_and(|at| at.elapsed() < REDIAL) {
             return;
         }

@@ -8,6 +8,7 @@
 //! honest peers treat it, and after any fault it is soon as dangerous as before.
 
 mod acts;
+mod bad_peer;
 mod boast;
 mod connection;
 mod flood;
@@ -15,7 +16,6 @@ mod follower;
 mod gang;
 mod phantoms;
 mod records;
-mod rogue;
 mod sybil;
 
 use std::path::{Path, PathBuf};
@@ -25,7 +25,7 @@ use std::{fs, io, thread};
 
 use larkspur_adversary::SeededRng;
 use larkspur_adversary::lies::Replica;
-use larkspur_net::{Enr, Network, NodeId, node_id};
+use larkspur_net::{Enr, NetworkHandle, NodeId, node_id};
 use larkspur_serve::RequestLog;
 use larkspur_state::clone_store;
 use larkspur_store::{Options, Store};
@@ -36,11 +36,11 @@ use tokio::runtime::{self, Runtime};
 use crate::actor::{Actor, Error, contact, lines};
 use crate::chain::Validators;
 use crate::scenario::{Behaviour, Peers, Rate, Scenario};
+use bad_peer::{BadPeer, BadPeerConfig};
 use flood::Flood;
 use follower::Follower;
 use gang::GangMember;
 use records::Records;
-use rogue::{Character, Rogue};
 pub(crate) use sybil::Identity;
 
 /// How many honest peers it stays connected to for headers. One may be down, or tired of it.
@@ -67,9 +67,9 @@ pub struct Args {
     turns_after_ms: u64,
     #[command(flatten)]
     actor: Actor,
-    /// The base, which is cloned again if that clone is lost or damaged.
+    /// The first state, which is cloned again if that clone is lost or damaged.
     #[arg(long)]
-    base: PathBuf,
+    first_state: PathBuf,
 
     /// How many roots and blocks it keeps.
     #[arg(long)]
@@ -155,7 +155,7 @@ fn run_rogue(
         u64::from_be_bytes(*node_id(&config.key.public_key()).first_chunk().unwrap_or(&[0; 8]));
     let seed = scenario.seed ^ own;
     let (allies, honest) = (lines(&args.allies)?, lines(&args.honest)?);
-    let character = Character {
+    let character = BadPeerConfig {
         behaviour: args.behaviour,
         seed,
         allies: allies.iter().map(|record| id_of(record)).collect::<Result<_, _>>()?,
@@ -187,10 +187,10 @@ fn run_rogue(
     let flood = flood.transpose()?;
     let gang = join_gang(args, own_id, &character)?;
     let (events, heard) = channel();
-    let network = Network::start(config, move |event| {
+    let network = NetworkHandle::start(config, move |event| {
         events.send(event).ok();
     })?;
-    Rogue::new(character, network, follower, records, flood, gang).run(&heard)
+    BadPeer::new(character, network, follower, records, flood, gang).run(&heard)
 }
 
 /// Whether some honest peers have a faster uplink than some with this behaviour.
@@ -203,7 +203,11 @@ fn is_outrun(behaviour: Behaviour, scenario: &Scenario) -> bool {
 }
 
 /// Its part in its gang, if it has one.
-fn join_gang(args: &Args, own: NodeId, character: &Character) -> Result<Option<GangMember>, Error> {
+fn join_gang(
+    args: &Args,
+    own: NodeId,
+    character: &BadPeerConfig,
+) -> Result<Option<GangMember>, Error> {
     let (Some(members), Some(strategy)) = (&args.members, &args.strategy) else { return Ok(None) };
     let strategy = fs::read_to_string(strategy)?.parse().map_err(io::Error::other)?;
     let contacts = |file| {
@@ -220,7 +224,7 @@ fn runtime() -> io::Result<Runtime> {
     runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()
 }
 
-/// Opens its store, or a new clone of the base if that has been wiped or damaged.
+/// Opens its store, or a new clone of the first state if that has been wiped or damaged.
 fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
     let options = Options { network, retained_roots: args.retained_roots, ..Options::default() };
     let sound = |store: Store| {
@@ -233,7 +237,7 @@ fn open(dir: &Path, network: u64, args: &Args) -> Result<Store, Error> {
         Ok(None) | Err(larkspur_store::Error::Damaged(_)) => {}
         Err(error) => return Err(error.into()),
     }
-    let cloned = fs::remove_dir_all(dir).and_then(|()| clone_store(&args.base, dir));
+    let cloned = fs::remove_dir_all(dir).and_then(|()| clone_store(&args.first_state, dir));
     cloned.map_err(larkspur_store::Error::from)?;
     Ok(Store::open(dir, options)?)
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Strike;
+use super::InjectedFault;
 use crate::chain::Entry;
 
 /// A joiner fails the run if it is unready for this long while an honest peer is ready.
@@ -37,7 +37,7 @@ pub(super) struct Following(Vec<Vec<Stretch<Standing>>>);
 
 impl Following {
     /// `strikes` are those on the joiner and on the chain.
-    pub(super) fn new(stretches: &[Stretch<Standing>], strikes: &[&Strike]) -> Self {
+    pub(super) fn new(stretches: &[Stretch<Standing>], strikes: &[&InjectedFault]) -> Self {
         let mut faults: Vec<_> = (strikes.iter())
             .filter_map(|strike| Some((strike.struck_ms?, strike.lifted_ms.unwrap_or(u64::MAX))))
             .collect();

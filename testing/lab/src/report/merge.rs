@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use super::following::{Following, lag};
-use super::{Audit, Blow, CopyFigures, Fault, Joiner, Part, Peer, Record, Report, Spread, Strike};
+use super::{
+    Audit, CopyFigures, Fault, FaultEffect, InjectedFault, Joiner, Part, Peer, Record, Report,
+    Spread,
+};
 use crate::chain::Entry;
 use crate::checker::{self, Findings, Outage, Refetch, Violation};
 use crate::runner::topology::{Member, Role, topology, wire_rate};
@@ -114,7 +117,7 @@ impl<'a> Run<'a> {
             clock_ms: first.clock_ms,
             flat_bytes: parts
                 .iter()
-                .find_map(|part| Some(part.base.as_ref()?.flat_bytes))
+                .find_map(|part| Some(part.first_state.as_ref()?.flat_bytes))
                 .unwrap_or(0),
             chain: parts.iter().find(|part| part.machine == 0).map_or(&[], |part| &part.chain),
         })
@@ -133,7 +136,7 @@ impl<'a> Run<'a> {
     }
 
     /// The strikes that did not wait their turn to the end, in the order in which they struck.
-    fn strikes(&self) -> Vec<(u64, &'a Strike)> {
+    fn strikes(&self) -> Vec<(u64, &'a InjectedFault)> {
         let strikes = self.parts.iter().flat_map(|part| &part.strikes);
         let mut strikes: Vec<_> = strikes.filter_map(|s| Some((s.struck_ms?, s))).collect();
         strikes.sort_by_key(|(struck_ms, _)| *struck_ms);
@@ -201,7 +204,8 @@ impl<'a> Run<'a> {
 
     fn following(&self, joiner: &Member) -> Following {
         let strikes = self.parts.iter().flat_map(|part| &part.strikes);
-        let is_excuse = |strike: &&Strike| strike.node == joiner.name || strike.node == CHAIN;
+        let is_excuse =
+            |strike: &&InjectedFault| strike.node == joiner.name || strike.node == CHAIN;
         let stretches = self.record(joiner).map_or(&[][..], |record| &record.following);
         Following::new(stretches, &strikes.filter(is_excuse).collect::<Vec<_>>())
     }
@@ -412,7 +416,7 @@ impl<'a> Run<'a> {
         let strikes = self.strikes();
         let fault = |number, action, target: &str| {
             let strikes = strikes.iter().filter(|(_, strike)| strike.fault == number);
-            let strikes = strikes.map(|(struck_ms, strike)| Blow {
+            let strikes = strikes.map(|(struck_ms, strike)| FaultEffect {
                 node: strike.node.clone(),
                 at: self.seconds(*struck_ms),
                 until: strike.lifted_ms.map(|lifted_ms| self.seconds(lifted_ms)),

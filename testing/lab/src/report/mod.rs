@@ -20,7 +20,7 @@ use std::{fs, io};
 use alloy_primitives::B256;
 use serde::Serialize;
 
-pub(crate) use part::{Audit, Figures, Identity, Joined, Part, Record, Sample, Strike};
+pub(crate) use part::{Audit, Figures, Identity, InjectedFault, Joined, Part, Record, Sample};
 pub(crate) use text::count;
 
 use crate::checker::Violation;
@@ -123,11 +123,11 @@ struct Fault {
     #[serde(rename = "do")]
     action: Action,
     target: String,
-    strikes: Vec<Blow>,
+    strikes: Vec<FaultEffect>,
 }
 
 #[derive(Debug, Serialize)]
-struct Blow {
+struct FaultEffect {
     node: String,
     at: f64,
     until: Option<f64>,

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::{fmt, fs, io};
 
 use alloy_primitives::B256;
-use larkspur_state::Base;
+use larkspur_state::FirstState;
 use serde::{Deserialize, Serialize};
 
 use super::following::{Standing, Stretch};
@@ -52,11 +52,11 @@ pub(crate) struct Part {
     /// How far this account goes.
     pub(crate) saved_ms: Option<u64>,
     pub(crate) finished: bool,
-    pub(crate) base: Option<Base>,
+    pub(crate) first_state: Option<FirstState>,
     pub(crate) plain_copy: Option<PlainCopy>,
     pub(crate) nodes: Vec<Record>,
     pub(crate) schedule: Schedule,
-    pub(crate) strikes: Vec<Strike>,
+    pub(crate) strikes: Vec<InjectedFault>,
     /// The honest peers' processor seconds so far, over time.
     pub(crate) serving_cpu: Vec<(u64, f64)>,
     /// The size of the largest data folder of an honest node, over time.
@@ -82,7 +82,7 @@ impl Part {
             clock_ms: 0,
             saved_ms: None,
             finished: false,
-            base: None,
+            first_state: None,
             plain_copy: None,
             nodes: Vec::new(),
             schedule: Schedule::default(),
@@ -235,7 +235,7 @@ pub(crate) struct Sample {
 
 /// One fault on one node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Strike {
+pub(crate) struct InjectedFault {
     /// Its place among the scenario's faults. None if it came from outside the lab.
     pub(crate) fault: Option<usize>,
     pub(crate) node: String,
@@ -247,7 +247,7 @@ pub(crate) struct Strike {
     pub(crate) effect: Option<String>,
 }
 
-impl Strike {
+impl InjectedFault {
     pub(crate) fn new(fault: Option<usize>, node: String, action: Action) -> Self {
         Self { fault, node, action, struck_ms: None, lifted_ms: None, effect: None }
     }

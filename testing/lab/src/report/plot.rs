@@ -130,7 +130,7 @@ fn faults(report: &Report, joiner: &Joiner, frame: &Frame) -> Markup {
         blows.into_iter().partition(|(_, blow)| blow.node == joiner.name);
     others.retain(|(_, blow)| report.joiners.iter().all(|joiner| joiner.name != blow.node));
     others.dedup_by_key(|(fault, blow)| (fault.action, blow.at as i64));
-    let span = |blow: &super::Blow| (blow.at, blow.until.unwrap_or(frame.x_max));
+    let span = |blow: &super::FaultEffect| (blow.at, blow.until.unwrap_or(frame.x_max));
     html! {
         @for (fault, blow) in others {
             (frame.band("other", span(blow), ABOVE, 4.0, &format!("{} on {}", fault.action, fault.target)))

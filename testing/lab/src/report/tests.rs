@@ -1,5 +1,5 @@
 use alloy_primitives::B256;
-use larkspur_state::Base;
+use larkspur_state::FirstState;
 
 use super::following::{Standing, Stretch};
 use super::*;
@@ -34,7 +34,7 @@ fn parts() -> [Part; 2] {
         growth_bytes: 0,
     };
     parts[0].chain = (0..10).map(entry).collect();
-    parts[0].base = Some(Base { root: ROOT, leaves: 10, flat_bytes: 10_000_000 });
+    parts[0].first_state = Some(FirstState { root: ROOT, leaves: 10, flat_bytes: 10_000_000 });
     parts[0].serving_cpu = (0..20).map(|n| (CLOCK_MS + n * 1_000, n as f64)).collect();
     parts[0].last_seen_at = [(1, CLOCK_MS + 3_900), (2, CLOCK_MS + 10_100)].into();
     let (read, figures) = ("a read".into(), Figures::default());
@@ -80,8 +80,10 @@ fn a_root_is_late_until_it_is_seen_and_a_peer_counts_only_until_a_fault() {
         let report = merged(|[serving, _]| {
             let seen = [(1, 2_500), (3, 6_500), (4, 9_000)].map(|(n, ms)| (n, CLOCK_MS + ms));
             let (name, first_seen_at) = ("good-0".to_string(), seen.into());
-            serving.strikes =
-                vec![Strike { struck_ms, ..Strike::new(None, name.clone(), Action::Kill) }];
+            serving.strikes = vec![InjectedFault {
+                struck_ms,
+                ..InjectedFault::new(None, name.clone(), Action::Kill)
+            }];
             serving.nodes = vec![Record { name, first_seen_at, ..Record::default() }];
         });
         (report.serving_timely_share, report.serving_root_seconds.max)
@@ -167,10 +169,10 @@ fn stuck(until: u64, peer_until: u64, fault: Option<(&str, u64, u64)>) -> Report
     merged(|[serving, joining]| {
         serving.peer_was_ready = vec![Stretch { from_ms: 0, until_ms: ms(peer_until), seen: true }];
         joining.nodes[0].following = vec![stretch(13, 19, true), stretch(20, until, false)];
-        joining.strikes.extend(fault.map(|(node, from, until)| Strike {
+        joining.strikes.extend(fault.map(|(node, from, until)| InjectedFault {
             struck_ms: Some(ms(from)),
             lifted_ms: Some(ms(until)),
-            ..Strike::new(None, node.into(), Action::Pause)
+            ..InjectedFault::new(None, node.into(), Action::Pause)
         }));
     })
 }

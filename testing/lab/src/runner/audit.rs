@@ -7,10 +7,10 @@ use std::process::ExitStatus;
 use alloy_primitives::B256;
 use rustix::process::Signal;
 
+use super::local_run::LocalRun;
 use super::node::{Node, last_lines};
 use super::process::Process;
-use super::stage::Stage;
-use super::{Result, Trying, folder, now_ms};
+use super::{Context, Result, folder, now_ms};
 use crate::report::Audit;
 
 /// A node stops within 5 s. One that is paused or stalled for good is killed after this long.
@@ -18,9 +18,9 @@ const STOP_MS: u64 = 10_000;
 /// An audit uses several cores, so a few at a time keep a machine busy.
 const CORES_PER_AUDIT: usize = 4;
 
-pub(super) fn audit(stage: &mut Stage) -> Result<()> {
-    stop(stage)?;
-    let Stage { nodes, crew, signal, view, .. } = stage;
+pub(super) fn audit(local_run: &mut LocalRun) -> Result<()> {
+    stop(local_run)?;
+    let LocalRun { nodes, env, signal, view, .. } = local_run;
     let mut waiting: Vec<&mut Node> =
         nodes.iter_mut().filter(|n| n.record.joined.is_some()).collect();
     if !waiting.is_empty() {
@@ -32,9 +32,9 @@ pub(super) fn audit(stage: &mut Stage) -> Result<()> {
     while !(waiting.is_empty() && running.is_empty()) {
         signal.tick()?;
         if let Some(node) = waiting.pop_if(|_| running.len() < at_once) {
-            let log = crew.launcher.log(&node.member, "audit");
+            let log = env.launcher.log(&node.member, "audit");
             folder::remove(&log).at("remove", &log)?;
-            let command = crew.launcher.verify(&crew.launcher.datadir(&node.member));
+            let command = env.launcher.verify(&env.launcher.datadir(&node.member));
             let process = Process::spawn(command, Some(&log), None);
             running.push((node, process.trying("start an audit")?, log));
         }
@@ -47,14 +47,14 @@ pub(super) fn audit(stage: &mut Stage) -> Result<()> {
     Ok(())
 }
 
-fn stop(stage: &mut Stage) -> Result<()> {
-    let joiners = stage.nodes.iter_mut().filter(|node| node.member.is_joiner());
-    let mut stopping: Vec<_> = joiners.filter_map(|node| node.retire(&stage.crew)).collect();
+fn stop(local_run: &mut LocalRun) -> Result<()> {
+    let joiners = local_run.nodes.iter_mut().filter(|node| node.member.is_joiner());
+    let mut stopping: Vec<_> = joiners.filter_map(|node| node.retire(&local_run.env)).collect();
     stopping.iter_mut().for_each(|process| process.signal(Signal::TERM));
-    stage.halt();
+    local_run.halt();
     let deadline_ms = now_ms() + STOP_MS;
     while !stopping.is_empty() && now_ms() < deadline_ms {
-        stage.signal.tick()?;
+        local_run.signal.tick()?;
         stopping.retain_mut(|process| process.ended().is_none());
     }
     Ok(())

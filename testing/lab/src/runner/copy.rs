@@ -7,9 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::stage::Stage;
+use super::local_run::LocalRun;
 use super::topology::Role;
-use super::{Result, Trying};
+use super::{Context, Result};
 
 /// The two ends, by their places, which come after the topology's.
 struct Ends {
@@ -21,12 +21,12 @@ struct Ends {
 }
 
 /// None if there is nobody to copy.
-fn ends(stage: &Stage) -> Option<Ends> {
-    let joiner = stage.topology.iter().find(|member| member.is_joiner())?;
+fn ends(local_run: &LocalRun) -> Option<Ends> {
+    let joiner = local_run.topology.iter().find(|member| member.is_joiner())?;
     let Role::Joiner(group, _) = &joiner.role else { return None };
-    let after = stage.topology.last()?.place + 1;
-    let (machines, sink) = if stage.crew.launcher.addresses.is_direct() {
-        let honest = stage.topology.iter().filter(|member| member.is_honest_peer());
+    let after = local_run.topology.last()?.place + 1;
+    let (machines, sink) = if local_run.env.launcher.addresses.is_direct() {
+        let honest = local_run.topology.iter().filter(|member| member.is_honest_peer());
         let machines = honest.take(group.max_peers as usize).map(|member| member.machine);
         (machines.collect(), after + joiner.machine)
     } else {
@@ -36,28 +36,28 @@ fn ends(stage: &Stage) -> Option<Ends> {
         sources: machines.iter().map(|machine| after + machine).collect(),
         sink,
         sink_machine: joiner.machine,
-        own_source: machines.get(&stage.part.machine).map(|machine| after + machine),
+        own_source: machines.get(&local_run.part.machine).map(|machine| after + machine),
     })
 }
 
 /// Offers the copy, if this machine is one of its sources.
-pub(super) fn offer(stage: &Stage, length: Duration) -> Result<()> {
-    match ends(stage).and_then(|ends| ends.own_source) {
+pub(super) fn offer(local_run: &LocalRun, length: Duration) -> Result<()> {
+    match ends(local_run).and_then(|ends| ends.own_source) {
         Some(source) if !length.is_zero() => {
-            stage.crew.links.offer_copies(source, 2 * length).trying("offer a plain copy")
+            local_run.env.links.offer_copies(source, 2 * length).trying("offer a plain copy")
         }
         _ => Ok(()),
     }
 }
 
 /// Measures the copy, if the first joiner is here. The report shows whether there was one.
-pub(super) fn take(stage: &mut Stage, length: Duration) {
-    let Some(ends) = ends(stage) else { return };
-    if length.is_zero() || ends.sink_machine != stage.part.machine || ends.sources.is_empty() {
+pub(super) fn take(local_run: &mut LocalRun, length: Duration) {
+    let Some(ends) = ends(local_run) else { return };
+    if length.is_zero() || ends.sink_machine != local_run.part.machine || ends.sources.is_empty() {
         return;
     }
-    match stage.crew.links.copy(&ends.sources, ends.sink, length) {
-        Ok(copy) => stage.part.plain_copy = Some(copy),
-        Err(error) => stage.view.say(&format!("The plain copy failed: {error}")),
+    match local_run.env.links.copy(&ends.sources, ends.sink, length) {
+        Ok(copy) => local_run.part.plain_copy = Some(copy),
+        Err(error) => local_run.view.say(&format!("The plain copy failed: {error}")),
     }
 }

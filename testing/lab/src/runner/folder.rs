@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
-use super::{Error, Result, Setting, Trying};
+use super::{Context, Error, Result, Setting};
 
 /// Waits for its input to end, and removes its arguments. It tries again
 /// because nodes may still be dying. `$0` is a folder to remove if that leaves it empty.
@@ -21,14 +21,14 @@ const SWEEP: &str = r#"
     rmdir -- "$0"
 "#;
 
-/// The janitor of a lab that was just killed needs a moment to finish.
+/// The cleanup of a lab that was just killed needs a moment to finish.
 const LOCK_TRIES: u32 = 30;
 const LOCK_RETRY: Duration = Duration::from_millis(100);
 
 /// Removes files when it is dropped or the lab dies. It is a process, because SIGKILL runs no code.
-pub(super) struct Janitor(Child);
+pub(super) struct Cleanup(Child);
 
-impl Janitor {
+impl Cleanup {
     /// Will remove `paths`, and then `parent` if it is empty. It holds `lock` until it is done, so
     /// that it never removes the files of the next lab to take the lock.
     pub(super) fn hire(paths: &[PathBuf], parent: Option<&Path>, lock: &File) -> Result<Self> {
@@ -40,7 +40,7 @@ impl Janitor {
     }
 }
 
-impl Drop for Janitor {
+impl Drop for Cleanup {
     fn drop(&mut self) {
         // Waiting closes its input first.
         let _ = self.0.wait();
@@ -54,7 +54,7 @@ pub(super) struct Folder {
     /// Whether the lab made `root` itself.
     made: bool,
     keep: bool,
-    janitor: Option<Janitor>,
+    cleanup: Option<Cleanup>,
     lock: File,
 }
 
@@ -78,10 +78,10 @@ impl Folder {
         }
         let logs = setting.logs.as_ref().map(|logs| make(logs, "--logs")).transpose()?;
         let logs = logs.unwrap_or_else(|| root.join("lab/logs"));
-        let mut folder = Self { root, logs, made, keep: setting.keep, janitor: None, lock };
+        let mut folder = Self { root, logs, made, keep: setting.keep, cleanup: None, lock };
         folder.refuse_strangers()?;
         if !resumable {
-            folder.janitor = folder.hire_janitor()?;
+            folder.cleanup = folder.hire_janitor()?;
         }
         Ok(folder)
     }
@@ -100,9 +100,9 @@ impl Folder {
         ["network.toml", "nodes.json", "lab"].map(|name| self.root.join(name))
     }
 
-    fn hire_janitor(&self) -> Result<Option<Janitor>> {
+    fn hire_janitor(&self) -> Result<Option<Cleanup>> {
         let parent = self.made.then_some(self.root.as_path());
-        (!self.keep).then(|| Janitor::hire(&self.paths(), parent, &self.lock)).transpose()
+        (!self.keep).then(|| Cleanup::hire(&self.paths(), parent, &self.lock)).transpose()
     }
 
     /// Removes what an earlier run left, and begins with this scenario.
@@ -116,8 +116,8 @@ impl Folder {
 
     /// The run will not be resumed.
     pub(super) fn finished(&mut self) {
-        if self.janitor.is_none() {
-            self.janitor = self.hire_janitor().ok().flatten();
+        if self.cleanup.is_none() {
+            self.cleanup = self.hire_janitor().ok().flatten();
         }
         if self.keep {
             eprintln!("The run's files are in {}", self.root.display());

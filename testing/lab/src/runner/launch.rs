@@ -36,7 +36,7 @@ pub(super) struct Launcher {
     pub(super) scenario: Scenario,
     pub(super) folder: Folder,
     /// The store that holds the first state.
-    pub(super) base: PathBuf,
+    pub(super) first_state: PathBuf,
     pub(super) log_requests: bool,
 }
 
@@ -185,7 +185,7 @@ impl Launcher {
             .flag("--scenario", self.folder.scenario())
             .flag("--behaviour", group.behaviour.to_string())
             .flag("--turns-after-ms", group.turns_after.as_millis().to_string())
-            .flag("--base", &self.base)
+            .flag("--first-state", &self.first_state)
             .flag("--allies", self.folder.own("allies"))
             .flag("--honest", self.folder.own("honest"))
             .flag("--victims", self.folder.own("victims"))
@@ -201,7 +201,7 @@ impl Launcher {
         Line::new(&self.lab, "chain")
             .flag("--scenario", self.folder.scenario())
             .flag("--log", self.chain_log())
-            .flag("--base", &self.base)
+            .flag("--first-state", &self.first_state)
             .flag("--honest", self.folder.own("honest"))
             .flag("--bad", self.folder.own("bad"))
             .flag("--joiners", self.folder.own("joiners"))

@@ -1,25 +1,25 @@
 //! Runs a scenario: one process for each node, on real sockets and disks.
 //!
-//! A run has four steps. The *topology* says who the nodes are and which machine each is on. The
-//! *stage* is this machine's share of them, with their folders and links. The *play* starts the
-//! joiners and strikes the faults, and writes down what happens as this machine's `Part`. The parts
-//! of all machines, often just one, make the report.
+//! A run has four steps. `topology` says who the nodes are and which machine each is on. `local_run`
+//! sets up this machine's share of them, with their folders and links. `play` starts the joiners,
+//! injects the faults, and writes down what happens as this machine's `Part`. The parts of all
+//! machines, often just one, make the report.
 //!
 //! However the lab ends, even by SIGKILL, its processes end with it and its files are removed.
 
 mod audit;
 mod backup;
-mod base;
 mod copy;
 mod cores;
+mod first_state;
 mod folder;
 mod launch;
+mod local_run;
 mod node;
 mod options;
 mod play;
 mod process;
 pub(crate) mod schedule;
-mod stage;
 mod strikes;
 pub(crate) mod topology;
 mod view;
@@ -32,7 +32,7 @@ pub use options::{Fleet, Merge, Prepare, Run, Setting, Source};
 
 use crate::report::{Outputs, Part, Report};
 use crate::{now_ms, scenario};
-use stage::{Joiners, Stage};
+use local_run::{Joiners, LocalRun};
 
 /// Why a run could not take place. What goes wrong *in* a run is in its report.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +64,7 @@ impl Error {
 type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Says what the lab was trying to do when something failed.
-trait Trying<T> {
+trait Context<T> {
     fn trying(self, to: impl Into<String>) -> Result<T>;
 
     fn at(self, verb: &str, path: &Path) -> Result<T>
@@ -75,7 +75,7 @@ trait Trying<T> {
     }
 }
 
-impl<T, E: Into<Box<dyn std::error::Error + Send + Sync>>> Trying<T> for Result<T, E> {
+impl<T, E: Into<Box<dyn std::error::Error + Send + Sync>>> Context<T> for Result<T, E> {
     fn trying(self, to: impl Into<String>) -> Result<T> {
         self.map_err(|error| Error::Machine(to.into(), error.into()))
     }
@@ -87,37 +87,37 @@ pub fn run(options: &Run) -> Result<bool> {
     if let Some(fleet) = &options.fleet {
         return run_share(options, fleet);
     }
-    let mut stage = Stage::set(&options.setting, None, Joiners::Started)?;
-    play::perform(&mut stage, options.plain_copy())?;
-    let folder = &mut stage.crew.launcher.folder;
+    let mut local_run = LocalRun::set(&options.setting, None, Joiners::Started)?;
+    play::perform(&mut local_run, options.plain_copy())?;
+    let folder = &mut local_run.env.launcher.folder;
     let logs = request_logs(folder.logs()).at("list", folder.logs())?;
     let report =
-        Report::merge(std::slice::from_ref(&stage.part), &logs).trying("make the report")?;
+        Report::merge(std::slice::from_ref(&local_run.part), &logs).trying("make the report")?;
     folder.finished();
     present(&report, &options.outputs)
 }
 
 /// Runs this machine's share, or what is left of it, and writes its part.
 fn run_share(options: &Run, fleet: &Fleet) -> Result<bool> {
-    let identity = stage::identity(&options.setting, Some(fleet))?;
+    let identity = local_run::identity(&options.setting, Some(fleet))?;
     let done = options.outputs.read_part().filter(|part| part.finished && part.run == identity);
     if let Some(part) = done.filter(|part| part.machine == fleet.index) {
         println!("{part}");
         return Ok(part.is_sound());
     }
-    let mut stage = Stage::set(&options.setting, Some(fleet), Joiners::Started)?;
-    let ended = play::perform(&mut stage, options.plain_copy());
+    let mut local_run = LocalRun::set(&options.setting, Some(fleet), Joiners::Started)?;
+    let ended = play::perform(&mut local_run, options.plain_copy());
     // The chain must have made its last root before its log is saved.
-    stage.halt();
-    stage.save()?;
-    options.outputs.write_part(&stage.part).trying("write the part")?;
+    local_run.halt();
+    local_run.save()?;
+    options.outputs.write_part(&local_run.part).trying("write the part")?;
     match ended {
-        Ok(()) => stage.crew.launcher.folder.finished(),
+        Ok(()) => local_run.env.launcher.folder.finished(),
         Err(Error::Interrupted) => eprintln!("Interrupted. The same command goes on from here."),
         Err(error) => return Err(error),
     }
-    println!("{}", stage.part);
-    Ok(stage.part.is_sound())
+    println!("{}", local_run.part);
+    Ok(local_run.part.is_sound())
 }
 
 fn present(report: &Report, outputs: &Outputs) -> Result<bool> {
@@ -131,8 +131,8 @@ pub fn up(setting: &Setting) -> Result<()> {
     if setting.dir.is_none() {
         return Err(Error::Input("--dir is needed: network.toml is written there".into()));
     }
-    match Stage::set(setting, None, Joiners::LeftOut)
-        .and_then(|mut stage| play::stand_by(&mut stage))
+    match LocalRun::set(setting, None, Joiners::LeftOut)
+        .and_then(|mut local_run| play::stand_by(&mut local_run))
     {
         Err(Error::Interrupted) => Ok(()),
         ended => ended,
@@ -141,7 +141,7 @@ pub fn up(setting: &Setting) -> Result<()> {
 
 /// Generates the scenario's first state into a cache, unless it is there already.
 pub fn prepare(options: &Prepare) -> Result<()> {
-    base::Shelf::new(&options.cache, &options.source.load()?).fill()
+    first_state::CacheEntry::new(&options.cache, &options.source.load()?).fill()
 }
 
 /// Makes one report of the parts that the machines of a run wrote. Returns whether all went as

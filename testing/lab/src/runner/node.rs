@@ -16,8 +16,8 @@ use super::cores::Cores;
 use super::launch::Launcher;
 use super::process::Process;
 use super::topology::{Member, Role};
-use super::watch::{Awaited, Sight, Watch};
-use super::{Result, Trying, base, folder, now_ms};
+use super::watch::{Awaited, Observation, Watch};
+use super::{Context, Result, first_state, folder, now_ms};
 use crate::checker::{Checker, Client, Note};
 use crate::disk::{self, Disk};
 use crate::link::Links;
@@ -34,7 +34,7 @@ const SILENCE_MS: u64 = 15_000;
 const LAST_LINES: usize = 4;
 
 /// What the nodes of a machine share.
-pub(super) struct Crew {
+pub(super) struct NodeEnv {
     /// How many joiners there are, and honest peers.
     pub(super) joiners: usize,
     pub(super) honest_peers: usize,
@@ -73,23 +73,23 @@ pub(super) struct Running {
 
 impl Node {
     /// A node with its key, and with the first state if it begins with that.
-    pub(super) fn new(member: &Member, crew: &Crew) -> Result<Self> {
-        let datadir = DataDir::from(crew.launcher.datadir(member));
+    pub(super) fn new(member: &Member, env: &NodeEnv) -> Result<Self> {
+        let datadir = DataDir::from(env.launcher.datadir(member));
         lay_key(member, datadir.path()).at("make", datadir.path())?;
         if member.has_first_state() {
-            clone_store(&crew.launcher.base, &datadir.state())
+            clone_store(&env.launcher.first_state, &datadir.state())
                 .trying("link to the first state (are --cache and --dir on one file system?)")?;
         }
         let (name, joiner) = (member.name.clone(), member.is_joiner());
-        Self::resume(member, Record { name, joiner, ..Record::default() }, crew)
+        Self::resume(member, Record { name, joiner, ..Record::default() }, env)
     }
 
     /// A node with what its folder holds.
-    pub(super) fn resume(member: &Member, record: Record, crew: &Crew) -> Result<Self> {
-        let datadir = DataDir::from(crew.launcher.datadir(member));
-        let scratch = crew.launcher.folder.own("disks").join(&member.name);
+    pub(super) fn resume(member: &Member, record: Record, env: &NodeEnv) -> Result<Self> {
+        let datadir = DataDir::from(env.launcher.datadir(member));
+        let scratch = env.launcher.folder.own("disks").join(&member.name);
         let disk =
-            disk_options(member, crew).map(|options| Disk::new(datadir.path(), &scratch, options));
+            disk_options(member, env).map(|options| Disk::new(datadir.path(), &scratch, options));
         let disk = disk.transpose().at("make a disk at", &scratch)?;
         let (member, faults) = (member.clone(), Vec::new());
         Ok(Self {
@@ -105,33 +105,33 @@ impl Node {
         })
     }
 
-    pub(super) fn start(&mut self, crew: &Crew) -> Result<()> {
+    pub(super) fn start(&mut self, env: &NodeEnv) -> Result<()> {
         // A sybil's process is another member's, or its own that no fault has ended.
         if !self.member.has_process() || self.running.is_some() {
             return Ok(());
         }
         let Member { place, name, .. } = &self.member;
-        let mut command = crew.launcher.command(&self.member);
+        let mut command = env.launcher.command(&self.member);
         if let Some(disk) = &self.disk {
             disk.mount(&mut command);
         }
-        self.tell(crew, Note::Started);
+        self.tell(env, Note::Started);
         let since_ms = now_ms();
-        let link_bytes_before = (crew.links.bytes_in(*place), crew.links.bytes_out(*place));
-        let cores = self.member.is_joiner().then(|| crew.cores.of_joiner(*place));
-        let log = crew.launcher.log(&self.member, "log");
+        let link_bytes_before = (env.links.bytes_in(*place), env.links.bytes_out(*place));
+        let cores = self.member.is_joiner().then(|| env.cores.of_joiner(*place));
+        let log = env.launcher.log(&self.member, "log");
         let process = Process::spawn(command, Some(&log), cores).trying(format!("start {name}"))?;
 
         let awaited = if !self.member.is_joiner() || self.record.joined.is_some() {
             Awaited::Nothing
-        } else if crew.checker.reads() {
-            let (checker, name) = (crew.checker.clone(), name.clone());
+        } else if env.checker.reads() {
+            let (checker, name) = (env.checker.clone(), name.clone());
             Awaited::Read(Box::new(move || checker.first_read(&name)))
         } else {
             Awaited::Synced
         };
-        let http = crew.launcher.addresses.http(*place);
-        let alike = if self.member.is_joiner() { crew.joiners } else { crew.honest_peers };
+        let http = env.launcher.addresses.http(*place);
+        let alike = if self.member.is_joiner() { env.joiners } else { env.honest_peers };
         let watch = self.member.is_larkspur().then(|| Watch::start(http, alike, awaited));
         let figures_before = self.record.figures;
         self.running =
@@ -141,20 +141,22 @@ impl Node {
         Ok(())
     }
 
-    fn tell(&self, crew: &Crew, note: Note) {
+    fn tell(&self, env: &NodeEnv, note: Note) {
         if self.member.is_larkspur() {
-            crew.checker.note(&self.member.name, note);
+            env.checker.note(&self.member.name, note);
         }
     }
 
     /// The last status of its present life.
-    pub(super) fn sight(&self) -> Option<Sight> {
+    pub(super) fn observation(&self) -> Option<Observation> {
         self.running.as_ref()?.watch.as_ref()?.latest()
     }
 
     /// Whether it says that it is synced, and still answers.
     pub(super) fn is_ready(&self, now_ms: u64) -> bool {
-        self.sight().is_some_and(|sight| sight.synced() && now_ms < sight.at_ms + SILENCE_MS)
+        self.observation().is_some_and(|observation| {
+            observation.synced() && now_ms < observation.at_ms + SILENCE_MS
+        })
     }
 
     /// Notes how a joiner that has arrived stands.
@@ -162,41 +164,44 @@ impl Node {
         if self.record.joined.is_none() {
             return;
         }
-        let (at_ms, standing) = match self.sight().filter(|sight| now_ms < sight.at_ms + SILENCE_MS)
+        let (at_ms, standing) = match self
+            .observation()
+            .filter(|observation| now_ms < observation.at_ms + SILENCE_MS)
         {
-            Some(sight) => {
-                (sight.at_ms, Standing { is_ready: sight.synced(), number: sight.number })
-            }
+            Some(observation) => (
+                observation.at_ms,
+                Standing { is_ready: observation.synced(), number: observation.number },
+            ),
             None => (now_ms, Standing { is_ready: false, number: None }),
         };
         following::extend(&mut self.record.following, at_ms, standing);
     }
 
     /// Brings its figures up to date.
-    pub(super) fn measure(&mut self, crew: &Crew) {
+    pub(super) fn measure(&mut self, env: &NodeEnv) {
         let Some(running) = &self.running else { return };
-        let seen = self.sight();
-        self.done = seen.as_ref().map_or(self.done, |sight| sight.progress);
-        let sight = seen.unwrap_or_default();
+        let seen = self.observation();
+        self.done = seen.as_ref().map_or(self.done, |observation| observation.progress);
+        let observation = seen.unwrap_or_default();
         let life = Figures {
-            bytes_in: crew.links.bytes_in(self.member.place) - running.link_bytes_before.0,
-            bytes_out: crew.links.bytes_out(self.member.place) - running.link_bytes_before.1,
-            verified_bytes: sight.verified_bytes,
-            pivots: sight.pivots,
-            heal_bytes: sight.heal_bytes,
-            heal_seconds: sight.heal_seconds,
+            bytes_in: env.links.bytes_in(self.member.place) - running.link_bytes_before.0,
+            bytes_out: env.links.bytes_out(self.member.place) - running.link_bytes_before.1,
+            verified_bytes: observation.verified_bytes,
+            pivots: observation.pivots,
+            heal_bytes: observation.heal_bytes,
+            heal_seconds: observation.heal_seconds,
             ..running.process.usage()
         };
         self.record.figures = running.figures_before.followed_by(life);
-        self.lifted_ms.take_if(|lifted_ms| sight.synced() && sight.at_ms > *lifted_ms);
+        self.lifted_ms.take_if(|lifted_ms| observation.synced() && observation.at_ms > *lifted_ms);
     }
 
     /// How much of the state it has received. Packed replies are smaller than the state that they
     /// carry, so that is the larger of what its link delivered and what it verified.
-    pub(super) fn progress(&self, crew: &Crew, flat_bytes: u64) -> f64 {
+    pub(super) fn progress(&self, env: &NodeEnv, flat_bytes: u64) -> f64 {
         let figures = self.record.figures;
         let bytes_in = self.running.as_ref().map_or(figures.bytes_in, |running| {
-            running.figures_before.bytes_in + crew.links.bytes_in(self.member.place)
+            running.figures_before.bytes_in + env.links.bytes_in(self.member.place)
                 - running.link_bytes_before.0
         });
         let share = bytes_in.max(figures.verified_bytes) as f64 / flat_bytes.max(1) as f64;
@@ -218,15 +223,15 @@ impl Node {
     }
 
     /// Writes down its join if that has just ended, and says whether it has.
-    pub(super) fn take_arrival(&mut self, crew: &Crew) -> bool {
+    pub(super) fn take_arrival(&mut self, env: &NodeEnv) -> bool {
         let watch = self.running.as_ref().and_then(|running| running.watch.as_ref());
         let Some(arrival) = watch.and_then(Watch::take_arrival) else { return false };
-        self.measure(crew);
+        self.measure(env);
         self.sample(arrival.at_ms);
         self.record.joined = Some(Joined {
             at_ms: arrival.at_ms,
-            number: arrival.sight.number.unwrap_or_default(),
-            root: arrival.sight.root.unwrap_or_default(),
+            number: arrival.observation.number.unwrap_or_default(),
+            root: arrival.observation.root.unwrap_or_default(),
             read: arrival.read,
             figures: self.record.figures,
             disk_bytes: self.disk_bytes(),
@@ -235,11 +240,11 @@ impl Node {
     }
 
     /// What became of its process, if that has ended by itself.
-    pub(super) fn crash(&mut self, crew: &Crew) -> Option<String> {
+    pub(super) fn crash(&mut self, env: &NodeEnv) -> Option<String> {
         let status = self.running.as_mut()?.process.ended()?;
         self.running = None;
-        self.tell(crew, Note::Struck(Action::Kill));
-        let log = last_lines(&crew.launcher.log(&self.member, "log"));
+        self.tell(env, Note::Struck(Action::Kill));
+        let log = last_lines(&env.launcher.log(&self.member, "log"));
         Some(format!("{} ended by itself ({status}): {log}", self.member.name))
     }
 
@@ -247,7 +252,7 @@ impl Node {
     pub(super) fn is_open_to(&self, action: Action) -> bool {
         let up = self.running.as_ref().is_some_and(|running| {
             running.watch.is_none()
-                || self.sight().is_some()
+                || self.observation().is_some()
                 || now_ms() > running.since_ms + STARTUP_MS
         });
         if action == Action::Backup && self.backup.is_some() {
@@ -258,21 +263,21 @@ impl Node {
     }
 
     /// Applies a fault. Returns what it destroyed, if anything.
-    pub(super) fn strike(&mut self, action: Action, crew: &Crew) -> io::Result<Option<String>> {
+    pub(super) fn strike(&mut self, action: Action, env: &NodeEnv) -> io::Result<Option<String>> {
         self.faults.push(action);
         if let Some(backup) = &mut self.backup {
             backup.interrupt();
         }
         if self.member.is_sybil() {
-            return Ok(self.cut_sybil(crew));
+            return Ok(self.cut_sybil(env));
         }
         if action.kills() {
-            self.take_arrival(crew);
-            self.measure(crew);
+            self.take_arrival(env);
+            self.measure(env);
             self.running = None;
         }
-        self.tell(crew, Note::Struck(action));
-        self.switch(action, true, crew)?;
+        self.tell(env, Note::Struck(action));
+        self.switch(action, true, env)?;
         let disk = self.disk.as_ref().filter(|_| action == Action::PowerLoss);
         let loss = disk.map(Disk::lose_power).transpose()?;
         Ok(loss.map(|loss| format!("{} and {} names lost", size(loss.bytes), loss.lost_names)))
@@ -284,33 +289,32 @@ impl Node {
         &mut self,
         action: Action,
         fault: usize,
-        crew: &Crew,
+        env: &NodeEnv,
     ) -> io::Result<Option<String>> {
         self.faults.retain(|other| *other != action);
         if self.member.is_sybil() {
-            return Ok(self.cut_sybil(crew));
+            return Ok(self.cut_sybil(env));
         }
         self.lifted_ms = Some(now_ms());
-        self.switch(action, false, crew)?;
-        let damage =
-            action.destroys_data().then(|| self.damage(action, fault, crew)).transpose()?;
-        self.tell(crew, Note::Lifted(action));
+        self.switch(action, false, env)?;
+        let damage = action.destroys_data().then(|| self.damage(action, fault, env)).transpose()?;
+        self.tell(env, Note::Lifted(action));
         Ok(damage)
     }
 
     /// Starts a backup, for the strike with this `number`. The node itself is not touched.
-    pub(super) fn begin_backup(&mut self, number: usize, crew: &Crew) -> io::Result<()> {
+    pub(super) fn begin_backup(&mut self, number: usize, env: &NodeEnv) -> io::Result<()> {
         let must_verify = self.member.is_larkspur()
             && self.faults.is_empty()
-            && Client::new(crew.launcher.addresses.http(self.member.place)).ready() == Some(true);
-        self.backup = Some(Backup::begin(&crew.launcher, &self.member, number, must_verify)?);
+            && Client::new(env.launcher.addresses.http(self.member.place)).ready() == Some(true);
+        self.backup = Some(Backup::begin(&env.launcher, &self.member, number, must_verify)?);
         Ok(())
     }
 
     /// Goes on with its backup, and says what became of that once it has ended.
-    pub(super) fn advance_backup(&mut self, crew: &Crew) -> io::Result<Option<&'static str>> {
+    pub(super) fn advance_backup(&mut self, env: &NodeEnv) -> io::Result<Option<&'static str>> {
         let Some(backup) = &mut self.backup else { return Ok(None) };
-        let Some(outcome) = backup.advance(&crew.launcher)? else { return Ok(None) };
+        let Some(outcome) = backup.advance(&env.launcher)? else { return Ok(None) };
         self.backup = None;
         let Outcome::Checked(audit) = outcome else {
             return Ok(Some("not checked, as the node was syncing or under another fault"));
@@ -322,7 +326,7 @@ impl Node {
 
     /// The room that its data folder takes, with the files that it shares in full.
     pub(super) fn disk_bytes(&self) -> u64 {
-        base::size(self.datadir.path())
+        first_state::size(self.datadir.path())
     }
 
     /// Notes its present memory under this minute of the run.
@@ -334,15 +338,15 @@ impl Node {
     }
 
     /// A sybil has no process or disk of its own, so any fault cuts its link while it lasts.
-    fn cut_sybil(&self, crew: &Crew) -> Option<String> {
+    fn cut_sybil(&self, env: &NodeEnv) -> Option<String> {
         let cut = !self.faults.is_empty();
-        crew.links.cut(self.member.place, cut);
+        env.links.cut(self.member.place, cut);
         cut.then(|| "its link was cut".into())
     }
 
-    fn switch(&mut self, action: Action, on: bool, crew: &Crew) -> io::Result<()> {
+    fn switch(&mut self, action: Action, on: bool, env: &NodeEnv) -> io::Result<()> {
         match (action, &self.disk, &mut self.running) {
-            (Action::Cut, ..) => crew.links.cut(self.member.place, on),
+            (Action::Cut, ..) => env.links.cut(self.member.place, on),
             (Action::Pause, _, Some(running)) => {
                 running.process.signal(if on { Signal::STOP } else { Signal::CONT });
             }
@@ -353,32 +357,32 @@ impl Node {
         Ok(())
     }
 
-    fn damage(&self, action: Action, fault: usize, crew: &Crew) -> io::Result<String> {
+    fn damage(&self, action: Action, fault: usize, env: &NodeEnv) -> io::Result<String> {
         let path = self.datadir.path();
         let what = if action == Action::BitRot {
             let place = (self.member.place as u64) << 32 | u64::from(self.record.starts);
             fs::create_dir_all(self.datadir.state())?;
-            let flips = disk::rot(&self.datadir.state(), crew.launcher.scenario.seed ^ place)?;
+            let flips = disk::rot(&self.datadir.state(), env.launcher.scenario.seed ^ place)?;
             format!("{} bytes flipped", flips.len())
         } else {
-            let (before, copy) = (base::size(path), self.copy_for(fault, crew));
+            let (before, copy) = (first_state::size(path), self.copy_for(fault, env));
             folder::remove(path)?;
             if action == Action::Rollback && copy.exists() {
                 clone_store(&copy, path)?;
             }
             // It keeps its identity, or a bootnode could never be found again.
             lay_key(&self.member, path)?;
-            format!("{} on disk became {}", size(before), size(base::size(path)))
+            format!("{} on disk became {}", size(before), size(first_state::size(path)))
         };
         self.disk.as_ref().map_or(Ok(()), Disk::settle).map(|()| what)
     }
 
     /// Copies its disk at one instant, for the rollback that has the number `fault`.
-    pub(super) fn take_copy(&mut self, fault: usize, crew: &Crew) -> io::Result<()> {
+    pub(super) fn take_copy(&mut self, fault: usize, env: &NodeEnv) -> io::Result<()> {
         if self.member.is_sybil() {
             return Ok(());
         }
-        let copy = self.copy_for(fault, crew);
+        let copy = self.copy_for(fault, env);
         folder::remove(&copy)?;
         let paused = self.faults.contains(&Action::Pause);
         let mut process = self.running.as_mut().filter(|_| !paused).map(|life| &mut life.process);
@@ -388,23 +392,23 @@ impl Node {
         copied
     }
 
-    fn copy_for(&self, fault: usize, crew: &Crew) -> PathBuf {
-        crew.launcher.folder.own("copies").join(format!("{}-{fault}", self.member.name))
+    fn copy_for(&self, fault: usize, env: &NodeEnv) -> PathBuf {
+        env.launcher.folder.own("copies").join(format!("{}-{fault}", self.member.name))
     }
 
     /// Takes its process away at the end of the run, and writes down how it stood.
-    pub(super) fn retire(&mut self, crew: &Crew) -> Option<Process> {
+    pub(super) fn retire(&mut self, env: &NodeEnv) -> Option<Process> {
         if self.member.is_joiner() {
-            self.record.reason = self.sight().map(|sight| sight.reason);
+            self.record.reason = self.observation().map(|observation| observation.reason);
             self.record.disk_bytes = self.disk_bytes();
         }
-        self.tell(crew, Note::Struck(Action::Kill));
+        self.tell(env, Note::Struck(Action::Kill));
         self.running.take().map(|running| running.process)
     }
 
     /// Writes down what the node's behaviour and its disk have done so far.
-    pub(super) fn count_deeds(&mut self, crew: &Crew) {
-        let tally = fs::read(crew.launcher.tally(&self.member)).ok();
+    pub(super) fn count_deeds(&mut self, env: &NodeEnv) {
+        let tally = fs::read(env.launcher.tally(&self.member)).ok();
         if let Some(misbehaviours) = tally.and_then(|tally| serde_json::from_slice(&tally).ok()) {
             self.record.misbehaviours = misbehaviours;
         }
@@ -419,8 +423,8 @@ fn lay_key(member: &Member, datadir: &Path) -> io::Result<()> {
 }
 
 /// The disk that a member needs. Most need none but the machine's own, which costs nothing.
-fn disk_options(member: &Member, crew: &Crew) -> Option<disk::Options> {
-    let faults = &crew.launcher.scenario.faults;
+fn disk_options(member: &Member, env: &NodeEnv) -> Option<disk::Options> {
+    let faults = &env.launcher.scenario.faults;
     let may = |action| faults.iter().any(|f| f.target == member.group() && f.action == action);
     let rate = match &member.role {
         Role::Joiner(group, _) => group.disk_rate.map(Rate::bytes_per_second),

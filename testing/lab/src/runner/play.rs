@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use super::folder::publish;
+use super::local_run::LocalRun;
 use super::node::Node;
-use super::stage::Stage;
 use super::topology::{Role, wire_rate};
 use super::{Error, Result, audit, copy, now_ms, strikes};
 use crate::report::count;
@@ -24,125 +24,137 @@ const SAVE_MS: u64 = 1_000;
 /// How long, even past the timeout, joiners get to recover from the last faults before the audit.
 const RECOVERY_MS: u64 = 60_000;
 
-/// Runs the scenario to its end, and leaves what happened in the stage's part.
-pub(super) fn perform(stage: &mut Stage, plain_copy: Duration) -> Result<()> {
-    let clock_ms = match stage.part.run.start_ms {
-        Some(start_ms) => raise_share(stage, start_ms, plain_copy)?,
-        None => raise(stage, plain_copy)?,
+/// Runs the scenario to its end, and leaves what happened in the local run's part.
+pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<()> {
+    let clock_ms = match local_run.part.run.start_ms {
+        Some(start_ms) => raise_share(local_run, start_ms, plain_copy)?,
+        None => raise(local_run, plain_copy)?,
     };
-    stage.part.clock_ms = clock_ms;
-    stage.publish()?;
-    stage.view.start_clock(clock_ms);
+    local_run.part.clock_ms = clock_ms;
+    local_run.publish()?;
+    local_run.view.start_clock(clock_ms);
 
-    let deadline_ms = clock_ms + stage.scenario().timeout.as_millis() as u64;
+    let deadline_ms = clock_ms + local_run.scenario().timeout.as_millis() as u64;
     let mut rounds = Rounds::default();
-    while !is_over(stage, deadline_ms) {
-        start_joiners(stage)?;
-        strikes::advance(stage, estimated_progress(stage))?;
-        rounds.next(stage)?;
+    while !is_over(local_run, deadline_ms) {
+        start_joiners(local_run)?;
+        strikes::advance(local_run, estimated_progress(local_run))?;
+        rounds.next(local_run)?;
     }
-    strikes::lift_all(stage)?;
+    strikes::lift_all(local_run)?;
     let deadline_ms = deadline_ms.max(now_ms() + RECOVERY_MS);
     let is_busy = |node: &Node| is_recovering(node) || node.backup.is_some();
-    while stage.nodes.iter().any(is_busy) && now_ms() < deadline_ms {
-        rounds.next(stage)?;
+    while local_run.nodes.iter().any(is_busy) && now_ms() < deadline_ms {
+        rounds.next(local_run)?;
     }
 
-    measure(stage)?;
-    measure_folders(stage);
-    stage.view.clear();
-    audit::audit(stage)?;
-    stage.part.finished = true;
-    stage.save()
+    measure(local_run)?;
+    measure_folders(local_run);
+    local_run.view.clear();
+    audit::audit(local_run)?;
+    local_run.part.finished = true;
+    local_run.save()
 }
 
 /// Brings the network up, and keeps it until a signal comes.
-pub(super) fn stand_by(stage: &mut Stage) -> Result<()> {
-    let clock_ms = raise(stage, Duration::ZERO)?;
-    stage.publish()?;
-    stage.view.start_clock(clock_ms);
-    let network = stage.crew.launcher.folder.public("network.toml");
+pub(super) fn stand_by(local_run: &mut LocalRun) -> Result<()> {
+    let clock_ms = raise(local_run, Duration::ZERO)?;
+    local_run.publish()?;
+    local_run.view.start_clock(clock_ms);
+    let network = local_run.env.launcher.folder.public("network.toml");
     println!("The network is up until Ctrl-C. To join it:");
     println!("  larkspur run --network {} --datadir DIR", network.display());
     loop {
-        stage.signal.tick()?;
-        notice_crashes(stage)?;
+        local_run.signal.tick()?;
+        notice_crashes(local_run)?;
     }
 }
 
 /// Starts the peers and then the chain, so that no peer misses a block. Returns once all follow.
-fn raise(stage: &mut Stage, plain_copy: Duration) -> Result<u64> {
-    copy::offer(stage, plain_copy)?;
-    copy::take(stage, plain_copy);
-    start_where(stage, |node| matches!(node.member.role, Role::Peer(_)))?;
-    await_peers(stage, "did not come up", |stage, node| {
-        node.sight().is_some() || stage.crew.launcher.tally(&node.member).exists()
+fn raise(local_run: &mut LocalRun, plain_copy: Duration) -> Result<u64> {
+    copy::offer(local_run, plain_copy)?;
+    copy::take(local_run, plain_copy);
+    start_where(local_run, |node| matches!(node.member.role, Role::Peer(_)))?;
+    await_peers(local_run, "did not come up", |local_run, node| {
+        node.observation().is_some() || local_run.env.launcher.tally(&node.member).exists()
     })?;
-    start_where(stage, |node| matches!(node.member.role, Role::Chain))?;
-    await_peers(stage, "does not follow the chain", |stage, node| match node.member.role {
-        Role::Chain => stage.chain().iter().any(|entry| entry.number > 0),
-        _ => !node.member.is_honest_peer() || node.sight().is_some_and(|sight| sight.synced()),
+    start_where(local_run, |node| matches!(node.member.role, Role::Chain))?;
+    await_peers(local_run, "does not follow the chain", |local_run, node| {
+        match node.member.role {
+            Role::Chain => local_run.chain().iter().any(|entry| entry.number > 0),
+            _ => {
+                !node.member.is_honest_peer()
+                    || node.observation().is_some_and(|observation| observation.synced())
+            }
+        }
     })?;
-    let peers = stage.nodes.iter().filter(|node| matches!(node.member.role, Role::Peer(_)));
-    stage.view.say(&format!("Up: the chain and {}", count(peers.count() as u64, "peer")));
+    let peers = local_run.nodes.iter().filter(|node| matches!(node.member.role, Role::Peer(_)));
+    local_run.view.say(&format!("Up: the chain and {}", count(peers.count() as u64, "peer")));
     Ok(now_ms())
 }
 
 /// As [`raise`], but by the clock, since machines cannot wait for each other.
-fn raise_share(stage: &mut Stage, start_ms: u64, plain_copy: Duration) -> Result<u64> {
+fn raise_share(local_run: &mut LocalRun, start_ms: u64, plain_copy: Duration) -> Result<u64> {
     let chain_ms = start_ms + plain_copy.as_millis() as u64;
     let clock_ms = chain_ms + LEAD_MS;
-    stage.part.clock_ms = clock_ms;
-    strikes::note_outage(stage);
-    stage.save()?;
-    copy::offer(stage, plain_copy)?;
-    start_where(stage, |node| matches!(node.member.role, Role::Peer(_)) || node.record.starts > 0)?;
-    strikes::restore(stage)?;
+    local_run.part.clock_ms = clock_ms;
+    strikes::note_outage(local_run);
+    local_run.save()?;
+    copy::offer(local_run, plain_copy)?;
+    start_where(local_run, |node| {
+        matches!(node.member.role, Role::Peer(_)) || node.record.starts > 0
+    })?;
+    strikes::restore(local_run)?;
     let early = start_ms as f64 / 1e3 - now_ms() as f64 / 1e3;
     let when = if early < 0.0 { "ago" } else { "from now" };
-    let (nodes, off) = (count(stage.nodes.len() as u64, "node"), early.abs());
-    stage.view.say(&format!("{nodes} here; the start time is {off:.0} s {when}"));
+    let (nodes, off) = (count(local_run.nodes.len() as u64, "node"), early.abs());
+    local_run.view.say(&format!("{nodes} here; the start time is {off:.0} s {when}"));
 
-    wait_until(stage, start_ms)?;
-    copy::take(stage, Duration::from_millis(chain_ms.saturating_sub(now_ms())));
-    wait_until(stage, chain_ms)?;
-    start_where(stage, |node| matches!(node.member.role, Role::Chain) && node.record.starts == 0)?;
-    wait_until(stage, clock_ms)?;
+    wait_until(local_run, start_ms)?;
+    copy::take(local_run, Duration::from_millis(chain_ms.saturating_sub(now_ms())));
+    wait_until(local_run, chain_ms)?;
+    start_where(local_run, |node| {
+        matches!(node.member.role, Role::Chain) && node.record.starts == 0
+    })?;
+    wait_until(local_run, clock_ms)?;
     Ok(clock_ms)
 }
 
-fn wait_until(stage: &Stage, time_ms: u64) -> Result<()> {
+fn wait_until(local_run: &LocalRun, time_ms: u64) -> Result<()> {
     while now_ms() < time_ms {
-        stage.signal.tick()?;
+        local_run.signal.tick()?;
     }
     Ok(())
 }
 
-fn start_where(stage: &mut Stage, due: impl Fn(&Node) -> bool) -> Result<()> {
+fn start_where(local_run: &mut LocalRun, due: impl Fn(&Node) -> bool) -> Result<()> {
     let mut started = false;
-    for node in stage.nodes.iter_mut().filter(|node| due(node)) {
-        node.start(&stage.crew)?;
+    for node in local_run.nodes.iter_mut().filter(|node| due(node)) {
+        node.start(&local_run.env)?;
         started = true;
     }
-    if started && stage.view.has_clock() { stage.publish_nodes() } else { Ok(()) }
+    if started && local_run.view.has_clock() { local_run.publish_nodes() } else { Ok(()) }
 }
 
 /// Waits until every running node is `ready`.
 fn await_peers(
-    stage: &mut Stage,
+    local_run: &mut LocalRun,
     or_else: &str,
-    ready: impl Fn(&Stage, &Node) -> bool,
+    ready: impl Fn(&LocalRun, &Node) -> bool,
 ) -> Result<()> {
     let deadline_ms = now_ms() + STARTUP_MS;
     loop {
-        stage.signal.tick()?;
-        if let Some(crash) = stage.nodes.iter_mut().find_map(|node| node.crash(&stage.crew)) {
+        local_run.signal.tick()?;
+        if let Some(crash) = local_run.nodes.iter_mut().find_map(|node| node.crash(&local_run.env))
+        {
             return Err(Error::NotUp(crash));
         }
-        match stage.nodes.iter().find(|node| node.running.is_some() && !ready(stage, node)) {
+        match local_run.nodes.iter().find(|node| node.running.is_some() && !ready(local_run, node))
+        {
             None => return Ok(()),
             Some(node) if now_ms() > deadline_ms => {
-                let reason = node.sight().map_or("no answer".into(), |sight| sight.reason);
+                let reason =
+                    node.observation().map_or("no answer".into(), |observation| observation.reason);
                 return Err(Error::NotUp(format!("{} {or_else}: {reason}", node.member.name)));
             }
             Some(_) => {}
@@ -150,13 +162,13 @@ fn await_peers(
     }
 }
 
-fn joiners(stage: &Stage) -> impl Iterator<Item = &Node> {
-    stage.nodes.iter().filter(|node| node.member.is_joiner())
+fn joiners(local_run: &LocalRun) -> impl Iterator<Item = &Node> {
+    local_run.nodes.iter().filter(|node| node.member.is_joiner())
 }
 
-fn start_joiners(stage: &mut Stage) -> Result<()> {
-    let elapsed = Duration::from_millis(now_ms().saturating_sub(stage.part.clock_ms));
-    start_where(stage, |node| {
+fn start_joiners(local_run: &mut LocalRun) -> Result<()> {
+    let elapsed = Duration::from_millis(now_ms().saturating_sub(local_run.part.clock_ms));
+    start_where(local_run, |node| {
         node.record.starts == 0
             && matches!(node.member.role, Role::Joiner(_, start) if start <= elapsed)
     })
@@ -164,26 +176,26 @@ fn start_joiners(stage: &mut Stage) -> Result<()> {
 
 /// How far the first joiner would be at the speed of its link. A machine without joiners goes by
 /// this.
-fn estimated_progress(stage: &Stage) -> f64 {
-    let elapsed = now_ms().saturating_sub(stage.part.clock_ms) as f64 / 1e3;
-    let bytes = stage.scenario().joiners.iter().filter_map(|group| {
-        Some((elapsed - group.start.as_secs_f64()) * wire_rate(stage.scenario(), group)?)
+fn estimated_progress(local_run: &LocalRun) -> f64 {
+    let elapsed = now_ms().saturating_sub(local_run.part.clock_ms) as f64 / 1e3;
+    let bytes = local_run.scenario().joiners.iter().filter_map(|group| {
+        Some((elapsed - group.start.as_secs_f64()) * wire_rate(local_run.scenario(), group)?)
     });
-    bytes.fold(f64::MIN, f64::max) / stage.flat_bytes.max(1) as f64
+    bytes.fold(f64::MIN, f64::max) / local_run.flat_bytes.max(1) as f64
 }
 
-fn is_over(stage: &Stage, deadline_ms: u64) -> bool {
-    let linger_ms = stage.scenario().linger.as_millis() as u64;
-    if stage.scenario().expect == Expect::Syncing {
+fn is_over(local_run: &LocalRun, deadline_ms: u64) -> bool {
+    let linger_ms = local_run.scenario().linger.as_millis() as u64;
+    if local_run.scenario().expect == Expect::Syncing {
         return now_ms() >= deadline_ms;
     }
     // It cannot know when the joiners of other machines are done.
-    if stage.part.run.machines > 1 && joiners(stage).next().is_none() {
+    if local_run.part.run.machines > 1 && joiners(local_run).next().is_none() {
         return now_ms() >= deadline_ms + linger_ms;
     }
-    let ends = joiners(stage).filter(|node| !has_crashed(node));
+    let ends = joiners(local_run).filter(|node| !has_crashed(node));
     let ends: Option<Vec<_>> = ends.map(|node| Some(node.record.joined.as_ref()?.at_ms)).collect();
-    let last_ms = ends.map(|ends| ends.into_iter().fold(stage.part.clock_ms, u64::max));
+    let last_ms = ends.map(|ends| ends.into_iter().fold(local_run.part.clock_ms, u64::max));
     now_ms() >= last_ms.map_or(deadline_ms, |last_ms| last_ms + linger_ms)
 }
 
@@ -207,78 +219,79 @@ struct Rounds {
 
 impl Rounds {
     /// Waits a tick, and takes note of what has happened.
-    fn next(&mut self, stage: &mut Stage) -> Result<()> {
-        stage.signal.tick()?;
-        notice_crashes(stage)?;
-        strikes::advance_backups(stage)?;
-        for node in &mut stage.nodes {
-            if node.take_arrival(&stage.crew) {
-                stage.view.arrived(&node.record);
+    fn next(&mut self, local_run: &mut LocalRun) -> Result<()> {
+        local_run.signal.tick()?;
+        notice_crashes(local_run)?;
+        strikes::advance_backups(local_run)?;
+        for node in &mut local_run.nodes {
+            if node.take_arrival(&local_run.env) {
+                local_run.view.arrived(&node.record);
                 self.measure_ms = 0;
             }
         }
         let now_ms = now_ms();
         if now_ms >= self.measure_ms {
             self.measure_ms = now_ms + MEASURE_MS;
-            measure(stage)?;
-            measure_folders(stage);
+            measure(local_run)?;
+            measure_folders(local_run);
         }
-        if now_ms >= self.save_ms && stage.part.run.machines > 1 {
+        if now_ms >= self.save_ms && local_run.part.run.machines > 1 {
             self.save_ms = now_ms + SAVE_MS;
-            stage.save()?;
+            local_run.save()?;
         }
         Ok(())
     }
 }
 
-fn notice_crashes(stage: &mut Stage) -> Result<()> {
-    while let Some(crash) = stage.nodes.iter_mut().find_map(|node| node.crash(&stage.crew)) {
-        stage.view.say(&crash);
-        stage.part.failures.push(crash);
-        stage.publish_nodes()?;
+fn notice_crashes(local_run: &mut LocalRun) -> Result<()> {
+    while let Some(crash) = local_run.nodes.iter_mut().find_map(|node| node.crash(&local_run.env)) {
+        local_run.view.say(&crash);
+        local_run.part.failures.push(crash);
+        local_run.publish_nodes()?;
     }
     Ok(())
 }
 
 /// This asks the kernel about every file of every node.
-fn measure_folders(stage: &mut Stage) {
+fn measure_folders(local_run: &mut LocalRun) {
     let now_ms = now_ms();
-    let honest = stage.nodes.iter().filter(|node| node.member.is_larkspur());
+    let honest = local_run.nodes.iter().filter(|node| node.member.is_larkspur());
     let disk_bytes = honest.map(Node::disk_bytes).max().unwrap_or(0);
-    stage.part.largest_folder.push((now_ms, disk_bytes));
+    local_run.part.largest_folder.push((now_ms, disk_bytes));
 }
 
-fn measure(stage: &mut Stage) -> Result<()> {
-    let Stage { nodes, part, crew, flat_bytes, .. } = stage;
+fn measure(local_run: &mut LocalRun) -> Result<()> {
+    let LocalRun { nodes, part, env, flat_bytes, .. } = local_run;
     let (now_ms, mut cpu_seconds, mut progress) = (now_ms(), 0.0, serde_json::Map::new());
     let minute = now_ms.saturating_sub(part.clock_ms) / 60_000;
     let mut peer_is_ready = false;
     for node in nodes.iter_mut().filter(|node| node.member.is_larkspur()) {
-        node.measure(crew);
+        node.measure(env);
         node.sample_memory(minute as usize);
         node.sample(now_ms);
         if node.member.is_joiner() {
             node.note_standing(now_ms);
             let id = larkspur_net::node_id(&node.member.key.public_key()).to_string();
-            progress.insert(id, node.progress(crew, *flat_bytes).min(1.0).into());
+            progress.insert(id, node.progress(env, *flat_bytes).min(1.0).into());
             continue;
         }
         cpu_seconds += node.record.figures.cpu_seconds;
         let untouched = !part.strikes.iter().any(|strike| strike.node == node.member.name);
         peer_is_ready |= untouched && node.is_ready(now_ms);
-        if let Some(sight) = node.sight().filter(|_| untouched) {
-            let last_ms = part.last_seen_at.entry(sight.number.unwrap_or_default()).or_default();
-            *last_ms = sight.at_ms.max(*last_ms);
-            if let Some(number) = sight.number {
-                node.record.first_seen_at.entry(number).or_insert(sight.number_since_ms);
+        if let Some(observation) = node.observation().filter(|_| untouched) {
+            let last_ms =
+                part.last_seen_at.entry(observation.number.unwrap_or_default()).or_default();
+            *last_ms = observation.at_ms.max(*last_ms);
+            if let Some(number) = observation.number {
+                node.record.first_seen_at.entry(number).or_insert(observation.number_since_ms);
             }
         }
     }
     following::extend(&mut part.peer_was_ready, now_ms, peer_is_ready);
     part.serving_cpu.push((now_ms, cpu_seconds));
     if !progress.is_empty() {
-        publish(&crew.launcher.progress(), &serde_json::Value::Object(progress).to_string())?;
+        publish(&env.launcher.progress(), &serde_json::Value::Object(progress).to_string())?;
     }
-    stage.view.show(&stage.nodes);
+    local_run.view.show(&local_run.nodes);
     Ok(())
 }

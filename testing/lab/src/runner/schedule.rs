@@ -12,11 +12,11 @@ use crate::scenario::{Action, Fault, Moment, Scenario};
 
 /// How far the faults have come. It is saved with a machine's part, so that a run can be resumed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Schedule(Vec<Course>);
+pub(crate) struct Schedule(Vec<FaultProgress>);
 
 /// How far one fault has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Course {
+struct FaultProgress {
     /// When it was first due.
     first: Option<Duration>,
     rounds: u32,
@@ -31,7 +31,7 @@ pub(super) enum Due {
         fault: usize,
         node: usize,
     },
-    Strike {
+    InjectedFault {
         fault: usize,
         node: usize,
     },
@@ -47,7 +47,7 @@ impl Schedule {
         now: Duration,
         progress: impl Fn(&[usize]) -> f64,
     ) -> Vec<Due> {
-        self.0.resize_with(scenario.faults.len(), Course::default);
+        self.0.resize_with(scenario.faults.len(), FaultProgress::default);
         let mut due = Vec::new();
         for (number, (fault, course)) in scenario.faults.iter().zip(&mut self.0).enumerate() {
             let members = topology.iter().filter(|member| member.group() == fault.target);
@@ -69,14 +69,14 @@ impl Schedule {
             course.first = course.first.or_else(|| reached(fault.at));
             if course.next(fault).is_some_and(|next| now >= next) {
                 course.rounds += 1;
-                due.extend(victims.iter().map(|&node| Due::Strike { fault: number, node }));
+                due.extend(victims.iter().map(|&node| Due::InjectedFault { fault: number, node }));
             }
         }
         due
     }
 }
 
-impl Course {
+impl FaultProgress {
     fn next(&self, fault: &Fault) -> Option<Duration> {
         if fault.times.is_some_and(|times| self.rounds >= times) {
             return None;
@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn a_fault_by_progress_waits_for_a_joiner_among_its_victims() {
         let due = course("at = '60%', target = 'new', do = 'cut', share = 0.25");
-        let [(at, Due::Strike { node, .. })] = due[..] else { panic!("{due:?}") };
+        let [(at, Due::InjectedFault { node, .. })] = due[..] else { panic!("{due:?}") };
         assert_eq!(at, 60 / (node as u64 - 9));
         assert_eq!(course("at = '60%', target = 'good', do = 'cut', share = 0.1")[0].0, 15);
     }
@@ -143,6 +143,9 @@ mod tests {
     fn the_copy_for_a_rollback_is_due_at_half_of_its_time() {
         let due = course("at = '80s', target = 'chain', do = 'rollback'");
         let (fault, node) = (0, 14);
-        assert_eq!(due, [(40, Due::Copy { fault, node }), (80, Due::Strike { fault, node })]);
+        assert_eq!(
+            due,
+            [(40, Due::Copy { fault, node }), (80, Due::InjectedFault { fault, node })]
+        );
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use indicatif::{HumanCount, MultiProgress, ProgressBar, ProgressStyle};
 use larkspur::units::size;
-use larkspur_state::Base;
+use larkspur_state::FirstState;
 
 use super::node::Node;
 use super::now_ms;
@@ -45,10 +45,10 @@ impl Generation {
         }
     }
 
-    pub(super) fn finish(&self, base: &Base) {
+    pub(super) fn finish(&self, first_state: &FirstState) {
         self.bar.finish_and_clear();
-        let (leaves, seconds) = (HumanCount(base.leaves), self.bar.elapsed().as_secs_f64());
-        eprintln!("Generated {leaves} leaves, {}, in {seconds:.1} s", size(base.flat_bytes));
+        let (leaves, seconds) = (HumanCount(first_state.leaves), self.bar.elapsed().as_secs_f64());
+        eprintln!("Generated {leaves} leaves, {}, in {seconds:.1} s", size(first_state.flat_bytes));
     }
 }
 
@@ -162,7 +162,7 @@ impl View {
         self.received.push_back(now);
         let mbit = (now.1 - then.1) as f64 / 125.0 / now.0.saturating_sub(then.0).max(1) as f64;
 
-        let head = nodes.iter().filter_map(|node| node.sight()?.number).max();
+        let head = nodes.iter().filter_map(|node| node.observation()?.number).max();
         let head = head.map_or(String::new(), |number| format!("block {number}, "));
         if joiners.is_empty() {
             let up = nodes.iter().filter(|node| node.running.is_some()).count();
@@ -181,7 +181,7 @@ impl View {
 fn state(node: &Node) -> String {
     let doing = match node.faults.last() {
         Some(fault) => format!("under {fault}"),
-        None => node.sight().map_or("starting".into(), |sight| sight.reason),
+        None => node.observation().map_or("starting".into(), |observation| observation.reason),
     };
     format!("pivots {}, {doing}", node.record.figures.pivots)
 }

@@ -22,7 +22,7 @@ const FULL_PACE_NODES: f64 = 16.0;
 /// What the lab reads of a status. All is optional, so that other builds of the node can be run.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(default)]
-pub(super) struct Sight {
+pub(super) struct Observation {
     /// When it was asked for.
     #[serde(skip)]
     pub(super) at_ms: u64,
@@ -40,7 +40,7 @@ pub(super) struct Sight {
     pub(super) heal_seconds: f64,
 }
 
-impl Sight {
+impl Observation {
     pub(super) fn synced(&self) -> bool {
         self.state == "synced"
     }
@@ -50,14 +50,14 @@ impl Sight {
 #[derive(Clone, Debug)]
 pub(super) struct Arrival {
     pub(super) at_ms: u64,
-    pub(super) sight: Sight,
+    pub(super) observation: Observation,
     /// The read and its answer.
     pub(super) read: String,
 }
 
 #[derive(Default)]
 struct Seen {
-    latest: Option<Sight>,
+    latest: Option<Observation>,
     arrival: Option<Arrival>,
 }
 
@@ -86,7 +86,7 @@ impl Watch {
         Self(seen)
     }
 
-    pub(super) fn latest(&self) -> Option<Sight> {
+    pub(super) fn latest(&self) -> Option<Observation> {
         self.0.lock().latest.clone()
     }
 
@@ -106,12 +106,13 @@ fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, alike: usize, mut awaited: 
         let ready = awaits_read && client.ready() == Some(true);
         if ready || now_ms() >= asked_ms + status_interval.as_millis() as u64 {
             asked_ms = now_ms();
-            if let Some(sight) = client.status::<Sight>() {
-                let same = seen.lock().latest.clone().filter(|last| last.number == sight.number);
+            if let Some(observation) = client.status::<Observation>() {
+                let same =
+                    seen.lock().latest.clone().filter(|last| last.number == observation.number);
                 let number_since_ms = same.map_or_else(now_ms, |last| last.number_since_ms);
-                let sight = Sight { at_ms: asked_ms, number_since_ms, ..sight };
-                seen.lock().latest = Some(sight.clone());
-                if let Some(arrival) = arrival(&client, sight, &awaited) {
+                let observation = Observation { at_ms: asked_ms, number_since_ms, ..observation };
+                seen.lock().latest = Some(observation.clone());
+                if let Some(arrival) = arrival(&client, observation, &awaited) {
                     seen.lock().arrival = Some(arrival);
                     awaited = Awaited::Nothing;
                 }
@@ -122,13 +123,13 @@ fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, alike: usize, mut awaited: 
 }
 
 /// The clock stops at a bare read, as the checker's model may take a while to catch up for its own.
-fn arrival(client: &Client, sight: Sight, awaited: &Awaited) -> Option<Arrival> {
+fn arrival(client: &Client, observation: Observation, awaited: &Awaited) -> Option<Arrival> {
     match awaited {
-        Awaited::Synced if sight.synced() => {
-            Some(Arrival { at_ms: now_ms(), sight, read: "nothing was read".into() })
+        Awaited::Synced if observation.synced() => {
+            Some(Arrival { at_ms: now_ms(), observation, read: "nothing was read".into() })
         }
-        Awaited::Read(first_read) if sight.synced() && client.reads() => {
-            Some(Arrival { at_ms: now_ms(), sight, read: first_read()? })
+        Awaited::Read(first_read) if observation.synced() && client.reads() => {
+            Some(Arrival { at_ms: now_ms(), observation, read: first_read()? })
         }
         _ => None,
     }

@@ -12,7 +12,7 @@ mod tests;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use larkspur_state::{Base, Genesis, Model, units};
+use larkspur_state::{FirstState, Genesis, Model, units};
 use serde::{Deserialize, Serialize};
 
 pub use larkspur_adversary::Behaviour;
@@ -125,7 +125,11 @@ impl Scenario {
     }
 
     /// Makes a store in `dir` that holds its first state. `progress` is told how many leaves are done.
-    pub fn generate(&self, dir: &Path, progress: &dyn Fn(u64)) -> larkspur_store::Result<Base> {
+    pub fn generate(
+        &self,
+        dir: &Path,
+        progress: &dyn Fn(u64),
+    ) -> larkspur_store::Result<FirstState> {
         larkspur_state::generate(self.seed, &self.state, &self.chain, dir, progress)
     }
 

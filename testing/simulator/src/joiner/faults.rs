@@ -10,7 +10,7 @@ use crate::setup::{Fault, Kind};
 
 /// When each lasting fault ends. A time in the past means that there is none.
 #[derive(Default)]
-pub(super) struct Ailments {
+pub(super) struct ActiveFaults {
     /// Its process is dead or stopped.
     stopped: Duration,
     cut: Duration,
@@ -40,7 +40,7 @@ pub(super) enum Rot {
     AtRest,
 }
 
-impl Ailments {
+impl ActiveFaults {
     /// Notes a fault that lasts.
     pub(super) fn add(&mut self, fault: Fault, now: Duration) {
         let extend = |until: &mut Duration| *until = (now + fault.lasts).max(*until);

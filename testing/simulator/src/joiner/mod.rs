@@ -23,8 +23,8 @@ use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
 use rand::Rng;
 
 pub(crate) use self::disk::synced_copy;
-use self::faults::{Ailments, Rot};
-use self::network::Network;
+use self::faults::{ActiveFaults, Rot};
+use self::network::SimNetwork;
 use self::operator::Operator;
 use self::process::{Process, Thread};
 use self::refetch::Refetch;
@@ -59,7 +59,7 @@ pub(crate) struct Joiner {
     disk: SimFs,
     operator: Operator,
     process: Option<Process>,
-    ailments: Ailments,
+    active_faults: ActiveFaults,
     watch: Watch,
     refetch: Refetch,
     /// For each link to a bad peer.
@@ -85,14 +85,24 @@ impl Joiner {
                 time.at(fault.at / 2, Event::Joiner(index, JoinerEvent::Remember(number)));
             }
         }
-        let (disk, operator, process, ailments, watch, refetch, wrote_at, poll_at, copies, backup) =
-            Default::default();
+        let (
+            disk,
+            operator,
+            process,
+            active_faults,
+            watch,
+            refetch,
+            wrote_at,
+            poll_at,
+            copies,
+            backup,
+        ) = Default::default();
         Self {
             index,
             disk,
             operator,
             process,
-            ailments,
+            active_faults,
             watch,
             refetch,
             waste: BTreeMap::new(),
@@ -113,7 +123,7 @@ impl Joiner {
     }
 
     pub(crate) fn may_be_rotten(&self) -> bool {
-        self.ailments.rot() != Rot::None
+        self.active_faults.rot() != Rot::None
     }
 
     pub(crate) fn store(&self) -> Option<&Store> {
@@ -126,7 +136,7 @@ impl Joiner {
 
     /// The root at which it says that it is synced, if it does.
     pub(crate) fn synced(&self, now: Duration) -> Option<TrustedHeader> {
-        Some(self.process.as_ref()?.access().synced(self.ailments.clock_ms(now))?.0)
+        Some(self.process.as_ref()?.access().synced(self.active_faults.clock_ms(now))?.0)
     }
 
     pub(crate) fn progress(&self) -> Option<Progress> {
@@ -141,19 +151,19 @@ impl Joiner {
 
     /// When the last of its faults so far ends.
     pub(crate) fn troubled_until(&self) -> Duration {
-        self.ailments.until()
+        self.active_faults.until()
     }
 
     pub(crate) fn reachable_from(&self) -> Duration {
-        self.ailments.reachable_from()
+        self.active_faults.reachable_from()
     }
 
     /// The earliest time at which its faults let `event` happen.
     pub(crate) fn possible_from(&self, event: JoinerEvent) -> Duration {
         match event {
-            JoinerEvent::Run(thread) => self.ailments.working_from(thread),
+            JoinerEvent::Run(thread) => self.active_faults.working_from(thread),
             JoinerEvent::Remember(_) => Duration::ZERO,
-            _ => self.ailments.running_from(),
+            _ => self.active_faults.running_from(),
         }
     }
 
@@ -176,7 +186,7 @@ impl Joiner {
             }
             JoinerEvent::Run(thread) => self.run(thread, env),
             JoinerEvent::Remember(fault) => {
-                self.copies.insert(fault, (synced_copy(&self.disk), self.ailments.rot()));
+                self.copies.insert(fault, (synced_copy(&self.disk), self.active_faults.rot()));
                 Ok(())
             }
             JoinerEvent::Inspect => {
@@ -204,7 +214,8 @@ impl Joiner {
     /// Hands it a header with the newest block, as a validator does.
     fn submit(&self, header: &TrustedHeader, env: &mut Env<'_>) {
         let Some(process) = &self.process else { return };
-        let (known, clock_ms) = (process.engine().chain(), self.ailments.clock_ms(env.time.now()));
+        let (known, clock_ms) =
+            (process.engine().chain(), self.active_faults.clock_ms(env.time.now()));
         let block = env.chain.head_block.clone();
         if let Ok((submission, _)) =
             process.trust().submission(known, header.signed().clone(), block, clock_ms)
@@ -255,14 +266,17 @@ impl Joiner {
             room_bytes: env.setup.store.file_bytes,
         };
         let (own, seed, now) = (End::Joiner(self.index), env.time.rng().random(), env.time.now());
-        let network = |needs_peers| Network::new(own, env.setup.max_peers, needs_peers, seed, now);
+        let network =
+            |needs_peers| SimNetwork::new(own, env.setup.max_peers, needs_peers, seed, now);
         match Process::start(env.setup.engine(trust.0.network()), trust, folder, network) {
             Ok(process) if process.disowns_store() => {
                 return Err(Violation::Stuck("it disowns its store".into()));
             }
             Ok(process) => self.process = Some(process),
             // It exits, and is started again.
-            Err(error) if self.disk.is_dead() || self.ailments.explain(&error) => return Ok(()),
+            Err(error) if self.disk.is_dead() || self.active_faults.explain(&error) => {
+                return Ok(());
+            }
             Err(error) => return Err(error.into()),
         }
         self.vouch(env);
@@ -274,8 +288,8 @@ impl Joiner {
     /// What it does by the clock: it starts, opens its store, reads its files, and cleans.
     fn tend(&mut self, env: &mut Env<'_>) -> Verdict {
         let now = env.time.now();
-        self.disk.set_full(self.ailments.is_full(now));
-        if !self.ailments.is_nearly_full(now) {
+        self.disk.set_full(self.active_faults.is_full(now));
+        if !self.active_faults.is_nearly_full(now) {
             self.disk.set_capacity(None);
         }
         if self.process.is_none() {
@@ -286,16 +300,16 @@ impl Joiner {
             process.report_to_network(now);
         }
         if let Some(read) = self.process.as_mut().and_then(|process| process.read_files(now)) {
-            self.ailments.on_files_read(read);
+            self.active_faults.on_files_read(read);
         }
         if now >= self.wrote_at + TICK * 2 && self.store().is_some() {
-            self.wrote_at = now.max(self.ailments.working_from(Thread::Writer));
+            self.wrote_at = now.max(self.active_faults.working_from(Thread::Writer));
             self.plan(Duration::ZERO, JoinerEvent::Run(Thread::Writer), env);
         }
-        let healthy_since = self.ailments.working_from(Thread::Checkpointer);
+        let healthy_since = self.active_faults.working_from(Thread::Checkpointer);
         self.check(env, |watch, it, env| watch.on_tick(it, healthy_since, env))?;
 
-        let (synced, clock_ms) = (self.synced(now), self.ailments.clock_ms(now));
+        let (synced, clock_ms) = (self.synced(now), self.active_faults.clock_ms(now));
         if let Some(process) = &self.process
             && self.operator.tend(process, synced, clock_ms, env)?
         {
@@ -305,7 +319,7 @@ impl Joiner {
     }
 
     fn open(&mut self, env: &mut Env<'_>) -> Verdict {
-        let had_rot = !self.ailments.is_sound();
+        let had_rot = !self.active_faults.is_sound();
         let Some(process) = &mut self.process else { return Ok(()) };
         let is_opened = process.open(env.time.now(), env.time.some_millis(1..4_000));
         if let Some(repair) = process.take_repair() {
@@ -313,7 +327,7 @@ impl Joiner {
             env.time.count("repairs", 1);
             self.watch.on_repaired(&repair, had_rot)?;
             if repair.has_read_all {
-                self.ailments.set_rot(Rot::None);
+                self.active_faults.set_rot(Rot::None);
             }
         }
         if is_opened { self.check(env, |watch, it, env| watch.on_opened(it, env)) } else { Ok(()) }
@@ -340,7 +354,7 @@ impl Joiner {
     fn think(&mut self, env: &mut Env<'_>) -> Verdict {
         let Some(process) = &mut self.process else { return Ok(()) };
         let now =
-            Now { monotonic: env.time.now(), unix_ms: self.ailments.clock_ms(env.time.now()) };
+            Now { monotonic: env.time.now(), unix_ms: self.active_faults.clock_ms(env.time.now()) };
         let (threads, actions) = process.think(now);
         if let Some(synced) = self.synced(now.monotonic) {
             Watch::on_synced(&synced, now.unix_ms, env)?;
@@ -367,7 +381,7 @@ impl Joiner {
         env: &mut Env<'_>,
         check: impl FnOnce(&mut Watch, &Subject<'_>, &mut Env<'_>) -> Verdict,
     ) -> Verdict {
-        let (synced, is_sound) = (self.synced(env.time.now()), self.ailments.is_sound());
+        let (synced, is_sound) = (self.synced(env.time.now()), self.active_faults.is_sound());
         if let Some(process) = &self.process
             && let Some(store) = process.store().filter(|_| env.setup.timed.is_none())
         {
@@ -383,7 +397,7 @@ impl Joiner {
                 env,
             ) {
                 Err(Violation::Store(error))
-                    if self.disk.is_dead() || self.ailments.explain(&error) =>
+                    if self.disk.is_dead() || self.active_faults.explain(&error) =>
                 {
                     process.access().read_failed(&error);
                 }
@@ -397,7 +411,7 @@ impl Joiner {
     /// for that.
     fn after_disk_work(&mut self, env: &mut Env<'_>) -> Verdict {
         if self.disk.is_dead()
-            && let Some((lasts, survives)) = self.ailments.take_doom()
+            && let Some((lasts, survives)) = self.active_faults.take_doom()
         {
             env.time.count("writes cut short", 1);
             self.end_process(lasts, Some(survives), env);
@@ -406,8 +420,8 @@ impl Joiner {
         let Some(failure) = process.access().failure() else { return Ok(()) };
         env.time.trace(format_args!("joiner {}: {failure}", self.index));
         process.close(env.time.now());
-        self.ailments.on_store_closed(env.time.now());
-        if self.ailments.explain(&failure) { Ok(()) } else { Err(failure.into()) }
+        self.active_faults.on_store_closed(env.time.now());
+        if self.active_faults.explain(&failure) { Ok(()) } else { Err(failure.into()) }
     }
 
     fn count_work(&self, env: &mut Env<'_>) {
@@ -424,7 +438,7 @@ impl Joiner {
     /// Begins the fault of this index.
     pub(crate) fn strike(&mut self, index: usize, env: &mut Env<'_>) -> Verdict {
         let fault = env.setup.faults[index];
-        self.ailments.add(fault, env.time.now());
+        self.active_faults.add(fault, env.time.now());
         match fault.kind {
             Kind::CrashInWrite(writes, _) => self.disk.die_after(writes),
             Kind::IoError(calls) => self.disk.fail_after(calls, Errno::IO),
@@ -435,7 +449,7 @@ impl Joiner {
                 if let Some((backup, rot)) = self.backup.clone() {
                     self.end_process(fault.lasts, None, env);
                     disk::restore(&self.disk, &backup);
-                    self.ailments.set_rot(rot);
+                    self.active_faults.set_rot(rot);
                     self.on_data_destroyed();
                 }
             }
@@ -463,7 +477,7 @@ impl Joiner {
                 let (files, rot) = self.copies.remove(&index).unwrap_or_default();
                 self.disk.restore(&files);
                 self.backup = None;
-                self.ailments.set_rot(rot);
+                self.active_faults.set_rot(rot);
                 self.on_data_destroyed();
             }
             _ => {}
@@ -474,9 +488,9 @@ impl Joiner {
     /// Ends its process for a while. With `survives` the power goes too, and the disk keeps that much
     /// of what was not synced.
     fn end_process(&mut self, lasts: Duration, survives: Option<Survives>, env: &mut Env<'_>) {
-        self.refetch.on_stopped(self.ailments.until(), env);
-        self.ailments.keep_down((env.time.now() + lasts).min(env.setup.calm));
-        self.ailments.on_store_closed(env.time.now());
+        self.refetch.on_stopped(self.active_faults.until(), env);
+        self.active_faults.keep_down((env.time.now() + lasts).min(env.setup.calm));
+        self.active_faults.on_store_closed(env.time.now());
         self.count_work(env);
         self.process = None;
         if let Some(survives) = survives {
@@ -489,7 +503,7 @@ impl Joiner {
         for _ in 0..env.time.rng().random_range(1..6) {
             disk::rot(&self.disk, env.time.rng());
         }
-        self.ailments.set_rot(rot.max(self.ailments.rot()));
+        self.active_faults.set_rot(rot.max(self.active_faults.rot()));
         self.on_data_destroyed();
     }
 
@@ -504,7 +518,7 @@ impl Joiner {
         let (new, mut last) = (format!("/backup-{fault}"), self.backup.take());
         // A node that starts from it takes its files for sound.
         let rot = if self.may_be_rotten() { Rot::AtRest } else { Rot::None };
-        let was_full = self.ailments.explain(&Error::Full);
+        let was_full = self.active_faults.explain(&Error::Full);
         let verdict = self.check(env, |_, it, env| {
             let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE);
             // On a full disk a store cannot replace a mark that was lost, and none is read without one.

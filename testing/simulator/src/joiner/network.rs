@@ -13,7 +13,7 @@ use crate::links::{ALWAYS_READ_BYTES, End};
 /// What framing adds to a message on the wire.
 const FRAME_BYTES: usize = 48;
 
-pub(super) struct Network {
+pub(super) struct SimNetwork {
     manager: PeerManager,
     /// The peer manager counts time from the start of its process.
     started: Duration,
@@ -21,7 +21,7 @@ pub(super) struct Network {
     awaited: BTreeMap<PeerId, (u32, usize)>,
 }
 
-impl Network {
+impl SimNetwork {
     pub(super) fn new(
         own: End,
         max_peers: usize,

@@ -14,7 +14,7 @@ use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, 
 use larkspur_wire::Response;
 use rand::Rng;
 
-use super::network::Network;
+use super::network::SimNetwork;
 
 /// The pause between two passes of the background scrub.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -41,7 +41,7 @@ pub(super) struct Process {
     engine: Engine,
     supervisor: Supervisor,
     trust: Trust,
-    network: Network,
+    network: SimNetwork,
     access: Arc<Access>,
     inbox: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
     pool: Vec<Job>,
@@ -69,7 +69,7 @@ impl Process {
         config: Config,
         (trust, history): (Trust, ValidatorHistory),
         folder: Folder,
-        network: impl FnOnce(bool) -> Network,
+        network: impl FnOnce(bool) -> SimNetwork,
     ) -> Result<Self> {
         let inbox = mpsc::channel();
         let events = inbox.0.clone();
@@ -99,7 +99,7 @@ impl Process {
         &self.access
     }
 
-    pub(super) fn network_mut(&mut self) -> &mut Network {
+    pub(super) fn network_mut(&mut self) -> &mut SimNetwork {
         &mut self.network
     }
 

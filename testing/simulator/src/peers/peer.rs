@@ -21,12 +21,12 @@ pub(super) struct Peer {
     liar: Liar,
     /// The newest block that it has. Liars have every block at once.
     head: u64,
-    victims: BTreeMap<PeerId, Dealings>,
+    victims: BTreeMap<PeerId, ConnectionState>,
 }
 
 /// What it remembers of one connection.
 #[derive(Default)]
-struct Dealings {
+struct ConnectionState {
     /// Whether the joiner has begun to heal, which a hoarder takes for its end.
     heals: bool,
     lag: Lag,
@@ -62,7 +62,7 @@ impl Peer {
     }
 
     pub(super) fn on_connected(&mut self, link: PeerId) {
-        self.victims.insert(link, Dealings::default());
+        self.victims.insert(link, ConnectionState::default());
     }
 
     /// Returns whether the link had been taken up.

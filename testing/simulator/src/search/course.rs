@@ -89,7 +89,7 @@ const FAST: u32 = 12_500_000;
 
 /// The network in which courses are run.
 #[derive(Clone, Debug, clap::Args)]
-pub(super) struct Network {
+pub(super) struct NetworkShape {
     /// How many peers are honest.
     #[arg(long, default_value_t = 34, value_parser = clap::value_parser!(u32).range(1..=500))]
     pub(super) honest: u32,
@@ -126,14 +126,14 @@ enum Limit {
 /// One setting in which a gang does what harm it can.
 pub(super) struct Course {
     goal: Goal,
-    network: Network,
+    network: NetworkShape,
     /// Made when first needed, and shared by the joins of one state.
     chain: Arc<OnceLock<Chain>>,
     baseline: OnceLock<Duration>,
 }
 
 impl Course {
-    pub(super) fn all(network: &Network) -> Vec<Self> {
+    pub(super) fn all(network: &NetworkShape) -> Vec<Self> {
         let course =
             |goal, chain| Self { goal, network: network.clone(), chain, baseline: OnceLock::new() };
         let (mut courses, small, large) = (Vec::new(), Arc::default(), Arc::default());
@@ -210,7 +210,7 @@ impl Course {
 
     fn setup(&self, state_bytes: u64, strategy: Option<&Strategy>, seed: u64) -> Setup {
         let rng = &mut SeededRng::seed_from_u64(seed);
-        let Network { honest, gang, .. } = self.network;
+        let NetworkShape { honest, gang, .. } = self.network;
         let fast = FAST * self.network.scale;
         let (mut window, mut uplink) = (RETAINED_ROOTS, fast);
         let mut timed = Timed {

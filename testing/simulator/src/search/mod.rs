@@ -24,7 +24,7 @@ use rayon::prelude::*;
 
 use super::parse_seeds;
 use crate::SeededRng;
-use course::{Course, Network};
+use course::{Course, NetworkShape};
 use pool::{Find, Pool};
 
 /// The seeds under which finds are reported. The search itself draws its seeds at random.
@@ -75,7 +75,7 @@ struct Courses {
     #[arg(long, default_value = "")]
     course: String,
     #[command(flatten)]
-    network: Network,
+    network: NetworkShape,
     /// How many runs go on at once. By default, one for each core.
     #[arg(long)]
     jobs: Option<usize>,
@@ -134,7 +134,7 @@ pub fn search(args: &Search) -> Result<bool, Error> {
     if let Some(out) = &args.out {
         fs::create_dir_all(out).map_err(|error| Error::File(out.clone(), error))?;
     }
-    let arenas: Vec<_> = courses.into_iter().map(Arena::new).collect();
+    let arenas: Vec<_> = courses.into_iter().map(CourseSearch::new).collect();
     threads.install(|| arenas.par_iter().try_for_each(|arena| arena.start(&given)))?;
 
     let (start, tried) = (Instant::now(), AtomicU64::new(0));
@@ -158,7 +158,7 @@ pub fn search(args: &Search) -> Result<bool, Error> {
     let finds =
         threads.install(|| arenas.par_iter().map(|it| it.finish(deadline)).collect::<Vec<_>>());
     let mut within = true;
-    for (Arena { course, .. }, finds) in arenas.iter().zip(finds) {
+    for (CourseSearch { course, .. }, finds) in arenas.iter().zip(finds) {
         for find in finds? {
             within &= is_within(course, &find);
             publish(course, &find, args.out.as_deref())?;
@@ -186,13 +186,13 @@ pub fn replay(args: &Replay) -> Result<bool, Error> {
 }
 
 /// The search on one course.
-struct Arena {
+struct CourseSearch {
     course: Course,
     pool: Mutex<Pool>,
     spent: Mutex<Duration>,
 }
 
-impl Arena {
+impl CourseSearch {
     fn new(course: Course) -> Self {
         Self { course, pool: Mutex::default(), spent: Mutex::default() }
     }

@@ -47,7 +47,7 @@ fn a_join_that_reaches_the_limit_is_over_its_allowance() {
 #[test]
 fn the_search_finds_a_harmful_gang_unaided_and_its_printed_form_replays_exactly() {
     let (mut courses, _) = kept_strategies("--course follow").courses.select().unwrap();
-    let (arenas, rng) = ([Arena::new(courses.remove(0))], &mut SeededRng::seed_from_u64(0));
+    let (arenas, rng) = ([CourseSearch::new(courses.remove(0))], &mut SeededRng::seed_from_u64(0));
     let [arena] = &arenas;
     (0..40).for_each(|_| arena.try_one(&arenas, Instant::now(), rng).unwrap());
     let best = arena.finish(Instant::now()).unwrap().remove(0);

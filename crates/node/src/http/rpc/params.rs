@@ -41,7 +41,7 @@ pub(in crate::http) enum BlockId {
 
 /// The number of a storage slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Slot {
+pub(super) struct StorageSlot {
     pub number: U256,
     /// Whether it was written with all 64 digits; a proof names it in the same way.
     pub padded: bool,
@@ -67,11 +67,11 @@ impl<'a> Params<'a> {
         })
     }
 
-    pub(super) fn slot(&mut self) -> Result<Slot, Error> {
+    pub(super) fn slot(&mut self) -> Result<StorageSlot, Error> {
         self.take("the slot must be 0x and at most 64 hex digits", slot)
     }
 
-    pub(super) fn slots(&mut self) -> Result<Vec<Slot>, Error> {
+    pub(super) fn slots(&mut self) -> Result<Vec<StorageSlot>, Error> {
         let rule = format!("the slots must be a list of at most {MAX_SLOTS} numbers in hex");
         self.take(&rule, |json| list(json, MAX_SLOTS)?.iter().map(|s| slot(s.get())).collect())
     }
@@ -150,9 +150,9 @@ fn bytes(json: &str) -> Option<Bytes> {
     hex::decode(digits(from_str(json).ok()?)?).ok().map(Bytes::from)
 }
 
-fn slot(json: &str) -> Option<Slot> {
+fn slot(json: &str) -> Option<StorageSlot> {
     let digits = digits(from_str(json).ok()?).filter(|digits| (1..=64).contains(&digits.len()))?;
-    Some(Slot { number: U256::from_str_radix(digits, 16).ok()?, padded: digits.len() == 64 })
+    Some(StorageSlot { number: U256::from_str_radix(digits, 16).ok()?, padded: digits.len() == 64 })
 }
 
 /// A tag, a number, a hash, or one of EIP-1898's objects.

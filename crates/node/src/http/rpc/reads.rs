@@ -9,7 +9,7 @@ use larkspur_trie::{Account, EMPTY_CODE, EMPTY_ROOT, Tree};
 use serde_json::{Value, json};
 
 use super::error::Error;
-use super::params::{Params, Slot};
+use super::params::{Params, StorageSlot};
 use super::source::StateSource;
 
 pub(super) fn balance(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
@@ -94,6 +94,6 @@ fn code_of(source: &dyn StateSource, account: &Account) -> Result<Bytes, Error> 
     Ok(source.reader()?.code(&hash)?.ok_or_else(|| Damaged(format!("code {hash} is missing")))?)
 }
 
-fn slot_key(slot: Slot) -> B256 {
+fn slot_key(slot: StorageSlot) -> B256 {
     keccak256(B256::from(slot.number))
 }

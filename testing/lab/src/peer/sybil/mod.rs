@@ -49,7 +49,7 @@ pub(super) struct Group {
 }
 
 /// What all identities share.
-struct Swarm {
+struct SybilShared {
     server: Mutex<Server>,
     /// What every peer is told when it connects, and again whenever this changes.
     announcement: watch::Sender<Vec<Raw>>,
@@ -69,7 +69,7 @@ struct Server {
 
 /// One identity.
 struct Sybil {
-    swarm: Arc<Swarm>,
+    swarm: Arc<SybilShared>,
     identity: Identity,
     introduction: Introduction,
     /// The nodes on which it has a place, whichever side dialled.
@@ -80,7 +80,7 @@ struct Sybil {
 pub(super) fn run(group: Group, follower: Follower, records: Records) -> Result<(), Error> {
     let liar = Liar::new(Behaviour::Honest, group.seed, 0);
     let (failure, mut failures) = mpsc::channel(1);
-    let swarm = Arc::new(Swarm {
+    let swarm = Arc::new(SybilShared {
         server: Mutex::new(Server { follower, liar, records }),
         announcement: watch::Sender::default(),
         turned: watch::Sender::new(false),
@@ -103,7 +103,7 @@ pub(super) fn run(group: Group, follower: Follower, records: Records) -> Result<
     })
 }
 
-impl Swarm {
+impl SybilShared {
     async fn tick(&self) -> io::Result<()> {
         let Server { follower, liar, records } = &mut *self.server.lock().await;
         if follower.turn_if_due(liar, records) {
@@ -201,7 +201,7 @@ impl Swarm {
 impl Sybil {
     /// Starts to listen and to dial. `index` is the identity's place in the group.
     async fn start(
-        swarm: &Arc<Swarm>,
+        swarm: &Arc<SybilShared>,
         identity: Identity,
         index: usize,
         group: &Group,

@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::cpu::{CpuBudget, REPAYMENT_INTERVAL};
-use super::memory::{Charge, MemoryAccount, MemoryBudget};
+use super::memory::{Charge, MemoryBudget, PeerMemory};
 
 /// The price of a handshake: five curve operations, and a decision about slots.
 const HANDSHAKE_COST: Duration = Duration::from_millis(1);
@@ -66,8 +66,8 @@ impl Budgets {
     }
 
     /// Opens the account of a new connection with `host`.
-    pub(crate) fn open(self: &Arc<Self>, host: Host) -> Arc<Account> {
-        Arc::new(Account {
+    pub(crate) fn open(self: &Arc<Self>, host: Host) -> Arc<PeerBudget> {
+        Arc::new(PeerBudget {
             budgets: self.clone(),
             host,
             memory: self.memory.open(host),
@@ -96,17 +96,17 @@ struct Awaited {
     max_bytes: usize,
 }
 
-pub(crate) struct Account {
+pub(crate) struct PeerBudget {
     budgets: Arc<Budgets>,
     host: Host,
-    memory: Arc<MemoryAccount>,
+    memory: Arc<PeerMemory>,
     window: Arc<Semaphore>,
     awaited: Mutex<Awaited>,
     /// The processor time that this connection has cost since it was last [paced](Self::pace).
     recent_cost: Mutex<Duration>,
 }
 
-impl Account {
+impl PeerBudget {
     pub(crate) fn host(&self) -> Host {
         self.host
     }
@@ -193,7 +193,7 @@ impl Account {
         let bytes = memory.bytes().clamp(least, WINDOW_BYTES) as u32;
         let window = self.window.clone().acquire_many_owned(bytes).await;
         let _window = window.expect("the window is never closed");
-        Permit { account: self.clone(), kind, _memory: memory, _window }
+        Permit { budget: self.clone(), kind, _memory: memory, _window }
     }
 
     fn charge_time(&self, cost: Duration) {
@@ -216,7 +216,7 @@ impl Account {
 /// toward [`Config::memory_bytes`](crate::Config::memory_bytes). So drop those of a peer that has
 /// disconnected, with its messages.
 pub struct Permit {
-    account: Arc<Account>,
+    budget: Arc<PeerBudget>,
     kind: MessageKind,
     _memory: Charge,
     _window: OwnedSemaphorePermit,
@@ -227,7 +227,7 @@ impl Permit {
     /// handle, such as that of checking signatures. A reply that we asked for is free.
     pub fn handled(self, took: Duration) {
         if self.kind != MessageKind::AwaitedReply {
-            self.account.charge_time(took);
+            self.budget.charge_time(took);
         }
     }
 }
@@ -242,7 +242,7 @@ impl fmt::Debug for Permit {
 mod tests {
     use super::*;
 
-    fn open(budgets: &Arc<Budgets>, subnet: u8) -> Arc<Account> {
+    fn open(budgets: &Arc<Budgets>, subnet: u8) -> Arc<PeerBudget> {
         budgets.open(Host::of([10, 0, subnet, 1].into()))
     }
 
@@ -256,9 +256,9 @@ mod tests {
     async fn a_liar_waits_for_its_next_handshakes_and_no_other_address_does() {
         let budgets = Budgets::new(usize::MAX);
         let ten_lies = async {
-            for account in (0..10).map(|_| open(&budgets, 1)) {
-                account.pay_for_handshake().await;
-                account.charge_offence();
+            for budget in (0..10).map(|_| open(&budgets, 1)) {
+                budget.pay_for_handshake().await;
+                budget.charge_offence();
             }
         };
         assert!(time_of(ten_lies).await > Duration::from_secs(2));
@@ -269,10 +269,10 @@ mod tests {
     async fn an_address_may_fill_every_slot_at_once_but_be_refused_only_so_often() {
         let budgets = Budgets::new(usize::MAX);
         let handshakes = async |subnet, are_admitted| {
-            for account in (0..150).map(|_| open(&budgets, subnet)) {
-                account.pay_for_handshake().await;
+            for budget in (0..150).map(|_| open(&budgets, subnet)) {
+                budget.pay_for_handshake().await;
                 if are_admitted {
-                    account.refund_handshake();
+                    budget.refund_handshake();
                 }
             }
         };
@@ -284,9 +284,9 @@ mod tests {
     async fn costly_gossip_is_slowed_while_replies_and_cheap_gossip_from_its_address_are_hardly() {
         let budgets = Budgets::new(usize::MAX);
         let handle = async |kind, took| {
-            let account = open(&budgets, 1);
-            account.permit(kind, account.charge_memory(100)).await.handled(took);
-            time_of(account.pace()).await
+            let budget = open(&budgets, 1);
+            budget.permit(kind, budget.charge_memory(100)).await.handled(took);
+            time_of(budget.pace()).await
         };
         let second = Duration::from_secs(1);
         assert_eq!(handle(MessageKind::AwaitedReply, second).await, Duration::ZERO);

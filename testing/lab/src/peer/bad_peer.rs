@@ -6,10 +6,10 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use larkspur_adversary::SeededRng;
-use larkspur_adversary::lies::{Arsenal, Asked, Chatter, Lag, Liar, Plan, Victim};
+use larkspur_adversary::lies::{Asked, Chatter, KnownContracts, Lag, Liar, Plan, Victim};
 use larkspur_chain::SignedHeader;
 use larkspur_net::rlpx::DisconnectReason;
-use larkspur_net::{Contact, Ending, Event, Network, NodeId, PeerId, PeerInfo};
+use larkspur_net::{CloseReason, Contact, Event, NetworkHandle, NodeId, PeerId, PeerInfo};
 use larkspur_serve::Queue;
 use larkspur_sync::REPLY_TIMEOUT;
 use larkspur_wire::{Class, Gossip, Host, MAX_ITEMS, Raw, Request};
@@ -48,7 +48,7 @@ const LAGGARD_WAITS_UNTIL: f64 = 0.1;
 const LAGGARD_VICTIMS: usize = 96;
 
 /// Who a bad peer is, and whom it knows.
-pub(super) struct Character {
+pub(super) struct BadPeerConfig {
     pub(super) behaviour: Behaviour,
     pub(super) seed: u64,
     pub(super) allies: HashSet<NodeId>,
@@ -81,13 +81,13 @@ struct Pending {
     request: Option<Request>,
 }
 
-pub(super) struct Rogue {
-    character: Character,
-    network: Network,
+pub(super) struct BadPeer {
+    character: BadPeerConfig,
+    network: NetworkHandle,
     follower: Follower,
     records: Records,
     liar: Liar,
-    arsenal: Option<Arsenal>,
+    contracts: Option<KnownContracts>,
     flood: Option<Flood>,
     gang: Option<GangMember>,
     peers: BTreeMap<PeerId, Peer>,
@@ -99,17 +99,17 @@ pub(super) struct Rogue {
     rng: SeededRng,
 }
 
-impl Rogue {
+impl BadPeer {
     pub(super) fn new(
-        character: Character,
-        network: Network,
+        character: BadPeerConfig,
+        network: NetworkHandle,
         follower: Follower,
         records: Records,
         flood: Option<Flood>,
         gang: Option<GangMember>,
     ) -> Self {
-        let arsenal = (character.behaviour == Behaviour::Leech)
-            .then(|| Arsenal::gather(follower.replica(), MAX_ITEMS / 4, character.seed));
+        let contracts = (character.behaviour == Behaviour::Leech)
+            .then(|| KnownContracts::gather(follower.replica(), MAX_ITEMS / 4, character.seed));
         Self {
             liar: Liar::new(Behaviour::Honest, character.seed, BULK_BYTES),
             rng: SeededRng::seed_from_u64(character.seed),
@@ -119,7 +119,7 @@ impl Rogue {
             network,
             follower,
             records,
-            arsenal,
+            contracts,
             flood,
             gang,
             peers: BTreeMap::new(),
@@ -191,8 +191,9 @@ impl Rogue {
             Event::Message { peer, raw, .. } => self.read(peer, &raw)?,
             Event::Disconnected { peer } => {
                 self.peers.remove(&peer);
-                let dropped = Ending::Left(DisconnectReason::USELESS_PEER);
-                self.is_wary |= self.network.endings().iter().any(|(ending, _)| *ending == dropped);
+                let dropped = CloseReason::Left(DisconnectReason::USELESS_PEER);
+                self.is_wary |=
+                    self.network.close_reasons().iter().any(|(ending, _)| *ending == dropped);
                 self.gang.iter_mut().for_each(|gang| gang.on_disconnected(peer));
                 self.waiting.remove(peer);
                 self.pending.retain(|(_, pending)| pending.peer != peer);
@@ -364,7 +365,9 @@ impl Rogue {
 
     /// If it is a leech, fills an honest peer's pipeline, and sends `beyond` requests more.
     fn leech(&mut self, id: PeerId, beyond: usize) {
-        let (Some(arsenal), Some(peer)) = (&self.arsenal, self.peers.get_mut(&id)) else { return };
+        let (Some(contracts), Some(peer)) = (&self.contracts, self.peers.get_mut(&id)) else {
+            return;
+        };
         if self.liar.behaviour() != Behaviour::Leech
             || !self.character.honest.contains(&peer.info.node)
         {
@@ -373,7 +376,7 @@ impl Rogue {
         for _ in 0..LEECH_REQUESTS.saturating_sub(peer.owes) + beyond {
             let room = self.network.unsent(id) < MAX_UNSENT_BYTES;
             let Some(raw) =
-                room.then(|| self.liar.leech(arsenal, self.follower.replica())).flatten()
+                room.then(|| self.liar.leech(contracts, self.follower.replica())).flatten()
             else {
                 return;
             };

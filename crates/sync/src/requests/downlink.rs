@@ -15,7 +15,7 @@ const FULL_SHARE: f64 = 0.5;
 
 /// The rate at which useful bytes arrive. Junk must not make the link look full.
 #[derive(Debug, Default)]
-pub(super) struct Link {
+pub(super) struct Downlink {
     /// Bytes a second, averaged over [`RECENT`] and over [`SUSTAINED`], as of `updated_at`.
     recent: f64,
     sustained: f64,
@@ -23,7 +23,7 @@ pub(super) struct Link {
     updated_at: Duration,
 }
 
-impl Link {
+impl Downlink {
     pub(super) fn on_reply(&mut self, bytes: usize, now: Duration) {
         let add = |rate, period: Duration| {
             self.fade(rate, period, now) + bytes as f64 / period.as_secs_f64()
@@ -50,11 +50,11 @@ mod tests {
 
     #[test]
     fn a_link_is_full_at_its_usual_rate_and_free_soon_after_that_falls_to_a_trickle() {
-        let (mut link, at) = (Link::default(), Duration::from_millis);
-        assert!(!link.is_full(usize::MAX, at(0)));
-        (0..500).for_each(|tick| link.on_reply(100_000, at(tick * 10)));
-        assert!(link.is_full(usize::MAX, at(5_100)) && !link.is_full(100_000, at(5_100)));
-        (510..540).for_each(|tick| link.on_reply(10_000, at(tick * 10)));
-        assert!(!link.is_full(usize::MAX, at(5_400)));
+        let (mut downlink, at) = (Downlink::default(), Duration::from_millis);
+        assert!(!downlink.is_full(usize::MAX, at(0)));
+        (0..500).for_each(|tick| downlink.on_reply(100_000, at(tick * 10)));
+        assert!(downlink.is_full(usize::MAX, at(5_100)) && !downlink.is_full(100_000, at(5_100)));
+        (510..540).for_each(|tick| downlink.on_reply(10_000, at(tick * 10)));
+        assert!(!downlink.is_full(usize::MAX, at(5_400)));
     }
 }

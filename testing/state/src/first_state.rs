@@ -1,4 +1,4 @@
-//! The first state in a store: the base that a scenario's peers share.
+//! The first state in a store, which all the peers of a scenario share.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -18,7 +18,7 @@ const PROGRESS_LEAVES: u64 = 1 << 18;
 
 /// What is known of the first state once it has been made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Base {
+pub struct FirstState {
     /// Its root.
     pub root: B256,
     /// Its accounts and slots.
@@ -36,11 +36,11 @@ pub fn generate(
     chain: &Chain,
     dir: &Path,
     progress: &dyn Fn(u64),
-) -> Result<Base, Error> {
+) -> Result<FirstState, Error> {
     let mut store = Store::open(dir, Options { network: NETWORK_ID, ..Options::default() })?;
-    let base = Genesis::new(seed, state).import(&mut store, progress)?;
-    store.declare(Validators::new(seed, chain).first(base.root))?;
-    Ok(base)
+    let first_state = Genesis::new(seed, state).import(&mut store, progress)?;
+    store.declare(Validators::new(seed, chain).first(first_state.root))?;
+    Ok(first_state)
 }
 
 /// Copies the folder of a store that nobody is writing to, as a crash would leave it. The snapshot
@@ -67,7 +67,7 @@ pub fn clone_store(from: &Path, to: &Path) -> io::Result<()> {
 const SAMPLES: u32 = 4_096;
 
 impl Genesis {
-    /// [`Base::flat_bytes`] by sampling, for a machine that does not make the state.
+    /// [`FirstState::flat_bytes`] by sampling, for a machine that does not make the state.
     pub fn flat_bytes_estimate(&self) -> u64 {
         let sum = |count: u32, size: &dyn Fn(u32) -> usize| {
             let sampled: usize = (0..SAMPLES).map(|n| B256::len_bytes() + size(n)).sum();
@@ -85,7 +85,7 @@ impl Genesis {
     }
 
     /// Loads the state into an empty store. `progress` is told how many leaves are done.
-    pub fn import(&self, store: &mut Store, progress: &dyn Fn(u64)) -> Result<Base, Error> {
+    pub fn import(&self, store: &mut Store, progress: &dyn Fn(u64)) -> Result<FirstState, Error> {
         let mut import = store.import();
         let (mut leaves, mut told, mut flat_bytes) = (0, 0, 0);
         // Any hash is as long as any other, so the true storage root is not needed.
@@ -116,7 +116,7 @@ impl Genesis {
             }
         })?;
         progress(leaves);
-        Ok(Base { root: import.finish()?, leaves, flat_bytes: flat_bytes as u64 })
+        Ok(FirstState { root: import.finish()?, leaves, flat_bytes: flat_bytes as u64 })
     }
 }
 

@@ -39,28 +39,28 @@ pub(super) enum Step {
     Drop(usize),
 }
 
-struct Guest {
+struct Recipient {
     role: Role,
     dialled: Option<Instant>,
     /// While it is connected: when it connected, or was last seen to follow.
     seen: Option<Instant>,
 }
 
-pub(super) struct Audience {
-    guests: Vec<Guest>,
+pub(super) struct Recipients {
+    guests: Vec<Recipient>,
     /// How long a node keeps its seat without being seen to follow.
     patience: Duration,
     /// When an honest peer last followed.
     honest_seen: Instant,
 }
 
-impl Audience {
+impl Recipients {
     pub(super) fn new(
         roles: impl Iterator<Item = Role>,
         root_interval: Duration,
         now: Instant,
     ) -> Self {
-        let guests = roles.map(|role| Guest { role, dialled: None, seen: None }).collect();
+        let guests = roles.map(|role| Recipient { role, dialled: None, seen: None }).collect();
         // One root may be late; two are a fault. A window of roots can be as short as four.
         Self { guests, patience: (root_interval * 2).max(REDIAL), honest_seen: now }
     }
@@ -81,17 +81,20 @@ impl Audience {
     /// connected and does not follow stays: it may be healing, and needs the headers.
     pub(super) fn steps(&mut self, now: Instant) -> Vec<Step> {
         let within = |time: Option<Instant>, span| time.is_some_and(|time| now - time < span);
-        let any_honest = self.guests.iter().any(|guest| guest.role == Role::Honest);
+        let any_honest = self.guests.iter().any(|recipient| recipient.role == Role::Honest);
         let honest_follow = any_honest && within(Some(self.honest_seen), self.patience);
         let mut steps = Vec::new();
         for role in [Role::Honest, Role::Bad, Role::Joiner] {
             let seats = role.seats(honest_follow);
             let (mut seated, mut called, mut idle) = (Vec::new(), 0, Vec::new());
-            for (node, guest) in self.guests.iter().enumerate().filter(|(_, g)| g.role == role) {
-                match guest.seen {
-                    Some(_) if seats == 0 || within(guest.seen, self.patience) => seated.push(node),
+            for (node, recipient) in self.guests.iter().enumerate().filter(|(_, g)| g.role == role)
+            {
+                match recipient.seen {
+                    Some(_) if seats == 0 || within(recipient.seen, self.patience) => {
+                        seated.push(node)
+                    }
                     Some(_) => {}
-                    None if within(guest.dialled, REDIAL) => called += 1,
+                    None if within(recipient.dialled, REDIAL) => called += 1,
                     None => idle.push(node),
                 }
             }
@@ -114,7 +117,7 @@ mod tests {
 
     /// Ten honest peers, five bad ones and a joiner.
     struct Hall {
-        audience: Audience,
+        recipients: Recipients,
         connected: BTreeSet<usize>,
         now: Instant,
     }
@@ -123,25 +126,25 @@ mod tests {
         fn new() -> Self {
             let roles = [[Role::Honest; 10].as_slice(), &[Role::Bad; 5], &[Role::Joiner]].concat();
             let now = Instant::now();
-            let audience = Audience::new(roles.into_iter(), Duration::from_secs(2), now);
-            Self { audience, connected: BTreeSet::new(), now }
+            let recipients = Recipients::new(roles.into_iter(), Duration::from_secs(2), now);
+            Self { recipients, connected: BTreeSet::new(), now }
         }
 
         /// Who follows after ten seconds in which the nodes that are `cut` say nothing.
         fn settle(&mut self, cut: impl Fn(usize) -> bool) -> Vec<usize> {
             for _ in 0..100 {
                 self.now += Duration::from_millis(100);
-                for step in self.audience.steps(self.now) {
+                for step in self.recipients.steps(self.now) {
                     match step {
                         Step::Dial(node) => self.connected.extend(Some(node).filter(|n| !cut(*n))),
                         Step::Drop(node) => {
                             self.connected.remove(&node);
-                            self.audience.gone(node);
+                            self.recipients.gone(node);
                         }
                     }
                 }
                 for node in self.connected.iter().filter(|node| !cut(**node)) {
-                    self.audience.seen(*node, self.now);
+                    self.recipients.seen(*node, self.now);
                 }
             }
             self.connected.iter().copied().filter(|node| !cut(*node)).collect()

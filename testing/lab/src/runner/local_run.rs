@@ -11,20 +11,20 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use alloy_primitives::keccak256;
-use larkspur_state::{Base, Genesis};
+use larkspur_state::{FirstState, Genesis};
 use rustix::process::Signal;
 use serde_json::json;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use super::base::Shelf;
 use super::cores::Cores;
+use super::first_state::CacheEntry;
 use super::folder::{Folder, publish, publish_durably};
 use super::launch::{self, Launcher};
-use super::node::{Crew, Node};
+use super::node::{Node, NodeEnv};
 use super::process::Process;
 use super::topology::{Member, Role, topology};
 use super::view::View;
-use super::{Error, Fleet, Result, Setting, Trying, now_ms};
+use super::{Context, Error, Fleet, Result, Setting, now_ms};
 use crate::chain;
 use crate::checker::{Checker, Target};
 use crate::link::{Addresses, Links, Machines, Shape};
@@ -44,7 +44,7 @@ pub(super) enum Joiners {
 }
 
 /// This machine's share of a run. The fields are dropped in order: processes first, files last.
-pub(super) struct Stage {
+pub(super) struct LocalRun {
     pub(super) nodes: Vec<Node>,
     pub(super) topology: Vec<Member>,
     pub(super) part: Part,
@@ -52,7 +52,7 @@ pub(super) struct Stage {
     /// Exact on a machine that has the first state, and else estimated.
     pub(super) flat_bytes: u64,
     pub(super) signal: Interrupt,
-    pub(super) crew: Crew,
+    pub(super) env: NodeEnv,
 }
 
 /// Notices the signals that ask the lab to stop.
@@ -85,7 +85,7 @@ pub(super) fn identity(setting: &Setting, fleet: Option<&Fleet>) -> Result<Ident
     })
 }
 
-impl Stage {
+impl LocalRun {
     pub(super) fn set(setting: &Setting, fleet: Option<&Fleet>, joiners: Joiners) -> Result<Self> {
         let run = identity(setting, fleet)?;
         let scenario = run.scenario.clone();
@@ -110,13 +110,15 @@ impl Stage {
         let local: Vec<_> =
             topology.iter().filter(|member| member.machine == part.machine).collect();
 
-        let cache = setting.cache.clone().unwrap_or_else(|| folder.own("base"));
-        let shelf = Shelf::new(&std::path::absolute(&cache).at("find", &cache)?, &scenario);
+        let cache = setting.cache.clone().unwrap_or_else(|| folder.own("first-state"));
+        let cache_entry =
+            CacheEntry::new(&std::path::absolute(&cache).at("find", &cache)?, &scenario);
         if local.iter().any(|member| member.has_first_state()) {
-            part.base = Some(generate(&shelf, &cache, &lab, &folder, &signal)?);
+            part.first_state = Some(generate(&cache_entry, &cache, &lab, &folder, &signal)?);
         }
         let estimate = || Genesis::new(scenario.seed, &scenario.state).flat_bytes_estimate();
-        let flat_bytes = part.base.as_ref().map_or_else(estimate, |base| base.flat_bytes);
+        let flat_bytes =
+            part.first_state.as_ref().map_or_else(estimate, |first_state| first_state.flat_bytes);
 
         let cores = Cores::deal(&core_wants(&local)).trying("choose cores")?;
         let (addresses, links) = open_links(&part.run, &everyone, &machines)?;
@@ -124,21 +126,22 @@ impl Stage {
         let log_requests = setting.log_requests
             || joiners == Joiners::Started
                 && scenario.faults.iter().any(|f| aimed_at_joiners(&f.target));
-        let base = shelf.store();
-        let launcher = Launcher { lab, larkspur, addresses, scenario, folder, base, log_requests };
+        let first_state = cache_entry.store();
+        let launcher =
+            Launcher { lab, larkspur, addresses, scenario, folder, first_state, log_requests };
         launcher.write_lists(&topology)?;
         let checker = Arc::new(start_checker(&launcher, &local)?);
         let count = |who: fn(&Member) -> bool| local.iter().filter(|member| who(member)).count();
         let (joiners, honest_peers) = (count(Member::is_joiner), count(Member::is_honest_peer));
-        let crew = Crew { joiners, honest_peers, links, cores, checker, launcher };
+        let env = NodeEnv { joiners, honest_peers, links, cores, checker, launcher };
 
         let node = |member: &&Member| match part.nodes.iter().find(|n| n.name == member.name) {
-            Some(record) => Node::resume(member, record.clone(), &crew),
-            None => Node::new(member, &crew),
+            Some(record) => Node::resume(member, record.clone(), &env),
+            None => Node::new(member, &env),
         };
         let nodes = local.iter().map(node).collect::<Result<_>>()?;
-        part.findings.push(crew.checker.findings());
-        Ok(Self { nodes, topology, part, view: View::new(), flat_bytes, signal, crew })
+        part.findings.push(env.checker.findings());
+        Ok(Self { nodes, topology, part, view: View::new(), flat_bytes, signal, env })
     }
 
     pub(super) fn scenario(&self) -> &Scenario {
@@ -147,7 +150,7 @@ impl Stage {
 
     /// Writes `nodes.json`. A node that is not running has no pid.
     pub(super) fn publish_nodes(&self) -> Result<()> {
-        let launcher = &self.crew.launcher;
+        let launcher = &self.env.launcher;
         let pid = |node: &Node| Some((node.member.place, node.running.as_ref()?.process.id()));
         let pids: HashMap<_, _> = self.nodes.iter().filter_map(pid).collect();
         let nodes = self.nodes.iter().map(|Node { member, .. }| {
@@ -168,7 +171,7 @@ impl Stage {
     /// Writes `nodes.json` and then `network.toml`, which tells others that all is ready.
     pub(super) fn publish(&self) -> Result<()> {
         self.publish_nodes()?;
-        let launcher = &self.crew.launcher;
+        let launcher = &self.env.launcher;
         publish(
             &launcher.folder.public("network.toml"),
             &launcher.network(&self.topology).to_toml(),
@@ -177,29 +180,29 @@ impl Stage {
 
     /// The roots that the chain has made, if it is on this machine.
     pub(super) fn chain(&self) -> Vec<chain::Entry> {
-        let log = chain::Log::open(self.crew.launcher.chain_log());
+        let log = chain::Log::open(self.env.launcher.chain_log());
         log.map(|log| log.entries().to_vec()).unwrap_or_default()
     }
 
     /// Kills every node that is running. Hundreds die faster together than one after another.
     pub(super) fn halt(&mut self) {
         let running = self.nodes.iter_mut().filter(|node| node.running.is_some());
-        let mut dying: Vec<_> = running.filter_map(|node| node.retire(&self.crew)).collect();
+        let mut dying: Vec<_> = running.filter_map(|node| node.retire(&self.env)).collect();
         dying.iter_mut().for_each(|process| process.signal(Signal::KILL));
     }
 
     /// Brings the part up to date. On many machines it is also made durable, to be resumed from.
     pub(super) fn save(&mut self) -> Result<()> {
-        self.nodes.iter_mut().for_each(|node| node.count_deeds(&self.crew));
+        self.nodes.iter_mut().for_each(|node| node.count_deeds(&self.env));
         self.part.nodes = self.nodes.iter().map(|node| node.record.clone()).collect();
         self.part.findings.pop();
-        self.part.findings.push(self.crew.checker.findings());
+        self.part.findings.push(self.env.checker.findings());
         self.part.chain = self.chain();
         let first = self.part.saved_ms.replace(now_ms()).is_none();
         if self.part.run.machines == 1 {
             return Ok(());
         }
-        let folder = &self.crew.launcher.folder;
+        let folder = &self.env.launcher.folder;
         if first {
             // A saved part says that the nodes' folders are there.
             let file = std::fs::File::open(folder.scenario());
@@ -211,7 +214,7 @@ impl Stage {
     }
 }
 
-impl Drop for Stage {
+impl Drop for LocalRun {
     fn drop(&mut self) {
         self.halt();
     }
@@ -234,13 +237,13 @@ fn core_wants(local: &[&Member]) -> Vec<(usize, usize)> {
 
 /// Has the state generated if need be: by a process, whose memory is all free again afterwards.
 fn generate(
-    shelf: &Shelf,
+    cache_entry: &CacheEntry,
     cache: &Path,
     lab: &Path,
     folder: &Folder,
     signal: &Interrupt,
-) -> Result<Base> {
-    if shelf.base().is_none() {
+) -> Result<FirstState> {
+    if cache_entry.first_state().is_none() {
         let mut command = Command::new(lab);
         command.arg("prepare").arg(folder.scenario()).arg("--cache").arg(cache);
         let mut process = Process::spawn(command, None, None).trying("generate the state")?;
@@ -249,7 +252,7 @@ fn generate(
         }
         signal.tick()?;
     }
-    shelf.base().ok_or_else(|| Error::NotUp("the state could not be generated".into()))
+    cache_entry.first_state().ok_or_else(|| Error::NotUp("the state could not be generated".into()))
 }
 
 /// The machines of a run derive their addresses from what they have in common. One alone draws its

@@ -11,7 +11,7 @@ const NODES_REMEMBERED: usize = 16;
 
 /// How a dial or a connection ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
+pub enum CloseReason {
     /// Our dial got no answer, and the system gave this cause.
     Unreachable(io::ErrorKind),
     /// It stopped answering.
@@ -33,7 +33,7 @@ pub enum Ending {
 }
 
 /// Continues a sentence whose subject is one or several nodes.
-impl fmt::Display for Ending {
+impl fmt::Display for CloseReason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Unreachable(cause) => write!(f, "could not be reached ({cause})"),
@@ -51,22 +51,22 @@ impl fmt::Display for Ending {
 
 /// The last ending of each of the latest nodes, so that one that is dialled often counts once.
 #[derive(Default)]
-pub(crate) struct Endings(VecDeque<(NodeId, Ending)>);
+pub(crate) struct CloseReasons(VecDeque<(NodeId, CloseReason)>);
 
-impl Endings {
-    pub(crate) fn record(&mut self, node: NodeId, ending: Ending) {
+impl CloseReasons {
+    pub(crate) fn record(&mut self, node: NodeId, close_reason: CloseReason) {
         self.0.retain(|(other, _)| *other != node);
-        self.0.push_front((node, ending));
+        self.0.push_front((node, close_reason));
         self.0.truncate(NODES_REMEMBERED);
     }
 
     /// Each ending with its number of nodes. The commonest is first, and of equals the latest.
-    pub(crate) fn tally(&self) -> Vec<(Ending, usize)> {
-        let mut tally: Vec<(Ending, usize)> = Vec::new();
-        for (_, ending) in &self.0 {
-            match tally.iter_mut().find(|(other, _)| other == ending) {
+    pub(crate) fn tally(&self) -> Vec<(CloseReason, usize)> {
+        let mut tally: Vec<(CloseReason, usize)> = Vec::new();
+        for (_, close_reason) in &self.0 {
+            match tally.iter_mut().find(|(other, _)| other == close_reason) {
                 Some((_, count)) => *count += 1,
-                None => tally.push((*ending, 1)),
+                None => tally.push((*close_reason, 1)),
             }
         }
         tally.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
@@ -80,11 +80,13 @@ mod tests {
 
     #[test]
     fn each_of_the_latest_nodes_counts_once_with_its_last_ending() {
-        let mut endings = Endings::default();
-        (0..100).for_each(|node| endings.record(NodeId::repeat_byte(node), Ending::TimedOut));
-        for ending in [Ending::HungUp, Ending::Lied, Ending::Lied] {
-            endings.record(NodeId::ZERO, ending);
+        let mut close_reasons = CloseReasons::default();
+        (0..100).for_each(|node| {
+            close_reasons.record(NodeId::repeat_byte(node), CloseReason::TimedOut)
+        });
+        for close_reason in [CloseReason::HungUp, CloseReason::Lied, CloseReason::Lied] {
+            close_reasons.record(NodeId::ZERO, close_reason);
         }
-        assert_eq!(endings.tally(), [(Ending::TimedOut, 15), (Ending::Lied, 1)]);
+        assert_eq!(close_reasons.tally(), [(CloseReason::TimedOut, 15), (CloseReason::Lied, 1)]);
     }
 }

@@ -12,28 +12,28 @@ use self::outbox::Priority;
 pub(crate) use self::outbox::{FinalBytes, Next, Outbox};
 pub(crate) use self::traffic::Traffic;
 use crate::event::PeerInfo;
-use crate::limits::Account;
+use crate::limits::PeerBudget;
 use crate::rlpx::{Frame, Layout};
 
-pub(crate) struct Link {
+pub(crate) struct ConnectionHandle {
     pub(crate) info: PeerInfo,
     pub(crate) layout: Layout,
     pub(crate) outbox: Outbox,
     pub(crate) traffic: Arc<Traffic>,
-    pub(crate) account: Arc<Account>,
+    pub(crate) budget: Arc<PeerBudget>,
     /// Whether the network's owner has reported it as a liar.
     pub(crate) has_lied: AtomicBool,
 }
 
-impl Link {
+impl ConnectionHandle {
     pub(crate) fn new(
         info: PeerInfo,
         layout: Layout,
         traffic: Arc<Traffic>,
-        account: Arc<Account>,
+        budget: Arc<PeerBudget>,
     ) -> Self {
-        let outbox = Outbox::new(account.clone());
-        Self { info, layout, outbox, traffic, account, has_lied: AtomicBool::new(false) }
+        let outbox = Outbox::new(budget.clone());
+        Self { info, layout, outbox, traffic, budget, has_lied: AtomicBool::new(false) }
     }
 
     /// Queues `raw`, unless the peer does not speak its protocol.
@@ -41,7 +41,7 @@ impl Link {
         let class = raw.class();
         if class == Ok(Class::Request) && self.layout.id(&raw).is_some() {
             let allowed = Request::decode(&raw).map(|(.., request)| request.max_reply_bytes());
-            self.account.expect_reply(allowed.unwrap_or(0));
+            self.budget.expect_reply(allowed.unwrap_or(0));
         }
         let Some(frame) = self.frame(raw) else { return };
         let is_reply = matches!(class, Ok(Class::Response { .. }));

@@ -6,21 +6,21 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use alloy_primitives::{hex, keccak256};
-use larkspur_state::{self, Base};
+use larkspur_state::{self, FirstState};
 
-use super::folder::{self, Janitor};
+use super::folder::{self, Cleanup};
 use super::view::Generation;
-use super::{Result, Trying};
+use super::{Context, Result};
 use crate::scenario::Scenario;
 
 /// The place in a cache for one scenario's first state. It is there whole or not at all.
-pub(super) struct Shelf {
+pub(super) struct CacheEntry {
     cache: PathBuf,
     name: String,
     scenario: Scenario,
 }
 
-impl Shelf {
+impl CacheEntry {
     pub(super) fn new(cache: &Path, scenario: &Scenario) -> Self {
         let version = (env!("CARGO_PKG_VERSION"), larkspur_store::FORMAT);
         // The store has header 0, with the validators' signatures.
@@ -36,7 +36,7 @@ impl Shelf {
     }
 
     /// What is known of the state, if it has been generated.
-    pub(super) fn base(&self) -> Option<Base> {
+    pub(super) fn first_state(&self) -> Option<FirstState> {
         serde_json::from_slice(&fs::read(self.cache.join(&self.name).join("base.json")).ok()?).ok()
     }
 
@@ -46,23 +46,25 @@ impl Shelf {
         let path = self.cache.join(format!("{}.lock", self.name));
         let lock = File::create(&path).at("make", &path)?;
         lock.lock().at("lock", &path)?;
-        if self.base().is_some() {
+        if self.first_state().is_some() {
             return Ok(());
         }
         let draft = self.cache.join(format!("{}.draft", self.name));
         folder::remove(&draft).at("remove", &draft)?;
-        let _janitor = Janitor::hire(std::slice::from_ref(&draft), None, &lock)?;
+        let _janitor = Cleanup::hire(std::slice::from_ref(&draft), None, &lock)?;
         fs::create_dir_all(&draft).at("make", &draft)?;
 
         let progress = Generation::start(self.scenario.state.leaves());
-        let base = self.scenario.generate(&draft.join("state"), &|done| progress.show(done));
-        let base = base.trying("generate the state")?;
-        progress.finish(&base);
-        let text = serde_json::to_string(&base).trying("describe the state")?;
+        let first_state = self.scenario.generate(&draft.join("state"), &|done| progress.show(done));
+        let first_state = first_state.trying("generate the state")?;
+        progress.finish(&first_state);
+        let text = serde_json::to_string(&first_state).trying("describe the state")?;
         folder::publish_durably(&draft.join("base.json"), &text)?;
-        let shelf = self.cache.join(&self.name);
-        folder::remove(&shelf).and_then(|()| fs::rename(&draft, &shelf)).at("make", &shelf)?;
-        rustix::fs::syncfs(&lock).at("sync", &shelf)
+        let cache_entry = self.cache.join(&self.name);
+        folder::remove(&cache_entry)
+            .and_then(|()| fs::rename(&draft, &cache_entry))
+            .at("make", &cache_entry)?;
+        rustix::fs::syncfs(&lock).at("sync", &cache_entry)
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use crate::limits::{Account, Charge};
+use crate::limits::{Charge, PeerBudget};
 use crate::rlpx::{DISCONNECT, DisconnectReason, Frame, Sealer};
 
 /// Several of the largest replies. A peer that lets more pile up is asking without reading.
@@ -40,7 +40,7 @@ pub(crate) enum Next {
 }
 
 pub(crate) struct Outbox {
-    account: Arc<Account>,
+    budget: Arc<PeerBudget>,
     state: Mutex<State>,
     filled: Notify,
     closing: Notify,
@@ -60,8 +60,8 @@ struct State {
 }
 
 impl Outbox {
-    pub(super) fn new(account: Arc<Account>) -> Self {
-        Self { account, state: Mutex::default(), filled: Notify::new(), closing: Notify::new() }
+    pub(super) fn new(budget: Arc<PeerBudget>) -> Self {
+        Self { budget, state: Mutex::default(), filled: Notify::new(), closing: Notify::new() }
     }
 
     pub(super) fn push(&self, priority: Priority, frame: Frame) {
@@ -70,7 +70,7 @@ impl Outbox {
             drop(state);
             self.close(DisconnectReason::TIMEOUT);
         } else if !state.closed {
-            let charge = self.account.charge_memory(frame.payload.len());
+            let charge = self.budget.charge_memory(frame.payload.len());
             state.queued_bytes += charge.bytes();
             state.queues[priority as usize].push_back((frame, charge));
             drop(state);
@@ -107,7 +107,7 @@ impl Outbox {
         state.queued_bytes + state.writing_bytes
     }
 
-    /// See [`Network::has_room`](crate::Network::has_room).
+    /// See [`NetworkHandle::has_room`](crate::NetworkHandle::has_room).
     pub(crate) fn has_room(&self, has_spare_memory: bool, waker: &Waker) -> bool {
         let mut state = self.state.lock();
         // If the next answer is made while the last is written, a fast link is not idle in between.
