@@ -1,7 +1,8 @@
 //! Handing back the memory that the allocator keeps for a thread.
 
-/// mimalloc lets go of an empty page when this many collections have passed it. Forcing one would also
-/// give the whole heap's free pages to the kernel, and faulting those in again costs 3 ms a root.
+/// mimalloc frees an empty page only after this many collections. A forced collection would do it
+/// at once, but it also returns all the heap's free pages to the kernel, and faulting those in
+/// again costs 3 ms a root.
 const COLLECTIONS: usize = 32;
 
 /// Call it when a thread is about to sit idle. mimalloc keeps a page of up to half a megabyte for each

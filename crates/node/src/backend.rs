@@ -23,7 +23,7 @@ pub trait Backend: Send + Sync {
     fn readable(&self) -> Result<(TrustedHeader, View), Reason>;
 
     /// The headers of the older roots that it holds and that lead to `head`, oldest first. The
-    /// store may also hold roots of a history that the chain has left.
+    /// store may also hold roots of a branch that the chain has abandoned.
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
 
     /// Applies a block from a validator durably, or says why not.
@@ -38,7 +38,7 @@ pub trait Backend: Send + Sync {
     fn read_failed(&self, _error: &larkspur_store::Error) {}
 }
 
-/// The oldest number from which none is missing among `ancestors`, up to `head`.
+/// The first block of the consecutive run that ends at `head`. `ancestors` is oldest first.
 pub(crate) fn unbroken_from(head: &TrustedHeader, ancestors: &[TrustedHeader]) -> u64 {
     let numbers = ancestors.iter().rev().map(|header| header.number);
     let unbroken = numbers.zip((0..head.number).rev()).take_while(|(held, next)| held == next);

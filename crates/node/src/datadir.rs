@@ -92,8 +92,9 @@ impl DataDir {
             Err(error) if error.kind() == ErrorKind::NotFound => self.make_key(&path),
             read => read,
         };
-        let key = str::from_utf8(&text.map_err(failed)?).ok().and_then(|s| s.trim().parse().ok());
-        let key = key.ok_or_else(|| DataDirError::BadKey(path.clone()))?;
+        let Ok(key) = String::from_utf8_lossy(&text.map_err(failed)?).trim().parse() else {
+            return Err(DataDirError::BadKey(path));
+        };
         if fs::metadata(&path).map_err(failed)?.permissions().mode() & 0o077 != 0 {
             warn!("other users had access to {}, and now have none", path.display());
             fs::set_permissions(&path, Permissions::from_mode(0o600)).map_err(failed)?;
@@ -104,12 +105,12 @@ impl DataDir {
     fn make_key(&self, path: &Path) -> io::Result<Vec<u8>> {
         fs::create_dir_all(&self.0)?;
         let text = larkspur_net::random_key().display_secret().to_string();
-        // A temporary file is born readable by its owner only.
+        // A temporary file is created readable by its owner only.
         let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
-        // The folder may be as new as the key, and then its own name must last too.
+        // The folder may have just been made, so its entry in its parent is synced too.
         for folder in [self.0.clone(), self.0.join("..")] {
             File::open(folder)?.sync_all()?;
         }

@@ -44,7 +44,7 @@ pub enum Reason {
     TrustExpired(Duration),
     /// The validators have handed over, and the network file has no trust period.
     NoTrustPeriod,
-    /// The validators have signed two histories.
+    /// The validators have signed two headers that cannot both be in one chain.
     Equivocation(Equivocation),
     /// No fresh root is known, and peers send headers by validators from after this epoch.
     UnknownValidators(u64),
@@ -69,9 +69,9 @@ pub enum Reason {
     Downloading,
     /// Ranges from older pivots are being reconciled with one root.
     Healing,
-    /// The tree is whole, and blocks are taking it to a fresh root.
+    /// The state is complete, and blocks are taking it to a fresh root.
     CatchingUp,
-    /// The tree is whole and durable at a fresh root.
+    /// The state is complete and durable at a fresh root.
     Following,
 }
 
@@ -190,15 +190,17 @@ impl fmt::Display for Reason {
             Self::NoValidators => {
                 f.write_str("no root can be trusted: the network file names no validators")
             }
-            Self::NoPeers(endings) if endings.is_empty() => {
+            Self::NoPeers(close_reasons) if close_reasons.is_empty() => {
                 f.write_str("no peers are connected, and none has been found yet")
             }
-            Self::NoPeers(endings) => write!(f, "no peers are connected: {}", listed(endings)),
-            Self::DroppedByPeers(endings) => {
-                write!(f, "peers connect and then drop us: {}", listed(endings))
+            Self::NoPeers(close_reasons) => {
+                write!(f, "no peers are connected: {}", listed(close_reasons))
             }
-            Self::UnsuitablePeers(endings) => {
-                write!(f, "we have dropped the peers that were found: {}", listed(endings))
+            Self::DroppedByPeers(close_reasons) => {
+                write!(f, "peers connect and then drop us: {}", listed(close_reasons))
+            }
+            Self::UnsuitablePeers(close_reasons) => {
+                write!(f, "we have dropped the peers that were found: {}", listed(close_reasons))
             }
             Self::HeadersRejected(why) => {
                 write!(f, "peers send headers that our network file rejects: {why}")
@@ -249,10 +251,11 @@ impl fmt::Display for Reason {
     }
 }
 
-/// The commonest endings, such as "3 nodes stopped answering; 1 node named another network".
-fn listed(endings: &[(CloseReason, usize)]) -> String {
-    let phrase = |(ending, count): &(CloseReason, usize)| {
-        format!("{count} {} {ending}", if *count == 1 { "node" } else { "nodes" })
+/// The commonest ways in which connections ended, such as "3 nodes stopped answering; 1 node named
+/// another network".
+fn listed(close_reasons: &[(CloseReason, usize)]) -> String {
+    let phrase = |(close_reason, count): &(CloseReason, usize)| {
+        format!("{count} {} {close_reason}", if *count == 1 { "node" } else { "nodes" })
     };
-    endings.iter().take(3).map(phrase).collect::<Vec<_>>().join("; ")
+    close_reasons.iter().take(3).map(phrase).collect::<Vec<_>>().join("; ")
 }

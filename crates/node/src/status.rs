@@ -21,7 +21,7 @@ pub struct Status {
     /// What it is doing or waiting for, and with that whether it is synced.
     #[serde(skip)]
     pub reason: Reason,
-    /// The number of the newest root that it holds whole.
+    /// The number of the newest root at which it is complete.
     pub number: Option<u64>,
     /// That root.
     pub root: Option<B256>,
@@ -33,7 +33,8 @@ pub struct Status {
     pub oldest: Option<u64>,
     /// It holds every root from this number on. Before that, a heal may have skipped some.
     pub unbroken_from: Option<u64>,
-    /// How many more roots it would hold with more `--memory`, or more room under the bound on its folder.
+    /// How many more roots it would hold with more `--memory`, or if the store were not near its
+    /// size limit.
     pub roots_given_up: u64,
     /// The number of the newest trusted header that it has heard of.
     pub head: Option<u64>,
@@ -71,7 +72,7 @@ pub struct Status {
     pub disk_wait_seconds: f64,
     /// State and blocks sent to other nodes.
     pub served_bytes: u64,
-    /// Proven lies, from peers that have since gone too.
+    /// Proven lies, including those of peers that have since disconnected.
     pub lies: u64,
     /// Who is connected.
     pub peers: Vec<Peer>,
@@ -82,7 +83,7 @@ pub struct Status {
 }
 
 impl Status {
-    /// Whether the node is whole at a fresh root, and so answers reads.
+    /// Whether the node is complete at a fresh root, and so answers reads.
     pub fn synced(&self) -> bool {
         self.reason == Reason::Following
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{Address, B256, Bytes, U256, keccak256};
 use common::{CONTRACT, USER};
-use larkspur::http::{Access, Probes, Server, Site};
+use larkspur::http::{AllowList, Probes, Server, Site};
 use larkspur::{Backend, Monitor, Reason, Settings, Status};
 use larkspur_chain::{SignedHeader, TrustedHeader};
 use larkspur_store::{Reader, Store, View};
@@ -88,7 +88,7 @@ impl Served {
             root_source: None,
         };
         let access =
-            Access { hosts: vec!["node.test".into()], origins: vec!["https://app.test".into()] };
+            AllowList { hosts: vec!["node.test".into()], origins: vec!["https://app.test".into()] };
         let server = Server::start(
             TcpListener::bind("127.0.0.1:0").unwrap(),
             access,

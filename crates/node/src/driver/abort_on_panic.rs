@@ -1,7 +1,7 @@
 //! A node is never left half alive.
 //!
-//! Without any one of its threads it would still answer `/status`, and never sync again. A crash it
-//! recovers from, as soon as whatever runs it starts it again.
+//! If one thread died, the node would still answer `/status` and never sync again. It is better to
+//! crash: the service manager restarts the node, and it recovers.
 
 /// Ends the process if the thread that holds it panics.
 pub(super) struct AbortOnPanic;

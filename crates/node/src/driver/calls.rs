@@ -122,15 +122,15 @@ impl Backend for Node {
             }
         };
         outcome.map_err(|why| why.to_string())?;
-        // After a crash this node may have no peer to get a handover from, whether that is this
-        // header or one before it that a peer has just sent.
+        // Save the validators before answering. After a crash, there may be no peer to fetch a
+        // handover from again: this header, or an earlier one that a peer has just sent.
         let saved = self.trust.save(&self.shared.chain, Duration::MAX);
         saved.map_err(|error| format!("its validators cannot be saved: {error}"))
     }
 
     fn network_file(&self) -> Option<Network> {
         let network = self.shared.chain.validators().current_network();
-        Some(network).filter(|network| !network.validators.is_empty())
+        (!network.validators.is_empty()).then_some(network)
     }
 
     fn read_failed(&self, error: &larkspur_store::Error) {

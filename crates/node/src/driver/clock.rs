@@ -3,7 +3,8 @@
 //! A header that looks old may have been delayed, by a pause of this process, a flood or a slow
 //! peer. Delay only ever makes a header later, so the header that was least late is the best
 //! evidence of the clock. The clock is blamed only if even that one was late, and if new headers
-//! have kept arriving for some time without improving on it, which rules out a backlog.
+//! have kept arriving for some time without improving on it, which rules out a queue of delayed
+//! ones.
 
 use std::time::Duration;
 
@@ -12,7 +13,8 @@ use larkspur_sync::Now;
 /// A clock drifts by less than one part in this many, so old evidence loses weight at that rate.
 const DRIFT_PARTS: i64 = 1_000;
 
-/// The root intervals for which the evidence must hold. A backlog is worked off in far less.
+/// The root intervals for which the evidence must hold. Headers that were queued up arrive in far
+/// less.
 const STEADY_INTERVALS: i64 = 3;
 
 /// Headers have stopped coming when there was none for this many root intervals.
@@ -56,7 +58,8 @@ impl ClockCheck {
         let mut new = Evidence { head, head_at, least_lag, steady_error: 0, steady_since: head_at };
         new.steady_error = new.error(now);
         if let Some(old) = old.filter(|old| self.still_holds(old, now, new.error(now))) {
-            (new.steady_error, new.steady_since) = (old.steady_error, old.steady_since);
+            new.steady_error = old.steady_error;
+            new.steady_since = old.steady_since;
         }
         self.evidence = Some(new);
     }
@@ -68,7 +71,10 @@ impl ClockCheck {
         let held_for = evidence.head_at - evidence.steady_since;
         let is_steady = held_for >= STEADY_INTERVALS * self.root_interval
             && self.still_holds(&evidence, now, error);
-        u64::try_from(error).ok().filter(|_| is_steady).map(Duration::from_millis)
+        if !is_steady {
+            return None;
+        }
+        u64::try_from(error).ok().map(Duration::from_millis)
     }
 
     fn still_holds(&self, evidence: &Evidence, now: Now, error: i64) -> bool {

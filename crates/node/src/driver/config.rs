@@ -12,23 +12,23 @@ use super::root_source;
 use crate::supervisor::Folder;
 use crate::{DataDir, Settings};
 
-/// The share of the memory setting that data on its way to a checkpoint may take. It is held up to
-/// three times over: as a reply, as leaves, and as the store's pages.
+/// Data on its way to a checkpoint may take `--memory` divided by this. It is held up to three
+/// times over: as a reply, as leaves, and as the store's pages.
 const BACKLOG_DIVISOR: u64 = 6;
 
-/// The share of it for all peers' messages, in either direction. It is above the backlog's, which
-/// bounds the replies that we await.
+/// The same for all peers' messages, in either direction. They get more than the backlog, because
+/// they include the replies that it counts.
 const MESSAGES_DIVISOR: u64 = 4;
 
-/// The share of it for recent blocks. With the least memory allowed, that is three of the largest.
+/// The same for recent blocks. With the least memory allowed, that is three of the largest.
 const BLOCKS_DIVISOR: u64 = 10;
 
-/// The share of it for what keeps the held roots readable. A node that holds roots downloads little,
-/// so this is mostly the room that the backlog had.
+/// The same for the history that keeps older roots readable. A node that holds roots downloads
+/// little, so this mostly reuses the backlog's room.
 const HISTORY_DIVISOR: u64 = 3;
 
 /// Four of the largest handovers are 90 kB. Every bad peer can waste this much of a joiner's link
-/// before it is caught, so it is no more than that needs.
+/// before it is caught, so the limit is kept tight.
 const MAX_GOSSIP_BYTES: usize = 96 << 10;
 
 /// go-ethereum announces transactions in up to 230 kB.

@@ -32,7 +32,8 @@ pub(super) enum Input {
     Opened(Resume, StoreChannels),
 }
 
-/// The way to one opening of the store. What is sent after it has failed goes nowhere.
+/// The queues of the store's threads, valid until the store is closed. Anything sent later is
+/// dropped.
 pub(super) struct StoreChannels {
     pub writes: Sender<Write>,
     pub checkpoints: Sender<Checkpoint>,
@@ -115,7 +116,7 @@ impl Inbox {
             waiting.own.is_empty() && waiting.messages.is_empty() && !waiting.is_closed
         };
         self.filled.wait_while_for(&mut self.waiting.lock(), is_empty, timeout);
-        Batch { inbox: self, deadline: None, in_hand: None }
+        Batch { inbox: self, deadline: None, current: None }
     }
 }
 
@@ -125,12 +126,12 @@ pub(super) struct Batch<'a> {
     /// Set when the first input is taken, so that every batch has one if any waits.
     deadline: Option<Instant>,
     /// The message that is being handled, and since when.
-    in_hand: Option<(Turn, Permit, Instant)>,
+    current: Option<(Turn, Permit, Instant)>,
 }
 
 impl Batch<'_> {
-    fn charge_message_in_hand(&mut self) {
-        if let Some((turn, permit, since)) = self.in_hand.take() {
+    fn charge_current(&mut self) {
+        if let Some((turn, permit, since)) = self.current.take() {
             let took = since.elapsed();
             permit.handled(took);
             self.inbox.waiting.lock().messages.charge(turn, took.as_nanos() as u64);
@@ -142,7 +143,7 @@ impl Iterator for Batch<'_> {
     type Item = Input;
 
     fn next(&mut self) -> Option<Input> {
-        self.charge_message_in_hand();
+        self.charge_current();
         let now = Instant::now();
         if now > *self.deadline.get_or_insert(now + BATCH_TIME) {
             return None;
@@ -157,14 +158,14 @@ impl Iterator for Batch<'_> {
             waiting.remove(peer);
         }
         let event = Event::Message(peer, raw);
-        self.in_hand = Some((turn, permit, Instant::now()));
+        self.current = Some((turn, permit, Instant::now()));
         Some(Input::Event(event))
     }
 }
 
 impl Drop for Batch<'_> {
     fn drop(&mut self) {
-        self.charge_message_in_hand();
+        self.charge_current();
     }
 }
 

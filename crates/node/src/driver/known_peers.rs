@@ -17,7 +17,7 @@ use crate::datadir::replace_durably;
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 
 /// The pause doubles up to this. Good peers change slowly.
-const LAST_PAUSE: Duration = Duration::from_secs(60);
+const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 pub(super) fn load(path: &Path) -> Vec<String> {
     let bytes = fs::read(path).unwrap_or_default();
@@ -25,14 +25,14 @@ pub(super) fn load(path: &Path) -> Vec<String> {
 }
 
 /// Saves the list whenever it has changed, until the node stops and unparks this thread.
-pub(super) fn keep(path: &Path, shared: &Shared, net: &NetworkHandle) {
+pub(super) fn save_periodically(path: &Path, shared: &Shared, net: &NetworkHandle) {
     let (mut pause, mut saved) = (FIRST_PAUSE, Vec::new());
     loop {
         thread::park_timeout(pause);
         if shared.is_stopping() {
             return;
         }
-        pause = (2 * pause).min(LAST_PAUSE);
+        pause = (2 * pause).min(MAX_PAUSE);
         let records = net.known_peers();
         // The list lasts through a power cut, after which a whole region may need it at once.
         // A node that is cut off keeps the list that it had.

@@ -1,4 +1,4 @@
-//! The thin shell around the engine: the threads that run its actions, and the way between them.
+//! The thin shell around the engine: the threads that run its actions, and the queues between them.
 //!
 //! ```text
 //!   net ──replies, gossip──▶ sync loop (the engine) ──checks──▶ checkers ─▶ sync loop
@@ -140,9 +140,11 @@ impl Node {
         node.spawn("store-writer", move |shared, _| store_writer::run(&shared, supervisor))?;
         node.spawn("sync-loop", move |shared, net| sync_loop::run(&shared, &net, engine))?;
         let peers = datadir.peers();
-        node.spawn("peers", move |shared, net| known_peers::keep(&peers, &shared, &net))?;
+        node.spawn("peers", move |shared, net| {
+            known_peers::save_periodically(&peers, &shared, &net)
+        })?;
         let trust = node.trust.clone();
-        node.spawn("validators", move |shared, _| validators::keep(&trust, &shared))?;
+        node.spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
         for service in server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(service, &net))?;

@@ -1,4 +1,5 @@
-//! Why a node is not synced: the first thing, from the disk outward, that stands in its way.
+//! Why a node is not synced. The first cause that applies is given, in this order: the disk, trust,
+//! the clock, peers, the head, and the sync itself.
 
 use std::time::Duration;
 
@@ -10,13 +11,13 @@ use larkspur_sync::{Now, Phase};
 use super::shared::Shared;
 use crate::Reason;
 
-/// A checkpoint that takes this long is stalled: it only writes.
+/// A checkpoint does no computing, so one that takes this long is waiting for the disk.
 const STALLED_CHECKPOINT: Duration = Duration::from_secs(4);
 
 /// A write also hashes. The longest, of a whole window of blocks, takes one slow core 18 s.
 const STALLED_WRITE: Duration = Duration::from_secs(30);
 
-/// Nothing useful for this long is more than a change of peers or pivot.
+/// A change of peers or of the pivot can stop useful replies for a moment, but not for this long.
 const UNSERVED: Duration = Duration::from_secs(5);
 
 pub(super) fn not_synced(shared: &Shared, net: &NetworkHandle) -> Reason {
@@ -72,7 +73,7 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
 /// Whether it is our clock that keeps `head` from being fresh.
 fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
     let now = shared.now();
-    // No delay can make a header come before its time.
+    // Delay cannot explain a header from the future, so our clock is behind.
     if let Some(early_ms) = head.timestamp_ms.checked_sub(now.unix_ms) {
         return Some(Reason::ClockOff { by: Duration::from_millis(early_ms), ahead: false });
     }
@@ -81,12 +82,12 @@ fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
     Some(Reason::ClockOff { by, ahead: true })
 }
 
-/// Goes by the commonest way in which the latest connections ended.
+/// Why there are no peers, judged by the commonest way in which the latest connections ended.
 fn without_peers(
     close_reasons: Vec<(CloseReason, usize)>,
     rejected_header: Option<Untrusted>,
 ) -> Reason {
-    match (close_reasons.first().map(|(ending, _)| *ending), rejected_header) {
+    match (close_reasons.first().map(|(close_reason, _)| *close_reason), rejected_header) {
         (Some(CloseReason::Lied), Some(why)) => Reason::HeadersRejected(why),
         (Some(CloseReason::Lied | CloseReason::OtherNetwork | CloseReason::NoSnap), _) => {
             Reason::UnsuitablePeers(close_reasons)
@@ -114,7 +115,7 @@ fn disk_trouble(shared: &Shared) -> Option<Reason> {
 
 fn is_stalled(shared: &Shared) -> bool {
     // Once caught up, a write is of one block.
-    let patience = if shared.store.is_ready() { STALLED_CHECKPOINT } else { STALLED_WRITE };
+    let limit = if shared.store.is_ready() { STALLED_CHECKPOINT } else { STALLED_WRITE };
     shared.checkpointing_since.lock().is_some_and(|since| since.elapsed() > STALLED_CHECKPOINT)
-        || shared.writing_since.lock().is_some_and(|since| since.elapsed() > patience)
+        || shared.writing_since.lock().is_some_and(|since| since.elapsed() > limit)
 }

@@ -137,8 +137,9 @@ impl Endpoint {
         Ok(Some(head))
     }
 
-    /// `head` and its ancestors since the last header that was `told`, oldest first. If they cannot
-    /// all be had by `deadline` the rest are left out, which costs only a new pivot.
+    /// `head` and its ancestors back to a header in `told`, which the engine already has, oldest
+    /// first. If they cannot all be fetched by `deadline` the oldest are left out, which costs only
+    /// a new pivot.
     fn branch(
         &self,
         head: TrustedHeader,

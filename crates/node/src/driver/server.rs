@@ -48,14 +48,16 @@ pub(super) fn threads() -> impl Iterator<Item = Service> {
 struct Pending {
     /// A request's permit keeps it charged to its sender while it waits.
     queue: Mutex<Queue<(Raw, Permit)>>,
-    /// The last is woken first. If threads took turns, each would fault in megabytes of buffers.
+    /// The thread that worked last is woken first. If they took turns, each would fault in
+    /// megabytes of buffers.
     idle: Mutex<Vec<Thread>>,
 }
 
 /// There is a new request, or a peer has room for its next answer.
 impl Wake for Pending {
     fn wake(self: Arc<Self>) {
-        let _nobody_is_about_to_wait = self.queue.lock();
+        // With this lock, no thread is between finding the queue empty and listing itself as idle.
+        let _queue = self.queue.lock();
         if let Some(thread) = self.idle.lock().pop() {
             thread.unpark();
         }
@@ -86,18 +88,20 @@ impl Server {
 
     pub(super) fn on_connected(&self, peer: PeerId, info: &PeerInfo) {
         self.nodes.lock().insert(peer, info.node);
-        self.pending
-            .iter()
-            .for_each(|pending| pending.queue.lock().add(peer, Host::of(info.addr.ip())));
+        for pending in &self.pending {
+            pending.queue.lock().add(peer, Host::of(info.addr.ip()));
+        }
     }
 
     pub(super) fn on_disconnected(&self, peer: PeerId) {
         self.nodes.lock().remove(&peer);
-        self.pending.iter().for_each(|pending| pending.queue.lock().remove(peer));
+        for pending in &self.pending {
+            pending.queue.lock().remove(peer);
+        }
     }
 
-    /// A request beyond the peer's share of the queue is dropped. A refusal would say that we lack
-    /// the root.
+    /// A request beyond the peer's share of the queue is dropped. It is not refused, because the
+    /// peer would conclude that we lack the root.
     pub(super) fn enqueue(&self, peer: PeerId, request: Raw, permit: Permit) {
         let service = if request.asks_for_blocks() { Service::Blocks } else { Service::State };
         let pending = &self.pending[service as usize];
@@ -113,7 +117,7 @@ impl Server {
 
     pub(super) fn wake_all(&self) {
         for pending in &self.pending {
-            let _nobody_is_about_to_wait = pending.queue.lock();
+            let _queue = pending.queue.lock();
             pending.idle.lock().iter().for_each(Thread::unpark);
         }
     }
@@ -169,7 +173,9 @@ impl Server {
         self.served_bytes.fetch_add(response.bytes() as u64, Relaxed);
         let Some(log) = &self.log else { return };
         let node = self.nodes.lock().get(&peer).copied();
-        if let Some(Err(error)) = node.map(|node| log.record(node, request, response)) {
+        if let Some(node) = node
+            && let Err(error) = log.record(node, request, response)
+        {
             tracing::warn!("cannot write to the request log: {error}");
         }
     }

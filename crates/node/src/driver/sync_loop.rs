@@ -23,16 +23,17 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine) {
     let checkers = checkers.start_handler(|_| _ = rustix::process::nice(CHECKER_NICENESS));
     let checkers = checkers.build().expect("threads can start");
     let mut sync_loop = SyncLoop { shared, net, engine, checkers, store: None };
-    let mut was_resting = false;
+    let mut was_idle = false;
     while !shared.is_stopping() {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
         let events = batch.map(|input| to_event(input, &mut sync_loop.store));
         for action in sync_loop.engine.step(shared.now(), events) {
             sync_loop.act(action);
         }
-        let is_resting = sync_loop.engine.next_step_in() > TICK;
-        let begins_to_rest = !std::mem::replace(&mut was_resting, is_resting) && is_resting;
-        if begins_to_rest || shared.reported_at.lock().elapsed() >= TICK {
+        let is_idle = sync_loop.engine.next_step_in() > TICK;
+        let became_idle = is_idle && !was_idle;
+        was_idle = is_idle;
+        if became_idle || shared.reported_at.lock().elapsed() >= TICK {
             sync_loop.report();
         }
     }

@@ -12,13 +12,16 @@ use crate::supervisor::Trust;
 const POLL: Duration = Duration::from_millis(200);
 
 /// Saves the history whenever that is due, until the node stops and unparks this thread.
-pub(super) fn keep(trust: &Trust, shared: &Shared) {
-    let (Some(interval), mut failing) = (trust.save_interval(), false) else { return };
+pub(super) fn save_periodically(trust: &Trust, shared: &Shared) {
+    let Some(interval) = trust.save_interval() else { return };
+    let mut failing = false;
     while !shared.is_stopping() {
         thread::park_timeout(POLL);
         let slack = if shared.is_stopping() { Duration::ZERO } else { interval };
         let failure = trust.save(&shared.chain, slack).err();
-        if let Some(error) = failure.as_ref().filter(|_| !failing) {
+        if let Some(error) = &failure
+            && !failing
+        {
             warn!("cannot write the history of validators: {error}; it will be tried again");
         }
         failing = failure.is_some();

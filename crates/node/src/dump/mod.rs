@@ -1,7 +1,7 @@
 //! A state as a file: go-ethereum's genesis files and dumps in, and a dump out.
 //!
 //! Both directions stream, so memory does not grow with the state. A load is all or nothing: the
-//! store gets its name only once it is whole, and an existing one is never touched.
+//! store is renamed into place only once it is complete, and an existing one is never touched.
 
 mod read;
 mod sort;

@@ -161,7 +161,7 @@ struct Draft {
 }
 
 impl Draft {
-    /// A nonce is no sign of one: a genesis has that too.
+    /// The nonce is not consulted, because a genesis has such a field too.
     fn is_account(&self) -> bool {
         self.address.is_some() || self.key.is_some() || self.balance.is_some() || self.has_slots
     }
@@ -186,7 +186,10 @@ impl Draft {
 
 /// Whichever hash is known, or `None` if both are and they differ.
 fn agreed(stated: Option<B256>, computed: Option<B256>) -> Option<Option<B256>> {
-    stated.zip(computed).is_none_or(|(a, b)| a == b).then_some(stated.or(computed))
+    match (stated, computed) {
+        (Some(stated), Some(computed)) if stated != computed => None,
+        _ => Some(stated.or(computed)),
+    }
 }
 
 /// Accounts by address.

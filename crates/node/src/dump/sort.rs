@@ -48,11 +48,15 @@ impl<'a> Sorter<'a> {
         let mut runs = std::mem::take(&mut self.runs);
         let mut least = BinaryHeap::new();
         for (index, run) in runs.iter_mut().enumerate() {
-            least.extend(next_record(run)?.map(|record| Reverse((record, index))));
+            if let Some(record) = next_record(run)? {
+                least.push(Reverse((record, index)));
+            }
         }
         while let Some(Reverse((record, index))) = least.pop() {
             each(record)?;
-            least.extend(next_record(&mut runs[index])?.map(|record| Reverse((record, index))));
+            if let Some(next) = next_record(&mut runs[index])? {
+                least.push(Reverse((next, index)));
+            }
         }
         Ok(())
     }

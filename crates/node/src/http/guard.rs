@@ -17,7 +17,7 @@ use tower_http::cors::{AllowOrigin, CorsLayer};
 
 /// Who may call over HTTP.
 #[derive(Clone, Debug, Default, clap::Args)]
-pub struct Access {
+pub struct AllowList {
     /// A host name to answer to, besides localhost and IP addresses; may be repeated; * for any
     #[arg(long = "http-host", value_name = "NAME", value_delimiter = ',')]
     pub hosts: Vec<String>,
@@ -27,7 +27,7 @@ pub struct Access {
     pub origins: Vec<String>,
 }
 
-impl Access {
+impl AllowList {
     pub(super) fn guard(self, routes: Router) -> Router {
         // Only origins that passed the check get as far as this layer.
         let cors = CorsLayer::new()
@@ -66,7 +66,7 @@ fn lists(allowed: &[String], name: &str) -> bool {
     allowed.iter().any(|allowed| allowed == "*" || allowed.eq_ignore_ascii_case(name))
 }
 
-async fn admit(access: State<Arc<Access>>, request: Request, next: Next) -> Response {
+async fn admit(access: State<Arc<AllowList>>, request: Request, next: Next) -> Response {
     match access.check(request.headers()) {
         Ok(()) => next.run(request).await,
         Err(why) => (StatusCode::FORBIDDEN, why).into_response(),

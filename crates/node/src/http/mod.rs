@@ -26,7 +26,7 @@ use tokio::runtime::{self, Runtime};
 use tokio::task::JoinHandle;
 use tower_http::timeout::TimeoutLayer;
 
-pub use self::guard::Access;
+pub use self::guard::AllowList;
 use self::listener::Listener;
 pub use self::pinned::{Pinned, PinnedStatus};
 pub use self::probes::Probes;
@@ -50,7 +50,8 @@ const DRAIN_TIME: Duration = Duration::from_secs(2);
 /// is room for the largest.
 const BODIES_DIVISOR: u64 = 8;
 
-/// More memory than the default buys bodies no more room: this is several of the largest.
+/// Bodies get no more than this, however large `--memory` is. It is room for several of the
+/// largest.
 const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 
 /// Room for a hundred scrapes that have not been read.
@@ -67,7 +68,7 @@ impl Server {
     /// Serves `site` on `listener` to those whom `access` lets in. `probes` answer for it from now on.
     pub fn start(
         listener: TcpListener,
-        access: Access,
+        access: AllowList,
         site: Site,
         probes: &Probes,
     ) -> io::Result<Self> {
@@ -78,7 +79,11 @@ impl Server {
     }
 
     /// Serves reads of `pinned` in the same way, and nothing else.
-    pub fn start_pinned(listener: TcpListener, access: Access, pinned: Pinned) -> io::Result<Self> {
+    pub fn start_pinned(
+        listener: TcpListener,
+        access: AllowList,
+        pinned: Pinned,
+    ) -> io::Result<Self> {
         Self::serve_rpc(listener, access, pinned.routes(), MAX_BUFFERED_BYTES)
     }
 
@@ -90,7 +95,7 @@ impl Server {
 
     fn serve_rpc(
         listener: TcpListener,
-        access: Access,
+        access: AllowList,
         routes: Router,
         buffered_bytes: u64,
     ) -> io::Result<Self> {

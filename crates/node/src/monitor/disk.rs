@@ -19,7 +19,8 @@ pub(super) struct Disk {
 }
 
 impl Disk {
-    /// What would be left of the disk if the whole state were here, and took all that it may.
+    /// The free space that would remain if the join were finished and the store had grown to its
+    /// size limit.
     pub(super) fn room_bytes(&self, progress: &Progress) -> Option<i64> {
         let (free_bytes, store) = self.free_bytes.zip(self.store)?;
         let flat_bytes = progress.stored_bytes.saturating_add(to_come_bytes(progress));

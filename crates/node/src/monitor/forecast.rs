@@ -8,34 +8,37 @@ use serde::{Deserialize, Serialize};
 use crate::{Phase, Progress, Status};
 
 /// The part of a join that is set aside for healing until healing itself can be measured.
-const HEAL_PART: f64 = 0.02;
+const HEAL_SHARE: f64 = 0.02;
 
 /// The rate is averaged over about this part of the time worked so far: a short join forgets its
-/// slow start quickly, and a long one does not twitch.
-const MEMORY_PART: f64 = 0.2;
+/// slow start quickly, and a long one gives a steady figure.
+const AVERAGING_SHARE: f64 = 0.2;
 
 /// The bounds of that time: a few replies from every peer, and short enough to notice a link
 /// that has changed for good.
-const MEMORY_SECONDS: (f64, f64) = (2.0, 120.0);
+const AVERAGING_SECONDS: (f64, f64) = (2.0, 120.0);
 
-/// A heal pass's own speed outweighs what was expected of it once it has done this share.
+/// Once a heal pass has done this share of its work, its measured speed outweighs the prior
+/// estimate.
 const PRIOR_SHARE: f64 = 0.1;
 
 /// After a restart the engine estimates the state's size anew. It is fully believed again once it
 /// has seen this share of the state.
 const SAMPLE_SHARE: f64 = 0.1;
 
-/// One figure is given while it can be wrong by at most this share of the whole join.
-const MAX_DOUBT: f64 = 0.15;
+/// The time left is one figure if its error is at most this share of the whole join, and otherwise
+/// a range.
+const MAX_ERROR_SHARE: f64 = 0.15;
 
-/// A rate that has been seen for only this long may be twice what is to come, as when a crowd arrives.
-/// That doubt falls with the square of the time.
-const YOUNG_SECONDS: f64 = 8.0;
+/// A rate that has been measured for only this long may still halve, as when many joiners arrive at
+/// once. That uncertainty falls with the square of the time.
+const SETTLING_SECONDS: f64 = 8.0;
 
-/// However large a crowd is, its end is not taken to make us more than four times as fast.
+/// When other joiners finish, our rate is assumed to rise at most fourfold.
 const MIN_SERVING_SHARE: f64 = 0.25;
 
-/// An open node of a heal stands for about this many: itself, and those that it will open.
+/// Each trie node that a heal has queued leads to about this many fetches: itself and its
+/// descendants.
 const NODES_PER_PENDING: f64 = 2.0;
 
 /// What has been learned about this join.
@@ -57,7 +60,7 @@ pub(crate) struct Pace {
 }
 
 /// The most that a node shows as done while it is not synced.
-const ALMOST: f64 = 0.999;
+const MAX_UNSYNCED_PROGRESS: f64 = 0.999;
 
 /// A heal pass. It must repair what changed during the stage before it, so healing converges
 /// when each takes less time than the last.
@@ -81,8 +84,8 @@ impl Pass {
         (self.seconds + self.expected_seconds * prior) / (self.share + prior)
     }
 
-    /// Its share counts only accounts, and so runs ahead of the storage that they leave to heal.
-    /// The open nodes make up for that, and matter more the further it has come.
+    /// `share` counts only accounts, so it is too optimistic while their storage is still to heal.
+    /// The queued nodes correct for that, with more weight the further the pass has come.
     fn seconds_left(&self) -> f64 {
         let pending_seconds = self.seconds * self.pending_per_fetched * NODES_PER_PENDING;
         self.whole_seconds() * (1.0 - self.share) + pending_seconds * self.share
@@ -90,7 +93,7 @@ impl Pass {
 
     /// Unknown while it is too young to be judged, or if nothing came before it.
     fn gaining(&self) -> Option<bool> {
-        (self.seconds >= MEMORY_SECONDS.0 && self.previous_seconds >= MEMORY_SECONDS.0)
+        (self.seconds >= AVERAGING_SECONDS.0 && self.previous_seconds >= AVERAGING_SECONDS.0)
             .then(|| self.whole_seconds() < self.previous_seconds)
     }
 }
@@ -122,7 +125,7 @@ impl Forecast {
         let fetched = |status: &Status| status.progress.verified_bytes + status.progress.heal_bytes;
         let working = now.reason.advice().is_none() || fetched(now) > fetched(before);
         if now.synced() {
-            *self = Self::resume(Pace { done: ALMOST, ..Pace::default() });
+            *self = Self::resume(Pace { done: MAX_UNSYNCED_PROGRESS, ..Pace::default() });
         } else if working && is_open(now) {
             match now.progress.phase {
                 Phase::Download => self.download(&before.progress, &now.progress, seconds),
@@ -140,7 +143,8 @@ impl Forecast {
         let rate = now.verified_bytes.saturating_sub(before.verified_bytes) as f64 / seconds;
         self.pace.seconds += seconds;
         self.pace.whole_bytes = self.whole_bytes(now).unwrap_or(0.0);
-        let memory = (self.pace.seconds * MEMORY_PART).clamp(MEMORY_SECONDS.0, MEMORY_SECONDS.1);
+        let memory =
+            (self.pace.seconds * AVERAGING_SHARE).clamp(AVERAGING_SECONDS.0, AVERAGING_SECONDS.1);
         let weight = (seconds / memory.min(self.pace.seconds)).min(1.0);
         self.pace.rate += (rate - self.pace.rate) * weight;
         let reply_rate = now.reply_bytes.saturating_sub(before.reply_bytes) as f64 / seconds;
@@ -160,7 +164,7 @@ impl Forecast {
         let pass = match self.pass {
             Some(pass) if pass.number == now.heal_passes => pass,
             Some(last) => begun(last.whole_seconds() / 2.0, last.whole_seconds()),
-            None => begun(self.pace.seconds * HEAL_PART, self.pace.seconds),
+            None => begun(self.pace.seconds * HEAL_SHARE, self.pace.seconds),
         };
         let share = now.heal_share.clamp(0.0, 1.0);
         let pending_per_fetched = now.heal_pending as f64 / now.heal_fetched.max(1) as f64;
@@ -190,11 +194,11 @@ impl Forecast {
             _ if !is_open(status) => self.pace.done,
             Phase::Download => self
                 .whole_bytes(progress)
-                .map_or(0.0, |whole| (1.0 - HEAL_PART) * progress.stored_bytes as f64 / whole),
+                .map_or(0.0, |whole| (1.0 - HEAL_SHARE) * progress.stored_bytes as f64 / whole),
             // A node that has only been away had no download, so its healing is all of its join.
-            Phase::Heal if self.pace.seconds == 0.0 => self.healed.min(ALMOST),
-            Phase::Heal => (1.0 - HEAL_PART * (1.0 - self.healed)).min(ALMOST),
-            Phase::Follow => ALMOST,
+            Phase::Heal if self.pace.seconds == 0.0 => self.healed.min(MAX_UNSYNCED_PROGRESS),
+            Phase::Heal => (1.0 - HEAL_SHARE * (1.0 - self.healed)).min(MAX_UNSYNCED_PROGRESS),
+            Phase::Follow => MAX_UNSYNCED_PROGRESS,
         }
     }
 
@@ -208,13 +212,13 @@ impl Forecast {
             Phase::Download if self.pace.rate >= 1.0 => {
                 let stored = status.progress.stored_bytes as f64;
                 let download = (self.whole_bytes(&status.progress)? - stored) / self.pace.rate;
-                Some(download + (self.pace.seconds + download) * HEAL_PART)
+                Some(download + (self.pace.seconds + download) * HEAL_SHARE)
             }
             Phase::Download => None,
             Phase::Heal => match self.pass {
                 Some(pass) if pass.gaining() == Some(false) => None,
                 Some(pass) => Some(pass.seconds_left()),
-                None => Some(self.pace.seconds * HEAL_PART).filter(|seconds| *seconds > 0.0),
+                None => Some(self.pace.seconds * HEAL_SHARE).filter(|seconds| *seconds > 0.0),
             },
             // What remains is at most a window of blocks, which takes moments.
             Phase::Follow => Some(0.0),
@@ -232,7 +236,7 @@ impl Forecast {
             Phase::Follow => return None,
         };
         let whole = self.pace.seconds + progress.heal_seconds + left;
-        ((left - least).max(most - left) > whole * MAX_DOUBT).then_some((least, most))
+        ((left - least).max(most - left) > whole * MAX_ERROR_SHARE).then_some((least, most))
     }
 
     /// The bounds on a download that should take `left` seconds more, by its size and by its rate.
@@ -246,17 +250,20 @@ impl Forecast {
         if reply_rate > 0.0 {
             slowest *= (reply_rate / rate).min(1.0);
         }
-        let youth = 1.0 + (YOUNG_SECONDS / seconds).powi(2);
+        let uncertainty = 1.0 + (SETTLING_SECONDS / seconds).powi(2);
         // Other joiners take a share of our servers for now, and will then serve us too.
         let crowd = 1.0 / (1.0 - progress.joining_share).max(MIN_SERVING_SHARE);
-        let fastest = best_rate.max(rate * crowd) * youth.sqrt();
+        let fastest = best_rate.max(rate * crowd) * uncertainty.sqrt();
         let time = |bytes: u64, at: f64| left * bytes as f64 / likely.max(1) as f64 * rate / at;
-        Some((time(least, fastest), time(most, slowest.max(1.0) / youth)))
+        Some((time(least, fastest), time(most, slowest.max(1.0) / uncertainty)))
     }
 
     /// Whether healing repairs the tree faster than the chain changes it, once that can be told.
     pub(crate) fn gaining(&self, status: &Status) -> Option<bool> {
-        self.pass.filter(|_| status.progress.phase == Phase::Heal)?.gaining()
+        if status.progress.phase != Phase::Heal {
+            return None;
+        }
+        self.pass?.gaining()
     }
 }
 
@@ -398,7 +405,7 @@ mod tests {
         let mut join = Join::default();
         join.run(1, Reason::Following, |_| {});
         let closed = Status { reason: Reason::DiskFull, ..Status::default() };
-        assert_eq!(join.forecast.done(&closed), ALMOST);
+        assert_eq!(join.forecast.done(&closed), MAX_UNSYNCED_PROGRESS);
     }
 
     #[test]

@@ -20,8 +20,8 @@ const SATURATED: f64 = 0.85;
 /// The disk is the limit if it holds requests back for this share of the time.
 const DISK_BOUND: f64 = 0.25;
 
-/// The link is the limit if less than this share of the peers' ups and downs shows in their sum.
-/// Measured: mostly 0.1 to 0.2 behind a full link, and 0.35 to 0.9 with thin peers.
+/// The link is the limit if the total rate changes by less than this share of the changes in single
+/// peers' rates. Measured: mostly 0.1 to 0.2 behind a full link, and 0.35 to 0.9 with thin peers.
 const SHOWS_THROUGH: f64 = 0.3;
 
 /// That share is noisy, so the median of this many is taken.
@@ -87,7 +87,9 @@ impl Gauge {
     pub(crate) fn observe(&mut self, sample: Sample) {
         if let Some(last) = self.samples.back() {
             let before = mem::replace(&mut self.rates, peer_rates(last, &sample));
-            self.swings.extend(shown_in_sum(before, &self.rates));
+            if let Some(share) = shown_in_sum(before, &self.rates) {
+                self.swings.push_back(share);
+            }
         }
         self.samples.push_back(sample);
         self.samples.drain(..self.samples.len().saturating_sub(WINDOW));
@@ -138,7 +140,9 @@ fn peer_rates(before: &Sample, now: &Sample) -> HashMap<B256, f64> {
 
 /// The change in the sum of the rates, over the sum of their changes; nothing if none changed.
 fn shown_in_sum(mut falls: HashMap<B256, f64>, now: &HashMap<B256, f64>) -> Option<f64> {
-    now.iter().for_each(|(id, rate)| *falls.entry(*id).or_default() -= rate);
+    for (id, rate) in now {
+        *falls.entry(*id).or_default() -= rate;
+    }
     let moved: f64 = falls.values().map(|fall| fall.abs()).sum();
     (moved > 0.0).then(|| falls.values().sum::<f64>().abs() / moved)
 }

@@ -82,7 +82,7 @@ impl Monitor {
             seconds_left: watch.forecast.seconds_left(&status),
             seconds_left_range: watch.forecast.seconds_left_range(&status),
             rate: watch.gauge.rate(|sample| sample.status.progress.verified_bytes as f64),
-            limit: watch.gauge.limit().filter(|_| working),
+            limit: if working { watch.gauge.limit() } else { None },
             heal_gaining,
             disk_free_bytes: watch.disk.free_bytes,
             disk_room_bytes: watch.disk.room_bytes(&status.progress),
@@ -137,7 +137,9 @@ fn repeat(
     mut step: impl FnMut(&Monitor) + Send + 'static,
 ) -> io::Result<()> {
     let run = move || {
-        while monitor.upgrade().map(|monitor| step(&monitor)).is_some() {
+        while let Some(monitor) = monitor.upgrade() {
+            step(&monitor);
+            drop(monitor);
             thread::sleep(SAMPLE_INTERVAL);
         }
     };

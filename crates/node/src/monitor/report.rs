@@ -14,7 +14,7 @@ use crate::{Reason, Status, units};
 pub enum State {
     /// It does not.
     Syncing,
-    /// It is whole at a fresh root.
+    /// It is complete at a fresh root.
     Synced,
 }
 
@@ -45,8 +45,8 @@ pub struct Report {
     pub heal_gaining: Option<bool>,
     /// Room on the data folder's disk.
     pub disk_free_bytes: Option<u64>,
-    /// What would be left of that if the whole state were here and took all that it may. Below
-    /// zero, the disk is too small.
+    /// What would be left of that if the join were finished and the store had grown to its size
+    /// limit. Below zero, the disk is too small.
     pub disk_room_bytes: Option<i64>,
     /// The size of the store's files.
     pub store_bytes: Option<u64>,

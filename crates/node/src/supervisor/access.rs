@@ -1,4 +1,5 @@
-//! The store as all but its writer may know it. No lock here is ever held across a read or a write.
+//! How every thread but the writer reaches the store. No lock here is ever held across a read or a
+//! write.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use larkspur_wire::{Encoding, Request, Response};
 use parking_lot::RwLock;
 use tracing::{info, warn};
 
-/// The way to the store for jobs, reads and peers' requests, on any thread.
+/// A handle to the store for jobs, reads and peers' requests, on any thread.
 pub struct Access {
     state: RwLock<State>,
     tell: Box<dyn Fn(Event) + Send + Sync>,
@@ -43,8 +44,8 @@ impl Access {
         self.state.read().reader.is_some()
     }
 
-    /// A channel that is disconnected when the store fails, or at [`Self::end_waits`]. Take it before
-    /// you look whether either has happened.
+    /// A channel that is disconnected when the store fails, or at [`Self::end_waits`]. Call this
+    /// first and check for either afterwards, or the wake-up can be missed.
     pub fn ending(&self) -> Receiver<()> {
         let (sender, receiver) = crossbeam_channel::bounded(0);
         self.state.write().waiters.push(sender);
@@ -95,7 +96,7 @@ impl Access {
         }
         let reader = {
             let state = self.state.read();
-            state.reader.clone().filter(|_| state.ready.get().is_some())
+            if state.ready.get().is_some() { state.reader.clone() } else { None }
         };
         let Some(reader) = reader else { return Response::refusal(request) };
         answer_within(&reader, request, encoding, time).unwrap_or_else(|error| {
@@ -177,7 +178,7 @@ impl Access {
         if let Some(reader) = state.reader.take() {
             state.failure = Some(error);
             state.waiters.clear();
-            // Closing the last handle can wait for the disk, so the lock goes first.
+            // Dropping the last reader can wait for the disk, so the lock is released first.
             drop(state);
             drop(reader);
         }

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use larkspur_store::{Error, FileSystem, Options, Repair, Result, Store};
 use tracing::{info, warn};
 
-/// In the store's folder from before its first write until it has been closed cleanly.
+/// A file that is in the store's folder from before its first write until it has been closed
+/// cleanly.
 const RUNNING: &str = "RUNNING";
 
-/// In the store's folder for a moment, while a full disk is tested for room.
+/// A file that is there for a moment, while a full disk is tested for room.
 const PROBE: &str = "PROBE";
 
 /// Where a store is, and how it is opened.
@@ -52,7 +53,7 @@ impl Folder {
             return false;
         }
         let taken = self.fs.create(&probe).and_then(|file| {
-            // It loses its name first, so that a kill cannot leave the room taken.
+            // Unlink it first, so that a kill cannot leave the space allocated.
             self.fs.remove(&probe)?;
             file.allocate(self.room_bytes)
         });

@@ -15,7 +15,8 @@
 //!    [`Access::scrub`]; and any number of reads.
 //! 3. When all of those have returned, [`Supervisor::close`].
 //!
-//! [`Trust`] is the same for the other thing that a node keeps on disk: whose headers it believes.
+//! [`Trust`] does the same for the other thing that a node keeps on disk: the validators that it
+//! trusts.
 
 mod access;
 mod folder;
@@ -65,11 +66,17 @@ pub struct Opened {
 }
 
 impl Supervisor {
-    /// Opens the store for the first time. An error is the operator's to put right: from any other
-    /// the node recovers by itself.
+    /// Opens the store for the first time. It returns only those errors that the operator must put
+    /// right. From damage and a full disk the node recovers by itself.
     pub fn start(folder: Folder, access: Arc<Access>) -> Result<Self> {
-        let (store, remedy, logged, last_repair) = Default::default();
-        let mut supervisor = Self { folder, access, store, remedy, logged, last_repair };
+        let mut supervisor = Self {
+            folder,
+            access,
+            store: None,
+            remedy: Remedy::default(),
+            logged: None,
+            last_repair: None,
+        };
         match supervisor.folder.open() {
             Ok(store) => supervisor.store = Some(store),
             Err(error @ (Error::Damaged(_) | Error::Full)) => supervisor.on_failure(error),
@@ -119,7 +126,7 @@ impl Supervisor {
         }
         let closed = closed.and_then(|is_checked| {
             store.map_or(Ok(()), Store::close)?;
-            // Files that have not been read since an unclean stop are still to be at the next start.
+            // If the check after an unclean stop did not finish, the next start must check again.
             if is_checked { self.folder.mark_stopped() } else { Ok(()) }
         });
         if let Err(error) = closed {
@@ -128,8 +135,16 @@ impl Supervisor {
     }
 
     fn with_store<T>(&mut self, work: impl FnOnce(&mut Store) -> Result<T>) -> Option<T> {
-        let store = self.store.as_mut().filter(|_| self.access.is_open())?;
-        work(store).map_err(|error| self.access.fail(error)).ok()
+        if !self.access.is_open() {
+            return None;
+        }
+        match work(self.store.as_mut()?) {
+            Ok(outcome) => Some(outcome),
+            Err(error) => {
+                self.access.fail(error);
+                None
+            }
+        }
     }
 
     fn try_open(&mut self, go_on: impl Fn() -> bool) -> Result<Option<Opened>> {
@@ -174,7 +189,9 @@ impl Supervisor {
                         "the store dropped the damaged records, and will fetch them again: {repair}"
                     );
                 }
-                (self.last_repair, self.remedy.repair, self.logged) = (Some(repair), false, None);
+                self.last_repair = Some(repair);
+                self.remedy.repair = false;
+                self.logged = None;
                 Ok(Some((store, is_checked)))
             }
             Err(Error::Damaged(_)) => Ok(None),
@@ -206,7 +223,10 @@ impl Supervisor {
             // Reads that were under way keep the files locked for a moment.
             Error::Locked => return,
             Error::Damaged(_) => self.remedy.repair = true,
-            Error::Full => (self.remedy.clean, self.remedy.wait_for_room) = (true, true),
+            Error::Full => {
+                self.remedy.clean = true;
+                self.remedy.wait_for_room = true;
+            }
             _ => {}
         }
         if self.logged.as_ref() != Some(&failure) {

@@ -24,7 +24,7 @@ use crate::datadir::replace_durably;
 /// shortens the trust by at most that share of it.
 const SAVES_PER_PERIOD: u32 = 64;
 
-/// With a pause between them, these outlast a device that is reset.
+/// With a pause between them, this many attempts outlast the reset of a disk.
 const READ_ATTEMPTS: u32 = 8;
 
 /// The network as the node trusts it, and the file of its validators.
@@ -94,14 +94,14 @@ impl Trust {
         self.network.trust_period.map(|period| period / SAVES_PER_PERIOD)
     }
 
-    /// Saves the history, unless all that is new is that the validators have been in office for up to
-    /// `slack` longer.
+    /// Saves the history if there is a new epoch or an equivocation, or if the validators are known
+    /// to have been in office for over `slack` longer than the file says.
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {
         let mut saved = self.saved.lock();
         let history = chain.validators();
-        let ((old, was_forked), (new, equivocated)) = (*saved, summary(&history));
+        let ((old, had_equivocated), (new, equivocated)) = (*saved, summary(&history));
         let longer = Duration::from_millis(new.timestamp_ms.saturating_sub(old.timestamp_ms));
-        if new.number != old.number || equivocated != was_forked || longer > slack {
+        if new.number != old.number || equivocated != had_equivocated || longer > slack {
             let record = history.to_record();
             replace_durably(&*self.fs, &self.path, &[&keccak256(&record)[..], &record].concat())?;
             *saved = (new, equivocated);
@@ -115,7 +115,8 @@ impl Trust {
 
 /// The history that is kept at `path`, as far as `network` agrees with it.
 ///
-/// A moment of read errors is not damage, and the next save would replace a history that was sound.
+/// Read errors are retried. If a passing error were taken for damage, the next save would overwrite
+/// a sound history.
 pub fn read(
     fs: &dyn FileSystem,
     path: &Path,

@@ -46,8 +46,8 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     })
 }
 
-/// The store gets its name last. So a backup that failed or was killed is never taken for one, and
-/// does not stand in the way of the next.
+/// The store is written under a temporary name, and renamed last. So a backup that failed or was
+/// killed is never mistaken for a complete one, and does not block the next.
 fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
     let folder = fs::File::open(to.path())?;
     // Only this refusal matters: some network file systems cannot lock a folder at all.

@@ -78,24 +78,24 @@ impl Client {
             Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT)).build().into();
         let response = agent.get(format!("http://{}/status", self.0)).call();
         let status = response.and_then(|mut response| response.body_mut().read_json());
-        let status: Value = status.context(self.silence())?;
+        let status: Value = status.context(self.no_answer())?;
         let answer = if status["state"] == "pinned" {
             serde_json::from_value(status).map(Answer::Pinned)
         } else {
             serde_json::from_value(status).map(Answer::Node)
         };
-        answer.context(self.silence())
+        answer.context(self.no_answer())
     }
 
     pub(crate) fn call(&self, method: &'static str, params: Value) -> Result<Value> {
         let url = format!("http://{}/", self.0).parse()?;
         RpcClient::with_timeout(url, TIMEOUT).call(method, params).map_err(|error| match error {
             CallError::Refused(_, message) => anyhow!("the node at {} says: {message}", self.0),
-            error => anyhow!(error).context(self.silence()),
+            error => anyhow!(error).context(self.no_answer()),
         })
     }
 
-    fn silence(&self) -> String {
+    fn no_answer(&self) -> String {
         format!("no Larkspur node answers at {} (name another with --datadir or --http)", self.0)
     }
 }
@@ -114,7 +114,7 @@ impl AddressFile {
             _ => {}
         }
         let path = datadir.join(format!("{ADDRESS_PREFIX}{addr}"));
-        // A disk can be too full even for an empty file, so that of the last run is used again.
+        // A disk can be too full even for a new empty file, so the last run's file is renamed.
         if let Some((old, _)) = Self::find(datadir)? {
             fs::rename(old, &path)?;
         }

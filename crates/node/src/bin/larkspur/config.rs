@@ -1,4 +1,4 @@
-//! Flags over the environment over a TOML file.
+//! Settings. A flag overrides the environment, which overrides the TOML file.
 //!
 //! The settings are the flags of `run`. The other ways to give them are derived from those flags
 //! here: `--max-peers` is `LARKSPUR_MAX_PEERS` and the key `max-peers`. A value from the file
@@ -33,14 +33,16 @@ pub(crate) fn parse() -> Result<Cli, Error> {
         }
     }
     refuse_mistyped_variables(&flags)?;
-    // A first look finds the file. Whatever else is wrong is reported by the second.
-    let glance = Cli::command().ignore_errors(true).try_get_matches().ok();
-    let values = match glance.as_ref().and_then(|glance| glance.get_one::<PathBuf>("config")) {
-        Some(path) => {
-            read(path, &flags).map_err(|why| refusal(format!("{}: {why}", path.display())))?
-        }
-        None => Values::new(),
-    };
+    // The first parse only finds `--config`. The second reports any errors.
+    let first_parse = Cli::command().ignore_errors(true).try_get_matches().ok();
+    let values =
+        match first_parse.as_ref().and_then(|first_parse| first_parse.get_one::<PathBuf>("config"))
+        {
+            Some(path) => {
+                read(path, &flags).map_err(|why| refusal(format!("{}: {why}", path.display())))?
+            }
+            None => Values::new(),
+        };
     let matches = layer(Cli::command(), &flags, &values).try_get_matches()?;
     refuse_second_root_source(&matches)?;
     Cli::from_arg_matches(&matches)
@@ -57,7 +59,7 @@ fn known_variables(flags: &BTreeMap<String, Arg>) -> impl Iterator<Item = String
     flags.keys().map(String::as_str).chain(["config"]).map(variable)
 }
 
-/// Only a variable that is one slip away from a setting is refused. Others may not be meant for us:
+/// Only a variable that is one typo away from a setting is refused. Others may not be meant for us:
 /// Kubernetes sets `LARKSPUR_PORT` and more wherever there is a Service of that name.
 fn refuse_mistyped_variables(flags: &BTreeMap<String, Arg>) -> Result<(), Error> {
     for name in unknown_variables() {
@@ -129,14 +131,14 @@ fn read(path: &Path, flags: &BTreeMap<String, Arg>) -> Result<Values, String> {
             let known: Vec<_> = flags.keys().map(String::as_str).collect();
             return Err(format!("unknown key `{key}`; the keys are {}", known.join(", ")));
         };
-        let values = spell(flag, value).map_err(|why| format!("`{key}`: {why}"))?;
+        let values = to_flag_values(flag, value).map_err(|why| format!("`{key}`: {why}"))?;
         Ok((name, values))
     };
     table.into_iter().map(entry).collect()
 }
 
 /// A value from the file as it would be written after its flag.
-fn spell(flag: &Arg, value: Value) -> Result<Vec<String>, String> {
+fn to_flag_values(flag: &Arg, value: Value) -> Result<Vec<String>, String> {
     let items = match value {
         Value::Array(items) if matches!(flag.get_action(), ArgAction::Append) => items,
         value => vec![value],

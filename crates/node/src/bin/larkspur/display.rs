@@ -15,7 +15,7 @@ const SYNCING_INTERVAL: Duration = Duration::from_secs(3);
 /// Between lines while synced, and between repeats of advice: only a sign of life.
 const QUIET_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Every node begins without peers or a root, which for this long calls for no advice.
+/// Every node starts without peers or a root, so advice is held back for this long.
 const GRACE_SECONDS: f64 = 10.0;
 
 /// The steps of a bar, and the width of one, which with its text fits 80 columns.
@@ -83,12 +83,13 @@ impl Display {
 
         let moving = report.state == State::Syncing && self.bar.is_hidden();
         let interval = if moving { SYNCING_INTERVAL } else { QUIET_INTERVAL };
-        let news = self.logged.as_ref().is_none_or(|(_, reason)| *reason != report.reason_code);
-        if news || self.logged.as_ref().is_some_and(|(at, _)| at.elapsed() >= interval) {
+        let reason_changed =
+            self.logged.as_ref().is_none_or(|(_, reason)| *reason != report.reason_code);
+        if reason_changed || self.logged.as_ref().is_some_and(|(at, _)| at.elapsed() >= interval) {
             self.log(report);
             self.logged = Some((Instant::now(), report.reason_code.clone()));
         }
-        if !news {
+        if !reason_changed {
             self.warn(report);
         }
     }
@@ -99,8 +100,11 @@ impl Display {
         // A warning's figures change all the time, so warnings are only counted.
         let troubles = (advice, report.warnings.len());
         if troubles != self.troubles || self.warned_at.elapsed() >= QUIET_INTERVAL {
-            troubles.0.iter().chain(&report.warnings).for_each(|trouble| warn!("{trouble}"));
-            (self.troubles, self.warned_at) = (troubles, Instant::now());
+            for trouble in troubles.0.iter().chain(&report.warnings) {
+                warn!("{trouble}");
+            }
+            self.troubles = troubles;
+            self.warned_at = Instant::now();
         }
     }
 

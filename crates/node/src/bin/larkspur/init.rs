@@ -38,7 +38,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let context = || format!("cannot load {}", args.state.display());
     let bar = bar("loading {wide_bar:.blue/dim} {decimal_bytes} read");
     let input = bar.wrap_read(open(&args.state, &bar).with_context(context)?);
-    // The time is what tells a network from the one that it was reset from.
+    // After a reset to the same state, only the timestamp makes the genesis a new one.
     let timestamp_ms = args.timestamp_ms.or(network.genesis.map(|genesis| genesis.timestamp_ms));
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let loaded =

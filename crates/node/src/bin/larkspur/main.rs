@@ -136,13 +136,11 @@ fn main() -> ExitCode {
         Command::Reference => print(reference::markdown()),
         Command::Manual { dir } => reference::write_manual(&dir),
     };
-    outcome.map_or_else(
-        |error| {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        },
-        |()| ExitCode::SUCCESS,
-    )
+    if let Err(error) = outcome {
+        eprintln!("error: {error:#}");
+        return ExitCode::FAILURE;
+    }
+    ExitCode::SUCCESS
 }
 
 /// Writes to standard output. A reader that has had enough, such as `head`, is no failure.

@@ -63,7 +63,7 @@ struct Output {
 impl Output {
     fn write(&self, text: &str) -> Result<()> {
         let Some(path) = &self.to else { return crate::print(text) };
-        // A link stays a link, and a device stays a device.
+        // Replace the target of a symbolic link, not the link. Never replace a device.
         let file = path.canonicalize().unwrap_or_else(|_| path.clone());
         ensure!(!file.exists() || file.is_file(), "{} is not a file", path.display());
         replace_durably(&OsFileSystem, &file, text.as_bytes())

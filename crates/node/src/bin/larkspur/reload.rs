@@ -10,7 +10,7 @@ use tracing::{info, warn};
 /// A node's network file, and what was last seen in it.
 pub(crate) struct NetworkFile {
     path: PathBuf,
-    /// The text at the last poll, and whether it has been looked into.
+    /// The text at the last poll, and whether it has been parsed already.
     last: Option<(Vec<u8>, bool)>,
 }
 

@@ -1,8 +1,8 @@
 //! `larkspur run`: starts a node and its HTTP interface, shows progress, and stops on a signal.
 //!
-//! A new network file is taken by stopping the node cleanly and starting another in the same process.
-//! All that follows from the file is then made anew, so nothing that the old one vouched for is left.
-//! HTTP is answered throughout.
+//! A new network file is taken by stopping the node cleanly and starting another in the same
+//! process. So nothing remains trusted only because the old file said so. HTTP is answered
+//! throughout.
 
 use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, TcpListener};
@@ -14,7 +14,7 @@ use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow};
 use larkspur::driver::{Node, StartError};
-use larkspur::http::{Access, Probes, Server, Site};
+use larkspur::http::{AllowList, Probes, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
 use larkspur_chain::Network;
 use larkspur_store::Error;
@@ -43,8 +43,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The port can be in use for a moment too.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Replies are verified on this many threads, and packed on as many. Each keeps a heap of its own, so
-/// within those bounds there is one for this much of `--memory`.
+/// The bounds on the threads that verify replies, and on those that pack pages. Each thread has a
+/// heap of its own, so within the bounds there is one for each `MEMORY_PER_WORKER` of `--memory`.
 const WORKERS: RangeInclusive<u64> = 4..=16;
 const MEMORY_PER_WORKER: u64 = 128 << 20;
 
@@ -69,7 +69,7 @@ pub(crate) struct Args {
     metrics: Option<SocketAddr>,
 
     #[command(flatten, next_help_heading = "HTTP")]
-    access: Access,
+    access: AllowList,
 
     #[command(flatten, next_help_heading = "Logging")]
     logging: Logging,
@@ -108,11 +108,12 @@ async fn run(args: Args) -> Result<()> {
 
     let mut display = Display::start(&args.logging);
     let Args { settings, access, .. } = args;
-    let mut host = Host { datadir: args.datadir.into(), settings, access, listener, probes };
-    let node = host.start_node(&network)?;
-    let address_file = AddressFile::write(host.datadir.path(), host.listener.local_addr()?)
+    let mut launcher =
+        Launcher { datadir: args.datadir.into(), settings, access, listener, probes };
+    let node = launcher.start_node(&network)?;
+    let address_file = AddressFile::write(launcher.datadir.path(), launcher.listener.local_addr()?)
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
-    let mut running = host.serve(node, network.id)?;
+    let mut running = launcher.serve(node, network.id)?;
     if let Some(server) = &probe_server {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
@@ -150,27 +151,27 @@ async fn run(args: Args) -> Result<()> {
         };
         let Some(new_network) = new_network else { continue };
         info!("taking the new network file");
-        host.probes.detach();
-        // A stalled disk holds the stop up for as long as it likes, but not a signal.
+        launcher.probes.detach();
+        // A stalled disk can block the stop indefinitely, and a signal must still end the process.
         tokio::select! {
             stopped = stop(&running.node) => stopped?,
             _ = terminate.recv() => return Ok(()),
             _ = interrupt.recv() => return Ok(()),
         }
-        let node = match host.restart_node(&new_network) {
+        let node = match launcher.restart_node(&new_network) {
             Ok(node) => {
                 network = new_network;
                 node
             }
             Err(error) => {
                 warn!("{:#}; the node keeps the network file that it had", anyhow!(error));
-                host.restart_node(&network)?
+                launcher.restart_node(&network)?
             }
         };
-        let old = mem::replace(&mut running, host.serve(node, network.id)?);
+        let old = mem::replace(&mut running, launcher.serve(node, network.id)?);
         tokio::spawn(old.server.drain());
     }
-    drop((display, running.server, probe_server, address_file, host));
+    drop((display, running.server, probe_server, address_file, launcher));
     match time::timeout(STOP_TIMEOUT, stop(&running.node)).await {
         Ok(_) => info!("stopped"),
         Err(_) => {
@@ -181,10 +182,10 @@ async fn run(args: Args) -> Result<()> {
 }
 
 /// What stays the same from one network file to the next.
-struct Host {
+struct Launcher {
     datadir: DataDir,
     settings: Settings,
-    access: Access,
+    access: AllowList,
     listener: TcpListener,
     probes: Probes,
 }
@@ -196,7 +197,7 @@ struct Running {
     server: Server,
 }
 
-impl Host {
+impl Launcher {
     fn start_node(&self, network: &Network) -> Result<Node, StartError> {
         Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
     }

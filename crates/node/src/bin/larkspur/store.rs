@@ -29,7 +29,7 @@ impl Source {
         let (state, name) = (self.datadir().state(), self.datadir.display());
         let owner =
             fs::metadata(&state).with_context(|| format!("found no store in {name}"))?.uid();
-        // A backup must be its node's to open.
+        // A backup made by another user could not be opened by the node.
         ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
 
         let store = match Store::open(&state, Options { read_only: true, ..Options::default() }) {

@@ -54,8 +54,9 @@ pub(super) struct Listener {
 #[derive(Clone)]
 pub(super) struct Caller {
     pub client: Host,
-    /// The largest message that a WebSocket may take. The table cannot see one while it arrives, so
-    /// each connection is allowed an equal part of as much again as the table's budget.
+    /// The largest message that a WebSocket may receive. The table cannot see a message while it
+    /// arrives, so WebSockets have a second budget of the same size, split equally among all
+    /// connections.
     pub max_message_bytes: usize,
     tracker: Tracker,
     turns: Arc<Turns>,
@@ -162,7 +163,10 @@ impl Listener {
         tracker.set(State::Answering, body.len());
         let answer = self.router.clone().oneshot(Request::from_parts(head, Body::from(body)));
         // Work on the disk goes on when its client hangs up, so the turn must not end then.
-        let task = tokio::spawn(async move { (answer.await, turn).0 });
+        let task = tokio::spawn(async move {
+            let _turn = turn;
+            answer.await
+        });
         task.await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR).into_response()
     }
 

@@ -53,10 +53,10 @@ struct Entry<S> {
 
 impl<S> Entry<S> {
     fn deadline(&self) -> Option<Instant> {
-        let allowance = Duration::from_secs(self.buffered_bytes as u64 / SLOWEST_BYTES_PER_SECOND);
+        let extra = Duration::from_secs(self.buffered_bytes as u64 / SLOWEST_BYTES_PER_SECOND);
         match self.state {
             State::Idle => Some(self.since + IDLE_TIMEOUT),
-            State::Receiving | State::Sending => Some(self.since + TRANSFER_TIMEOUT + allowance),
+            State::Receiving | State::Sending => Some(self.since + TRANSFER_TIMEOUT + extra),
             State::Queued | State::Answering | State::Upgraded => None,
         }
     }
@@ -112,7 +112,8 @@ impl<S> Table<S> {
     pub(super) fn set(&mut self, now: Instant, id: ConnectionId, state: State, bytes: usize) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
         if entry.state != state {
-            (entry.state, entry.since) = (state, now);
+            entry.state = state;
+            entry.since = now;
         }
         let has_grown = bytes > entry.buffered_bytes;
         entry.buffered_bytes = bytes;

@@ -17,8 +17,8 @@ const MAX_SLOTS: usize = 1_024;
 /// No method takes more. `eth_call` has four, and must get as far as its own error.
 const MAX_PARAMS: usize = 4;
 
-/// No way to name a block is half as long.
-const MAX_BLOCK_BYTES: usize = 512;
+/// The longest text that names a block. It is over twice the longest valid one.
+const MAX_BLOCK_ID_BYTES: usize = 512;
 
 /// The parameters not yet taken. They stay text until their type is known, since a tree of JSON
 /// values can take thirty times the memory of the request.
@@ -107,7 +107,10 @@ impl<'a> Params<'a> {
             return Ok(BlockId::Latest);
         }
         self.take("the block must be \"latest\", a number in hex or a block's hash", |json| {
-            block(&from_str(Some(json).filter(|json| json.len() <= MAX_BLOCK_BYTES)?).ok()?)
+            if json.len() > MAX_BLOCK_ID_BYTES {
+                return None;
+            }
+            block(&from_str(json).ok()?)
         })
     }
 
