@@ -85,7 +85,11 @@ impl AccountChange {
         put_list(out, |out| {
             self.key.encode(out);
             self.wipe.encode(out);
-            put_list(out, |out| self.state.iter().for_each(|state| state.encode_fields(out)));
+            put_list(out, |out| {
+                if let Some(state) = &self.state {
+                    state.encode_fields(out);
+                }
+            });
             for (key, value) in self.slots.iter() {
                 key.encode(out);
                 value.encode(out);
@@ -126,7 +130,7 @@ impl AccountState {
     fn decode_fields(mut fields: &[u8]) -> Result<Self, Malformed> {
         let nonce = u64::decode(&mut fields)?;
         let balance = U256::decode(&mut fields)?;
-        let code_hash = (!fields.is_empty()).then(|| B256::decode(&mut fields)).transpose()?;
+        let code_hash = if fields.is_empty() { None } else { Some(B256::decode(&mut fields)?) };
         require(fields.is_empty() && code_hash != Some(EMPTY_CODE))?;
         Ok(Self { nonce, balance, code_hash: code_hash.unwrap_or(EMPTY_CODE) })
     }

@@ -130,11 +130,10 @@ impl Network {
     }
 
     /// The file of this network after a halt: `validators` take over from the header `last`, at
-    /// `now_ms`. The operator's word stands in for a handover. The epoch is one that `last` does not
-    /// lead to, so nothing that has been signed so far counts under the new file.
+    /// `now_ms`. No handover is signed: the operator's new file replaces it. An epoch number is
+    /// skipped, so that no header signed so far is valid under the new file.
     pub fn restarted(self, last: &Header, validators: Vec<Address>, now_ms: u64) -> Self {
-        let next_epoch = last.epoch.saturating_add(last.is_handover().into());
-        let number = next_epoch.max(self.epoch().number).saturating_add(1);
+        let number = last.next_epoch().max(self.epoch().number).saturating_add(1);
         let epoch = Epoch { number, handover: last.hash(), timestamp_ms: now_ms };
         Self { validators, epoch: Some(epoch), ..self }
     }

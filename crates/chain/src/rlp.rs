@@ -13,15 +13,16 @@ pub fn put_string(out: &mut Vec<u8>, content: impl FnOnce(&mut Vec<u8>)) {
 }
 
 fn put(out: &mut Vec<u8>, list: bool, content: impl FnOnce(&mut Vec<u8>)) {
-    // Whoever writes much has made room for it. So if the header is given the length that it has
-    // when the room is filled, only short contents have to be moved.
+    // The header's length depends on the content's, so it is guessed, and the content is moved if
+    // the guess was wrong. A caller with much to write has reserved room for it, so the guess
+    // assumes that the capacity will be filled. Then only short contents are ever moved.
     let start = out.len();
     let guess = Header { list, payload_length: out.capacity() - start }.length();
     out.resize(start + guess, 0);
     content(out);
     let mut header = [0; 9];
     let mut unused = &mut header[..];
-    // Such a byte is its own RLP.
+    // A single byte below 0x80 is its own RLP, and gets no header.
     if list || !matches!(out[start + guess..], [..EMPTY_STRING_CODE]) {
         Header { list, payload_length: out.len() - start - guess }.encode(&mut unused);
     }

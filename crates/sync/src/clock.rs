@@ -28,31 +28,32 @@ impl Now {
 
 /// The time for which the engine has been running.
 ///
-/// A gap between two steps counts as two ticks at most, beyond the time for which the engine meant to
-/// rest. So when our own process is paused or starved, no deadline passes and no peer is blamed.
+/// A gap between two steps counts as two ticks at most, beyond the time for which the engine meant
+/// to be idle. So when our own process is paused or starved, no deadline passes and no peer is
+/// blamed.
 #[derive(Debug, Default)]
 pub(crate) struct Clock {
     running: Duration,
     last: Option<Now>,
-    rest: Duration,
+    idle_time: Duration,
 }
 
 impl Clock {
     /// Moves on to `now`, and returns how much running time has passed.
     pub(crate) fn advance(&mut self, now: Now) -> Duration {
         let last = self.last.replace(now).unwrap_or(now);
-        let passed = now.monotonic.saturating_sub(last.monotonic).min(self.rest + TICK * 2);
+        let passed = now.monotonic.saturating_sub(last.monotonic).min(self.idle_time + TICK * 2);
         self.running += passed;
         passed
     }
 
     /// Notes that the next step need not come for this long.
-    pub(crate) fn set_rest(&mut self, rest: Duration) {
-        self.rest = rest;
+    pub(crate) fn set_idle_time(&mut self, idle_time: Duration) {
+        self.idle_time = idle_time;
     }
 
-    pub(crate) fn rest(&self) -> Duration {
-        self.rest
+    pub(crate) fn idle_time(&self) -> Duration {
+        self.idle_time
     }
 
     pub(crate) fn now(&self) -> Duration {

@@ -23,7 +23,7 @@ const QUIET_ROOTS: u32 = 3;
 
 /// The longest between two steps. What is due by the clock alone, such as a lazy announcement or
 /// looking for more peers, can be late by this much.
-const MAX_REST: Duration = Duration::from_secs(1);
+const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
 
 /// Takes a store from wherever it is to the network's newest root, and keeps it there.
 #[derive(Debug)]
@@ -86,7 +86,9 @@ impl Engine {
         let passed = self.clock.advance(now);
         self.recorder.on_time_passed(passed, self.syncer.as_ref().map(Syncer::snap));
         self.chain.set_time(&self.clock);
-        events.into_iter().for_each(|event| self.handle(event));
+        for event in events {
+            self.handle(event);
+        }
         self.finish_submissions();
         self.review_claims();
         self.chain.restore_saved_blocks();
@@ -97,16 +99,16 @@ impl Engine {
             self.run_pipeline();
         }
         self.review_peers();
-        let may_rest = !self.has_work() && !self.announcer.has_line();
-        let rest = MAX_REST.min(self.config.network.root_interval / 2);
-        self.clock.set_rest(if may_rest { rest } else { Duration::ZERO });
+        let is_idle = !self.has_work() && !self.announcer.has_line();
+        let idle_time = MAX_IDLE_TIME.min(self.config.network.root_interval / 2);
+        self.clock.set_idle_time(if is_idle { idle_time } else { Duration::ZERO });
         std::mem::take(&mut self.actions)
     }
 
     /// How long after the last step the next is due, if nothing happens. A node that follows spends
-    /// most of its time between roots, and there every step only costs.
+    /// most of its time between roots, when a step would do nothing.
     pub fn next_step_in(&self) -> Duration {
-        self.clock.rest().max(TICK / 2)
+        self.clock.idle_time().max(TICK / 2)
     }
 
     /// Whether it has anything to ask for, to wait for or to write.
@@ -164,7 +166,8 @@ impl Engine {
         }
     }
 
-    /// Writes that were meant for this opening go with it: the next has lost those before them.
+    /// Drops the writes that were not made. They build on earlier ones, which the store may have
+    /// lost.
     fn on_closed(&mut self) {
         self.finish_submissions();
         if let Some(syncer) = self.syncer.take() {
@@ -264,7 +267,9 @@ impl Engine {
         if let Some(window) = self.chain.headers().numbers() {
             self.peers.assume_window(&window);
         }
-        self.syncer.iter_mut().for_each(Syncer::reconsider_pivot);
+        if let Some(syncer) = &mut self.syncer {
+            syncer.reconsider_pivot();
+        }
     }
 
     fn on_verified(&mut self, Verified { id, verdict, proof }: Verified) {
@@ -310,9 +315,9 @@ impl Engine {
             (Verdict::Healed(healed), Task::Heal { pass, .. }) => {
                 let liars = syncer.accept_healed(*pass, healed, reply.peer(), self.clock.now());
                 self.recorder.on_healed(reply.bytes());
-                liars
-                    .into_iter()
-                    .for_each(|liar| self.on_lie(liar, &"the true nodes refute its diff"));
+                for liar in liars {
+                    self.on_lie(liar, &"the true nodes refute its diff");
+                }
             }
             (verdict @ (Verdict::Healed(_) | Verdict::Handovers(_)), task) => {
                 unreachable!("{verdict:?} was verified for {task:?}")
@@ -343,13 +348,15 @@ impl Engine {
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
         let unix_ms = self.clock.unix_ms();
-        let around = Context { chain, peers, requests, now, unix_ms };
-        syncer.advance(around);
+        let context = Context { chain, peers, requests, now, unix_ms };
+        syncer.advance(context);
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
         let writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));
-        self.actions.extend(syncer.update_readiness(around).map(Action::Ready));
+        if let Some(ready) = syncer.update_readiness(context) {
+            self.actions.push(Action::Ready(ready));
+        }
     }
 
     fn announce(&mut self) {
@@ -360,7 +367,7 @@ impl Engine {
         let mut messages =
             self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
         for equivocation in self.chain.take_equivocations() {
-            messages.extend(self.announcer.denounce(&equivocation));
+            messages.extend(self.announcer.announce_equivocation(&equivocation));
         }
         self.actions.extend(messages.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));
     }
@@ -394,7 +401,8 @@ impl Engine {
         let (Some(syncer), now) = (&self.syncer, self.clock.now()) else { return };
         let waited = syncer.behind_for(now).max(self.chain.head_age());
         let complete = syncer.is_complete();
-        // A node that has been away is complete, and hears of a new header from the first peer to answer.
+        // A node that has been away is complete and soon has a fresh header, but needs peers all
+        // the same.
         let oldest_fresh_ms =
             self.clock.unix_ms().saturating_sub(self.config.max_age().as_millis() as u64);
         let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);

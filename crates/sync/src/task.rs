@@ -9,9 +9,10 @@ use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
 use larkspur_trie::{Diff, Malformed, NodeRef, Path, Span, Target, Tree};
 use larkspur_wire::{Encoding, PeerId, Request};
 
-/// A reply may be at most this many times as large as expected, beyond a size that always passes.
-/// Deadlines and the cost of copies rest on the expected size, and a batch may hide a giant tree.
-const MAX_SURPRISE: usize = 4;
+/// A request's budget is at most this many times its expected size, plus `MIN_BUDGET_BYTES`.
+/// Deadlines and the cost of copies rest on the expected size, and a batch of small trees may turn
+/// out to include a giant.
+const MAX_BUDGET_FACTOR: usize = 4;
 const MIN_BUDGET_BYTES: usize = 64 << 10;
 
 /// A trusted root that state is asked for at.
@@ -46,7 +47,7 @@ pub(crate) struct HealNode {
 pub(crate) struct Dispute {
     pub peer: PeerId,
     /// The encoded diff, unless it was too long to keep.
-    pub claim: Option<Bytes>,
+    pub diff: Option<Bytes>,
 }
 
 impl HealNode {
@@ -59,15 +60,15 @@ impl HealNode {
     }
 
     /// The disputed diff, and who sent it.
-    pub(crate) fn claim(&self) -> Option<(PeerId, Diff)> {
-        let Dispute { peer, claim } = self.dispute.as_ref()?;
-        Some((*peer, self.decode(claim.as_ref()?).ok()?))
+    pub(crate) fn disputed_diff(&self) -> Option<(PeerId, Diff)> {
+        let Dispute { peer, diff } = self.dispute.as_ref()?;
+        Some((*peer, self.decode(diff.as_ref()?).ok()?))
     }
 
     /// The paths that it takes in a `GetTrieNodes`.
     pub(crate) fn paths(&self) -> Vec<Path> {
-        match self.claim() {
-            Some((_, claim)) => self.target.paths_to_judge(&claim),
+        match self.disputed_diff() {
+            Some((_, diff)) => self.target.paths_to_judge(&diff),
             None => self.target.paths(),
         }
     }
@@ -172,8 +173,9 @@ pub(crate) struct Assignment {
 impl Assignment {
     /// An assignment for a peer that should be asked for about `size` bytes at a time.
     pub(crate) fn new(task: Task, pivot: Pivot, expected_bytes: usize, size: usize) -> Self {
-        // With room to spare most answers are complete, and leave no crumbs to ask for.
-        let budget_bytes = (size * 3 / 2).min(expected_bytes * MAX_SURPRISE + MIN_BUDGET_BYTES);
+        // With room to spare most answers are complete, and leave no small remainder to ask for.
+        let budget_bytes =
+            (size * 3 / 2).min(expected_bytes * MAX_BUDGET_FACTOR + MIN_BUDGET_BYTES);
         Self {
             task,
             pivot,

@@ -87,7 +87,8 @@ impl Blocks {
         Some(oldest..=newest)
     }
 
-    /// Forgets, of the blocks before `needed`, those before `oldest` and any beyond `max_bytes`.
+    /// Forgets the oldest blocks, while they are before `oldest` or take more than `max_bytes` in
+    /// all. Blocks from `needed` on are always kept.
     pub(crate) fn trim(&self, oldest: u64, needed: u64, max_bytes: usize) {
         let mut blocks = self.0.write();
         let mut bytes: usize = blocks.values().map(|(_, block)| block.len()).sum();

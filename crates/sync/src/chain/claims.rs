@@ -1,9 +1,9 @@
 //! Headers that peers have sent and that we cannot check yet, for lack of a handover.
 //!
-//! Such a header is only a claim: anybody can make one up. It earns its sender a request for the
-//! handovers that lead to it. Usually those follow on from our newest. If they do not, we look by
-//! bisection for the epoch at which the sender's history parts from ours. The handover that it shows
-//! there is either a forgery or proof of an equivocation.
+//! Such a header is only a claim: anybody can make one up. So its sender is asked for the handovers
+//! that lead to it. Usually those follow on from our newest. If they do not, we look by bisection
+//! for the epoch at which the sender's chain diverges from ours. The handover that it shows there
+//! is either a forgery or proof of an equivocation.
 
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
@@ -27,7 +27,7 @@ struct Claim {
 enum Search {
     /// The peer is asked from the newest epoch that comes before its header and that we know.
     Forward,
-    /// Its history parts from ours at the end of one of these epochs. Once there are none left, it
+    /// Its chain diverges from ours at the end of one of these epochs. Once there are none left, it
     /// is asked nothing until it sends another header.
     Bisecting(Range<u64>),
 }
@@ -80,7 +80,7 @@ impl Claims {
             Search::Bisecting(epochs) => epochs.clone(),
         };
         *search = Search::Bisecting(match answer {
-            Handovers::OtherHistory => start..first,
+            Handovers::Diverged => start..first,
             Handovers::Verified(same) => first + same.len().max(1) as u64..end,
         });
     }

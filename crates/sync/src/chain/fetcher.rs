@@ -15,21 +15,24 @@ use crate::task::{Assignment, Capacity, Pivot, Task};
 /// A guess at a block whose header is not known, until one has arrived: 2,000 changes.
 const BLOCK_BYTES: f64 = 200_000.0;
 
-/// A block is given the time that it takes from a thin uplink that many share, in bytes a second. All
-/// nodes want it at once, so when they ask twice because it is late, they only make it later.
+/// A peer is given as long to send a block as this rate needs, in bytes a second: that of a thin
+/// uplink which many share. All nodes want a block at once, so asking again for one that is late
+/// only makes it later.
 const CROWDED_RATE: f64 = 100_000.0;
 
-/// But it is given at most this share of a root interval, for which a gang can then hold it up.
+/// That time is at most this share of a root interval, since a gang can hold a block up for all of
+/// it.
 const MAX_PATIENCE_SHARE: f64 = 0.75;
 
-/// That time counts for each block that we lack, up to this many. It must end before a follower turns to healing.
+/// It is multiplied by the number of blocks that we lack, up to this many. The total must be over
+/// before a follower turns to healing.
 const MAX_PATIENT_BLOCKS: u64 = 3;
 
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
 
-/// What is expected of an answer with handovers: the smallest one, since a follower needs only one
-/// and a longer run can be neither known nor demanded.
+/// The expected size of an answer with handovers. It is that of one small handover: a follower
+/// needs only one, and we cannot know how many more a peer has.
 const HANDOVER_BYTES: usize = 400;
 
 /// The most that is asked for at once: 64 handovers between 20 validators, or 7 between 256.
@@ -43,7 +46,7 @@ pub(crate) struct Fetcher {
     chain: ChainReader,
     /// The most memory that blocks may take.
     max_bytes: usize,
-    /// The most that the wanted blocks may take. They are in memory alone until they are applied.
+    /// The most that the wanted blocks may take. They are only in memory until they are applied.
     lookahead_bytes: usize,
     max_patience: Duration,
     wanted: Range<u64>,
@@ -115,8 +118,9 @@ impl Fetcher {
         self.take_handovers(peer).or_else(|| self.take_blocks(peer))
     }
 
-    /// All that follows our newest epoch is one task, however far a reply has advanced it. So the
-    /// rest of it goes to random peers, and a quick peer cannot keep it by sending one handover at a time.
+    /// The handovers after our newest epoch are one task, even if a reply has brought some of them.
+    /// The rest is then retried at random peers, so a quick peer cannot keep the task by sending
+    /// one at a time.
     fn take_handovers(&mut self, peer: &Capacity) -> Option<Assignment> {
         let first = peer.handovers_from.filter(|first| !self.asked_epochs.contains_key(first))?;
         let is_newest = first == self.chain.validators().newest_epoch();
@@ -128,7 +132,7 @@ impl Fetcher {
             task: Task::Handovers(first),
             pivot: Pivot::default(),
             expected_bytes: HANDOVER_BYTES,
-            // The search for where two histories part needs only one at each step.
+            // The bisection in `claims.rs` needs only one handover at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },
             patience: Duration::ZERO,
         })
@@ -151,7 +155,8 @@ impl Fetcher {
             if is_full && !numbers.is_empty() {
                 break;
             }
-            (numbers.end, bytes) = (number + 1, bytes + size);
+            numbers.end = number + 1;
+            bytes += size;
         }
         self.asked.extend(numbers.clone());
         let task = Task::Blocks(numbers);

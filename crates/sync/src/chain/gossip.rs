@@ -1,8 +1,8 @@
 //! Telling peers which headers exist, and which roots and blocks we hold.
 //!
-//! Blocks are only announced, and then fetched on request. A peer hears at once of what it is waiting
-//! for, and of all else along with that, or after a while. So a link between two followers carries
-//! about one announcement for each root, from the end that had the block first.
+//! Blocks are only announced, and then fetched on request. A peer is told at once of anything that
+//! it is waiting for. Other news goes along with that, or after a delay. So a link between two
+//! followers carries about one announcement for each root, from the end that had the block first.
 //!
 //! Peers that lack our newest block hear of it one at a time, followers first, about as fast as we could
 //! send it. Told at once, they would all ask at once, every reply would be late, and each would be asked
@@ -41,7 +41,8 @@ const FOLLOWING_LAG: u64 = LAZY_ROOTS as u64 + 2;
 /// since about half of the time that a block takes is the round trip.
 const UPLINK_FACTOR: f64 = 2.0;
 
-/// That is in bytes a second, and at least this. The rate that is measured on small blocks says nothing.
+/// That estimate is at least this, in bytes a second, because rates measured on small blocks are
+/// far too low.
 const MIN_UPLINK_RATE: f64 = 500_000.0;
 
 /// However slow that is, a root interval has this many turns.
@@ -129,11 +130,13 @@ impl Listener {
         let newest = newest_signed(headers);
         if self.newest_header < newest {
             send(newest_after(self.newest_header, headers).encode());
-            (self.newest_header, self.lacks_header_since) = (newest, None);
+            self.newest_header = newest;
+            self.lacks_header_since = None;
         }
         if self.told.as_ref() != Some(&offer) {
             send(offer.encode());
-            (self.told, self.outdated_since) = (Some(offer), None);
+            self.told = Some(offer);
+            self.outdated_since = None;
         }
     }
 }
@@ -176,8 +179,8 @@ impl Announcer {
         }
     }
 
-    /// The messages that show every peer that the validators have signed two histories.
-    pub(crate) fn denounce(
+    /// The messages that show every peer that the validators have equivocated.
+    pub(crate) fn announce_equivocation(
         &self,
         equivocation: &Equivocation,
     ) -> impl Iterator<Item = (PeerId, Raw)> {
@@ -201,13 +204,15 @@ impl Announcer {
         let (mut due, mut line) = (BTreeSet::new(), Vec::new());
         for (peer, listener) in &mut self.listeners {
             // The head goes down when a fresh header displaces one with an impossible time.
-            listener.newest_header.take_if(|known| Some(*known) > newest);
+            if listener.newest_header > newest {
+                listener.newest_header = None;
+            }
             let lacks_block = listener.lacks_block(ours);
             let (lacks_header, is_outdated) =
                 (listener.newest_header < newest, listener.told.as_ref() != Some(ours));
             let lacked_for = lasted(&mut listener.lacks_header_since, lacks_header, now);
             let outdated_for = lasted(&mut listener.outdated_since, is_outdated, now);
-            // Its wait for the block before is over, and that for the newest begins.
+            // It is told of the older block now, and its wait for the newest starts afresh.
             let lacks_older_block = listener.lacks_block(&without_newest);
             if lacks_older_block {
                 listener.in_line_since = None;

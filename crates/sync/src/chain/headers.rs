@@ -71,7 +71,8 @@ impl Headers {
             let is_known = self.get(header.number).is_some_and(|known| **known == *header);
             return !is_known && !self.is_impossible(header, unix_ms);
         }
-        // It may show that the head's time is impossible, or that there are two histories.
+        // A fresh header below the window may show that the head's time is impossible, or an
+        // equivocation.
         self.freshness.admits(header, unix_ms)
             && self.fresh_head(unix_ms).is_none_or(|head| head.handover != header.handover)
     }
@@ -90,9 +91,10 @@ impl Headers {
         if self.newest().is_some_and(|newest| !newest.is_signed() || header.is_from_root_source()) {
             return is_same != Some(true);
         }
-        let is_outdone =
+        let is_stale_beside_fresh_head =
             !self.freshness.admits(header, unix_ms) && self.fresh_head(unix_ms).is_some();
-        self.is_impossible(header, unix_ms) || (is_outdone && is_same == Some(false))
+        self.is_impossible(header, unix_ms)
+            || (is_stale_beside_fresh_head && is_same == Some(false))
     }
 
     /// Takes in a signed header. The first for a number stays, unless only the second is fresh.
@@ -103,7 +105,8 @@ impl Headers {
         }
     }
 
-    /// If `header` is fresh, drops the highest headers for as long as they are above it and are not.
+    /// If `header` is fresh, drops the stale headers above it, from the highest down to the first
+    /// fresh one.
     pub(super) fn drop_impossible(&mut self, header: &Header, unix_ms: u64) {
         while self.freshness.admits(header, unix_ms)
             && let Some(last) = self.by_number.last_entry()
@@ -114,7 +117,7 @@ impl Headers {
         }
     }
 
-    /// Takes in a root source's latest word, which is the head whatever it said before.
+    /// Takes in a root source's latest header, which is the head whatever the source said before.
     pub(super) fn insert_vouched(&mut self, head: TrustedHeader) {
         self.by_number.split_off(&head.number);
         if self.newest().is_some_and(|last| last.hash() != head.parent) {

@@ -41,12 +41,13 @@ pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
 pub(crate) enum Handovers {
     /// These, each signed by the validators that the one before appointed. A refusal has none.
     Verified(Vec<TrustedHeader>),
-    /// The first is by validators of another history than ours.
-    OtherHistory,
+    /// The first is by validators that our chain did not appoint.
+    Diverged,
 }
 
-/// How a header came. Only news can displace the head: were our clock slow, some old header that we
-/// fetch would look fresh, and all the real ones after it impossible.
+/// Whether a header was announced as new, or fetched by us. Only an announced one can displace the
+/// head. Otherwise, if our clock were slow, some old header that we fetched would look fresh, and
+/// all the real ones after it would look impossible.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Source {
     News,
@@ -63,12 +64,13 @@ pub(crate) struct Chain {
     claims: Claims,
     /// The header that the store was opened at. A peer's header may contradict that too.
     resumed: Option<TrustedHeader>,
-    /// Where that store goes on by blocks: after its base, and in rolling forward.
+    /// The blocks that the store needs next: the one after its base, and the next to roll forward
+    /// with.
     resumed_blocks: Vec<NextBlock>,
     /// The blocks that it had saved, until they are checked.
     saved_blocks: Vec<SavedBlock>,
     /// Equivocations that peers have yet to be sent.
-    untold: Vec<Equivocation>,
+    unannounced: Vec<Equivocation>,
 }
 
 impl Chain {
@@ -89,7 +91,7 @@ impl Chain {
             resumed: None,
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
-            untold: Vec::new(),
+            unannounced: Vec::new(),
         }
     }
 
@@ -159,7 +161,7 @@ impl Chain {
     }
 
     pub(crate) fn take_equivocations(&mut self) -> Vec<Equivocation> {
-        std::mem::take(&mut self.untold)
+        std::mem::take(&mut self.unannounced)
     }
 
     pub(crate) fn set_time(&mut self, clock: &Clock) {
@@ -174,7 +176,7 @@ impl Chain {
         if let Some(base) = resume.base.clone().filter(TrustedHeader::is_signed) {
             self.resumed_blocks.push(NextBlock::after(&base));
             if self.known.validators.follows_from_file(&base) {
-                self.check_for_rival(&base);
+                self.check_for_equivocation(&base);
             }
             self.recover_handover(&base);
             self.reader.publish(self.known.clone());
@@ -263,31 +265,32 @@ impl Chain {
         let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
         match self.known.validators.equivocation().cloned() {
             Some(equivocation) => self.on_equivocation(equivocation),
-            None if is_trusted => self.check_for_rival(header),
+            None if is_trusted => self.check_for_equivocation(header),
             None => {}
         }
         is_trusted && !self.is_impossible(header)
     }
 
-    fn check_for_rival(&mut self, header: &TrustedHeader) {
+    fn check_for_equivocation(&mut self, header: &TrustedHeader) {
         let numbers =
             [Some(header.number), header.number.checked_sub(1), header.number.checked_add(1)];
         let near = numbers.into_iter().flatten().filter_map(|number| self.headers().get(number));
-        let is_rival = |known: &&TrustedHeader| {
-            // After two headers for one number, the winner's child contradicts the loser too.
+        let is_conflicting = |known: &&TrustedHeader| {
+            // After two headers for one number, the child of one contradicts the other. That is no
+            // new equivocation.
             let is_news =
                 known.number == header.number || !self.known.equivocations.contains(known);
             known.is_signed() && known.contradicts(header) && is_news
         };
         let resumed = self.resumed.iter().filter(|it| self.known.validators.follows_from_file(it));
-        if let Some(first) = near.chain(resumed).find(is_rival).cloned() {
+        if let Some(first) = near.chain(resumed).find(is_conflicting).cloned() {
             self.on_equivocation(Equivocation { first, second: header.clone() });
         }
     }
 
     fn on_equivocation(&mut self, equivocation: Equivocation) {
         if self.known.equivocations.add(&equivocation, self.freshness, self.known.unix_ms) {
-            self.untold.push(equivocation);
+            self.unannounced.push(equivocation);
         }
     }
 
@@ -301,9 +304,9 @@ impl Chain {
     /// Takes in `peer`'s answer about the handovers from epoch `first`.
     pub(crate) fn on_handovers(&mut self, peer: PeerId, first: u64, answer: &Handovers) {
         if let Handovers::Verified(handovers) = answer {
-            handovers
-                .iter()
-                .for_each(|handover| _ = self.insert_header(handover.clone(), Source::Past));
+            for handover in handovers {
+                self.insert_header(handover.clone(), Source::Past);
+            }
         }
         if self.handovers_wanted(peer) == Some(first) {
             self.claims.narrow(peer, first, answer);
@@ -323,7 +326,9 @@ impl Chain {
             };
             if let Some(signed) = self.claims.header(peer).filter(|it| !is_unknown(it)).cloned() {
                 self.claims.remove(peer);
-                liars.extend(self.on_announced(peer, signed).err().map(|lie| (peer, lie)));
+                if let Err(lie) = self.on_announced(peer, signed) {
+                    liars.push((peer, lie));
+                }
             }
         }
         liars

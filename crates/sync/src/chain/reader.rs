@@ -22,7 +22,7 @@ impl Snapshot {
     /// See [`ChainReader::is_abandoned`].
     pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         let head = self.headers.fresh_head(unix_ms).filter(|head| head.is_signed());
-        // A history that the network file has ruled out may be the longer one, and still fresh.
+        // A chain that the network file has ruled out may be the longer one, and still fresh.
         let is_ruled_out = head.is_some_and(|head| head.number <= header.number)
             && !self.validators.follows_from_file(header);
         is_ruled_out || self.headers.is_abandoned(header, unix_ms)
@@ -102,7 +102,7 @@ impl ChainReader {
         self.snapshot.read().equivocations.clone()
     }
 
-    /// What keeps the node from calling any root the network's at `unix_ms`, if anything does.
+    /// What keeps the node from trusting any root at `unix_ms`, if anything does.
     pub fn distrust(&self, unix_ms: u64) -> Option<Distrust> {
         let snapshot = self.snapshot.read();
         let live = || snapshot.equivocations.live(self.freshness, unix_ms).cloned();

@@ -127,8 +127,8 @@ impl Backlog {
 
     /// Ends the oldest write, and returns its number and pivot.
     pub(crate) fn end_write(&mut self, durable: bool) -> (u64, Option<Pivot>) {
-        assert!(self.is_writing(), "a write was reported that was never handed out");
-        let PendingWrite { bytes, pivot, since } = self.writes.pop_front().unwrap_or_default();
+        let PendingWrite { bytes, pivot, since } =
+            self.writes.pop_front().expect("only a write that was handed out is reported");
         self.writes_done += 1;
         if durable {
             // The store makes a write durable only together with all before it.

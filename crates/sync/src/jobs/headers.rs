@@ -20,9 +20,11 @@ pub(super) fn verify_blocks(
     }
     let (headers, blocks): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
     let verify = |((number, header), block): ((u64, TrustedHeader), Bytes)| {
-        let fits = header.number == number && (block.is_empty() || header.names_block(&block));
+        if header.number != number || !(block.is_empty() || header.names_block(&block)) {
+            return Err(Forgery::Mismatch);
+        }
         // A copy, so that keeping one block does not keep the whole reply.
-        fits.then(|| (header, Bytes::copy_from_slice(&block))).ok_or(Forgery::Mismatch)
+        Ok((header, Bytes::copy_from_slice(&block)))
     };
     asked.zip(verify_in_order(headers, chain)?).zip(blocks).map(verify).collect()
 }
@@ -40,7 +42,7 @@ pub(super) fn verify_handovers(
         return Err(Forgery::Mismatch);
     }
     let verified = verify_in_order(handovers, chain)?;
-    Ok(if verified.is_empty() { Handovers::OtherHistory } else { Handovers::Verified(verified) })
+    Ok(if verified.is_empty() { Handovers::Diverged } else { Handovers::Verified(verified) })
 }
 
 /// Checks each header against the validators that those before it appointed. It ends before the

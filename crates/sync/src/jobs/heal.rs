@@ -9,7 +9,7 @@ use crate::task::{HealNode, Place};
 
 /// The longest diff that is kept to be judged later. Nearly all are a tenth of this, and it bounds
 /// the memory that liars can tie up.
-const MAX_CLAIM_BYTES: usize = 2048;
+const MAX_DISPUTED_BYTES: usize = 2048;
 
 /// What a reply has shown of the nodes that it was asked for.
 #[derive(Debug, Default)]
@@ -24,7 +24,7 @@ pub(crate) struct HealReply {
 impl HealReply {
     /// How many nodes it answers. A diff that can be judged later counts as an answer until then.
     pub(crate) fn len(&self) -> usize {
-        self.proven.len() + self.disputed.iter().filter(|(_, claim)| claim.is_some()).count()
+        self.proven.len() + self.disputed.iter().filter(|(_, diff)| diff.is_some()).count()
     }
 
     /// Verifies one diff for each of the first of `nodes`.
@@ -45,8 +45,9 @@ impl HealReply {
                 }
                 // A copy, so that keeping one diff does not keep the whole reply.
                 None => {
-                    let claim = (encoded.len() <= MAX_CLAIM_BYTES).then(|| encoded.to_vec().into());
-                    reply.disputed.push((node.target.clone(), claim));
+                    let diff =
+                        (encoded.len() <= MAX_DISPUTED_BYTES).then(|| encoded.to_vec().into());
+                    reply.disputed.push((node.target.clone(), diff));
                 }
             }
         }
@@ -60,7 +61,9 @@ impl HealReply {
         let mut reply = Self::default();
         for (node, paths) in nodes.iter().zip(paths) {
             let proven = node.target.verify_nodes(paths, &mut sent)?;
-            reply.proven.extend(proven.map(|proven| (node.place(), proven)));
+            if let Some(proven) = proven {
+                reply.proven.push((node.place(), proven));
+            }
         }
         reply.bytes = sent.finish()?;
         Ok(reply)

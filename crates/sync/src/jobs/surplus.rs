@@ -21,7 +21,8 @@ fn overruns(proven: &Proven, span: Span) -> bool {
     })
 }
 
-/// That leaf may be a slot, but it may not be an account that brings its storage.
+/// A reply may have one slot beyond its span. An account beyond the span must not bring its
+/// storage.
 fn has_spare_slots(proven: &Proven) -> bool {
     let storage = proven.ranges().iter().filter(|range| range.tree != Tree::Accounts);
     let wanted: usize = storage.map(|range| range.at.len()).sum();

@@ -168,7 +168,7 @@ impl Verdict {
             Self::Handovers(Handovers::Verified(all)) => {
                 all.iter().map(|it| it.signed().length()).sum()
             }
-            Self::Handovers(Handovers::OtherHistory) => 0,
+            Self::Handovers(Handovers::Diverged) => 0,
         }
     }
 

@@ -112,10 +112,11 @@ fn apply(blocks: &[Bytes], header: TrustedHeader, store: &mut Store) -> Result<O
     }
 }
 
-/// A call to make every finished write durable, and the blocks that have waited too long for theirs.
+/// A job that makes every finished write durable, and saves the blocks that wait for an earlier
+/// one.
 #[derive(Debug)]
 pub struct Checkpoint {
-    /// The blocks to save, unless the saved ones stay.
+    /// The blocks that replace the saved ones. `None` leaves those as they are.
     pub(crate) blocks: Option<Vec<SavedBlock>>,
 }
 

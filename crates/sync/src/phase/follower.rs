@@ -61,11 +61,14 @@ impl Follower {
     /// has abandoned is given up.
     pub(super) fn review_base(&mut self, head: Option<&TrustedHeader>, chain: &Chain) {
         if head.is_some() {
-            (self.base, self.healed_to) = (head.cloned(), Some(0));
+            self.base = head.cloned();
+            self.healed_to = Some(0);
         } else {
             self.least_lag = None;
         }
-        self.base.take_if(|base| chain.is_abandoned(base));
+        if self.base.as_ref().is_some_and(|base| chain.is_abandoned(base)) {
+            self.base = None;
+        }
     }
 
     /// Notes that state may be written from the pivot with this number.
@@ -82,8 +85,14 @@ impl Follower {
     /// Takes in whether a replay left the store `complete`. Returns false if it should have and did
     /// not. Then a block was wrong, and only healing can help.
     pub(super) fn on_replayed(&mut self, complete: bool) -> bool {
-        let is_due = |base: &mut TrustedHeader| self.healed_to.is_some_and(|to| base.number >= to);
-        complete || self.base.take_if(is_due).is_none()
+        if !complete
+            && let (Some(base), Some(healed_to)) = (&self.base, self.healed_to)
+            && base.number >= healed_to
+        {
+            self.base = None;
+            return false;
+        }
+        true
     }
 
     /// How long the store has been waiting for its next block.
@@ -115,7 +124,9 @@ impl Follower {
             |it: &&TrustedHeader| it.number > head.number && !chain.is_misdated(it, head);
         let headers = chain.headers();
         let Some(newest) = headers.newest().filter(is_ahead) else {
-            (self.behind_since, self.least_lag, self.caught_up) = (None, None, true);
+            self.behind_since = None;
+            self.least_lag = None;
+            self.caught_up = true;
             return false;
         };
         let waited = now - *self.behind_since.get_or_insert(now);

@@ -23,13 +23,14 @@ const QUORUM_TO_MOVE: f64 = 0.6;
 /// The pivot stays while it has more than this share of the votes that any later root has.
 const QUORUM_TO_STAY: f64 = 0.5;
 
-/// The pivot advances by at least this many roots, or a quarter of the window if that is less. Each move
-/// costs a sync and a descent to the debts. Within the last stride of the download it moves with every root, so that the
-/// join ends near the head.
+/// The pivot advances by at least this many roots, or a quarter of the window if that is less. Each
+/// move costs an fsync, and a heal pass to confirm the debts. Within the last stride of the
+/// download it moves with every root, so that the join ends near the head.
 const STRIDE_ROOTS: u32 = 4;
 
-/// It advances to a root that has this share of its own votes, since peers that lag would be left
-/// idle. Once half of its life is over it goes without them, so that they cannot make the blocks expire.
+/// It advances only to a root that has this share of the votes, since peers that lag would be left
+/// idle. Once it is half a window old it needs only [`QUORUM_TO_MOVE`], so that they cannot make
+/// the blocks expire.
 const QUORUM_TO_ADVANCE: f64 = 0.95;
 
 /// A root is young for the first of this many equal parts of the window.
@@ -39,12 +40,12 @@ const YOUNG_PARTS: u32 = 4;
 #[derive(Debug)]
 pub(super) struct PivotSelector {
     /// The greatest age of a young root.
-    youth: Duration,
+    max_young_age: Duration,
     root_interval: Duration,
     stride: u64,
     half_window: u64,
     /// Whether anything that the choice rests on has changed.
-    in_doubt: bool,
+    needs_review: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
     provisional: bool,
 }
@@ -77,39 +78,44 @@ struct Candidate {
 
 impl PivotSelector {
     pub(super) fn new(network: &Network) -> Self {
-        let youth = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
+        let max_young_age = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
         let stride = STRIDE_ROOTS.min(network.retained_roots.div_ceil(YOUNG_PARTS)).into();
         let half_window = network.retained_roots.div_ceil(2).into();
         Self {
-            youth,
+            max_young_age,
             root_interval: network.root_interval,
             stride,
             half_window,
-            in_doubt: true,
+            needs_review: true,
             provisional: false,
         }
     }
 
     /// Notes that the headers, the peers' holdings or their credibility have changed.
     pub(super) fn reconsider(&mut self) {
-        self.in_doubt = true;
+        self.needs_review = true;
     }
 
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
-        if !std::mem::take(&mut self.in_doubt) && inputs.pivot.is_some() {
+        if !std::mem::take(&mut self.needs_review) && inputs.pivot.is_some() {
             return inputs.pivot;
         }
-        // What others merely say is heard only when no credible peer offers anything.
+        // Peers that are not credible get a vote only if no credible peer offers anything.
         let mut candidates = self.count_votes(inputs, |peer| peer.is_credible(inputs.now));
         if candidates.is_empty() {
             candidates = self.count_votes(inputs, |_| true);
         }
-        let advanced = inputs.pivot.filter(|_| inputs.may_advance);
+
         let stride_seconds = self.root_interval.as_secs_f64() * self.stride as f64;
         let stride = if inputs.seconds_left < stride_seconds { 1 } else { self.stride };
-        let advanced = advanced.and_then(|current| self.advance(current, stride, &candidates));
-        advanced.or_else(|| self.choose(inputs.pivot, inputs.passes_lost, &candidates))
+        if inputs.may_advance
+            && let Some(current) = inputs.pivot
+            && let Some(newer) = self.advance(current, stride, &candidates)
+        {
+            return Some(newer);
+        }
+        self.choose(inputs.pivot, inputs.passes_lost, &candidates)
     }
 
     /// The newer root to move to from a pivot that is still held, if it is time.
@@ -139,7 +145,7 @@ impl PivotSelector {
             Candidate {
                 pivot: Pivot::of(header),
                 is_young: Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms))
-                    <= self.youth,
+                    <= self.max_young_age,
                 votes: holders.map(|(_, weight)| weight).sum(),
             }
         });

@@ -100,7 +100,7 @@ impl Submission {
     fn settle(&self, base: &TrustedHeader, chain: &Chain) -> Option<Result<(), Rejection>> {
         let (header, number) = (&self.header, self.header.number);
         let known = chain.headers().get(number).filter(|known| known.is_signed());
-        let known = (number == base.number).then_some(base).or(known).map(TrustedHeader::hash);
+        let known = if number == base.number { Some(base) } else { known }.map(TrustedHeader::hash);
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
             Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
@@ -170,7 +170,9 @@ impl Submissions {
 
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
     pub(super) fn on_written(&mut self, outcome: Result<(), Rejection>) -> bool {
-        self.writing.take().map(|submission| self.finished.push((submission, outcome))).is_some()
+        let Some(submission) = self.writing.take() else { return false };
+        self.finished.push((submission, outcome));
+        true
     }
 
     pub(crate) fn take_finished(&mut self) -> Vec<(Submission, Result<(), Rejection>)> {

@@ -128,12 +128,12 @@ impl Syncer {
 
     /// The numbers of the roots that peers may ask us for.
     pub(crate) fn served_roots(&self) -> Option<RangeInclusive<u64>> {
-        self.held.numbers.clone().filter(|_| self.readiness.is_ready())
+        if self.readiness.is_ready() { self.held.numbers.clone() } else { None }
     }
 
     /// The size of the state that peers may ask us for.
     pub(crate) fn served_bytes(&self) -> Option<u64> {
-        self.held.stored_bytes.filter(|_| self.readiness.is_ready())
+        if self.readiness.is_ready() { self.held.stored_bytes } else { None }
     }
 
     pub(crate) fn on_files_checked(&mut self) {
@@ -141,8 +141,8 @@ impl Syncer {
     }
 
     /// The permission to answer, at the step in which it is earned.
-    pub(crate) fn update_readiness(&mut self, around: Context<'_>) -> Option<Ready> {
-        let Context { chain, now, unix_ms, .. } = around;
+    pub(crate) fn update_readiness(&mut self, context: Context<'_>) -> Option<Ready> {
+        let Context { chain, now, unix_ms, .. } = context;
         let heard = chain.headers().newest().map(|header| &**header);
         let held = self.held.newest.as_ref().filter(|held| !chain.is_abandoned(held));
         let mut held = held.map(|held| &**held);
@@ -150,7 +150,7 @@ impl Syncer {
         if let (Some(ours), Some(head)) = (held, heard)
             && self.declared_at.is_some_and(|at| now < at + CATCH_UP_TIME)
             && ours.number.saturating_add(1) < head.number
-            && first_block_offered(ours.number + 1, around) == Some(ours.number + 1)
+            && first_block_offered(ours.number + 1, context) == Some(ours.number + 1)
         {
             held = None;
         }
@@ -341,8 +341,8 @@ impl Syncer {
     }
 
     /// Takes the store one step further, if it can go without a peer's reply.
-    pub(crate) fn advance(&mut self, around: Context<'_>) {
-        let Context { chain, peers, now, .. } = around;
+    pub(crate) fn advance(&mut self, context: Context<'_>) {
+        let Context { chain, peers, now, .. } = context;
         let head = match &self.mode {
             Mode::Committing { .. } | Mode::Replaying => return,
             Mode::Complete(head) => Some(head.clone()),
@@ -358,7 +358,7 @@ impl Syncer {
         } else if let Some(header) = reached {
             return self.commit(Change::Declare(header), None, now);
         }
-        match (self.next_blocks(around), head) {
+        match (self.next_blocks(context), head) {
             (Some((blocks, last)), None) => self.replay(blocks, last, now),
             (Some((blocks, last)), head) => self.commit(Change::Blocks(blocks, last), head, now),
             (None, Some(_)) if !self.follower.must_heal(chain, peers, now) => {
@@ -366,7 +366,7 @@ impl Syncer {
             }
             (None, head) => match reached {
                 Some(header) => self.commit(Change::Declare(header), head, now),
-                None => self.sync(lowest, head.is_some(), around),
+                None => self.sync(lowest, head.is_some(), context),
             },
         }
     }
@@ -380,8 +380,8 @@ impl Syncer {
     }
 
     /// The blocks to apply to the base, from a validator or from peers, and the header of the last.
-    fn next_blocks(&mut self, around: Context<'_>) -> Option<(Vec<Bytes>, TrustedHeader)> {
-        let Context { chain, peers, now, .. } = around;
+    fn next_blocks(&mut self, context: Context<'_>) -> Option<(Vec<Bytes>, TrustedHeader)> {
+        let Context { chain, peers, now, .. } = context;
         let (base, fetched) = (self.follower.base(), self.follower.next_blocks(chain.blocks()));
         let is_coming = || {
             let next = base.map_or(0, |base| base.number.saturating_add(1));
@@ -402,26 +402,28 @@ impl Syncer {
     }
 
     /// Goes on by ranges and healing, toward a pivot whose number is at least `lowest`.
-    fn sync(&mut self, lowest: u64, complete: bool, around: Context<'_>) {
-        let Context { chain, peers, now, .. } = around;
+    fn sync(&mut self, lowest: u64, complete: bool, context: Context<'_>) {
+        let Context { chain, peers, now, .. } = context;
         let lead_bytes = peers.total_rate() * LEAD_SECONDS;
         let pivot = self.pivot.select(PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
             passes_lost: self.snap.passes_lost(),
-            may_advance: !complete && self.may_advance_pivot(lead_bytes, around),
+            may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
             headers: chain.headers(),
             peers,
             now,
-            unix_ms: around.unix_ms,
+            unix_ms: context.unix_ms,
         });
-        pivot.iter().for_each(|pivot| self.follower.on_pivot(pivot.number, chain.headers()));
+        if let Some(pivot) = pivot {
+            self.follower.on_pivot(pivot.number, chain.headers());
+        }
         if let Some(write) = self.snap.set_pivot(pivot, &self.backlog) {
             self.write(write, now);
         }
-        let rolling = if complete { None } else { self.roll_forward(lead_bytes, around) };
-        let heal_lead = Some(lead_bytes).filter(|_| rolling.is_none());
+        let rolling = if complete { None } else { self.roll_forward(lead_bytes, context) };
+        let heal_lead = rolling.is_none().then_some(lead_bytes);
         while let Some(write) = self.snap.advance_heal(heal_lead, &self.backlog) {
             self.write(write, now);
         }
@@ -438,21 +440,21 @@ impl Syncer {
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.
-    fn may_advance_pivot(&self, lead_bytes: f64, around: Context<'_>) -> bool {
+    fn may_advance_pivot(&self, lead_bytes: f64, context: Context<'_>) -> bool {
         let (Some(roller), Some(pivot)) = (&self.roller, self.snap.pivot()) else { return false };
         let next = pivot.number.saturating_add(1);
         // A roll that outlasted the download would keep the join waiting.
-        let roll_bytes = around.peers.total_rate() * roller.last_time().as_secs_f64();
-        let is_old = around.chain.headers().is_old(pivot.number);
+        let roll_bytes = context.peers.total_rate() * roller.last_time().as_secs_f64();
+        let is_old = context.chain.headers().is_old(pivot.number);
         roller.has_reached(pivot.number)
             && self.backlog.is_written(self.last_roll_write)
             && self.snap.can_change_pivot(lead_bytes + roll_bytes, is_old)
-            && first_block_offered(next, around) == Some(next)
+            && first_block_offered(next, context) == Some(next)
     }
 
     /// Rolls the store toward the pivot. Until that is done, returns the blocks to fetch for it.
-    fn roll_forward(&mut self, lead_bytes: f64, around: Context<'_>) -> Option<Range<u64>> {
-        let Context { chain, requests, now, .. } = around;
+    fn roll_forward(&mut self, lead_bytes: f64, context: Context<'_>) -> Option<Range<u64>> {
+        let Context { chain, requests, now, .. } = context;
         let (roller, pivot) = (self.roller.as_mut()?, self.snap.pivot()?.number);
         // Blocks that arrive meanwhile are applied together, and no more are fetched than can be.
         if !self.backlog.is_written(self.last_roll_write) {
@@ -467,7 +469,7 @@ impl Syncer {
             blocks: chain.blocks(),
             oldest_block: chain.headers().oldest_number(),
             is_old: &|number| chain.headers().is_old(number),
-            first_offered: &|number| first_block_offered(number, around),
+            first_offered: &|number| first_block_offered(number, context),
             old_ranges_are_coming: &|| {
                 requests.expects(&is_old_range)
                     || self.backlog.is_writing_from_before(pivot)
@@ -523,9 +525,9 @@ impl Syncer {
 }
 
 /// The oldest block from `number` on that is worth waiting for, if it could be checked.
-fn first_block_offered(number: u64, around: Context<'_>) -> Option<u64> {
-    let first = around.peers.first_common_block(number, around.now)?;
-    around.chain.can_check_block(first).then_some(first)
+fn first_block_offered(number: u64, context: Context<'_>) -> Option<u64> {
+    let first = context.peers.first_common_block(number, context.now)?;
+    context.chain.can_check_block(first).then_some(first)
 }
 
 impl TaskSource for Syncer {

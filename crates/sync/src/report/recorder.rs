@@ -214,8 +214,8 @@ impl Recorder {
     /// still to come will bring. `state_bytes` is what peers say that the whole is.
     fn remaining_bytes(&self, snap: &SnapSync, state_bytes: Option<u64>) -> Option<[u64; 3]> {
         let (open, owed) = (snap.accounts().open().share(), snap.debts().free_bytes());
-        let said = state_bytes.and_then(|whole| whole.checked_sub(snap.stored_bytes()));
-        if let Some(left) = said.filter(|_| snap.is_downloading()) {
+        let claimed = state_bytes.and_then(|whole| whole.checked_sub(snap.stored_bytes()));
+        if let Some(left) = claimed.filter(|_| snap.is_downloading()) {
             return Some([left; 3]);
         }
         if open == 0.0 {

@@ -4,9 +4,10 @@
 //! pivot at which an account is confirmed to name it, and code that the chain has dropped is never
 //! waited for.
 //!
-//! Nothing tells a code's size beforehand. A reply of megabytes that was expected to be small would be
-//! late, and be asked of ever more peers until none could finish. So servers send a very large code
-//! only to a request that has room for it, and a code that is refused again and again is asked for so.
+//! Nothing tells a code's size beforehand. A reply of megabytes that was expected to be small would
+//! be late, and be asked of ever more peers until none could finish. So servers send a very large
+//! code only to a request that has room for it, and a code that is refused again and again is asked
+//! for alone, with that much room.
 
 use std::collections::BTreeSet;
 
@@ -62,7 +63,7 @@ impl ByteCodes {
     }
 
     /// Notes that an account which owed the code `old` now owes `new`.
-    pub(super) fn rename(&mut self, old: Option<B256>, new: Option<B256>) {
+    pub(super) fn replace(&mut self, old: Option<B256>, new: Option<B256>) {
         if let Some(hash) = new {
             let code = self.missing.entry(hash).or_default();
             code.accounts += 1;
@@ -88,9 +89,11 @@ impl ByteCodes {
     pub(super) fn confirm(&mut self, hash: B256, pivot: Pivot) {
         if let Some(code) = self.missing.get_mut(&hash)
             && code.confirmed != Some(pivot)
-            && self.free.remove(&(code.confirmed.replace(pivot), hash))
         {
-            self.free.insert((Some(pivot), hash));
+            if self.free.remove(&(code.confirmed, hash)) {
+                self.free.insert((Some(pivot), hash));
+            }
+            code.confirmed = Some(pivot);
         }
     }
 
@@ -105,7 +108,9 @@ impl ByteCodes {
             let task = Task::ByteCodes(vec![hash]);
             return Some(Assignment::new(task, pivot, MAX_BLOCK_BYTES, MAX_BLOCK_BYTES));
         }
-        hashes.iter().for_each(|hash| _ = self.free.remove(&(Some(pivot), *hash)));
+        for hash in &hashes {
+            self.free.remove(&(Some(pivot), *hash));
+        }
         let expected = hashes.len() * each;
         Some(Assignment::new(Task::ByteCodes(hashes), pivot, expected, peer.bytes))
     }
@@ -143,7 +148,8 @@ impl ByteCodes {
         for hash in hashes {
             if let Some(code) = self.missing.get_mut(hash) {
                 self.free.remove(&(code.confirmed, *hash));
-                wanted |= !std::mem::replace(&mut code.is_accepted, true);
+                wanted |= !code.is_accepted;
+                code.is_accepted = true;
             }
         }
         wanted

@@ -132,8 +132,9 @@ impl Frontier {
         };
     }
 
-    /// Has a node asked for again as plain trie nodes, because a diff of it did not verify.
-    /// A diff can only be judged by the sketch that it answered, so that must still be the node's.
+    /// Queues a node to be asked for again as plain trie nodes, because a diff of it did not
+    /// verify. A diff can only be judged by the sketch that it answered, so that must still be the
+    /// node's.
     pub(super) fn dispute(&mut self, target: &Arc<Target>, dispute: Dispute) {
         let place = (target.tree, target.path);
         if let Some(Open::Sketched(node @ HealNode { dispute: None, .. })) =

@@ -48,7 +48,7 @@ pub(super) enum Scope {
 #[derive(Debug, Default)]
 pub(crate) struct Heal {
     pass: Option<Pass>,
-    /// Counts all passes, so that a reply to an earlier one is known for what it is.
+    /// Counts all passes, so that a reply to an earlier one can be recognised.
     last_id: u64,
     wide_passes: u64,
     known: KnownNodes,
@@ -67,12 +67,12 @@ struct Pass {
     unwritten: Vec<HealedSpan>,
     unwritten_bytes: usize,
     /// What the store will have once a write is done.
-    progress: Option<Progress>,
+    progress: Option<PassProgress>,
 }
 
 /// Where a pass had got to when it last handed out its healed leaves.
 #[derive(Clone, Copy, Debug)]
-struct Progress {
+struct PassProgress {
     /// The last write that had been handed out. Every write that a sketch may have seen is at most
     /// this one, so by the time that it is reported the debts are up to date with those sketches.
     write: u64,
@@ -123,15 +123,15 @@ impl Heal {
         self.last_id += 1;
         self.wide_passes += u64::from(scope > Scope::Debts);
         let salt = pivot.root[0].wrapping_add(self.last_id as u8);
-        let (frontier, unwritten, unwritten_bytes, progress) = Default::default();
+
         let pass = self.pass.insert(Pass {
             pivot,
             scope,
             salt,
-            frontier,
-            unwritten,
-            unwritten_bytes,
-            progress,
+            frontier: Frontier::default(),
+            unwritten: Vec::new(),
+            unwritten_bytes: 0,
+            progress: None,
         });
         match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
             _ if is_equal => {}
@@ -159,7 +159,7 @@ impl Heal {
         self.catch_up(debts, backlog);
         let pass = self.pass.as_mut().filter(|pass| pass.progress.is_none())?;
         let healed = pass.take_healed();
-        pass.progress = Some(Progress {
+        pass.progress = Some(PassProgress {
             write: backlog.next_write() - u64::from(healed.is_none()),
             passed: pass.frontier.accounts_passed(),
             is_finished: pass.frontier.len() == 0,
@@ -210,7 +210,9 @@ impl Heal {
         let mut answers = Vec::new();
         for target in targets {
             let place = (target.tree, target.path);
-            answers.extend(self.known.recall(&target).map(|diff| (place, diff)));
+            if let Some(diff) = self.known.recall(&target) {
+                answers.push((place, diff));
+            }
             pass.frontier.on_sketched(target);
         }
         answers
@@ -221,12 +223,11 @@ impl Heal {
         let pass = self.pass.as_mut()?;
         let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
         let nodes = pass.frontier.take(count);
+        if nodes.is_empty() {
+            return None;
+        }
         let expected = nodes.len() * each;
-        let task = (!nodes.is_empty()).then_some(Task::Heal {
-            pass: self.last_id,
-            salt: pass.salt,
-            nodes,
-        })?;
+        let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
         Some(Assignment::new(task, pass.pivot, expected, size))
     }
 
@@ -254,8 +255,11 @@ impl Heal {
         else {
             return self.known.insert(diff.known);
         };
-        let lie = node.claim().filter(|(_, claim)| node.target.refutes(claim, pass.salt, &diff));
-        findings.liars.extend(lie.map(|(peer, _)| peer));
+        if let Some((peer, disputed)) = node.disputed_diff()
+            && node.target.refutes(&disputed, pass.salt, &diff)
+        {
+            findings.liars.insert(peer);
+        }
         if !diff.missing.is_empty() {
             self.known.insert(diff.known);
         }
@@ -277,7 +281,7 @@ impl Heal {
         }
     }
 
-    /// Has a node of pass `pass` fetched again, because a diff of it did not verify.
+    /// Queues a node of pass `pass` to be fetched again, because a diff of it did not verify.
     pub(super) fn dispute(&mut self, pass: u64, target: &Arc<Target>, dispute: Dispute) {
         if let Some(pass) = self.current(pass) {
             pass.frontier.dispute(target, dispute);

@@ -30,7 +30,7 @@ use crate::Subnet;
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
 use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 
-/// Accounts stop running ahead at this many debts, which take about 60 MB in all.
+/// No more accounts are asked for at this many debts, which take about 60 MB in all.
 const MAX_DEBTS: usize = 100_000;
 
 /// What has been downloaded under older pivots is healed once this share of the download is left.
@@ -68,7 +68,7 @@ pub(crate) struct SnapSync {
     /// and yet no debt can keep a heal waiting.
     is_heals_turn: bool,
     /// The number of the last write that may have changed accounts. A pass over everything starts
-    /// after it, or it would fetch what that write is about to mend.
+    /// after it, or it would fetch what that write is about to bring.
     last_accounts_write: u64,
 }
 
@@ -202,7 +202,7 @@ impl SnapSync {
     }
 
     /// Takes in what `from` has answered for nodes of heal pass `pass`. Returns the peers whose
-    /// earlier answers that shows to have been lies.
+    /// earlier diffs are thereby shown to be lies.
     pub(crate) fn accept_healed(
         &mut self,
         pass: u64,
@@ -210,17 +210,17 @@ impl SnapSync {
         from: PeerId,
     ) -> BTreeSet<PeerId> {
         self.heal.measure(reply.proven.len(), reply.bytes);
-        for (target, claim) in reply.disputed {
-            self.heal.dispute(pass, &target, Dispute { peer: from, claim });
+        for (target, diff) in reply.disputed {
+            self.heal.dispute(pass, &target, Dispute { peer: from, diff });
         }
         self.accept_diffs(pass, reply.proven)
     }
 
     fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) -> BTreeSet<PeerId> {
         let mut findings = Findings::default();
-        diffs.into_iter().for_each(|diff| {
-            self.heal.accept(pass, diff, (&self.debts, self.accounts.open()), &mut findings)
-        });
+        for diff in diffs {
+            self.heal.accept(pass, diff, (&self.debts, self.accounts.open()), &mut findings);
+        }
         for (tree, span) in findings.ranges {
             match tree {
                 Tree::Accounts => self.accounts.add(span),
@@ -254,7 +254,8 @@ impl SnapSync {
 
     /// Takes in the result of write number `write`, whose data was verified against `pivot`.
     pub(crate) fn on_written(&mut self, written: Written, write: u64, pivot: Option<Pivot>) {
-        (self.root, self.stored_bytes) = (written.root, written.stored_bytes);
+        self.root = written.root;
+        self.stored_bytes = written.stored_bytes;
         for change in written.debts {
             let account = change.account;
             self.debts.update(change, pivot, write);
@@ -265,13 +266,15 @@ impl SnapSync {
     /// Closes all work, which a complete store does not need, so that no late reply is written.
     pub(crate) fn cancel(&mut self) {
         assert_eq!(self.debts.len(), 0, "a complete store has no debts");
-        (self.pivot, self.accounts) = (None, Ranges::default());
+        self.pivot = None;
+        self.accounts = Ranges::default();
         self.heal.stop(&mut self.debts);
     }
 
     /// Notes that the store is complete at `root`.
     pub(crate) fn on_complete(&mut self, root: B256) {
-        (self.root, self.passes_lost) = (root, 0);
+        self.root = root;
+        self.passes_lost = 0;
         self.heal.forget();
         self.doubt = Doubt::default();
     }
@@ -286,7 +289,9 @@ impl SnapSync {
         if self.pivot == pivot {
             return None;
         }
-        (self.pivot, self.has_unconfirmed, self.has_stale) = (pivot, true, self.stored_bytes > 0);
+        self.pivot = pivot;
+        self.has_unconfirmed = true;
+        self.has_stale = self.stored_bytes > 0;
         if self.heal.pivot().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
         }
@@ -332,7 +337,8 @@ impl SnapSync {
             return Some(self.write_healed(healed, backlog));
         }
         let is_wide = scope > Scope::Debts;
-        (self.has_unconfirmed, self.has_stale) = (false, self.has_stale && !is_wide);
+        self.has_unconfirmed = false;
+        self.has_stale &= !is_wide;
         if self.debts.begin_confirming(pivot, is_wide) || is_wide {
             self.heal.start(pivot, scope, self.root == pivot.root);
         }

@@ -6,7 +6,8 @@
 //! 2. The blocks up to the new pivot are fetched, and applied durably as they arrive.
 //!
 //! So no block is fetched before it can be applied, and the store knows which comes next. A crash
-//! loses none. It is all a help and never a need: what a missing block would have changed, healing finds.
+//! loses none. Rolling forward is only an optimisation: whatever a missing block would have
+//! changed, healing finds.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -83,7 +84,9 @@ impl Roller {
 
     /// Forgets how far it had come, once the store is complete.
     pub(crate) fn reset(&mut self) {
-        (self.next_block, self.progress_at, self.heal_waits_since) = (None, None, None);
+        self.next_block = None;
+        self.progress_at = None;
+        self.heal_waits_since = None;
         self.began_at = None;
     }
 
@@ -105,11 +108,13 @@ impl Roller {
             if inputs.heal_waits {
                 return self.finish(end, now);
             }
-            // A download must know where to roll on from, should there be a crash before the first move.
+            // An empty write records the next block in the store, in case of a crash before the
+            // pivot first moves.
             self.next_block = Some(end);
             return Roll::Apply { blocks: Vec::new(), next_block: end };
         };
-        // After a long outage a heal has to visit nearly all that the remaining blocks change.
+        // After a long outage most blocks have expired. A heal must then visit nearly all that the
+        // others change anyway.
         let are_most_gone = oldest_block.saturating_sub(next) > end.saturating_sub(oldest_block);
         if next >= end || are_most_gone {
             return self.finish(end, now);
@@ -143,7 +148,8 @@ impl Roller {
         };
         let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
-        (self.next_block, self.progress_at) = (Some(next_block), Some(now));
+        self.next_block = Some(next_block);
+        self.progress_at = Some(now);
         Roll::Apply { blocks: run.into_iter().map(|(_, block)| block).collect(), next_block }
     }
 
