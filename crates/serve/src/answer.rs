@@ -1,6 +1,6 @@
 //! A request and a store in, an answer out.
 //!
-//! All of an answer is read from one view of one root, which stays whole even if the root leaves
+//! All of an answer is read from one view of one root, which stays complete even if the root leaves
 //! the window meanwhile. A root that is not held is refused. A root that is held never is, however
 //! small the budget: other clients stop asking a peer that refuses.
 

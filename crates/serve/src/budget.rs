@@ -47,13 +47,13 @@ pub(crate) struct Budget {
     lookups: usize,
     deadline: Option<Instant>,
     /// Whether lookups or time have run out.
-    tired: bool,
+    is_exhausted: bool,
 }
 
 impl Budget {
     pub(crate) fn new(request: &Request, deadline: Option<Instant>) -> Self {
         let limit = request.bytes().min(MAX_BYTES) as usize;
-        Self { limit, bytes: 0, lookups: 0, deadline, tired: false }
+        Self { limit, bytes: 0, lookups: 0, deadline, is_exhausted: false }
     }
 
     /// Counts bytes that go into the answer.
@@ -77,23 +77,24 @@ impl Budget {
     pub(crate) fn looked_up(&mut self) {
         self.lookups += 1;
         let late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
-        self.tired = late || self.lookups >= MAX_LOOKUPS;
+        self.is_exhausted = late || self.lookups >= MAX_LOOKUPS;
     }
 
-    /// Counts a lookup in a page that has been read already. The clock takes longer to read.
-    pub(crate) fn looked_beside(&mut self) {
+    /// Counts a lookup in a page that has been read already. That is quicker than reading the
+    /// clock, so the deadline is checked only now and then.
+    pub(crate) fn looked_up_in_page(&mut self) {
         if self.lookups.is_multiple_of(CLOCK_LOOKUPS) {
             return self.looked_up();
         }
         self.lookups += 1;
-        self.tired |= self.lookups >= MAX_LOOKUPS;
+        self.is_exhausted |= self.lookups >= MAX_LOOKUPS;
     }
 
     /// Whether the answer must end. It never must before its first item, and as in other snap/1
     /// servers, the item that passes the limit is the last.
     #[inline]
     pub(crate) fn is_spent(&self) -> bool {
-        self.bytes > self.limit || self.tired
+        self.bytes > self.limit || self.is_exhausted
     }
 
     /// After how many more bytes even a tree that has been begun must be cut. One that ends within a
@@ -103,7 +104,8 @@ impl Budget {
     }
 }
 
-/// What it cost to answer `request` with `response` in `time`, in bytes served or their like in work.
+/// What it cost to answer `request` with `response` in `time`, in bytes served, with work converted
+/// to bytes.
 pub fn cost(request: &Request, response: &Response, time: Duration) -> u64 {
     let lookups = match (request, response) {
         (Request::GetByteCodes { hashes, .. }, _) => hashes.len().min(MAX_BLOBS),

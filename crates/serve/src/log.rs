@@ -205,11 +205,11 @@ fn trees(
 }
 
 fn node((place, node): (Option<(Tree, Path)>, &Bytes)) -> Option<Piece> {
-    let (tree, path) = place.filter(|_| !node.is_empty())?;
-    let account = match tree {
-        Tree::Accounts => None,
-        Tree::Storage(account) => Some(account),
-    };
+    if node.is_empty() {
+        return None;
+    }
+    let (tree, path) = place?;
+    let account = tree.account();
     let path = path.to_compact().into();
     Some(Piece::Node { account, path, hash: keccak256(node), bytes: node.len() as u64 })
 }

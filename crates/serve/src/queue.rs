@@ -19,7 +19,7 @@ const MAX_WAITING: usize = 128;
 /// longest that are read whole.
 pub const MAX_REQUEST_BYTES: usize = 2 << 20;
 
-/// The accounts of this many closed connections are kept. To be forgotten, an address would have to
+/// The charges of this many closed connections are kept. To be forgotten, an address would have to
 /// stay away while so many others come and go.
 const MAX_DEPARTED: usize = 1024;
 
@@ -111,7 +111,9 @@ impl<T> Queue<T> {
     /// Forgets a peer that has disconnected, and drops its messages.
     pub fn remove(&mut self, peer: PeerId) {
         self.lanes.remove(&peer);
-        self.departed.extend(self.hosts.remove(&peer).map(|host| Turn { peer, host }));
+        if let Some(host) = self.hosts.remove(&peer) {
+            self.departed.push_back(Turn { peer, host });
+        }
         if self.departed.len() > MAX_DEPARTED
             && let Some(oldest) = self.departed.pop_front()
         {
@@ -182,7 +184,8 @@ impl<T> Queue<T> {
         self.lanes.is_empty()
     }
 
-    /// Brings each party of `turn` and the floor of its level up to the higher of the two.
+    /// Starts a turn. On each level, the party's charge and the level's floor both become the
+    /// higher of the two, so a party that was idle has saved up nothing.
     fn begin(&mut self, turn: &Turn) {
         let mut above = None;
         for party in turn.parties() {
@@ -194,7 +197,8 @@ impl<T> Queue<T> {
             *floor = charged.max(*floor);
             let start = *floor;
             let usage = self.usages.entry(party).or_default();
-            (usage.charged, usage.in_service) = (start, usage.in_service + 1);
+            usage.charged = start;
+            usage.in_service += 1;
         }
     }
 }

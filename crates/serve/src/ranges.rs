@@ -76,7 +76,7 @@ impl SmallTrees<'_> {
         let (start, start_bytes) = (self.slots.len(), self.slots.bytes());
         if let Some(slots) = beside {
             slots.append_to(&mut self.slots)?;
-            budget.looked_beside();
+            budget.looked_up_in_page();
         } else {
             let bytes = self.cursor.small_tree_bytes(Tree::Storage(*account))?;
             if bytes.is_some_and(|bytes| bytes <= MAX_INLINE_PAGE_BYTES) {

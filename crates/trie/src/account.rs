@@ -134,7 +134,7 @@ fn skip_number(rlp: &[u8], max_bytes: usize) -> Option<&[u8]> {
     let len = usize::from(first.saturating_sub(STRING));
     let least = [0, STRING, 1][len.min(2)];
     let is_shortest = (first != 0) & (len <= max_bytes) & (second >= least);
-    rlp.get(1 + len..).filter(|_| is_shortest)
+    if is_shortest { rlp.get(1 + len..) } else { None }
 }
 
 /// What follows a hash other than `empty`, or the empty string that stands for that.

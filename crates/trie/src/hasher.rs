@@ -84,7 +84,8 @@ struct Part {
     node: u32,
 }
 
-/// A subtree of leaves alone, which is large or whose parent is not small.
+/// A subtree whose hash [`Hashed::subtrees`] reports. It contains no given subtree, and either it
+/// or its parent is too large to be small.
 #[derive(Clone, Copy, Debug)]
 struct Noted {
     first_part: u32,
@@ -143,7 +144,9 @@ impl Hasher {
         let (first, keys) = (self.keys.len(), parts.leaves.keys());
         for (run, subtree) in parts.runs() {
             self.keys.extend_from_slice(&keys[run]);
-            self.keys.extend(subtree.map(|subtree| *subtree.path.first_key()));
+            if let Some(subtree) = subtree {
+                self.keys.push(*subtree.path.first_key());
+            }
         }
         self.trees.push(first..self.keys.len());
         self.parts.extend((first..self.keys.len()).map(|index| {
@@ -233,7 +236,7 @@ impl Hasher {
         self.parts[first].parting.max(self.parts[first].top).max(after).into()
     }
 
-    /// Makes the node that `encode` writes that of the group that starts at `first`.
+    /// Encodes a node with `encode`, and makes it the top node of the group that starts at `first`.
     #[inline(always)]
     fn add_node(
         &mut self,

@@ -82,8 +82,9 @@ impl Kind {
 
 /// A value at the start of a longer run of bytes.
 ///
-/// Most values have up to 32 bytes, and their lengths are random. Copying exactly so many is a call
-/// and a mispredicted branch, which cost more than all else in moving a leaf. From here 32 can be copied.
+/// Most values have up to 32 bytes, and their lengths are random. A copy of the exact length is a
+/// call and a mispredicted branch, which cost more than all else in moving a leaf. With the bytes
+/// that follow the value at hand, a fixed 32 can be copied instead.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Value<'a> {
     bytes: &'a [u8],

@@ -159,7 +159,9 @@ impl Node {
             [ref slots @ .., [STRING]] if slots.len() == 16 && path.depth() < 64 => {
                 let mut children = Vec::with_capacity(16);
                 for (nibble, slot) in (0..).zip(slots) {
-                    children.extend(NodeRef::decode(slot)?.map(|node| (path.child(nibble), node)));
+                    if let Some(node) = NodeRef::decode(slot)? {
+                        children.push((path.child(nibble), node));
+                    }
                 }
                 Ok(Self::Inner(children))
             }
@@ -174,7 +176,7 @@ fn leaf_value(kind: Kind, mut item: &[u8]) -> Result<Vec<u8>, Malformed> {
         Kind::Account => Ok(Account::from_full(value)?.slim()),
         Kind::Slot => {
             let slot = Header::decode_bytes(&mut value, false)?;
-            (value.is_empty() && kind.admits(slot)).then(|| slot.to_vec()).ok_or(Malformed)
+            if value.is_empty() && kind.admits(slot) { Ok(slot.to_vec()) } else { Err(Malformed) }
         }
     }
 }

@@ -95,7 +95,8 @@ impl Path {
     /// This path, which must be shorter than a key, and one more nibble.
     #[inline(always)]
     pub fn child(self, nibble: u8) -> Self {
-        // All bits are written, since copying them after a write to only some would stall.
+        // All 32 bytes are rewritten. Storing one byte and then copying the whole would stall the
+        // processor.
         let place = AFTER[self.depth()] ^ AFTER[self.depth() + 1];
         Self { bits: self.bits | (place & B256::repeat_byte(nibble * 0x11)), len: self.len + 1 }
     }

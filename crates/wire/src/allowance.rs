@@ -36,7 +36,7 @@ impl Floor {
     }
 }
 
-/// One peer's account: a token bucket that verified data also fills.
+/// One peer's balance: a token bucket that verified data also fills.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Allowance {
     /// As of `updated_at`. It is negative while the peer has savings.
@@ -64,7 +64,8 @@ impl Allowance {
         self.updated_at = now;
     }
 
-    /// What the peer has sent and not yet paid for. Time pays off a debt, but adds nothing to savings.
+    /// What the peer has sent and not yet paid for. Time reduces what is owed, but adds nothing to
+    /// savings.
     pub fn owed_bytes(&self, floor: Floor, now: Duration) -> f64 {
         let seconds = now.saturating_sub(self.updated_at).as_secs_f64();
         let repaid = floor.bytes_per_second as f64 * seconds;

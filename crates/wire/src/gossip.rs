@@ -25,7 +25,7 @@ pub enum Gossip {
     Headers(Vec<SignedHeader>),
     /// What the sender can serve, by header number. It replaces the one before.
     Holding {
-        /// The roots that it holds whole.
+        /// The roots at which it is complete.
         roots: Option<RangeInclusive<u64>>,
         /// The blocks that it has.
         blocks: Option<RangeInclusive<u64>>,
@@ -45,7 +45,9 @@ impl Gossip {
             Self::Holding { roots, blocks, state_bytes } => Raw::build(Code::Holding, 0, |out| {
                 put_numbers(roots.as_ref(), out);
                 put_numbers(blocks.as_ref(), out);
-                state_bytes.inspect(|bytes| bytes.encode(out));
+                if let Some(bytes) = state_bytes {
+                    bytes.encode(out);
+                }
             }),
         }
     }

@@ -29,7 +29,8 @@ impl<'a> Reader<'a> {
 
     /// The size that a message says it has unpacked, which has the same limit as any message.
     pub(crate) fn size(&mut self) -> Result<usize, Malformed> {
-        Some(self.item()?).filter(|size| *size <= MAX_MESSAGE_BYTES).ok_or(Malformed)
+        let size = self.item()?;
+        if size <= MAX_MESSAGE_BYTES { Ok(size) } else { Err(Malformed) }
     }
 
     #[inline]

@@ -179,7 +179,9 @@ impl Request {
         };
         Raw::build(Code::Request(subject), 0, |out| {
             id.encode(out);
-            self.root().iter().for_each(|root| root.encode(out));
+            if let Some(root) = self.root() {
+                root.encode(out);
+            }
             match self {
                 Self::GetAccountRange { span, .. } => {
                     span.first.encode(out);

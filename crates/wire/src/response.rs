@@ -268,8 +268,8 @@ fn accounts(
     let inline = fields.list()?.all(size / STORAGE_ROOT_BYTES, |numbers| {
         let account = next.checked_add(numbers.item()?).ok_or(Malformed)?;
         next = account.checked_add(1).ok_or(Malformed)?;
-        let slots = Some(numbers.item()?).filter(|slots| *slots > 0).ok_or(Malformed)?;
-        Ok(Inline { account, slots })
+        let slots = numbers.item()?;
+        if slots > 0 { Ok(Inline { account, slots }) } else { Err(Malformed) }
     })?;
     let size = size - inline.len() * STORAGE_ROOT_BYTES;
     let (accounts, slots) = packed::read(size, inline.iter().map(|tree| tree.slots), fields)?;

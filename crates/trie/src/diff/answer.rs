@@ -14,7 +14,7 @@ const FEW_NEW_LEAVES: usize = 64;
 /// add, the largest diff has about 100 KB.
 const ENOUGH_ENTRIES: usize = 256;
 
-/// One diff in the making.
+/// The state of one diff while it is built.
 struct Walk<'a, R, F> {
     trie: &'a mut R,
     tree: Tree,

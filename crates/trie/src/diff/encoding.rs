@@ -26,7 +26,7 @@ const SAME: u8 = 1;
 const HASH: u8 = 2;
 const LEAVES: u8 = 3;
 
-/// What is said of one path.
+/// What an encoded list holds for one path: a fingerprint, or an entry of a diff.
 trait Part: Sized {
     /// The size of a tag.
     const TAG_BITS: usize;
@@ -167,7 +167,7 @@ fn take_parts<T: Part>(
     if input.is_empty() { Ok(parts) } else { Err(Malformed) }
 }
 
-/// Each call that it makes of itself is for a longer path, so it recurses at most 64 deep.
+/// Each recursive call has a longer path, so the depth is at most 64.
 fn take_node<T: Part>(
     path: Path,
     kind: Kind,
@@ -214,7 +214,8 @@ fn take_path(ancestor: &Path, input: &mut &[u8]) -> Result<Path, Malformed> {
     let (depth, mut key) = (usize::from(take_byte(input)?), *ancestor.first_key());
     let own = key.0.get_mut(ancestor.depth() / 2..depth.div_ceil(2)).ok_or(Malformed)?;
     own.copy_from_slice(take_bytes(own.len(), input)?);
-    Some(Path::new(&key, depth)).filter(|path| ancestor.leads_to(path)).ok_or(Malformed)
+    let path = Path::new(&key, depth);
+    if ancestor.leads_to(&path) { Ok(path) } else { Err(Malformed) }
 }
 
 fn take_bytes<'a>(count: usize, input: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {

@@ -15,8 +15,8 @@ const FEW_LEAVES: usize = 16;
 /// is one level. Where keys share long prefixes it is many, which then cost one round trip.
 const ENOUGH_PARTS: usize = 12;
 
-/// A peer that takes no sketch is asked in advance for the nodes that have one part in this many
-/// below them, since those are likely to differ too.
+/// A snap/1 peer cannot be sent a sketch. It is asked at once for every node that has more than the
+/// sketch's parts divided by this below it, since those nodes are likely to differ too.
 const LIKELY_DIVISOR: usize = 2;
 
 /// The local leaves under a path, as the top nodes of disjoint subtrees in ascending order.
@@ -91,7 +91,8 @@ impl Sketch {
 
     /// The part at exactly `path`.
     pub(crate) fn part(&self, path: &Path) -> Option<NodeRef> {
-        // A sketch is short, and has left the processor's cache by the time that it is answered.
+        // A linear search is faster here than a binary one: a sketch is short, and no longer in the
+        // cache.
         self.0.iter().find(|(at, _)| at == path).map(|(_, node)| *node)
     }
 

@@ -15,13 +15,13 @@ const MAX_SKETCHED_LEAVES: usize = 8;
 #[derive(Debug, Default)]
 pub struct DiffVerifier<'a> {
     hasher: Hasher,
-    claims: Vec<Claim<'a>>,
+    pending: Vec<PendingDiff<'a>>,
 }
 
 /// A diff that is waiting for its hashes. The hasher has a tree for the whole of it, and then one
 /// for each of `replaced`.
 #[derive(Debug)]
-struct Claim<'a> {
+struct PendingDiff<'a> {
     target: &'a Target,
     contents: ProvenNode,
     /// The parts of the sketch for which it gives leaves, and which those must differ from.
@@ -46,7 +46,7 @@ impl<'a> DiffVerifier<'a> {
         }
         let subtrees = subtrees.iter().map(|subtree| (subtree.path, subtree.node)).collect();
         let says_same = diff.0.iter().any(|(_, entry)| *entry == Entry::Same);
-        self.claims.push(Claim {
+        self.pending.push(PendingDiff {
             target,
             contents: ProvenNode { subtrees, leaves },
             replaced,
@@ -61,7 +61,7 @@ impl<'a> DiffVerifier<'a> {
     pub fn finish(self) -> Result<Vec<Option<ProvenDiff>>, Forgery> {
         let hashed = self.hasher.finish();
         let mut tops = (0..).map(|tree| hashed.top(tree));
-        let verify = |Claim { target, contents, replaced, says_same }| {
+        let verify = |PendingDiff { target, contents, replaced, says_same }| {
             let top = tops.next().flatten();
             if replaced.into_iter().any(|ours| tops.next().flatten() == Some(ours)) {
                 Err(Forgery::Surplus)
@@ -73,7 +73,7 @@ impl<'a> DiffVerifier<'a> {
                 Err(Forgery::Mismatch)
             }
         };
-        self.claims.into_iter().map(verify).collect()
+        self.pending.into_iter().map(verify).collect()
     }
 }
 
@@ -140,18 +140,18 @@ impl Target {
         self.local.has_parts_below(&self.path) && self.local.overlaps(&path.span())
     }
 
-    /// The paths of the nodes that show whether `claim` was an honest answer.
-    pub fn paths_to_judge(&self, claim: &Diff) -> Vec<Path> {
+    /// The paths of the nodes that show whether `disputed` was an honest answer.
+    pub fn paths_to_judge(&self, disputed: &Diff) -> Vec<Path> {
         let mut paths = vec![self.path];
-        inner_paths(&claim.0, self.path, 1, &mut paths);
+        inner_paths(&disputed.0, self.path, 1, &mut paths);
         paths.dedup();
         paths
     }
 
-    /// Whether `truth` shows that `claim`, for which [`Self::verify_diff`] gave `None`, is a lie.
-    /// It is, unless a fingerprint under `salt` has matched by chance where it says "same".
-    pub fn refutes(&self, claim: &Diff, salt: u8, truth: &ProvenDiff) -> bool {
-        let (kind, opened) = (self.tree.kind(), self.paths_to_judge(claim));
+    /// Whether `truth` shows that `disputed`, for which [`DiffVerifier::finish`] gave `None`, is a
+    /// lie. It is, unless a fingerprint under `salt` has matched by chance where it says "same".
+    pub fn refutes(&self, disputed: &Diff, salt: u8, truth: &ProvenDiff) -> bool {
+        let (kind, opened) = (self.tree.kind(), self.paths_to_judge(disputed));
         let ProvenNode { subtrees, leaves } = &truth.known.contents;
         let may_collide = |path: &Path| {
             if let Some((above, _)) =
@@ -167,7 +167,7 @@ impl Target {
                 theirs != ours && fingerprint(&theirs, salt) == fingerprint(&ours, salt)
             })
         };
-        !claim.0.iter().any(|(path, entry)| *entry == Entry::Same && may_collide(path))
+        !disputed.0.iter().any(|(path, entry)| *entry == Entry::Same && may_collide(path))
     }
 }
 

@@ -5,7 +5,7 @@ use alloy_primitives::B256;
 use super::{Proven, ProvenRange};
 use crate::{EMPTY_ROOT, Leaves, Span, Tree};
 
-/// That a span holds exactly these leaves, perhaps none, as a verified node shows.
+/// A span and all the leaves in it, perhaps none, as a verified node has shown them.
 #[derive(Clone, Debug)]
 pub struct HealedSpan {
     pub(super) tree: Tree,
@@ -14,7 +14,7 @@ pub struct HealedSpan {
 }
 
 impl HealedSpan {
-    /// That a tree with this root has no leaves, if that is so.
+    /// The span of all keys, without leaves, if `root` is that of an empty tree.
     pub fn empty_tree(tree: Tree, root: B256) -> Option<Self> {
         (root == EMPTY_ROOT).then_some(Self { tree, span: Span::ALL, leaves: Leaves::default() })
     }

@@ -12,7 +12,7 @@ use crate::{Forgery, Kind, Node, NodeRef, Path, keccak_all};
 pub struct NodeSet<'a> {
     /// Each node, and whether a trusted hash has led to it.
     by_hash: B256Map<(&'a [u8], bool)>,
-    /// How many of them may be true although no trusted hash leads to them.
+    /// How many of them an honest peer may have sent although no trusted hash leads to them.
     excused: usize,
 }
 
@@ -99,9 +99,11 @@ impl<'a> NodeSet<'a> {
     }
 
     fn open(&mut self, kind: Kind, path: Path, node: &NodeRef) -> Result<Option<Node>, Forgery> {
-        let mut sent = self.by_hash.get_mut(&node.hash());
-        sent.iter_mut().for_each(|(_, used)| *used = true);
-        let encoded = node.embedded().or(sent.map(|(encoded, _)| *encoded));
+        let mut encoded = node.embedded();
+        if let Some((sent, used)) = self.by_hash.get_mut(&node.hash()) {
+            *used = true;
+            encoded = encoded.or(Some(*sent));
+        }
         Ok(encoded.map(|encoded| Node::decode(kind, path, encoded)).transpose()?)
     }
 }

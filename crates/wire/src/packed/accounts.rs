@@ -102,7 +102,8 @@ fn index_width(count: usize) -> u32 {
 }
 
 impl<'a> Fields<'a> {
-    /// Stands for a value that is no account, so that the message is as malformed as that value.
+    /// What is written for a value that is not a valid account, so that the message does not decode
+    /// either.
     fn unreadable() -> Self {
         Self { numbers: [u8::MAX].as_slice().into(), storage_root: None, code_hash: None }
     }

@@ -84,7 +84,8 @@ impl KeyCoder {
         let head = previous.wrapping_add(high << self.width | field & mask(self.width));
         self.previous = Some(head);
         let tail = input.array::<TAIL_BYTES>()?;
-        // Whole words are written, since copying a key that was put together from odd parts stalls.
+        // The key is stored in whole words. Copying one that was stored in odd pieces would stall
+        // the processor.
         let [a, b, c, rest @ ..] = *tail;
         let first = head << (64 - HEAD_BITS) | u64::from(u32::from_be_bytes([0, a, b, c]));
         let mut key = B256::ZERO;

@@ -18,8 +18,8 @@ pub(super) struct Input<'a> {
 impl<'a> Input<'a> {
     #[inline]
     pub(super) fn array<const N: usize>(&mut self) -> Result<&'a [u8; N], Malformed> {
-        let array;
-        (array, self.bytes) = self.bytes.split_first_chunk().ok_or(Malformed)?;
+        let (array, rest) = self.bytes.split_first_chunk().ok_or(Malformed)?;
+        self.bytes = rest;
         Ok(array)
     }
 

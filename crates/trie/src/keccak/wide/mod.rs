@@ -1,8 +1,8 @@
 //! Keccak-256 with the vector instructions of x86, where that beats the `keccak` crate.
 //!
-//! This is the only unsafe code in the node. It needs `unsafe` to call functions compiled for
-//! instructions that were detected at run time, and to move bytes into vectors without copying
-//! them first. The parent module tests it against the portable way, on every length.
+//! This is the only unsafe code that touches data. It needs `unsafe` to call functions compiled for
+//! instructions that were detected at run time, and to move bytes into vectors without copying them
+//! first. The parent module tests it against the portable way, on every length.
 #![allow(unsafe_code)]
 
 mod avx2;
