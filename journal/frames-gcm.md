@@ -22,7 +22,7 @@ Two guesses were wrong. The assembly keccak is not faster than the plain one her
 nearly free on noise. We still send noise as one literal, because the receiver then needs no second
 buffer. With the MAC at 2.1, no tuning of the standard frames could matter much.
 
-**Both, built.** `cargo run --release -p larkspur-net --example frames` moves 2 GiB between two
+**Both, built.** `cargo run --release -p larkspur-net --example frames` (at commit `bd1c435`) moves 2 GiB between two
 nodes over loopback, and counts each one's threads, kernel time included. Three runs, on a machine
 busy with other work (load 12 on 32 cores):
 

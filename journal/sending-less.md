@@ -55,7 +55,7 @@ each library's Python binding:
 | Zstandard 3 | 0.39 | 0.34 | 0.27 | 3.1, 0.9 | 0.2 |
 | Zstandard 9 | 0.37 | 0.32 | 0.25 | 13, 1.0 | 0.4 |
 
-`cargo run --release --example code_compression` gives 0.36 and 0.30 for the real messages. Six projects have more in common
+`cargo run --release --example code_compression` (at commit `bd1c435`) gives 0.36 and 0.30 for the real messages. Six projects have more in common
 than a whole chain does, so expect something between the first column and the third. Snappy was a dependency already, and
 is safe Rust; Zstandard is C that reads what strangers send. We took it for the further fifth to third of the bytes, and
 use only its one-shot call, into a buffer of the stated size. Level 3 is better on large replies, but took half as long

@@ -3,7 +3,7 @@
 **Status: stands.** The estimate of the state's size in the first section is now used only when no peer states that size.
 
 **Problem.** From a quarter of the way on, the estimate should put the end of a join within 20% of the
-truth. `scripts/estimate SCENARIO` measures that: twice a second it compares the time so far plus the
+truth. `scripts/estimate SCENARIO` (at commit `bd1c435`; `make bench` now records the errors) measured that: twice a second it compares the time so far plus the
 estimate with the true join time. The machine was shared throughout (32 cores, load 70 to 450).
 
 ## The size of the state
