@@ -160,8 +160,8 @@ fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
     });
 }
 
-#[test]
-fn a_wrong_block_that_is_replayed_over_a_heal_is_reported_and_healed_away() {
+/// A node that has replayed four blocks over a heal, and has found that they do not give their root.
+fn replayed_wrongly() -> (Joiner, Chain) {
     let (mut joiner, mut chain) = half_healed(2).unwrap();
     // The validators sign block 3 with the changes of block 1, and so leave out its own.
     chain.blocks[3] = chain.blocks[1].clone();
@@ -172,7 +172,33 @@ fn a_wrong_block_that_is_replayed_over_a_heal_is_reported_and_healed_away() {
     joiner.run_for(&chain, Duration::from_millis(100), |_| false);
     (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
     assert_eq!(submit_real(&mut joiner, &chain, 4), Err(Rejection::WrongRoot));
+    (joiner, chain)
+}
+
+#[test]
+fn a_wrong_block_that_is_replayed_over_a_heal_is_reported_and_healed_away() {
+    let (mut joiner, chain) = replayed_wrongly();
     joiner.finish(&chain);
+}
+
+#[test]
+fn a_crash_costs_no_block_that_came_after_a_replay_had_failed() {
+    let (mut joiner, mut chain) = replayed_wrongly();
+    let is_block = |exchange: &Exchange| matches!(exchange.request, Request::GetBlocks { .. });
+    let has_block = |joiner: &Joiner| joiner.answered.iter().any(is_block);
+    joiner.run_for(&chain, Duration::from_millis(100), |_| false);
+    chain.offers_blocks = true;
+    chain.change_every(3);
+    chain.window = 5..=5;
+    joiner.connect(1);
+    joiner.answered.clear();
+    joiner.run(&chain, |exchange| is_block(exchange), has_block);
+    joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+
+    joiner.crash();
+    joiner.answered.clear();
+    joiner.finish(&chain);
+    assert!(!has_block(&joiner));
 }
 
 #[test]
