@@ -142,7 +142,9 @@ impl Follower {
             peers.first_common_block(next, now) == Some(next)
         };
         let offered = offered && chain.can_check_block(next);
-        let passed = peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
+        // Anyone can claim a later root, so its header must be known too.
+        let passed = newest.number > next
+            && peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
         !newest.is_signed()
             || self.bad_block_after == Some(head.number)
             || next < headers.oldest_number()

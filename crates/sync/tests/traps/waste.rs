@@ -220,3 +220,22 @@ fn a_peer_that_is_first_to_offer_a_block_and_sits_on_it_delays_it_no_longer_than
     let is_blocks = |exchange: &&Exchange| matches!(exchange.request, Request::GetBlocks { .. });
     assert_eq!(joiner.answered.iter().filter(is_blocks).count(), 2, "one for each block");
 }
+
+#[test]
+fn a_peer_that_claims_roots_which_nobody_has_signed_does_not_make_a_follower_heal() {
+    const BOASTER: u64 = 5;
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.claims.extend([(0, 0..=0), (1, 0..=0)]);
+    chain.change_every(40);
+    joiner.connect_quietly(BOASTER);
+    joiner.gossip(BOASTER, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    let claim = Gossip::Holding { roots: Some(0..=2), blocks: None, state_bytes: None };
+    joiner.gossip(BOASTER, &claim);
+    joiner.run_for(&chain, Duration::from_millis(1_500), |_| true);
+
+    chain.offers_blocks = true;
+    joiner.claims.clear();
+    joiner.finish(&chain);
+    assert!(!joiner.answered.iter().any(Exchange::is_nodes));
+}
