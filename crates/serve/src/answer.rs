@@ -21,7 +21,7 @@ pub fn answer(reader: &Reader, request: &Request, encoding: Encoding) -> Result<
     answer_on(Budget::new(request, None), reader, request, encoding)
 }
 
-/// Answers like [`answer`], but starts no new lookup once `time` has passed.
+/// Answers like [`answer`], but starts no new lookup once `time` has passed, and soon ends a range.
 pub fn answer_within(
     reader: &Reader,
     request: &Request,

@@ -18,6 +18,10 @@ const MAX_LOOKUPS: usize = 4096;
 /// The clock is read at least once in this many lookups.
 const CLOCK_LOOKUPS: usize = 16;
 
+/// A range reads page after page without a lookup, so the clock is also read after this many bytes. A
+/// shorter range would not be worth its proof.
+pub(crate) const CLOCK_BYTES: usize = 128 << 10;
+
 /// The most codes, nodes or diffs that one answer looks for. Other snap/1 servers stop there too.
 pub(crate) const MAX_BLOBS: usize = 1024;
 
@@ -59,7 +63,16 @@ impl Budget {
     /// Counts bytes that go into the answer.
     #[inline]
     pub(crate) fn add(&mut self, bytes: usize) {
+        let strides = self.bytes / CLOCK_BYTES;
         self.bytes += bytes;
+        if self.bytes / CLOCK_BYTES > strides {
+            self.is_exhausted |= self.is_late();
+        }
+    }
+
+    /// Whether its time has run out.
+    pub(crate) fn is_late(&self) -> bool {
+        self.deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }
 
     /// How far the answer is from its limit.
@@ -76,8 +89,7 @@ impl Budget {
     /// Counts a lookup that has been made.
     pub(crate) fn looked_up(&mut self) {
         self.lookups += 1;
-        let late = self.deadline.is_some_and(|deadline| Instant::now() >= deadline);
-        self.is_exhausted = late || self.lookups >= MAX_LOOKUPS;
+        self.is_exhausted = self.is_late() || self.lookups >= MAX_LOOKUPS;
     }
 
     /// Counts a lookup in a page that has been read already. That is quicker than reading the

@@ -8,7 +8,7 @@ use larkspur_store::{Cursor, Error, InlineSlots, View};
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Span, Tree, precedes};
 use larkspur_wire::{Encoding, Inline, Response};
 
-use crate::budget::Budget;
+use crate::budget::{Budget, CLOCK_BYTES};
 
 /// The largest storage tree that travels with its account. At about 12 KB, asking for it apart
 /// would cost under 1% more, and a larger one would be read this far in vain.
@@ -114,13 +114,16 @@ pub(crate) fn storage(
         };
         // Looking at one slot more than is sent spares the proof of a tree that just fits.
         let has_surplus = |slots: &Leaves, len: usize| must_end_at(slots, len.saturating_sub(1));
-        cursor.append_slots(*account, &span.first, &mut slots, |it| !has_surplus(it, it.len()))?;
+        let is_late =
+            |slots: &Leaves| slots.bytes_at(start..slots.len()) >= CLOCK_BYTES && budget.is_late();
+        let goes_on = |slots: &mut Leaves| !has_surplus(slots, slots.len()) && !is_late(slots);
+        let has_seen_all = cursor.append_slots(*account, &span.first, &mut slots, goes_on)?;
         let mut end = slots.len();
         while has_surplus(&slots, end) {
             end -= 1;
         }
         let is_past_span = slots.keys()[start..end].last().is_some_and(|key| *key >= span.last);
-        let cut = end < slots.len() || is_past_span;
+        let cut = !has_seen_all || is_past_span;
         slots.truncate(end);
         budget.add(slots.bytes_at(start..end));
         budget.looked_up();

@@ -5,10 +5,10 @@ use std::time::Duration;
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::MAX_BLOCK_BYTES;
 use larkspur_serve::{Queue, answer_within, cost};
-use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree};
+use larkspur_trie::{Diff, Entry, Kind, Path, Span, Tree, verify_storage};
 use larkspur_wire::{Encoding, Host, LARGE_ITEM_BYTES, MAX_ITEMS, Request, Response};
 
-use crate::world::{CODES, ROOMY, World, all_leaves};
+use crate::world::{CODES, ROOMY, World, all_leaves, verified};
 
 #[test]
 fn thousands_of_accounts_without_storage_are_cut_short_and_charged_for() {
@@ -151,4 +151,24 @@ fn a_very_large_code_is_sent_only_to_a_request_that_has_room_for_it() {
     let mut alone = Request::GetByteCodes { hashes: vec![keccak256(&large)], bytes: bytes + 1 };
     alone.limit(1);
     assert!(world.nodes_or_codes(&alone) == [large]);
+}
+
+#[test]
+fn a_range_that_makes_no_lookups_also_ends_when_time_is_up_and_is_still_worth_its_proof() {
+    let world = World::new(&[&[30_000], &[0; 30_000][..]].concat());
+    let (root, span, bytes, giant) = (world.root(), Span::ALL, ROOMY, world.keys[0]);
+    for request in [
+        Request::GetAccountRange { root, span, bytes, known: 0 },
+        Request::GetStorageRanges { root, accounts: vec![giant], span, bytes, known: 0 },
+    ] {
+        let hurried = answer_within(&world.reader(), &request, Encoding::Snap, Duration::ZERO);
+        let proven = match hurried.unwrap() {
+            Response::StorageRanges { slots, counts, proof } => {
+                let trees = [(giant, larkspur_trie::root(Kind::Slot, &world.storage[&giant]))];
+                verify_storage(&trees, span, slots, &counts, &proof).unwrap()
+            }
+            accounts => verified(root, span, accounts),
+        };
+        assert!((100_000..200_000).contains(&proven.bytes()), "{}", proven.bytes());
+    }
 }
