@@ -28,7 +28,8 @@ pub(super) fn compress(payload: &[u8], out: &mut Vec<u8>) {
 /// Undoes [`compress`], or any other snappy encoder, if the result has at most `max_bytes`.
 pub(super) fn decompress(data: &Bytes, max_bytes: usize) -> Result<Bytes, Breach> {
     let size = decompress_len(data).map_err(|_| Breach::Malformed)?;
-    if size > max_bytes {
+    // Snappy can spell a byte in six, and allowances are charged for the message and not for its spelling.
+    if size > max_bytes || data.len() > max_compress_len(size) {
         return Err(Breach::Oversized);
     }
     if size >= SAMPLE_BYTES
@@ -93,6 +94,14 @@ mod tests {
         let data = compressed(&[7; 100_000]);
         assert!(data.len() < 10_000);
         assert_eq!(decompress(&data, MAX_MESSAGE_BYTES).unwrap(), [7; 100_000][..]);
+    }
+
+    #[test]
+    fn a_message_that_is_spelled_in_more_bytes_than_any_encoder_takes_is_refused() {
+        let mut data = vec![100];
+        (0..100).for_each(|byte| data.extend([LONG_LITERAL, 0, 0, 0, 0, byte]));
+        assert_eq!(Decoder::new().decompress_vec(&data).unwrap(), Vec::from_iter(0..100));
+        assert_eq!(decompress(&data.into(), MAX_MESSAGE_BYTES), Err(Breach::Oversized));
     }
 
     #[test]
