@@ -37,9 +37,9 @@ impl Collection {
         }
     }
 
-    /// The version that must be the oldest before it can sweep, and the most that this frees.
-    pub(super) fn frees(&self) -> (Version, u64) {
-        (self.began_at, self.released_bytes)
+    /// The version that must be the oldest before it can sweep.
+    pub(super) fn began_at(&self) -> Version {
+        self.began_at
     }
 
     pub(super) fn is_marking(&self) -> bool {

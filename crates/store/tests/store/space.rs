@@ -214,6 +214,22 @@ fn blocks_that_replace_whole_trees_cost_held_roots_and_not_the_bound() {
 }
 
 #[test]
+fn blocks_that_replace_large_code_cost_held_roots_and_not_the_bound() {
+    let (mut world, disk) = (World::sized(0, 0, 0), SimFs::default());
+    let options = Options { retained_roots: 128, ..tight_options() };
+    let mut store = world.import(&disk, options.clone());
+    let (code_bytes, other_bytes) = (8_000, store.stored_bytes());
+    for byte in 0..100 {
+        let code = Bytes::from(vec![byte; code_bytes as usize]);
+        let state = AccountState { nonce: 1, balance: U256::ONE, code_hash: keccak256(&code) };
+        let block = world.set(&[(B256::ZERO, Some(state))], &[code]);
+        world.commit(&mut store, block).unwrap();
+        assert!(folder_bytes(&disk) <= options.disk_limit_bytes(other_bytes + code_bytes));
+    }
+    assert!(store.reader().roots_given_up() > 0);
+}
+
+#[test]
 fn a_download_whose_commits_are_larger_than_its_files_is_still_cleaned() {
     let (world, disk) = (World::sized(0, 3_000, 0), SimFs::default());
     let source = world.import(&SimFs::default(), options());
