@@ -69,3 +69,10 @@ Means of three seeds, with `larkspur-lab replay --course roll`. On the three cou
 pad headers for honest peers to pass on: every signature must be a validator's.
 
 **Not tried.** Anything on real sockets, `files/direct.rs`, and replies whose last bytes are held back so that many end at once, which may raise the link's best rate for good.
+
+## A second attack
+
+### A clique in discovery
+
+The crawl, its schedule and the peer manager were run as in `discovery/tests.rs`, but in larger networks. A third of the servers, each in its own subnet,
+answer with each other's records only.
