@@ -16,7 +16,7 @@ use rand::{Rng, SeedableRng};
 use super::SeededRng;
 use super::setup::Setup;
 use super::signers::{Signers, far_ahead};
-use super::state::{Drift, Oracle, Shape, State};
+use super::state::{Oracle, Shape, State, Tide};
 
 /// Peers that hear of a block late hold their oldest root for that much longer.
 const LAG_ROOTS: u32 = 2;
@@ -35,7 +35,7 @@ pub(crate) struct Chain {
     /// When each header was really made.
     made_ms: BTreeMap<B256, u64>,
     signers: Signers,
-    drifts: [Drift; 2],
+    tides: [Tide; 2],
     /// Every account that has ever been deleted.
     pub(crate) departed: BTreeSet<B256>,
     /// The code that no account names any more, with the number of the first such state. Nothing is
@@ -107,7 +107,7 @@ impl Chain {
             replaced: Vec::new(),
             made_ms: BTreeMap::new(),
             signers: setup.signers,
-            drifts: Default::default(),
+            tides: Default::default(),
             departed: BTreeSet::new(),
             dropped_code: BTreeMap::new(),
             forgets_code: setup.peers_forget_code,
@@ -239,7 +239,7 @@ impl Chain {
         let is_rival = !calm && self.drop_head();
         let mut state = self.shape.next(&self.states, calm, &mut self.rng);
         if self.shape.tide_leaves > 0 && !calm {
-            self.shape.flow(&mut self.drifts, &mut state, &mut self.rng);
+            self.shape.flow(&mut self.tides, &mut state, &mut self.rng);
         }
         let block = state.since(&self.states[self.states.len() - 1], &mut self.rng);
         // The peers' stores are at the header that was dropped, if one was.

@@ -63,7 +63,7 @@ pub(crate) struct Shape {
     pub(crate) changes: u32,
     /// The share of the changes that strike a whole tree, or bring back an old one.
     pub(crate) upheavals: f64,
-    /// The most leaves that a drift brings a tree to, or zero if no tree drifts.
+    /// The most leaves that a tide brings a tree to, or zero if there are no tides.
     pub(crate) tide_leaves: u32,
     /// The lengths that most values have, if any are favoured.
     pub(crate) value_bytes: Option<[u32; 2]>,
@@ -71,9 +71,9 @@ pub(crate) struct Shape {
     pub(crate) code_bytes: u32,
 }
 
-/// Where one tree is heading. It stays there until another size is drawn, at random.
+/// Where one tree is heading. It stays there until the tide turns, at random.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Drift {
+pub(crate) struct Tide {
     /// Whose storage it is, unless it is the tree of accounts.
     contract: Option<B256>,
     leaves: usize,
@@ -193,23 +193,23 @@ impl Shape {
         state
     }
 
-    /// Brings each of two trees nearer to the size that its drift is heading for.
-    pub(crate) fn flow(&self, drifts: &mut [Drift; 2], state: &mut State, rng: &mut SeededRng) {
-        for drift in drifts {
-            if drift.leaves_per_block == 0 || rng.random_ratio(1, 12) {
-                if drift.leaves_per_block == 0 || rng.random_ratio(1, 4) {
-                    drift.contract = any_key(&state.0, rng).filter(|_| rng.random_ratio(3, 4));
+    /// Brings each of two trees nearer to the size that its tide is heading for.
+    pub(crate) fn flow(&self, tides: &mut [Tide; 2], state: &mut State, rng: &mut SeededRng) {
+        for tide in tides {
+            if tide.leaves_per_block == 0 || rng.random_ratio(1, 12) {
+                if tide.leaves_per_block == 0 || rng.random_ratio(1, 4) {
+                    tide.contract = any_key(&state.0, rng).filter(|_| rng.random_ratio(3, 4));
                 }
                 let most =
-                    if drift.contract.is_some() { self.tide_leaves } else { self.tide_leaves / 4 };
-                drift.leaves = spread(1..most + 2, rng) as usize - 1;
-                drift.leaves_per_block = spread(1..most + 2, rng);
+                    if tide.contract.is_some() { self.tide_leaves } else { self.tide_leaves / 4 };
+                tide.leaves = spread(1..most + 2, rng) as usize - 1;
+                tide.leaves_per_block = spread(1..most + 2, rng);
             }
-            match drift.contract.map(|key| Arc::make_mut(state.0.entry(key).or_default())) {
+            match tide.contract.map(|key| Arc::make_mut(state.0.entry(key).or_default())) {
                 Some(holder) => {
-                    self.resize(Arc::make_mut(&mut holder.slots), drift, rng, |rng| self.value(rng))
+                    self.resize(Arc::make_mut(&mut holder.slots), tide, rng, |rng| self.value(rng))
                 }
-                None => self.resize(&mut state.0, drift, rng, |rng| {
+                None => self.resize(&mut state.0, tide, rng, |rng| {
                     self.holder(&State::default(), rng).into()
                 }),
             }
@@ -219,12 +219,12 @@ impl Shape {
     fn resize<T>(
         &self,
         tree: &mut BTreeMap<B256, T>,
-        drift: &Drift,
+        tide: &Tide,
         rng: &mut SeededRng,
         leaf: impl Fn(&mut SeededRng) -> T,
     ) {
-        for _ in 0..tree.len().abs_diff(drift.leaves).min(drift.leaves_per_block as usize) {
-            if tree.len() < drift.leaves {
+        for _ in 0..tree.len().abs_diff(tide.leaves).min(tide.leaves_per_block as usize) {
+            if tree.len() < tide.leaves {
                 tree.insert(self.key(tree, rng), leaf(rng));
             } else if let Some(key) = any_key(tree, rng) {
                 tree.remove(&key);
