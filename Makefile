@@ -1,8 +1,8 @@
 # Each target installs the Debian packages that it needs, if they are missing.
 #
 # Cargo compiles a crate again whenever the profile or any feature below it
-# changes. So every command uses one profile, names the whole workspace, and includes a
-# kind of target that brings in the dev-dependencies' features.
+# changes. So every command uses one profile and names the whole workspace, and the lab
+# turns on the features that tests need.
 ALL := --release --locked --workspace
 
 # For `larkspur --version`. Set it yourself to build from an archive.
@@ -16,7 +16,8 @@ build: setup
 	cargo build $(ALL) --bins --examples
 
 ## demo: a join on a small live network
-demo: build
+demo: setup
+	cargo build $(ALL) --bins
 	target/release/larkspur-lab run testing/scenarios/demo.toml
 
 ## test: every test; the one that builds a network in namespaces needs root, and otherwise says so

@@ -20,7 +20,6 @@ mod splitmix;
 mod stream;
 #[cfg(test)]
 mod tests;
-pub mod units;
 mod validators;
 mod zipf;
 

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::units;
-
 /// The most bytes that Ethereum allows a contract's code.
 pub const MAX_CODE_BYTES: u32 = 24_576;
 
@@ -90,7 +88,7 @@ pub enum Values {
 #[serde(deny_unknown_fields, default)]
 pub struct Chain {
     /// The time from one root to the next.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub root_interval: Duration,
     /// How many roots and blocks can be had.
     pub retained_roots: u32,

@@ -8,18 +8,19 @@ mod moment;
 mod nodes;
 #[cfg(test)]
 mod tests;
+mod units;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use larkspur_state::{FirstState, Genesis, Model, units};
+use larkspur_state::{FirstState, Genesis, Model};
 use serde::{Deserialize, Serialize};
 
 pub use larkspur_adversary::Behaviour;
 pub use larkspur_state::spec::{Chain, MAX_CODE_BYTES, State, Values};
-pub use larkspur_state::units::Rate;
 pub use moment::Moment;
 pub use nodes::{Action, CHAIN, Fault, Joiners, Node, Peers};
+pub use units::Rate;
 
 /// Why a scenario was refused.
 #[derive(Debug, thiserror::Error)]
@@ -47,12 +48,12 @@ pub struct Scenario {
     /// Decides the state, the blocks, the keys and whom the faults strike.
     pub seed: u64,
     /// How long the joins may take, once the state exists and the peers are up.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub timeout: Duration,
     /// How the joins must end.
     pub expect: Expect,
     /// How long the run goes on after the last joiner is synced.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub linger: Duration,
     /// Whether the lab reads from the nodes. Otherwise it only asks for their status, so that what
     /// they cost is their own work.

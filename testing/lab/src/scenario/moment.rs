@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use larkspur_state::units::{Time, parse_duration, quantity};
 use serde::{Deserialize, Serialize};
 
 /// When a fault first strikes.
@@ -30,9 +29,11 @@ impl TryFrom<String> for Moment {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        let progress =
-            quantity(&text, &[("%", 1.0)]).map(|percent| Self::Progress(percent / 100.0));
-        progress.or_else(|| parse_duration(&text).map(Self::Clock)).ok_or_else(|| {
+        let moment = match text.strip_suffix('%').map(str::parse::<f64>) {
+            Some(Ok(percent)) if percent >= 0.0 => Some(Self::Progress(percent / 100.0)),
+            _ => humantime::parse_duration(&text).ok().map(Self::Clock),
+        };
+        moment.ok_or_else(|| {
             format!("{text:?} is neither a time such as \"30s\" nor a share such as \"60%\"")
         })
     }
@@ -41,7 +42,7 @@ impl TryFrom<String> for Moment {
 impl From<Moment> for String {
     fn from(moment: Moment) -> Self {
         match moment {
-            Moment::Clock(time) => Time(time).into(),
+            Moment::Clock(time) => humantime::format_duration(time).to_string(),
             Moment::Progress(share) => format!("{}%", share * 100.0),
         }
     }

@@ -4,9 +4,9 @@ use std::fmt;
 use std::time::Duration;
 
 use larkspur_adversary::gang::Strategy;
-use larkspur_state::units::{self, Rate};
 use serde::{Deserialize, Serialize};
 
+use super::units::{self, Rate};
 use super::{Behaviour, Moment};
 
 /// The target by which a fault names the chain process. No group may have this name.
@@ -20,7 +20,7 @@ pub struct Node {
     #[serde(deserialize_with = "units::some_size")]
     pub checkpoint_bytes: Option<u64>,
     /// How long it may wait on a healthy disk.
-    #[serde(with = "units::some_duration")]
+    #[serde(with = "humantime_serde")]
     pub checkpoint_interval: Option<Duration>,
     /// How many root intervals a root stays fresh.
     pub fresh_intervals: Option<u32>,
@@ -37,12 +37,12 @@ pub struct Peers {
     /// What they do.
     pub behaviour: Behaviour,
     /// They are honest until then.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub turns_after: Duration,
     /// How fast each can send.
     pub uplink: Option<Rate>,
     /// The round trip to each.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub rtt: Duration,
     /// How many roots each keeps, if not as many as the chain.
     pub retained_roots: Option<u32>,
@@ -80,10 +80,10 @@ pub struct Joiners {
     /// How many nodes it has.
     pub count: u32,
     /// When the first starts.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub start: Duration,
     /// The rest start evenly over this long.
-    #[serde(with = "units::duration")]
+    #[serde(with = "humantime_serde")]
     pub spread: Duration,
     /// How fast each can receive.
     pub downlink: Option<Rate>,
@@ -145,10 +145,10 @@ pub struct Fault {
     #[serde(rename = "do")]
     pub action: Action,
     /// How long until it is undone, if ever.
-    #[serde(rename = "for", default, with = "units::some_duration")]
+    #[serde(rename = "for", default, with = "humantime_serde")]
     pub lasts: Option<Duration>,
     /// How long until it strikes again, if ever.
-    #[serde(default, with = "units::some_duration")]
+    #[serde(default, with = "humantime_serde")]
     pub every: Option<Duration>,
     /// How often it strikes at most.
     pub times: Option<u32>,

@@ -7,7 +7,9 @@ use console::{Term, truncate_str};
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use larkspur::{Phase, Report, State, units};
 use tracing::{info, warn};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 
 /// Between lines while syncing: often enough to see it move.
 const SYNCING_INTERVAL: Duration = Duration::from_secs(3);
@@ -49,23 +51,27 @@ pub(crate) struct Display {
 impl Display {
     /// Takes over standard error, and sends the log there.
     pub(crate) fn start(logging: &Logging) -> Self {
+        let level: LevelFilter = logging.log_level.parse().expect("the flag allows only levels");
         let terminal = io::stderr().is_terminal() && !logging.log_json;
         let bar =
             if terminal { bar("{prefix:.bold}\n{wide_bar:.blue/dim}\n{msg}") } else { hidden() };
         // Libraries say much of what peers do wrong, which is routine here. A bad certificate is
         // logged once as the root source's failure, and not again for every call.
-        let quiet = "error,discv5=off,rustls_platform_verifier=off";
-        let filter = EnvFilter::new(format!("{quiet},larkspur={}", logging.log_level));
+        let filter = Targets::new()
+            .with_default(LevelFilter::ERROR)
+            .with_target("discv5", LevelFilter::OFF)
+            .with_target("rustls_platform_verifier", LevelFilter::OFF)
+            .with_target("larkspur", level);
         let above = bar.clone();
-        let log = tracing_subscriber::fmt()
-            .with_env_filter(filter)
+        let log = tracing_subscriber::fmt::layer()
             .with_target(false)
             .log_internal_errors(false)
             .with_writer(move || Above(above.clone()));
+        let subscriber = tracing_subscriber::registry().with(filter);
         if logging.log_json {
-            log.json().flatten_event(true).init();
+            subscriber.with(log.json().flatten_event(true)).init();
         } else {
-            log.with_ansi(terminal).init();
+            subscriber.with(log.with_ansi(terminal)).init();
         }
         Self {
             bar,
