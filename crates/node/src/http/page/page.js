@@ -13,6 +13,13 @@ function element(tag, attributes, ...children) {
   return made;
 }
 
+const MEANINGS = {
+  "Roots held": "How many recent blocks this node can answer reads at",
+  Pivots: "How many different state roots the download was verified against",
+  Healed: "Data fetched to bring what was downloaded earlier up to one root",
+  "Lies caught": "False or malformed messages from peers. None is ever stored",
+};
+
 const count = (number) => number?.toLocaleString("en") ?? "–";
 // Rounded down, so that nothing is 100% before it is done.
 const percent = (share, digits = 0) =>
@@ -62,7 +69,7 @@ function showHeadline(status) {
     : { Stored: size(status.stored_bytes) + whole, Accounts: count(status.verified_accounts), Slots: count(status.verified_slots), Rate: `${size(status.rate)}/s`, "Limited by": LIMITS[status.limit] ?? "–" };
   Object.assign(facts, { Pivots: count(status.pivots), Healed: size(status.heal_bytes), "Lies caught": count(status.lies) });
   show("facts", ...Object.entries(facts).map(([name, value]) =>
-    element("div", {}, element("dt", {}, name), element("dd", {}, value))));
+    element("div", { title: MEANINGS[name] ?? "" }, element("dt", {}, name), element("dd", {}, value))));
 }
 
 // Old pivots are blue and new ones pink, through the larkspur's violet. Green is for what is healed.
