@@ -215,7 +215,9 @@ impl Recorder {
     fn remaining_bytes(&self, snap: &SnapSync, state_bytes: Option<u64>) -> Option<[u64; 3]> {
         let (open, owed) = (snap.accounts().open().share(), snap.debts().free_bytes());
         let claimed = state_bytes.and_then(|whole| whole.checked_sub(snap.stored_bytes()));
-        if let Some(left) = claimed.filter(|_| snap.is_downloading()) {
+        if snap.is_downloading()
+            && let Some(left) = claimed
+        {
             return Some([left; 3]);
         }
         if open == 0.0 {

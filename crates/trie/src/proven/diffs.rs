@@ -132,7 +132,7 @@ impl Target {
 
     /// The local node at `path`, if the peer was sent its fingerprint.
     fn sent_part(&self, path: &Path) -> Option<NodeRef> {
-        self.local.part(path).filter(|_| *path != self.path)
+        if *path == self.path { None } else { self.local.part(path) }
     }
 
     /// Whether the peer was sent a fingerprint that covers any key under `path`.

@@ -102,7 +102,8 @@ impl Display {
 
     /// Logs advice and warnings when they are new, and now and then again.
     fn warn(&mut self, report: &Report) {
-        let advice = report.advice.clone().filter(|_| report.uptime_seconds > GRACE_SECONDS);
+        let advice =
+            if report.uptime_seconds > GRACE_SECONDS { report.advice.clone() } else { None };
         // A warning's figures change all the time, so warnings are only counted.
         let troubles = (advice, report.warnings.len());
         if troubles != self.troubles || self.warned_at.elapsed() >= QUIET_INTERVAL {
