@@ -1,6 +1,6 @@
 //! The parts of a tree that are still to be downloaded.
 //!
-//! Gaps only say where to fetch ranges rather than heal. Nothing is declared whole on their word.
+//! Gaps only say where to fetch ranges rather than heal. Whether a tree is complete is decided by its hash.
 
 use alloy_primitives::B256;
 use alloy_rlp::{BufMut, Decodable, Encodable};
@@ -50,9 +50,9 @@ impl Gaps {
 
     /// Adds the keys of `span`.
     pub fn insert(&mut self, mut span: Span) {
-        let reach = |key: &B256| Span::ALL.after(key).map_or(*key, |rest| rest.first);
-        let from = self.0.partition_point(|gap| reach(&gap.last) < span.first);
-        let to = self.0.partition_point(|gap| gap.first <= reach(&span.last));
+        let next_key = |key: &B256| Span::ALL.after(key).map_or(*key, |rest| rest.first);
+        let from = self.0.partition_point(|gap| next_key(&gap.last) < span.first);
+        let to = self.0.partition_point(|gap| gap.first <= next_key(&span.last));
         if from < to {
             span.first = span.first.min(self.0[from].first);
             span.last = span.last.max(self.0[to - 1].last);

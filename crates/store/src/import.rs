@@ -16,7 +16,7 @@ const BATCH_BYTES: usize = 4 << 20;
 /// About what an account takes in a page.
 const ACCOUNT_BYTES: usize = 56;
 
-/// What stands for an account while its slots fill one batch after another.
+/// Written in place of an account whose slots span several batches, until the account itself comes.
 const PLACEHOLDER: AccountState =
     AccountState { nonce: 0, balance: U256::ZERO, code_hash: EMPTY_CODE };
 
@@ -40,14 +40,13 @@ impl<'a> Import<'a> {
         maintenance: &'a mut Maintenance,
         reader: &'a Reader,
     ) -> Self {
-        let (was_empty, (batch, codes)) = (writer.meta().root == EMPTY_ROOT, Default::default());
         Self {
+            was_empty: writer.meta().root == EMPTY_ROOT,
             writer,
             maintenance,
             reader,
-            was_empty,
-            batch,
-            codes,
+            batch: Batch::default(),
+            codes: Vec::new(),
             bytes: 0,
             last_account: None,
             last_slot: None,
@@ -70,7 +69,8 @@ impl<'a> Import<'a> {
     pub fn account(&mut self, key: B256, nonce: u64, balance: U256, code_hash: B256) -> Result<()> {
         let owns_slots = self.last_slot.is_none_or(|(owner, _)| owner == key);
         require(self.last_account < Some(key) && owns_slots)?;
-        (self.last_account, self.last_slot) = (Some(key), None);
+        self.last_account = Some(key);
+        self.last_slot = None;
         self.batch.push_account(key, AccountState { nonce, balance, code_hash });
         self.added(ACCOUNT_BYTES)
     }
@@ -99,11 +99,15 @@ impl<'a> Import<'a> {
             return Err(Error::Io("only an empty store can be loaded".into()));
         }
         let mut batch = mem::take(&mut self.batch);
-        self.last_slot.inspect(|(owner, _)| batch.push_account(*owner, PLACEHOLDER));
+        if let Some((owner, _)) = self.last_slot {
+            batch.push_account(owner, PLACEHOLDER);
+        }
         batch.set_codes(mem::take(&mut self.codes));
         let (changes, mut meta) = plan(self.writer, &batch.write_set(StorageRoots::Computed))?;
         // Its code may come long before the accounts that name it.
-        (meta.gaps, meta.released_code_bytes, self.bytes) = (gaps, 0, 0);
+        meta.gaps = gaps;
+        meta.released_code_bytes = 0;
+        self.bytes = 0;
         self.writer.apply(changes, meta, Durability::Later)?;
         self.reader.publish(self.writer.view());
         self.writer.expire();

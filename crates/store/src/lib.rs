@@ -1,8 +1,8 @@
 //! The state on disk: pages in append-only files, held roots, debts and checkpoints.
 //!
 //! **Every hash in the store is computed from the leaves in the store.** Whatever has been written,
-//! from however many pivots, the local tree is a whole trie of those leaves, and an account whose
-//! storage or code does not match it is a [`Debt`], committed with it. So the store is whole at a
+//! from however many pivots, the local tree is a valid trie of those leaves, and an account whose
+//! storage or code does not match it is a [`Debt`], committed with it. So the store is complete at a
 //! root exactly when [`Store::root`] is that root and no debt is open.
 //!
 //! The truth is the *log*: checksummed records that say where they belong and are never

@@ -26,7 +26,7 @@ pub(crate) struct Meta {
     /// maintenance changes nothing that the store says of its state.
     pub swept_code_bytes: u64,
     /// Accounts that were lost to damage while the pages of their storage were not, ascending. An
-    /// account that is fetched again takes its tree back. The rest go once the store is whole.
+    /// account that is fetched again takes its tree back. The rest go once the store is complete.
     pub orphans: Vec<B256>,
     /// Accounts that may lack code and have no debt for it yet. A repair leaves them here when too
     /// many accounts name the code that was lost.
@@ -106,7 +106,7 @@ impl Commit {
     }
 }
 
-/// What stands for the commit record with this body, and so for all those before it.
+/// The hash of a commit record's body. That has the hash of the commit before it, so they form a chain.
 pub(crate) fn digest(body: &[u8]) -> u64 {
     XxHash3_64::oneshot(body)
 }

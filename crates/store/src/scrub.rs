@@ -22,7 +22,7 @@ const MIN_STRETCH_BYTES: u64 = 512 << 20;
 /// Pages that are passed under one lock of the index, so that the writer waits little.
 const WALKED_TOGETHER: usize = 4096;
 
-/// What is read between two questions whether to go on: about a megabyte in a scrub, and enough to
+/// The records that are read between two calls of `go_on`: about a megabyte in a scrub, and enough to
 /// keep a fast device busy in a check.
 const SCRUB_ROUND: usize = 3 * READ_TOGETHER;
 const CHECK_ROUND: usize = 256 * READ_TOGETHER;
@@ -54,25 +54,24 @@ impl Live {
 impl Shared {
     /// All that is `wanted` of what the index names, by where it starts.
     pub(crate) fn live(&self, wanted: impl Fn(&Live) -> bool) -> Vec<Live> {
-        let (mut found, mut walk) = (Vec::new(), Walk::all());
+        let mut found = Vec::new();
+        let mut walk = Walk::all();
         let mut visit = |live| {
             if wanted(&live) {
                 found.push(live);
             }
         };
         while !walk.is_done() {
-            let mut walked = 0;
-            walk.advance(&self.index.read(), |page| {
-                walked += 1;
-                if walked <= WALKED_TOGETHER {
-                    visit(Live::Page(page));
-                }
-                walked <= WALKED_TOGETHER
-            });
+            let pages = walk.next_pages(&self.index.read(), WALKED_TOGETHER);
+            for page in pages {
+                visit(Live::Page(page));
+            }
         }
         // These come last, since a page can become held during the walk.
         self.index.read().held_pages(|page| visit(Live::Held(page)));
-        self.index.read().codes().iter().for_each(|(hash, at)| visit(Live::Code(*hash, *at)));
+        for (hash, at) in self.index.read().codes() {
+            visit(Live::Code(*hash, *at));
+        }
         found.sort_unstable_by_key(Live::start);
         found
     }

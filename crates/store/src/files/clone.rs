@@ -17,7 +17,8 @@ impl Log {
     pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
         let _names = self.lock_names();
         self.sync()?;
-        let (end, clone) = (self.durable(), self.folder().beside(dir));
+        let end = self.durable();
+        let clone = self.folder().beside(dir);
         clone.make()?;
         // The mark goes first, so that a clone that was cut short says that it is damaged.
         self.write_mark(&*clone.create(Name::Mark)?, end)?;
@@ -40,7 +41,8 @@ impl Log {
 }
 
 fn copy(file: &dyn File, len: u64, to: &Folder, name: Name) -> Result<()> {
-    let (copy, mut buffer) = (to.create(name)?, Vec::new());
+    let copy = to.create(name)?;
+    let mut buffer = Vec::new();
     for offset in (0..len).step_by(COPY_BYTES as usize) {
         buffer.resize(COPY_BYTES.min(len - offset) as usize, 0);
         file.read_at(&mut buffer, offset)?;

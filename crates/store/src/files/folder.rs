@@ -10,7 +10,7 @@ use super::retry::FailedReads;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
 
-/// A file that only the first format has, which was a RocksDB database.
+/// Files that only the first format has, which was a RocksDB database.
 const FIRST_FORMAT_FILES: [&str; 2] = ["CURRENT", "IDENTITY"];
 
 /// A file of the store.
@@ -50,7 +50,7 @@ impl Folder {
         Self { fs, dir: dir.into(), is_read_only: false, failed_reads: Arc::default() }
     }
 
-    /// The same, but not even a test of its device may write to it.
+    /// A read-only folder is never written to, not even to probe its device.
     pub(crate) fn read_only(self, is_read_only: bool) -> Self {
         Self { is_read_only, ..self }
     }

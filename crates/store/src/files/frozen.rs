@@ -31,10 +31,12 @@ pub(crate) struct Frozen {
 
 impl Frozen {
     pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
-        let (folder, mut logs) = (Folder::new(fs.clone(), dir), BTreeMap::new());
+        let folder = Folder::new(fs.clone(), dir);
+        let mut logs = BTreeMap::new();
         for _ in 0..TRIES {
             let Some((mark, mark_file)) = read_mark(&folder)? else { continue };
-            let (end, mut present) = (mark.position, BTreeMap::new());
+            let end = mark.position;
+            let mut present = BTreeMap::new();
             for number in folder.log_numbers()?.into_iter().filter(|number| *number <= end.file) {
                 let file = match logs.remove(&number) {
                     Some(file) => Some(file),
@@ -117,8 +119,8 @@ impl FileSystem for Frozen {
         self.fs.rename(from, to)
     }
 
-    /// A clone copies what it cannot link: a file of the log that has been removed since, and the
-    /// snapshot, whose name may be a newer one's by now.
+    /// Refuses to link the snapshot, since the writer may have replaced it under the same name. A clone
+    /// then copies the one that is open, as it does with a file of the log that has been removed.
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
         if from == self.snapshot {
             return Err(io::ErrorKind::Unsupported.into());

@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(400);
 /// A device that has just failed a read is likely to fail another, so one retry proves little.
 const RETRIES: usize = 3;
 
-/// A device whose errors have passed this many times in a row is not believed at all.
+/// After this many attempts that each met a transient error, the device counts as failed.
 const ATTEMPTS: usize = 3;
 
 /// The reads that have failed since [`Folder::read_until_sure`] began an attempt.
@@ -53,7 +53,7 @@ impl Folder {
         Err(Error::Damaged(format!("a record cannot be read: {error}")))
     }
 
-    /// Runs `look`, which must write nothing, until it has met no read error that passes.
+    /// Runs `look`, which must write nothing, again and again until it has met no transient read error.
     pub(crate) fn read_until_sure<T>(&self, mut look: impl FnMut() -> Result<T>) -> Result<T> {
         for _ in 0..ATTEMPTS {
             *self.failed_reads.lock() = Some(Vec::new());
@@ -76,8 +76,8 @@ impl Folder {
         Ok(true)
     }
 
-    /// Whether the device gives the first byte of any file. A few bad sectors can cover those of a
-    /// small store, so the last to be tried is a new one.
+    /// Whether the device can read the first byte of any file. In a small store a few bad sectors can
+    /// cover all of those, so as a last resort it writes a new file and reads that.
     fn reads_anything(&self) -> Result<bool> {
         let logs = self.log_numbers()?.into_iter().map(Name::Log);
         for name in [Name::Mark, Name::Snapshot].into_iter().chain(logs) {

@@ -46,7 +46,8 @@ impl<'a> Scanner<'a> {
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {
-        let (start, salt) = (self.at, self.salt);
+        let start = self.at;
+        let salt = self.salt;
         if start.offset >= self.end {
             return Ok(None);
         }
@@ -84,7 +85,8 @@ impl<'a> Scanner<'a> {
         let start = u64::from(self.window_start);
         if unless_damaged(self.folder.read(self.file, &mut self.window, start))?.is_none() {
             // No read crosses the edge of a sector, so that a bad one costs nothing of the next.
-            let (mut rest, mut offset) = (&mut self.window[..], start);
+            let mut rest = &mut self.window[..];
+            let mut offset = start;
             while !rest.is_empty() {
                 let sector;
                 let len = SECTOR_BYTES - offset as usize % SECTOR_BYTES;

@@ -35,7 +35,9 @@ impl Cleaning {
         let is_inside = |record: &Location| files.contains(&record.start.file);
         let mut pages = Vec::new();
         Walk::all().advance(&index, |IndexedPage { tree, path, stored, .. }| {
-            pages.extend(stored.records().find(is_inside).map(|record| (record, (tree, path))));
+            if let Some(record) = stored.records().find(is_inside) {
+                pages.push((record, (tree, path)));
+            }
             true
         });
         let codes = index.codes().iter().filter(|(_, record)| is_inside(record));
@@ -68,7 +70,9 @@ impl Cleaning {
         while (changes.records.len() as u64) < bytes
             && let Some((_, hash)) = self.codes.pop()
         {
-            writer.shared().code(&hash)?.inspect(|code| changes.add_code(hash, code));
+            if let Some(code) = writer.shared().code(&hash)? {
+                changes.add_code(hash, &code);
+            }
         }
         if changes.records.len() > 0 {
             writer.apply(changes, writer.meta().clone(), Durability::Now)?;
@@ -104,7 +108,8 @@ impl Cleaning {
         places: &[(Location, (Tree, Path))],
         out: &mut Changes,
     ) -> Result<()> {
-        let (shared, mut whole) = (writer.shared(), Vec::new());
+        let shared = writer.shared();
+        let mut whole = Vec::new();
         let is_inside = |record: &Location| self.files.contains(&record.start.file);
         for &(_, (tree, path)) in places.iter().rev() {
             let Slot::Page { node, stored } = shared.index.read().slot(tree, &path) else {

@@ -21,7 +21,7 @@ use crate::write::{Changes, Durability, Writer};
 #[derive(Debug)]
 pub(super) struct Collection {
     began_at: Version,
-    /// The released code that it accounts for.
+    /// [`Meta::released_code_bytes`] when it began.
     released_bytes: u64,
     walk: Walk,
 }
@@ -82,8 +82,7 @@ impl Collection {
             writer.meta().released_code_bytes.saturating_sub(self.released_bytes);
         let swept_code_bytes = writer.meta().swept_code_bytes + dropped_bytes;
         let meta = Meta { released_code_bytes, swept_code_bytes, ..writer.meta().clone() };
-        writer
-            .apply(Changes { dropped_codes, ..Changes::default() }, meta, Durability::Now)
-            .map(drop)
+        writer.apply(Changes { dropped_codes, ..Changes::default() }, meta, Durability::Now)?;
+        Ok(())
     }
 }

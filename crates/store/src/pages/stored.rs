@@ -34,6 +34,14 @@ impl Stored {
         Self([pack(base), delta.map_or([0; 11], pack)])
     }
 
+    /// The page whose newest record is `record`: a delta over `base`, or else a base itself.
+    pub(crate) fn of_record(record: Location, base: Option<Location>) -> Self {
+        match base {
+            Some(base) => Self::new(base, Some(record)),
+            None => Self::new(record, None),
+        }
+    }
+
     #[inline]
     fn unpack([start @ .., low, middle, high]: [u8; 11]) -> Option<Location> {
         let len = NonZeroU32::new(u32::from_le_bytes([low, middle, high, 0]))?;

@@ -1,4 +1,4 @@
-//! Checking a whole state against its root, from the disk alone.
+//! Checking a complete state against its root, from the disk alone.
 //!
 //! Every leaf is read and rehashed, every hash that is kept is compared with what its leaves give,
 //! and every account's storage and code are checked in turn.
@@ -17,7 +17,7 @@ use crate::{Error, Result};
 /// The share of an audit's time that goes to rehashing pages, for its progress.
 const PAGES_SHARE: f64 = 0.8;
 
-/// What an audit found whole.
+/// The state that an audit has checked.
 #[derive(Clone, Debug)]
 pub struct Audit {
     /// The header whose root was checked.
@@ -28,19 +28,23 @@ pub struct Audit {
     pub slots: u64,
 }
 
-/// Checks that the store is whole at `header`.
+/// Checks that the store is complete at `header`.
 pub(crate) fn audit(
     writer: &Writer,
     header: TrustedHeader,
     progress: &dyn Fn(f64),
 ) -> Result<Audit> {
-    let (shared, mut walk, mut done_bytes) = (writer.shared(), Walk::all(), 0);
+    let shared = writer.shared();
+    let mut walk = Walk::all();
+    let mut done_bytes = 0;
     let mut audit = Audit { header, accounts: 0, slots: 0 };
     while !walk.is_done() {
         let check = |page: &IndexedPage, raw: Result<RawPage>| Ok((*page, check_page(page, raw?)?));
         for (page, Contents { leaves, inline_slots, .. }) in shared.map_pages(&mut walk, check)? {
-            *if page.tree == Tree::Accounts { &mut audit.accounts } else { &mut audit.slots } +=
-                leaves;
+            match page.tree {
+                Tree::Accounts => audit.accounts += leaves,
+                Tree::Storage(_) => audit.slots += leaves,
+            }
             audit.slots += inline_slots;
             done_bytes += page.stored.bytes();
         }
@@ -87,7 +91,8 @@ impl Contents {
     pub(super) fn of(page: &Page) -> Result<Self> {
         let bytes_of =
             |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
-        let (mut inline_slots, mut bytes) = (0, bytes_of(page));
+        let mut inline_slots = 0;
+        let mut bytes = bytes_of(page);
         for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
             let slots = Page::of_inline(page.inline(entry))?;
             inline_slots += slots.entries().len() as u64;

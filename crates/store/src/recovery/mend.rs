@@ -82,7 +82,8 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
     writer.apply(changes, meta.clone(), Durability::Later)?;
 
-    let (index, mut debts) = (writer.shared().index.read(), BTreeMap::new());
+    let index = writer.shared().index.read();
+    let mut debts = BTreeMap::new();
     for (_, path) in lost.iter().filter(|(tree, _)| *tree == Tree::Accounts) {
         let owners = index.trees(Tree::Storage(*path.first_key())).filter_map(|it| it.0.account());
         meta.orphans.extend(owners.take_while(|account| path.covers(account)));
@@ -108,7 +109,7 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     writer.apply(changes, Meta { repairing: false, ..meta }, Durability::Now).map(drop)
 }
 
-/// What an account owes, if the store has it, by its page and the index.
+/// Works out an account's debt afresh, from its page and the index.
 fn debt_of(writer: &Writer, index: &Index, account: B256) -> Result<Option<Debt>> {
     let Some(page) = Walk::accounts(account).next_pages(index, 1).pop() else { return Ok(None) };
     let page = RawPage::read(&writer.shared().log, &page)?.decode()?;

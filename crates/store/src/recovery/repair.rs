@@ -24,13 +24,13 @@ use crate::shared::Shared;
 use crate::write::{Changes, Draft, Durability, Writer, write_drafts};
 use crate::{Error, Options, Result};
 
-/// So many of the lost pages and of the faults in the log are named in a report.
+/// A report names at most this many lost pages, and as many faults in the log.
 const NAMED: usize = 4;
 
-/// A repair drops this much in any case, which is two of the smallest files.
+/// A repair may always drop this much, which is two of the smallest files.
 pub(crate) const LITTLE_BYTES: u64 = 8 << 20;
 
-/// Beyond that it drops no more than one part in so many of the log, which is about four files.
+/// Beyond that it drops at most a sixteenth of the log, which is about four files.
 const MUCH_DIVISOR: u64 = 16;
 
 /// What a repair found. Its display is a sentence for the operator.
@@ -95,16 +95,20 @@ pub(crate) fn repair(
 
     let listing = list_debts(&shared, B256::ZERO, writer.debts(), go_on)?;
     let mut debts = Debts::default();
-    listing.debts.into_iter().for_each(|(account, debt)| debts.set(account, Some(debt)));
+    for (account, debt) in listing.debts {
+        debts.set(account, Some(debt));
+    }
     let index = shared.index.read();
     let mut orphans =
         Vec::from_iter(index.trees(Tree::Accounts).filter_map(|(tree, _)| tree.account()));
     orphans.retain(|account| listing.owners.binary_search(account).is_err());
-    let (root, unlisted) = (index.root_hash(Tree::Accounts), listing.unlisted);
+    let root = index.root_hash(Tree::Accounts);
+    let unlisted = listing.unlisted;
     drop(index);
     let mut meta = Meta { root, orphans, unlisted, repairing: false, ..writer.meta().clone() };
     if root != writer.meta().root || !debts.is_empty() {
-        (meta.stored_bytes, meta.swept_code_bytes) = (repair.kept_bytes, 0);
+        meta.stored_bytes = repair.kept_bytes;
+        meta.swept_code_bytes = 0;
     }
     if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
         // The store is whole without these trees, so no heal will come that could take them back.
@@ -124,10 +128,8 @@ fn drop_damage(
 ) -> Result<(Replayed, Repair)> {
     let mut replayed = replay(folder, options, OnDamage::GoOn)?;
     let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
-    let (mut repair, mut lost) = (
-        Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() },
-        Vec::new(),
-    );
+    let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
+    let mut lost = Vec::new();
     if torn.mark {
         repair.log_damage.push("its file `mark` cannot be read".into());
     }
@@ -141,7 +143,9 @@ fn drop_damage(
         if let Some(code) = code.filter(|code| keccak256(code) == hash) {
             repair.kept_bytes += code.len() as u64;
         } else {
-            lost.extend(shared.index.write().set_code(hash, None));
+            if let Some(record) = shared.index.write().set_code(hash, None) {
+                lost.push(record);
+            }
             repair.lost_codes.push(hash);
         }
     }
@@ -195,12 +199,15 @@ fn drop_bad_pages(
         if let Some(contents) = unless_damaged(raw.and_then(|raw| check(page, raw)))? {
             return Ok((contents.bytes, None));
         }
-        let left =
-            if page.stored.delta().is_some() { unless_damaged(base_alone(page))? } else { None };
-        let (left, bytes) = left.unzip();
-        Ok((bytes.unwrap_or(0), Some((*page, left))))
+        if page.stored.delta().is_some()
+            && let Some((left, bytes)) = unless_damaged(base_alone(page))?
+        {
+            return Ok((bytes, Some((*page, Some(left)))));
+        }
+        Ok((0, Some((*page, None))))
     };
-    let (mut walk, mut sound_bytes) = (Walk::all(), 0);
+    let mut walk = Walk::all();
+    let mut sound_bytes = 0;
     while !walk.is_done() {
         if !go_on() {
             return Err(interrupted());
@@ -210,7 +217,12 @@ fn drop_bad_pages(
             let Some((bad, left)) = damage else { continue };
             let slot = left.map_or(Slot::Empty, |page| page.slot());
             shared.index.write().set(bad.tree, &bad.path, slot, Undo::Replace);
-            lost.extend(bad.stored.records().skip(usize::from(left.is_some())));
+            if left.is_none() {
+                lost.push(bad.stored.base());
+            }
+            if let Some(delta) = bad.stored.delta() {
+                lost.push(delta);
+            }
             repair.lost_pages.push((bad.tree, bad.path));
         }
     }
@@ -219,7 +231,8 @@ fn drop_bad_pages(
 
 /// The changes that put in the place of each of these branches the one page that is left under it.
 fn move_up(writer: &Writer, branches: &[(Tree, Path)]) -> Result<Changes> {
-    let (shared, mut changes) = (writer.shared(), Changes::default());
+    let shared = writer.shared();
+    let mut changes = Changes::default();
     let index = shared.index.read();
     for &(tree, path) in branches {
         let draft =

@@ -38,29 +38,25 @@ pub(super) enum Mark {
 impl LogFiles {
     /// Unless it is `read_only`, all that is read from the files afterwards is durable.
     pub(super) fn open(folder: &Folder, read_only: bool) -> Result<Self> {
-        let (mut files, mut headers) = (BTreeMap::new(), BTreeMap::new());
+        let mut files = BTreeMap::new();
         for number in folder.log_numbers()? {
-            files.extend(folder.open(Name::Log(number))?.map(|file| (number, file)));
-        }
-        for last in files.values().rev().filter(|_| !read_only) {
-            // After a kill the last writes are in the page cache alone. What is served from them,
-            // and what is removed because of them, must not outlast them.
-            last.sync()?;
-            folder.sync()?;
-            // If an earlier sync failed, Linux has kept its bytes in the cache and calls them
-            // clean. They are not on the disk, though this sync has succeeded.
-            last.drop_cache()?;
-            // A file without a header may be left from an earlier crash, and be no part of the log.
-            if Header::read(folder, last)?.is_some() {
-                break;
+            if let Some(file) = folder.open(Name::Log(number))? {
+                files.insert(number, file);
             }
         }
+        if !read_only {
+            sync_last_file(folder, &files)?;
+        }
+        let mut headers = BTreeMap::new();
         for (number, file) in &files {
-            headers.extend(Header::read(folder, file)?.map(|header| (*number, header)));
+            if let Some(header) = Header::read(folder, file)? {
+                headers.insert(*number, header);
+            }
         }
         let header = |file: Option<_>| file.map_or(Ok(None), |file| Header::read(folder, &file));
         let mark_file = folder.open(Name::Mark)?;
-        let (mark, snapshot) = (header(mark_file.clone())?, header(folder.open(Name::Snapshot)?)?);
+        let mark = header(mark_file.clone())?;
+        let snapshot = header(folder.open(Name::Snapshot)?)?;
         let identity = headers.values().next_back().copied().or(snapshot).or(mark);
         let is_ours =
             |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
@@ -115,8 +111,8 @@ impl LogFiles {
         }
         let start = self.synced.max(Position { file: number, offset: HEADER_BYTES });
         let salt = self.identity.map_or(0, |identity| identity.salt);
-        let (mut scanner, mut end) =
-            (Scanner::new(&self.folder, file, salt, start, size), start.offset);
+        let mut scanner = Scanner::new(&self.folder, file, salt, start, size);
+        let mut end = start.offset;
         while let Some(Found::Record(location, kind, _)) = scanner.next()? {
             if kind == RecordKind::Commit {
                 end = location.end() as u32;
@@ -124,4 +120,22 @@ impl LogFiles {
         }
         Ok(end)
     }
+}
+
+/// Makes sure that what is read from the last file of the log is on the disk.
+fn sync_last_file(folder: &Folder, files: &BTreeMap<u32, Arc<dyn File>>) -> Result<()> {
+    for last in files.values().rev() {
+        // After a kill the last writes are only in the page cache. They must be durable before a
+        // root is served from them, or the records that they replaced are removed.
+        last.sync()?;
+        folder.sync()?;
+        // If an earlier sync failed, Linux has kept its bytes in the cache and calls them
+        // clean. They are not on the disk, though this sync has succeeded.
+        last.drop_cache()?;
+        // A file without a header may be left from an earlier crash, and be no part of the log.
+        if Header::read(folder, last)?.is_some() {
+            break;
+        }
+    }
+    Ok(())
 }

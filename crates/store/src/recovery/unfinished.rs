@@ -35,7 +35,8 @@ impl UnfinishedHeal {
         if self.is_empty() {
             return Ok(0);
         }
-        let (mut changes, mut bytes) = (Changes::default(), 0);
+        let mut changes = Changes::default();
+        let mut bytes = 0;
         let mut in_file = |record: Location| {
             bytes += record.bytes() as usize;
             record.start.offset as usize..record.end() as usize
@@ -46,9 +47,14 @@ impl UnfinishedHeal {
                     if !writer.shared().index.read().has_base_of(tree, &path, &stored) {
                         return Err(Error::Damaged("a delta of its last heal has no page".into()));
                     }
-                    let base = stored.delta().map(|_| stored.base());
-                    let record = in_file(stored.delta().unwrap_or(stored.base()));
-                    let content = Content::Page { node, base, record };
+                    let content = match stored.delta() {
+                        Some(delta) => Content::Page {
+                            node,
+                            base: Some(stored.base()),
+                            record: in_file(delta),
+                        },
+                        None => Content::Page { node, base: None, record: in_file(stored.base()) },
+                    };
                     changes.pages.push(PageChange { tree, path, content, revert: None });
                 }
                 Logged::Slot(tree, path, _) => {

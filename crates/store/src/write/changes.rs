@@ -24,8 +24,7 @@ impl Content {
     /// Its slot in the index, once the records have been written at `start`.
     pub(super) fn slot(&self, start: Position) -> Slot {
         let Self::Page { node, base, record } = self else { return Slot::Empty };
-        let record = start.locate(record.clone());
-        let stored = Stored::new(base.unwrap_or(record), base.map(|_| record));
+        let stored = Stored::of_record(start.locate(record.clone()), *base);
         Slot::Page { node: *node, stored }
     }
 }

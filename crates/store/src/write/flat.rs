@@ -16,7 +16,8 @@ const SAMPLED_PAGES: usize = 256;
 pub(super) fn flat_bytes_of_pages(log: &Log, pages: &[IndexedPage]) -> Result<u64> {
     let sample = pages.iter().step_by(pages.len().div_ceil(SAMPLED_PAGES).max(1));
     RawPage::prefetch(log, sample.clone().map(|page| page.stored));
-    let (mut sample_flat, mut sample_stored) = (0, 0);
+    let mut sample_flat = 0;
+    let mut sample_stored = 0;
     for indexed @ IndexedPage { stored, .. } in sample {
         // Damage to a page that is being dropped is no reason to fail the write.
         let page = unless_damaged(RawPage::read(log, indexed).and_then(|raw| Ok(raw.decode()?)))?;

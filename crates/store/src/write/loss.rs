@@ -20,7 +20,8 @@ pub(crate) fn plan_loss(writer: &Writer, lost: &BTreeSet<(Tree, Path)>) -> Resul
     let index = writer.shared().index.read();
     let mut planner = Planner::new(writer, &index, StorageRoots::Named);
     loop {
-        let (mut changes, mut above) = (Changes::default(), None::<(Tree, Path)>);
+        let mut changes = Changes::default();
+        let mut above = None::<(Tree, Path)>;
         // A branch sorts before all that is under it.
         for &(tree, path) in lost.union(&planner.merges) {
             if above.is_some_and(|above| above.0 == tree && above.1.leads_to(&path)) {

@@ -51,7 +51,8 @@ impl Space {
         for (number, file) in log.files() {
             space.files.insert(number, FileUse { bytes: file.size()?, ..FileUse::default() });
         }
-        let (mut lost, mut pages) = (None, 0);
+        let mut lost = None;
+        let mut pages = 0;
         let mut add = |record: Location| match space.files.get(&record.start.file) {
             Some(file) if record.end() <= file.bytes && record.bytes() <= file.garbage_bytes() => {
                 space.add(record)

@@ -1,7 +1,7 @@
 //! Making planned changes: the one place where the log grows and the index changes.
 //!
-//! A write is its records and then one commit record, so after a crash it is there whole or not at
-//! all. Readers see it only once the index has all of it.
+//! A write is its records and then one commit record, so a crash leaves all of it or
+//! none. Readers see it only once the index has all of it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -156,7 +156,8 @@ impl Writer {
                 "the store has run out of versions, and must be reopened".into(),
             ));
         }
-        let (log, mut records) = (&self.shared.log, std::mem::take(&mut changes.records));
+        let log = &self.shared.log;
+        let mut records = std::mem::take(&mut changes.records);
         let differs =
             |change: &&DebtChange| self.debts.get(&change.account) != change.debt.as_ref();
         let debt = |change: &DebtChange| AccountDebt {
@@ -197,11 +198,12 @@ impl Writer {
                 self.shared.index.write().show(*account);
             }
         }
-        commit
-            .debts
-            .into_iter()
-            .for_each(|AccountDebt { account, debt }| self.debts.set(account, debt));
-        self.named_codes.iter_mut().for_each(|named| named.extend(&changes.named_codes));
+        for AccountDebt { account, debt } in commit.debts {
+            self.debts.set(account, debt);
+        }
+        if let Some(named) = &mut self.named_codes {
+            named.extend(&changes.named_codes);
+        }
         self.meta = commit.meta;
         self.versions.push_back(Arc::new(self.version() + 1));
     }
@@ -210,7 +212,8 @@ impl Writer {
     fn install(&mut self, changes: &Changes, start: Position) {
         let index = &self.shared.index;
         index.write().begin_version();
-        let (mut branches, mut done) = (changes.branches.iter().peekable(), 0);
+        let mut branches = changes.branches.iter().peekable();
+        let mut done = 0;
         for pages in changes.pages.chunks(SET_TOGETHER) {
             index.read().warm(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
             let mut index = index.write();
@@ -243,14 +246,19 @@ impl Writer {
         for (hash, location) in added.chain(changes.dropped_codes.iter().map(|hash| (*hash, None)))
         {
             let old = index.write().set_code(hash, location);
-            old.into_iter().for_each(|old| self.space.release_code(old));
-            location.into_iter().for_each(|new| self.space.add_code(new));
+            if let Some(old) = old {
+                self.space.release_code(old);
+            }
+            if let Some(new) = location {
+                self.space.add_code(new);
+            }
         }
     }
 
-    /// Adds to `changes` that the storage of the orphans of `meta` goes, and notes that in `meta`.
+    /// Adds the deletion of all orphaned storage to `changes`, and updates `meta` to match.
     pub(crate) fn drop_orphans(&self, meta: &mut Meta, changes: &mut Changes) -> Result<()> {
-        let (index, mut pages) = (self.shared.index.read(), Vec::new());
+        let index = self.shared.index.read();
+        let mut pages = Vec::new();
         for tree in meta.orphans.drain(..).map(Tree::Storage) {
             pages_under(&index, (tree, Path::ROOT), index.root(tree), |page| pages.push(page));
             changes.clear(tree, Path::ROOT);
