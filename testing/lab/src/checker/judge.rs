@@ -193,7 +193,11 @@ impl VisitCheck<'_> {
             let slowest = &mut self.judge.findings.stalled_status_ms;
             *slowest = (*slowest).max(Some(status_ms));
         }
-        case.heard |= before.is_some();
+        if let Some(status) = before {
+            case.heard = true;
+            let most = &mut self.judge.findings.roots_given_up;
+            *most = status.roots_given_up.max(*most);
+        }
         // A failed write closes the store, and opening it again is as good as a restart.
         let synced = before.as_ref().is_some_and(|status| status.state == State::Synced);
         case.serves = (case.serves || synced) && !case.faults.contains(&Action::DiskFull);

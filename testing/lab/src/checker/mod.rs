@@ -94,4 +94,7 @@ pub struct Findings {
     pub head: u64,
     /// The longest that `/status` took while the node's disk was stalled, if one was.
     pub stalled_status_ms: Option<u64>,
+    /// The most roots of the window that any node had dropped for lack of memory or disk.
+    #[serde(default)]
+    pub roots_given_up: u64,
 }

@@ -22,6 +22,9 @@ pub(super) struct Status {
     pub oldest: Option<u64>,
     /// The number from which on it holds every root.
     pub unbroken_from: Option<u64>,
+    /// How many roots of the window it has dropped for lack of memory or disk.
+    #[serde(default)]
+    pub roots_given_up: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

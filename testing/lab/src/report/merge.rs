@@ -88,6 +88,7 @@ impl Report {
             peers: run.peers(),
             checks: sum_counts(run.findings().map(|findings| &findings.counts)),
             stalled_status_ms: run.findings().filter_map(|f| f.stalled_status_ms).max(),
+            roots_given_up: run.findings().map(|f| f.roots_given_up).max().unwrap_or(0),
             scenario: run.scenario.clone(),
         })
     }

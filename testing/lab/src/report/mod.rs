@@ -57,6 +57,7 @@ pub(crate) struct Report {
     peers: Vec<Peer>,
     checks: BTreeMap<String, u64>,
     stalled_status_ms: Option<u64>,
+    roots_given_up: u64,
     scenario: Scenario,
 }
 

@@ -175,6 +175,13 @@ impl fmt::Display for Report {
         if let Some(ratio) = self.peak_disk_ratio.filter(|ratio| *ratio > 0.0) {
             writeln!(f, "Largest data folder: 128 MiB and {ratio:.3} times the flat size")?;
         }
+        if self.roots_given_up > 0 {
+            writeln!(
+                f,
+                "A node gave up {} roots of its window to save space",
+                self.roots_given_up
+            )?;
+        }
         if let Some((joiner, read)) =
             self.joiners.iter().find_map(|j| Some((j, j.first_read.as_ref()?)))
         {

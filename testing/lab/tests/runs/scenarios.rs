@@ -19,6 +19,7 @@ fn run(name: &str, flags: &str, code: i32) -> Value {
 fn pass(name: &str) -> Value {
     let report = run(name, "", 0);
     assert_eq!(report["ok"], true);
+    assert_eq!(report["roots_given_up"], 0, "a node did not hold its full window");
     for fault in report["faults"].as_array().unwrap() {
         assert!(fault["strikes"][0].is_object(), "{fault} never struck");
     }

@@ -64,6 +64,7 @@ impl Node {
             number: Some(number),
             oldest: Some(WINDOW.oldest),
             unbroken_from: Some(WINDOW.oldest),
+            roots_given_up: 0,
         };
         let (before, after) = (Some(status.clone()), Some(status));
         let (first, last) = (Some(number), Some(number));
@@ -155,6 +156,18 @@ impl Node {
 
 fn not_held() -> Answer {
     Answer::Error { code: -32001, message: "not held".into() }
+}
+
+#[test]
+fn the_most_roots_that_a_node_has_given_up_are_reported() {
+    let node = Node::new();
+    let mut judge = node.judge();
+    for roots in [0, 3, 1] {
+        let mut visit = node.visit(WINDOW.newest);
+        visit.before.as_mut().unwrap().roots_given_up = roots;
+        judge.hear(0, &visit);
+    }
+    assert_eq!(judge.findings().roots_given_up, 3);
 }
 
 #[test]
