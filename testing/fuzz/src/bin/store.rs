@@ -78,7 +78,10 @@ static SOUND: LazyLock<[SimFs; 2]> = LazyLock::new(|| {
     let mut store = disk.open_store(options()).unwrap();
     store.import().finish().unwrap();
     for round in 0..8 {
-        let root = store.roll_forward(&[block(round, 1 + usize::from(round) * 2)], Default::default()).unwrap().root;
+        let root = store
+            .roll_forward(&[block(round, 1 + usize::from(round) * 2)], Default::default())
+            .unwrap()
+            .root;
         let header = Header { number: round.into(), root, ..Header::default() };
         store.declare(TrustedHeader::vouched(header, key(round))).unwrap();
     }
