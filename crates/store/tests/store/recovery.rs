@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
-use larkspur_chain::{AccountChange, Block};
+use larkspur_chain::{AccountChange, Block, Header, TrustedHeader};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
@@ -157,6 +157,23 @@ fn a_block_does_not_give_a_new_account_the_orphaned_storage_of_an_old_one() {
         let view = store.reader().at(&header.root).unwrap();
         assert_eq!(view.slot(&DESTROYED, &key(0)), Ok(U256::ZERO));
     }
+}
+
+#[test]
+fn orphaned_storage_is_gone_when_a_heal_ends_at_a_later_root() {
+    let code = Bytes::from(vec![0xab; 999]);
+    let mut store = with_orphan(&code).open_store(layout::options()).unwrap();
+    let block = Block { accounts: vec![change(key(4), [], &[])], codes: Vec::new() };
+    store.roll_forward(&[block], Default::default()).unwrap();
+    store.write(&Proven::from_codes(vec![code])).unwrap();
+    let header = Header {
+        number: store.base().unwrap().number + 1,
+        root: store.root(),
+        ..Header::default()
+    };
+    store.declare(TrustedHeader::vouched(header, B256::ZERO)).unwrap();
+    assert_eq!(store.reader().working().slot(&DESTROYED, &key(0)), Ok(U256::ZERO));
+    store.audit(|_| {}).unwrap();
 }
 
 #[test]
