@@ -4,7 +4,7 @@
 //!
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
 //! - `connection` drives that over one socket, and `handle` is the part of it that other threads see;
-//! - `limits` charges each connection for the memory, processor time and bandwidth that it takes;
+//! - [`limits`] charges each connection for the memory, processor time and bandwidth that it takes;
 //! - `discovery` finds nodes by discv5;
 //! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
 //! - `listener` and `dialler` start connections, and `hub` holds what all these tasks share.
@@ -24,7 +24,7 @@ mod event;
 mod handle;
 mod hub;
 mod identity;
-mod limits;
+pub mod limits;
 mod listener;
 mod network;
 mod node_url;

@@ -4,11 +4,12 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use larkspur_lab::{chain, dump, ideal, link, peer, projection, runner, scenario};
-use larkspur_simulator as simulator;
+use larkspur_simulator::{self as simulator, CountingAllocator};
+use mimalloc::MiMalloc;
 
 /// The node's own, since the chain and the bad peers are nodes too.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CountingAllocator<MiMalloc> = CountingAllocator(MiMalloc);
 
 /// The exit code for a wrong scenario or command line, which is also clap's.
 const BAD_INPUT: u8 = 2;

@@ -46,7 +46,7 @@ pub(crate) struct Chain {
     pub(crate) vouched: TrustedHeader,
     /// The size of the first state, as a store counts it.
     pub(crate) first_bytes: u64,
-    /// The largest flat size of any state so far, if the stores' bound is near enough to matter.
+    /// The largest flat size of any state so far, if a bound on disk or memory is near enough to matter.
     pub(crate) peak_flat_bytes: Option<usize>,
     /// The headers still to come, if their blocks were made beforehand.
     recorded: VecDeque<TrustedHeader>,
@@ -95,7 +95,7 @@ impl Chain {
         let forgers = setup.peers.iter().any(|peer| peer.behaviour == Behaviour::Forger);
         let (honest, stale, forged) = (replica(), replica(), forgers.then(replica));
         Self {
-            peak_flat_bytes: (setup.store.slack_bytes < Options::default().slack_bytes)
+            peak_flat_bytes: (setup.has_tight_disk() || setup.has_tight_memory())
                 .then(|| state.flat_bytes()),
             current_file: network.clone(),
             branch_start: 0,

@@ -89,6 +89,14 @@ pub(crate) enum Feature {
     LongWindow,
     /// The first joiner is stopped again and again from its start, each time after a few checkpoints
     StoppedJoin,
+    /// There is little memory for messages, and bad peers fill it with ones that they never finish
+    UnfinishedMessages,
+    /// The gossip of bad peers takes long to check, and overdraws the budget of processor time
+    CostlyGossip,
+    /// The bad peers share a few subnets and hosts
+    SharedAddresses,
+    /// The chain stands still, or the honest peers are gone, for about as long as a root is fresh
+    Standstills,
 }
 
 impl Setup {
@@ -200,6 +208,12 @@ impl Setup {
                 }
             }
             Feature::StoppedJoin => self.add_early_stops(rng),
+            Feature::UnfinishedMessages => self.add_unfinished_messages(rng),
+            Feature::CostlyGossip => self.bad_gossip_time = millis(5..500, rng),
+            Feature::SharedAddresses => {
+                self.bad_addresses = Some((spread(1..5, rng) as usize, spread(1..9, rng) as usize));
+            }
+            Feature::Standstills => self.add_standstills(rng),
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
                 Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))
@@ -250,6 +264,24 @@ impl Setup {
             at += lasts;
         }
         self.calm = self.calm.max(at);
+    }
+
+    fn add_unfinished_messages(&mut self, rng: &mut SeededRng) {
+        // As in a real node, it is more than the largest block, and than the replies that are awaited.
+        self.message_bytes = 1 << 20;
+        self.checkpoint_bytes = self.checkpoint_bytes.min(spread(100_000..700_000, rng) as usize);
+        self.unfinished_share = 1.0 / f64::from(spread(1..10, rng));
+        self.peers.extend(vec![self.fast_peer(Behaviour::Laggard); rng.random_range(8..20)]);
+    }
+
+    fn add_standstills(&mut self, rng: &mut SeededRng) {
+        for _ in 0..rng.random_range(1..4) {
+            let at = self.calm.mul_f64(rng.random());
+            let lasts = self.root_interval * rng.random_range(4..16);
+            let kind = if rng.random_ratio(1, 4) { Kind::HonestDown } else { Kind::ChainPause };
+            self.faults.push(Fault { at, lasts, joiner: 0, kind });
+            self.calm = self.calm.max(at + lasts);
+        }
     }
 
     fn add_crowd(&mut self, rng: &mut SeededRng) {

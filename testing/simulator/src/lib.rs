@@ -9,6 +9,7 @@
 mod chain;
 mod convergence;
 mod features;
+mod heap;
 pub mod ideal;
 mod joiner;
 mod links;
@@ -33,6 +34,7 @@ use larkspur_adversary::{SeededRng, spread};
 use parking_lot::Mutex;
 
 use features::Feature;
+pub use heap::CountingAllocator;
 use setup::Setup;
 use world::World;
 

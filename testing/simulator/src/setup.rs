@@ -68,6 +68,14 @@ pub(crate) struct Setup {
     pub(crate) max_request_bytes: usize,
     pub(crate) packed: bool,
     pub(crate) max_peers: usize,
+    /// The memory that a joiner has for all peers' messages.
+    pub(crate) message_bytes: usize,
+    /// The chance that a bad peer begins a message that it never ends, in each second.
+    pub(crate) unfinished_share: f64,
+    /// How long a joiner is charged for having handled a bad peer's gossip.
+    pub(crate) bad_gossip_time: Duration,
+    /// How many subnets the bad peers share, if they do, and how many hosts each of those has.
+    pub(crate) bad_addresses: Option<(usize, usize)>,
     /// The longest that a check, a write or a checkpoint takes.
     pub(crate) job_time: Duration,
     /// The first is honest, and fast enough to outrun the chain.
@@ -210,6 +218,16 @@ impl Setup {
         }
     }
 
+    /// Whether the bound on a store's size is near enough to be checked.
+    pub(crate) fn has_tight_disk(&self) -> bool {
+        self.store.slack_bytes < Options::default().slack_bytes
+    }
+
+    /// Whether the bound on memory is.
+    pub(crate) fn has_tight_memory(&self) -> bool {
+        self.store.history_bytes < Options::default().history_bytes
+    }
+
     /// The most that a joiner's clock is ever wrong by.
     pub(crate) fn clock_error(&self) -> Duration {
         let error_ms = |fault: &Fault| match fault.kind {
@@ -231,6 +249,10 @@ impl Setup {
             signers: Signers::ONE,
             submits: false,
             max_peers: 50,
+            message_bytes: usize::MAX,
+            unfinished_share: 0.0,
+            bad_gossip_time: Duration::ZERO,
+            bad_addresses: None,
             store: Options { network: NETWORK_ID, ..Options::default() },
             block_cache_bytes: 96 << 20,
             checkpoint_bytes: 128 << 20,
@@ -263,6 +285,10 @@ impl Setup {
             features: Vec::new(),
             submits: false,
             max_peers: 50,
+            message_bytes: usize::MAX,
+            unfinished_share: 0.0,
+            bad_gossip_time: Duration::ZERO,
+            bad_addresses: None,
             block_cache_bytes: 96 << 20,
             shape: Shape::draw(rng),
             root_interval: millis(500..2_000, rng),

@@ -1,3 +1,5 @@
+use std::alloc::System;
+
 use larkspur_adversary::Behaviour;
 use larkspur_simfs::Survives;
 use larkspur_sync::RollForward;
@@ -6,6 +8,9 @@ use super::setup::{FIRST_SEED_WITH_GANGS, Fault, Kind, PeerSetup};
 use super::signers::Signers;
 use super::state::Shape;
 use super::*;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator<System> = CountingAllocator(System);
 
 fn assert_passed(summary: &Summary) {
     assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
@@ -48,6 +53,9 @@ fn networks_with_random_features_keep_every_promise_and_converge() {
         "leaves passed off as hashes",
         "answers for which no lie was found",
         "faults: backup",
+        "bytes of memory weighed",
+        "connections evicted for their memory",
+        "messages held up by an overdrawn budget",
         "roots at which a follower kept up",
     ] {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");

@@ -24,6 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// How long a dial takes to fail if nobody answers.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A dial that has to wait for its address's budget is looked at again after this long.
+const HANDSHAKE_RECHECK: Duration = Duration::from_millis(250);
+
 /// What a joiner or a peer may touch besides itself.
 pub(crate) struct Env<'a> {
     pub(crate) setup: &'a Setup,
@@ -214,6 +217,12 @@ impl World {
         let is_cut = self.reachable_from(from).max(self.reachable_from(to)) > self.now();
         let fails = is_cut || is_down(from) || is_down(to);
         let (mut env, peers, joiners) = self.parts();
+        if let End::Joiner(joiner) = to
+            && !fails
+            && !joiners[joiner].takes_handshake(from, &mut env)
+        {
+            return env.time.after(HANDSHAKE_RECHECK, Event::Dial { from, to });
+        }
         match (from, to) {
             (End::Joiner(joiner), _) if fails => {
                 env.time.after(DIAL_TIMEOUT, Event::DialFailed(joiner, to))

@@ -42,7 +42,7 @@ const WINDOW_BYTES: usize = 4 << 20;
 const MAX_WAITING_GOSSIP: usize = 32;
 
 /// The budgets that all connections share.
-pub(crate) struct Budgets {
+pub struct Budgets {
     memory: Arc<MemoryBudget>,
     /// For handshakes and fines. It is apart so that neither slows the peers that are connected.
     handshakes: Mutex<CpuBudget>,
@@ -51,7 +51,8 @@ pub(crate) struct Budgets {
 }
 
 impl Budgets {
-    pub(crate) fn new(memory_bytes: usize) -> Arc<Self> {
+    /// Budgets that let all messages together take `memory_bytes`.
+    pub fn new(memory_bytes: usize) -> Arc<Self> {
         let memory = MemoryBudget::new(memory_bytes);
         let (handshakes, messages) = Default::default();
         Arc::new(Self { memory, handshakes, messages, started: Instant::now() })
@@ -66,7 +67,7 @@ impl Budgets {
     }
 
     /// Opens the account of a new connection with `host`.
-    pub(crate) fn open(self: &Arc<Self>, host: Host) -> Arc<PeerBudget> {
+    pub fn open(self: &Arc<Self>, host: Host) -> Arc<PeerBudget> {
         Arc::new(PeerBudget {
             budgets: self.clone(),
             host,
@@ -80,9 +81,10 @@ impl Budgets {
 
 /// What decides the price of a message that has arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum MessageKind {
+pub enum MessageKind {
     /// A reply while one is awaited. It costs no processor time, since we asked for it.
     AwaitedReply,
+    /// A request for data.
     Request,
     /// Gossip, pings, and all else that nobody asked for.
     Gossip,
@@ -96,7 +98,8 @@ struct Awaited {
     max_bytes: usize,
 }
 
-pub(crate) struct PeerBudget {
+/// One connection's part of the [`Budgets`].
+pub struct PeerBudget {
     budgets: Arc<Budgets>,
     host: Host,
     memory: Arc<PeerMemory>,
@@ -112,7 +115,7 @@ impl PeerBudget {
     }
 
     /// Charges the memory of a message, which may get this or another connection evicted.
-    pub(crate) fn charge_memory(&self, payload_bytes: usize) -> Charge {
+    pub fn charge_memory(&self, payload_bytes: usize) -> Charge {
         self.memory.charge(payload_bytes)
     }
 
@@ -122,24 +125,24 @@ impl PeerBudget {
     }
 
     /// Returns once the connection must end, and drop all that it holds, to free memory.
-    pub(crate) async fn evicted(&self) {
+    pub async fn evicted(&self) {
         self.memory.evicted().await;
     }
 
     /// Notes a request whose reply may have up to `max_bytes`.
-    pub(crate) fn expect_reply(&self, max_bytes: usize) {
+    pub fn expect_reply(&self, max_bytes: usize) {
         let mut awaited = self.awaited.lock();
         *awaited =
             Awaited { count: awaited.count + 1, max_bytes: awaited.max_bytes.max(max_bytes) };
     }
 
     /// How large the next reply may be. It is zero if none is awaited.
-    pub(crate) fn max_reply_bytes(&self) -> usize {
+    pub fn max_reply_bytes(&self) -> usize {
         self.awaited.lock().max_bytes
     }
 
     /// Counts a reply that has come, and says whether it was awaited.
-    pub(crate) fn take_reply(&self) -> bool {
+    pub fn take_reply(&self) -> bool {
         let mut awaited = self.awaited.lock();
         match awaited.count {
             0 => return false,
@@ -151,7 +154,7 @@ impl PeerBudget {
 
     /// Waits until the address can afford a handshake, and charges it. Waiting rather than refusing
     /// lets an honest node that shares its address with an attacker in along with it.
-    pub(crate) async fn pay_for_handshake(&self) {
+    pub async fn pay_for_handshake(&self) {
         // Otherwise reconnecting would end the pause that its last message earned.
         while self.is_overdrawn(&self.budgets.messages)
             || self.is_overdrawn(&self.budgets.handshakes)
@@ -162,23 +165,24 @@ impl PeerBudget {
     }
 
     /// Gives back the deposit of a handshake that has ended in a slot.
-    pub(crate) fn refund_handshake(&self) {
+    pub fn refund_handshake(&self) {
         self.budgets.handshakes.lock().refund(self.host, HANDSHAKE_DEPOSIT);
     }
 
-    pub(crate) fn charge_offence(&self) {
+    /// Fines the address for a lie, or for an overdrawn allowance.
+    pub fn charge_offence(&self) {
         self.charge(&self.budgets.handshakes, OFFENCE_COST);
     }
 
     /// Charges the processor time of a message of `bytes` that has been read.
-    pub(crate) fn charge_message(&self, kind: MessageKind, bytes: usize) {
+    pub fn charge_message(&self, kind: MessageKind, bytes: usize) {
         if kind != MessageKind::AwaitedReply {
             self.charge_time(MESSAGE_COST + BYTE_COST * bytes as u32);
         }
     }
 
     /// Pauses before the next message is read, if the address is overdrawn.
-    pub(crate) async fn pace(&self) {
+    pub async fn pace(&self) {
         let cost = std::mem::take(&mut *self.recent_cost.lock());
         let until = Instant::now() + cost * OVERDRAWN_SLOWDOWN;
         while !cost.is_zero() && Instant::now() < until && self.is_overdrawn(&self.budgets.messages)
@@ -188,7 +192,7 @@ impl PeerBudget {
     }
 
     /// Waits until the connection's window has room for a message that is charged as `memory`.
-    pub(crate) async fn permit(self: &Arc<Self>, kind: MessageKind, memory: Charge) -> Permit {
+    pub async fn permit(self: &Arc<Self>, kind: MessageKind, memory: Charge) -> Permit {
         let least = if kind == MessageKind::Gossip { WINDOW_BYTES / MAX_WAITING_GOSSIP } else { 0 };
         let bytes = memory.bytes().clamp(least, WINDOW_BYTES) as u32;
         let window = self.window.clone().acquire_many_owned(bytes).await;

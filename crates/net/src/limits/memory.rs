@@ -6,7 +6,7 @@
 //! is bytes multiplied by how long they have been held. An honest peer's bytes are few and soon
 //! gone, so it outweighs neither a flood nor many small hoards that are spread over many subnets.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use larkspur_wire::Host;
@@ -34,7 +34,8 @@ pub(super) struct MemoryBudget {
 
 #[derive(Default)]
 struct Ledger {
-    entries: HashMap<u64, Entry>,
+    /// In order of opening, so that a tie is always decided the same way.
+    entries: BTreeMap<u64, Entry>,
     next_id: u64,
     bytes: usize,
     /// The part of `bytes` that belongs to evicted connections, and so is about to be freed.
@@ -143,7 +144,7 @@ impl Drop for PeerMemory {
 }
 
 /// The memory of one message. It counts until it is dropped.
-pub(crate) struct Charge {
+pub struct Charge {
     peer: Arc<PeerMemory>,
     bytes: usize,
     charged_at_ms: u128,

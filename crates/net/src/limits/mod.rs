@@ -11,7 +11,6 @@ mod memory;
 mod throttle;
 pub(crate) mod uplink;
 
-pub use self::budget::Permit;
-pub(crate) use self::budget::{Budgets, MessageKind, PeerBudget};
-pub(crate) use self::memory::Charge;
+pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
+pub use self::memory::Charge;
 pub(crate) use self::throttle::Throttle;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use larkspur_adversary::Behaviour;
 use larkspur_adversary::lies::Asked;
-use larkspur_net::peer_manager::Action;
+use larkspur_net::peer_manager::{Action, Arrival};
 use larkspur_sync::{Connection, Event as EngineEvent, PeerId, Reputation};
 use larkspur_wire::Raw;
 
@@ -19,7 +19,23 @@ use crate::world::Env;
 const POLL_AFTER_CHANGE: Duration = Duration::from_millis(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A connection that is paused looks again after this long.
+const PAUSE_RECHECK: Duration = Duration::from_millis(250);
+
 impl Joiner {
+    /// Charges `other` for a handshake. Returns false if it has to wait.
+    pub(crate) fn takes_handshake(&mut self, other: End, env: &mut Env<'_>) -> bool {
+        let Some(process) = &mut self.process else { return false };
+        let is_paid = process
+            .network_mut()
+            .budgets()
+            .pay_for_handshake(other.host(env.setup), env.time.now());
+        if !is_paid {
+            env.time.count("handshakes held up by an overdrawn budget", 1);
+        }
+        is_paid
+    }
+
     /// Offers a new link to its peer manager. Returns whether the link gets a place.
     pub(crate) fn admit(
         &mut self,
@@ -29,12 +45,14 @@ impl Joiner {
         env: &mut Env<'_>,
     ) -> bool {
         let Some(process) = &mut self.process else { return false };
-        let is_admitted = process.network_mut().admit(link, other, inbound, env.time.now());
+        let host = other.host(env.setup);
+        let arrival = Arrival { peer: link, node: other.id(), host, inbound };
+        let is_admitted = process.network_mut().admit(arrival, env.time.now());
         if is_admitted {
             if env.setup.timed.is_none() && !self.is_honest(link, env) {
                 self.waste.insert(link, Waste::default());
             }
-            let (lark, subnet) = (env.links.speaks_lark(link), other.host().subnet());
+            let (lark, subnet) = (env.links.speaks_lark(link), host.subnet());
             self.tell(
                 EngineEvent::Connected(link, Connection { lark, subnet, dialled: !inbound }),
                 env,
@@ -62,7 +80,38 @@ impl Joiner {
         }
     }
 
-    /// Takes in a message, which is `asked` if it is a request.
+    /// Charges a message's memory, and closes the connections that are evicted for it. The rest must
+    /// be within the limit, and no honest one goes while a bad one has held more for longer.
+    pub(super) fn on_first_byte(
+        &mut self,
+        link: PeerId,
+        bytes: usize,
+        env: &mut Env<'_>,
+    ) -> Verdict {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        let budgets = process.network_mut().budgets();
+        budgets.on_first_byte(link, bytes, env.time.now());
+        let (evicted, kept): (Vec<_>, Vec<_>) =
+            budgets.arriving().partition(|(_, is_evicted)| *is_evicted);
+        let kept_bytes: usize = kept.iter().map(|(message, _)| message.bytes).sum();
+        if kept_bytes > env.setup.message_bytes {
+            return Err(Violation::Bound(format!("messages take {kept_bytes} bytes")));
+        }
+        for (message, _) in evicted {
+            let is_outweighed = kept
+                .iter()
+                .any(|(other, _)| other.bytes > message.bytes && other.since <= message.since);
+            if is_outweighed && self.is_honest(message.link, env) {
+                return Err(Violation::Slander("evicted before one that held more"));
+            }
+            env.time.count("connections evicted for their memory", 1);
+            env.links.close(message.link, env.time);
+        }
+        Ok(())
+    }
+
+    /// Takes in a message, which is `asked` if it is a request. It waits if its sender's address is
+    /// overdrawn, which no honest peer's may be.
     pub(crate) fn on_message(
         &mut self,
         link: PeerId,
@@ -71,9 +120,43 @@ impl Joiner {
         env: &mut Env<'_>,
     ) -> Verdict {
         let Some(process) = &mut self.process else { return Ok(()) };
+        let budgets = process.network_mut().budgets();
+        let is_paused = budgets.is_paused(link, env.time.now());
+        let Some(unread) = budgets.unread(link).filter(|it| is_paused || !it.is_empty()) else {
+            return self.read(link, raw, asked, env);
+        };
+        unread.push_back((raw, asked));
+        if unread.len() == 1 {
+            self.plan(PAUSE_RECHECK, JoinerEvent::Read(link), env);
+        }
+        env.time.count("messages held up by an overdrawn budget", 1);
+        if self.is_honest(link, env) { Err(Violation::Slander("made to wait")) } else { Ok(()) }
+    }
+
+    /// Reads the messages that have waited, until the next pause.
+    pub(super) fn read_on(&mut self, link: PeerId, env: &mut Env<'_>) -> Verdict {
+        while let Some(process) = &mut self.process
+            && env.links.opposite(link, End::Joiner(self.index)).is_some()
+        {
+            let budgets = process.network_mut().budgets();
+            let is_paused = budgets.is_paused(link, env.time.now());
+            let Some(unread) = budgets.unread(link).filter(|it| !it.is_empty()) else { break };
+            let Some((raw, asked)) = unread.pop_front_if(|_| !is_paused) else {
+                self.plan(PAUSE_RECHECK, JoinerEvent::Read(link), env);
+                break;
+            };
+            self.read(link, raw, asked, env)?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, link: PeerId, raw: Raw, asked: Option<Asked>, env: &mut Env<'_>) -> Verdict {
+        let is_honest = self.is_honest(link, env);
+        let Some(process) = &mut self.process else { return Ok(()) };
         let network = process.network_mut();
-        if !network.on_received(link, &raw, env.time.now()) {
-            if self.is_honest(link, env) {
+        let gossip_time = if is_honest { Duration::ZERO } else { env.setup.bad_gossip_time };
+        if !network.on_received(link, &raw, gossip_time, env.time.now()) {
+            if is_honest {
                 return Err(Violation::Slander("dropped for what it sent unasked"));
             }
             env.time.count("peers dropped for what they sent unasked", 1);
@@ -83,7 +166,7 @@ impl Joiner {
         env.links.set_read_limit(link, End::Joiner(self.index), network.read_limit(link));
         let Some(asked) = asked else {
             if env.setup.timed.is_none() {
-                self.refetch.on_message((link, self.is_honest(link, env)), &raw, env)?;
+                self.refetch.on_message((link, is_honest), &raw, env)?;
             }
             self.check_waste(link, &raw, env)?;
             self.tell(EngineEvent::Message(link, raw), env);
@@ -157,7 +240,7 @@ impl Joiner {
 
     pub(super) fn discover(&mut self, other: End, env: &mut Env<'_>) {
         if let Some(process) = &mut self.process {
-            process.network_mut().on_discovered(other, env.time.now());
+            process.network_mut().on_discovered(other.contact(env.setup), env.time.now());
             self.poll_within(POLL_AFTER_CHANGE, env);
         }
     }

@@ -64,11 +64,12 @@ pub(super) fn rot(disk: &SimFs, rng: &mut SeededRng) {
     disk.replace(path, Some(bytes));
 }
 
-/// Makes some bytes of one file of the store unreadable.
-pub(super) fn break_sector(disk: &SimFs, rng: &mut SeededRng) {
-    let Some(path) = files_in(disk, SimFs::STORE).choose(rng).cloned() else { return };
+/// Makes some bytes of one file of the store unreadable, and returns which file.
+pub(super) fn break_sector(disk: &SimFs, rng: &mut SeededRng) -> Option<PathBuf> {
+    let path = files_in(disk, SimFs::STORE).choose(rng).cloned()?;
     let first = rng.random_range(0..=disk.read(&path).len());
     disk.make_unreadable(&path, first..first + spread(1..4_096, rng) as usize);
+    Some(path)
 }
 
 /// Gives the store the files of `backup` in the place of its own, as an operator's copy does.

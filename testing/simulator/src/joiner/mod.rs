@@ -1,8 +1,10 @@
 //! A machine that joins: its disk, the node's process on it, its faults, and the checks of it.
 
+mod budgets;
 mod connections;
 mod disk;
 mod faults;
+mod memory;
 mod network;
 mod operator;
 mod process;
@@ -48,6 +50,10 @@ pub(crate) enum JoinerEvent {
     Remember(usize),
     Inspect,
     Discover(End),
+    /// A message of this size begins to arrive.
+    FirstByte(PeerId, usize),
+    /// The pause in reading a link may be over.
+    Read(PeerId),
     /// A message has said that it is longer than may be read.
     Oversized(PeerId),
     /// Its peer manager may be due to be asked.
@@ -179,6 +185,8 @@ impl Joiner {
                 self.discover(other, env);
                 Ok(())
             }
+            JoinerEvent::FirstByte(link, bytes) => self.on_first_byte(link, bytes, env),
+            JoinerEvent::Read(link) => self.read_on(link, env),
             JoinerEvent::Oversized(link) => self.judge(link, Reputation::Liar, env),
             JoinerEvent::Poll => {
                 self.poll(env);
@@ -229,7 +237,7 @@ impl Joiner {
         self.check(env, |_, it, env| Watch::finish(it, env))?;
         self.count_work(env);
         env.time.count("writes", self.disk.changes());
-        Ok(())
+        self.drop_process(env)
     }
 }
 
@@ -266,8 +274,7 @@ impl Joiner {
             room_bytes: env.setup.store.file_bytes,
         };
         let (own, seed, now) = (End::Joiner(self.index), env.time.rng().random(), env.time.now());
-        let network =
-            |needs_peers| SimNetwork::new(own, env.setup.max_peers, needs_peers, seed, now);
+        let network = |needs_peers| SimNetwork::new(own, env.setup, needs_peers, seed, now);
         match Process::start(env.setup.engine(trust.0.network()), trust, folder, network) {
             Ok(process) if process.disowns_store() => {
                 return Err(Violation::Stuck("it disowns its store".into()));
@@ -313,7 +320,7 @@ impl Joiner {
         if let Some(process) = &self.process
             && self.operator.tend(process, synced, clock_ms, env)?
         {
-            self.end_process(Duration::ZERO, Some(Survives::All), env);
+            self.end_process(Duration::ZERO, Some(Survives::All), env)?;
         }
         self.after_disk_work(env)
     }
@@ -326,6 +333,9 @@ impl Joiner {
             env.time.trace(format_args!("joiner {} is repaired: {repair}", self.index));
             env.time.count("repairs", 1);
             self.watch.on_repaired(&repair, had_rot)?;
+            if had_rot {
+                self.refetch.on_data_destroyed();
+            }
             if repair.has_read_all {
                 self.active_faults.set_rot(Rot::None);
             }
@@ -414,7 +424,7 @@ impl Joiner {
             && let Some((lasts, survives)) = self.active_faults.take_doom()
         {
             env.time.count("writes cut short", 1);
-            self.end_process(lasts, Some(survives), env);
+            self.end_process(lasts, Some(survives), env)?;
         }
         let Some(process) = &mut self.process else { return Ok(()) };
         let Some(failure) = process.access().failure() else { return Ok(()) };
@@ -443,25 +453,31 @@ impl Joiner {
             Kind::CrashInWrite(writes, _) => self.disk.die_after(writes),
             Kind::IoError(calls) => self.disk.fail_after(calls, Errno::IO),
             Kind::ReadErrors(first, count) => self.disk.fail_reads(first..first + count),
-            Kind::BadSector => disk::break_sector(&self.disk, env.time.rng()),
+            Kind::BadSector => {
+                let file = disk::break_sector(&self.disk, env.time.rng());
+                // The loss of any other file shows in a repair.
+                if file.is_some_and(|it| it.ends_with("blocks")) {
+                    self.refetch.on_data_destroyed();
+                }
+            }
             Kind::NearlyFull(bytes) => self.disk.set_capacity(Some(self.disk.used_bytes() + bytes)),
             Kind::Restore => {
                 if let Some((backup, rot)) = self.backup.clone() {
-                    self.end_process(fault.lasts, None, env);
+                    self.end_process(fault.lasts, None, env)?;
                     disk::restore(&self.disk, &backup);
                     self.active_faults.set_rot(rot);
                     self.on_data_destroyed();
                 }
             }
             Kind::Backup => return self.back_up(index, env),
-            Kind::Kill => self.end_process(fault.lasts, None, env),
-            Kind::PowerLoss => self.end_process(fault.lasts, Some(Survives::Some), env),
+            Kind::Kill => self.end_process(fault.lasts, None, env)?,
+            Kind::PowerLoss => self.end_process(fault.lasts, Some(Survives::Some), env)?,
             Kind::Restart | Kind::RotAtRest => {
                 if let Some(process) = &mut self.process {
                     process.close(env.time.now());
                 }
                 self.after_disk_work(env)?;
-                self.end_process(fault.lasts, None, env);
+                self.end_process(fault.lasts, None, env)?;
                 if fault.kind == Kind::RotAtRest {
                     self.add_rot(Rot::AtRest, env);
                 }
@@ -469,11 +485,11 @@ impl Joiner {
             Kind::BitRot => {
                 // Without a process there is no stop, and the last may have been clean.
                 let rot = if self.store().is_some() { Rot::AfterCrash } else { Rot::AtRest };
-                self.end_process(fault.lasts, Some(Survives::Some), env);
+                self.end_process(fault.lasts, Some(Survives::Some), env)?;
                 self.add_rot(rot, env);
             }
             Kind::Wipe | Kind::Rollback => {
-                self.end_process(fault.lasts, Some(Survives::Some), env);
+                self.end_process(fault.lasts, Some(Survives::Some), env)?;
                 let (files, rot) = self.copies.remove(&index).unwrap_or_default();
                 self.disk.restore(&files);
                 self.backup = None;
@@ -487,16 +503,29 @@ impl Joiner {
 
     /// Ends its process for a while. With `survives` the power goes too, and the disk keeps that much
     /// of what was not synced.
-    fn end_process(&mut self, lasts: Duration, survives: Option<Survives>, env: &mut Env<'_>) {
+    fn end_process(
+        &mut self,
+        lasts: Duration,
+        survives: Option<Survives>,
+        env: &mut Env<'_>,
+    ) -> Verdict {
         self.refetch.on_stopped(self.active_faults.until(), env);
         self.active_faults.keep_down((env.time.now() + lasts).min(env.setup.calm));
         self.active_faults.on_store_closed(env.time.now());
         self.count_work(env);
-        self.process = None;
+        self.drop_process(env)?;
         if let Some(survives) = survives {
             self.disk.cut_power(survives, env.time.rng());
         }
         env.links.close_all(End::Joiner(self.index), env.time);
+        Ok(())
+    }
+
+    /// Frees its process, which shows how much memory that had.
+    fn drop_process(&mut self, env: &mut Env<'_>) -> Verdict {
+        let Some(weights) = self.process.take().map(Process::weigh) else { return Ok(()) };
+        env.time.count("bytes of memory weighed", (weights.engine + weights.store) as u64);
+        memory::is_within_bound(weights, env.setup, env.chain)
     }
 
     fn add_rot(&mut self, rot: Rot, env: &mut Env<'_>) {
@@ -510,7 +539,7 @@ impl Joiner {
     fn on_data_destroyed(&mut self) {
         self.operator.on_data_destroyed();
         self.watch.on_data_destroyed();
-        self.refetch = Refetch::default();
+        self.refetch.on_data_destroyed();
     }
 
     /// Makes a backup beside the store, and deletes the one before. That of a synced node must verify.

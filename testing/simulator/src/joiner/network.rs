@@ -1,14 +1,18 @@
-//! A joiner's real peer manager, with the little that a connection does between it and the engine.
+//! A joiner's real peer manager and budgets, with the little that a connection does between them and the engine.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use alloy_rlp::Encodable;
+use larkspur_net::Contact;
+use larkspur_net::limits::{MessageKind, PeerBudget};
 use larkspur_net::peer_manager::{Action, Arrival, Discovered, PeerManager};
 use larkspur_sync::{Engine, PeerId, Reputation};
 use larkspur_wire::{Class, Floor, Raw, Request};
 
+use super::budgets::SimBudgets;
+use crate::heap::weigh;
 use crate::links::{ALWAYS_READ_BYTES, End};
+use crate::setup::Setup;
 
 /// What framing adds to a message on the wire.
 const FRAME_BYTES: usize = 48;
@@ -17,94 +21,114 @@ pub(super) struct SimNetwork {
     manager: PeerManager,
     /// The peer manager counts time from the start of its process.
     started: Duration,
-    /// For each link that has a place: how many replies are awaited, and the largest that one may be.
-    awaited: BTreeMap<PeerId, (u32, usize)>,
+    budgets: SimBudgets,
 }
 
 impl SimNetwork {
     pub(super) fn new(
         own: End,
-        max_peers: usize,
+        setup: &Setup,
         needs_peers: bool,
         seed: u64,
         now: Duration,
     ) -> Self {
         let manager =
-            PeerManager::new(own.contact().id(), max_peers, needs_peers, Some(Floor::LEAST), seed);
-        Self { manager, started: now, awaited: BTreeMap::new() }
+            PeerManager::new(own.id(), setup.max_peers, needs_peers, Some(Floor::LEAST), seed);
+        Self { manager, started: now, budgets: SimBudgets::new(setup.message_bytes, now) }
+    }
+
+    /// Ends it, and returns the memory that its peer manager had. Unread messages would be in sockets.
+    pub(super) fn weigh(self) -> usize {
+        weigh(self.manager)
+    }
+
+    pub(super) fn budgets(&mut self) -> &mut SimBudgets {
+        &mut self.budgets
     }
 
     pub(super) fn has(&self, link: PeerId) -> bool {
-        self.awaited.contains_key(&link)
+        self.budgets.of(link).is_some()
     }
 
     /// The links whose peers the engine finds useful.
     pub(super) fn useful(&self) -> impl Iterator<Item = PeerId> {
         let is_useful = |link: &PeerId| self.manager.reputation(*link) == Some(Reputation::Useful);
-        self.awaited.keys().copied().filter(is_useful)
+        self.budgets.links().filter(is_useful)
     }
 
-    pub(super) fn on_discovered(&mut self, other: End, now: Duration) {
-        let (record, contact) = (format!("{other:?}"), other.contact());
+    pub(super) fn on_discovered(&mut self, contact: Contact, now: Duration) {
+        let record = contact.addr.to_string();
         let discovered =
             Discovered { record, contact, sequence: 1, holds_state: true, relay: None };
         self.manager.on_discovered(now - self.started, discovered);
     }
 
     /// Returns whether the link gets a place.
-    pub(super) fn admit(&mut self, link: PeerId, other: End, inbound: bool, now: Duration) -> bool {
-        let arrival =
-            Arrival { peer: link, node: other.contact().id(), host: other.host(), inbound };
+    pub(super) fn admit(&mut self, arrival: Arrival, now: Duration) -> bool {
+        let Arrival { peer, host, inbound, .. } = arrival;
         let is_admitted = self.manager.admit(now - self.started, arrival).is_ok();
         if is_admitted {
-            self.awaited.insert(link, (0, 0));
+            self.budgets.on_admitted(peer, host, inbound);
         }
         is_admitted
     }
 
     pub(super) fn on_dial_ended(&mut self, other: End, now: Duration) {
-        self.manager.dial_ended(now - self.started, other.contact().id());
+        self.manager.dial_ended(now - self.started, other.id());
     }
 
     pub(super) fn on_closed(&mut self, link: PeerId, now: Duration) {
-        self.awaited.remove(&link);
+        if self.manager.reputation(link) == Some(Reputation::Liar) {
+            self.budgets.charge_offence(link, now);
+        }
+        self.budgets.on_closed(link);
         self.manager.closed(now - self.started, link);
     }
 
     pub(super) fn on_sent(&mut self, link: PeerId, raw: &Raw) {
-        if let Some((count, max_bytes)) = self.awaited.get_mut(&link)
+        if let Some(budget) = self.budgets.of(link)
             && let Ok((_, _, request)) = Request::decode(raw)
         {
-            (*count, *max_bytes) = (*count + 1, request.max_reply_bytes().max(*max_bytes));
+            budget.expect_reply(request.max_reply_bytes());
         }
     }
 
     /// The largest message that is read from a link now.
     pub(super) fn read_limit(&self, link: PeerId) -> usize {
-        self.awaited.get(&link).map_or(0, |(_, max_bytes)| *max_bytes).max(ALWAYS_READ_BYTES)
+        self.budgets.of(link).map_or(0, PeerBudget::max_reply_bytes).max(ALWAYS_READ_BYTES)
     }
 
-    /// Returns false if the sender has sent too much unasked, and has lost its place.
-    pub(super) fn on_received(&mut self, link: PeerId, raw: &Raw, now: Duration) -> bool {
-        let (now, bytes) = (now - self.started, raw.payload.len());
-        let (count, max_bytes) = self.awaited.entry(link).or_default();
-        match raw.class() {
-            Ok(Class::Response { .. }) if *count > 0 => {
-                *count -= 1;
-                if *count == 0 {
-                    *max_bytes = 0;
-                }
-                return true;
+    /// Charges a message, which takes `gossip_time` to handle if it is gossip. Returns false if the sender
+    /// has sent too much unasked, and has lost its place.
+    pub(super) fn on_received(
+        &mut self,
+        link: PeerId,
+        raw: &Raw,
+        gossip_time: Duration,
+        now: Duration,
+    ) -> bool {
+        let is_awaited = || self.budgets.of(link).is_some_and(PeerBudget::take_reply);
+        let (kind, took) = match raw.class() {
+            Ok(Class::Response { .. }) if is_awaited() => {
+                (MessageKind::AwaitedReply, Duration::ZERO)
             }
-            Ok(Class::Request) => {
-                self.manager.on_request(now, link);
-                if self.manager.has_synced() {
-                    return true;
-                }
-            }
-            _ => {}
+            Ok(Class::Request) => (MessageKind::Request, Duration::ZERO),
+            _ => (MessageKind::Gossip, gossip_time),
+        };
+        let (age, bytes) = (now - self.started, raw.payload.len());
+        self.budgets.on_message(link, (kind, bytes), took, now);
+        if kind == MessageKind::Request {
+            self.manager.on_request(age, link);
         }
-        self.manager.on_unasked(now, link, bytes + FRAME_BYTES).is_ok()
+        let is_allowed = match kind {
+            MessageKind::AwaitedReply => true,
+            MessageKind::Request if self.manager.has_synced() => true,
+            _ => self.manager.on_unasked(age, link, bytes + FRAME_BYTES).is_ok(),
+        };
+        if !is_allowed {
+            self.budgets.charge_offence(link, now);
+        }
+        is_allowed
     }
 
     pub(super) fn report_peer(&mut self, link: PeerId, reputation: Reputation, now: Duration) {

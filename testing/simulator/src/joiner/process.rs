@@ -14,7 +14,9 @@ use larkspur_sync::{Action, Checkpoint, Config, Engine, Event, Job, Now, Ready, 
 use larkspur_wire::Response;
 use rand::Rng;
 
+use super::memory::Weights;
 use super::network::SimNetwork;
+use crate::heap::weigh;
 
 /// The pause between two passes of the background scrub.
 const SCRUB_REST: Duration = Duration::from_secs(30);
@@ -89,6 +91,16 @@ impl Process {
             step_due: Duration::ZERO,
             has_news: false,
         })
+    }
+
+    /// Ends it.
+    pub(super) fn weigh(self) -> Weights {
+        let Self { engine, supervisor, trust, network, access, inbox, pool, opening, .. } = self;
+        // Messages that wait for the engine have a budget of their own.
+        drop(inbox);
+        let network = network.weigh();
+        let engine = weigh((engine, trust, pool, opening));
+        Weights { engine, store: weigh((supervisor, access)), network }
     }
 
     pub(super) fn engine(&self) -> &Engine {

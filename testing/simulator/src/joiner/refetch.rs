@@ -63,6 +63,11 @@ impl Refetch {
         Ok(())
     }
 
+    /// A fault has destroyed what was durable, and any block so far may have been in that.
+    pub(super) fn on_data_destroyed(&mut self) {
+        *self = Self::default();
+    }
+
     /// Its process ends. Nothing has held it or its disk up since `healthy_since`.
     pub(super) fn on_stopped(&mut self, healthy_since: Duration, env: &Env<'_>) {
         let grace = env.setup.checkpoint_interval * GRACE_INTERVALS;

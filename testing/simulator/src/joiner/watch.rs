@@ -173,7 +173,7 @@ impl Watch {
     pub(super) fn inspect(it: &Subject<'_>, env: &mut Env<'_>) -> Verdict {
         let (reader, chain, rng) = (it.store.reader(), env.chain, env.time.rng());
         promises::serves_truly(&reader, chain, rng)?;
-        if let Some(flat_bytes) = chain.peak_flat_bytes {
+        if let Some(flat_bytes) = chain.peak_flat_bytes.filter(|_| env.setup.has_tight_disk()) {
             is_within_bound(it.disk, &env.setup.store, flat_bytes)?;
         }
         if let Some(synced) = &it.synced {

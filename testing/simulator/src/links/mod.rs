@@ -3,11 +3,12 @@
 mod downlink;
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
+use larkspur_adversary::Behaviour;
 use larkspur_adversary::lies::Act;
-use larkspur_net::Contact;
+use larkspur_net::{Contact, NodeId};
 use larkspur_state::{SplitMix, Topic};
 use larkspur_sync::PeerId;
 use larkspur_wire::{Host, Protocol, Raw};
@@ -31,6 +32,11 @@ pub(crate) const ALWAYS_READ_BYTES: usize = 96 << 10;
 /// No message keeps a link busy for longer, so that the slowest links cannot outlast a run.
 const LONGEST_SENDING: Duration = Duration::from_secs(10);
 
+/// A joiner hangs up on a peer that has sent no whole message for this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+
+const FIRST_PORT: u16 = 30303;
+
 /// Who is at one end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum End {
@@ -39,31 +45,56 @@ pub(crate) enum End {
 }
 
 impl End {
-    /// Every machine has a subnet of its own.
-    fn ip(self) -> Ipv4Addr {
-        let number = match self {
-            Self::Joiner(index) => index * 2,
-            Self::Peer(index) => index * 2 + 1,
-        };
-        Ipv4Addr::new(10, (number >> 8) as u8, number as u8, 1)
+    /// A number that no other machine has.
+    fn number(self) -> u16 {
+        match self {
+            Self::Joiner(index) => index as u16 * 2,
+            Self::Peer(index) => index as u16 * 2 + 1,
+        }
     }
 
-    pub(crate) fn host(self) -> Host {
-        Host::of(self.ip().into())
+    /// Every machine has a subnet of its own, unless it is one of the bad peers and they share some.
+    fn ip(self, setup: &Setup) -> Ipv4Addr {
+        match (self, setup.bad_addresses) {
+            (Self::Peer(index), Some((subnets, hosts)))
+                if setup.peers[index].behaviour != Behaviour::Honest =>
+            {
+                Ipv4Addr::new(11, 0, (index % subnets) as u8, (index / subnets % hosts) as u8 + 1)
+            }
+            _ => Ipv4Addr::new(10, (self.number() >> 8) as u8, self.number() as u8, 1),
+        }
     }
 
-    pub(crate) fn contact(self) -> Contact {
+    pub(crate) fn host(self, setup: &Setup) -> Host {
+        Host::of(self.ip(setup).into())
+    }
+
+    /// Its key, and an address whose port tells which machine it is.
+    fn identity(self) -> Contact {
         // Working a public key out at every dial would take a tenth of a run.
-        static CONTACTS: Mutex<BTreeMap<Ipv4Addr, Contact>> = Mutex::new(BTreeMap::new());
-        *CONTACTS.lock().entry(self.ip()).or_insert_with(|| {
-            let key = SplitMix::new(0, Topic::Address, self.ip().to_bits(), 0).key();
-            Contact::new(key.public_key(), (self.ip(), 30303).into())
+        static CONTACTS: Mutex<BTreeMap<u16, Contact>> = Mutex::new(BTreeMap::new());
+        *CONTACTS.lock().entry(self.number()).or_insert_with(|| {
+            let index = 10 << 24 | u32::from(self.number()) << 8 | 1;
+            let key = SplitMix::new(0, Topic::Address, index, 0).key();
+            Contact::new(
+                key.public_key(),
+                (Ipv4Addr::UNSPECIFIED, FIRST_PORT + self.number()).into(),
+            )
         })
     }
 
+    pub(crate) fn id(self) -> NodeId {
+        self.identity().id()
+    }
+
+    pub(crate) fn contact(self, setup: &Setup) -> Contact {
+        let mut contact = self.identity();
+        contact.addr.set_ip(self.ip(setup).into());
+        contact
+    }
+
     pub(crate) fn at(contact: Contact) -> Self {
-        let IpAddr::V4(ip) = contact.addr.ip() else { unreachable!("all addresses are IPv4") };
-        let number = (ip.to_bits() >> 8 & 0xffff) as usize;
+        let number = usize::from(contact.addr.port() - FIRST_PORT);
         if number.is_multiple_of(2) { Self::Joiner(number / 2) } else { Self::Peer(number / 2) }
     }
 
@@ -113,6 +144,8 @@ pub(crate) struct Links {
     downlink: Option<Downlink<(Raw, Duration)>>,
     /// The rate of its uplink if that is limited, and when all that it has sent will have left.
     uplink: Option<(u32, Duration)>,
+    /// Whether joiners are told of each message's first byte, which matters only if memory is short.
+    tells_first_byte: bool,
     /// The bytes that have been sent to it and by it, by the kind of message.
     traffic: [BTreeMap<(Protocol, u8), u64>; 2],
 }
@@ -121,7 +154,9 @@ impl Links {
     pub(crate) fn new(setup: &Setup) -> Self {
         let downlink = setup.timed.map(|timed| Downlink::new(timed.downlink));
         let uplink = setup.timed.and_then(|timed| Some((timed.uplink?, Duration::ZERO)));
-        Self { open: BTreeMap::new(), made: 0, downlink, uplink, traffic: Default::default() }
+        let (open, made, traffic) = Default::default();
+        let tells_first_byte = setup.message_bytes < usize::MAX;
+        Self { open, made, downlink, uplink, tells_first_byte, traffic }
     }
 
     /// The bytes that the first joiner has received through a limited downlink, and sent.
@@ -213,6 +248,11 @@ impl Links {
             return time.at(first, Event::Joiner(joiner, JoinerEvent::Oversized(id)));
         }
         let Some((first, last)) = self.carry(id, from, raw.payload.len(), time) else { return };
+        if let End::Joiner(joiner) = to
+            && self.tells_first_byte
+        {
+            time.at(first, Event::Joiner(joiner, JoinerEvent::FirstByte(id, raw.payload.len())));
+        }
         if from == End::Joiner(0) {
             count(&mut self.traffic[1], &raw);
         }
@@ -221,6 +261,17 @@ impl Links {
         } else {
             time.at(last, Event::Arrive(id, to, raw));
         }
+    }
+
+    /// Has the peer on a link begin the largest message that is read, and send nothing after that.
+    pub(crate) fn leave_unfinished(&mut self, id: PeerId, time: &mut Timeline) {
+        let Some(link) = self.open.get_mut(&id).filter(|it| it.sent_by[1] <= time.now()) else {
+            return;
+        };
+        let first_byte = JoinerEvent::FirstByte(id, link.read_limits[0]);
+        time.after(link.round_trip / 2, Event::Joiner(link.joiner, first_byte));
+        link.sent_by[1] = time.now() + LONGEST_SILENCE;
+        time.after(LONGEST_SILENCE, Event::Links(LinkEvent::Close(id)));
     }
 
     /// Does what the peer on a link has planned.

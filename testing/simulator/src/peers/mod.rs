@@ -167,6 +167,10 @@ impl Peers {
             peer.turn(env.time.now());
             for link in env.links.of(End::Peer(index)) {
                 env.links.perform(link, peer.pester(link, env.chain, env.time), env.time);
+                let share = env.setup.unfinished_share;
+                if share > 0.0 && !peer.is_honest() && env.time.rng().random_bool(share) {
+                    env.links.leave_unfinished(link, env.time);
+                }
             }
         }
     }
