@@ -47,6 +47,10 @@ pub struct Args {
     /// How many run at once. By default, one for each core.
     #[arg(long)]
     jobs: Option<usize>,
+    /// Skip seeds by chance, the more often the longer they would take. About a fifth are left, and each
+    /// of those takes a fifth of the usual time.
+    #[arg(long)]
+    favour_cheap: bool,
     /// Run only the seeds that draw all of these features.
     #[arg(long, value_name = "FEATURE", value_delimiter = ',')]
     with: Vec<Feature>,
@@ -144,10 +148,12 @@ fn sweep(
 /// Runs the seeds, prints what happened, and says whether all passed.
 pub fn main(args: &Args) -> bool {
     let start = Instant::now();
-    let draws_all = |seed: &u64| {
-        args.with.iter().all(|feature| Setup::draw(*seed, &[]).features.contains(feature))
+    let is_chosen = |seed: &u64| {
+        let setup = Setup::draw(*seed, &[]);
+        args.with.iter().all(|feature| setup.features.contains(feature))
+            && (!args.favour_cheap || setup.is_kept_for_its_cost())
     };
-    let summary = sweep(args.seeds.clone().filter(draws_all), args.jobs, |seed| {
+    let summary = sweep(args.seeds.clone().filter(is_chosen), args.jobs, |seed| {
         let setup = Setup::draw(seed, &args.without);
         let features = setup.features.clone();
         simulate(setup, args.trace).inspect_err(|why| {

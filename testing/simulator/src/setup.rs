@@ -40,6 +40,10 @@ pub(crate) const BAD: [Behaviour; 13] = [
 /// added later takes a stream of its own, so that every seed keeps the network that it had.
 const FORGET_CODE_STREAM: u64 = 2;
 const SIGNERS_STREAM: u64 = 11;
+const COST_STREAM: u64 = 12;
+
+/// The [cost](Setup::cost) of a run that takes about 10 ms.
+const CHEAP_COST: f64 = 5_600.0;
 
 /// The seeds before this have no gang, so that those which tests and the journal name keep their
 /// networks.
@@ -226,6 +230,20 @@ impl Setup {
     /// Whether the bound on memory is.
     pub(crate) fn has_tight_memory(&self) -> bool {
         self.store.history_bytes < Options::default().history_bytes
+    }
+
+    /// An estimate of a run's processor time, fitted to 600 seeds. Two in three are within a factor of two.
+    fn cost(&self) -> f64 {
+        let Shape { accounts, giants, giant_slots, tide_leaves, .. } = self.shape;
+        let state = 2 * accounts + giants.min(accounts) * giant_slots / 4 + tide_leaves / 2;
+        let per_root = (30 + state as usize + 5 * self.peers.len()) * (self.joiners.len() + 1);
+        per_root as f64 * (self.calm.div_duration_f64(self.root_interval) + 8.0)
+    }
+
+    /// Whether a sweep that favours cheap seeds runs this one. Every seed has a chance, and a costly
+    /// kind of network gets no more of the sweep's time than a cheap kind that is as common.
+    pub(crate) fn is_kept_for_its_cost(&self) -> bool {
+        own_rng(self.seed, COST_STREAM).random::<f64>() * self.cost() < CHEAP_COST
     }
 
     /// The most that a joiner's clock is ever wrong by.
