@@ -158,7 +158,8 @@ mod tests {
         let key = alloy_primitives::keccak256("any");
         for depth in 0..=64 {
             for above in (0..=depth).map(|depth| Path::new(&key, depth)) {
-                let (path, mut out) = (Path::new(&key, depth), Vec::new());
+                let path = Path::new(&key, depth);
+                let mut out = Vec::new();
                 put_path(&path, &above, &mut out);
                 let mut input = &out[..];
                 assert_eq!((take_path(&mut input, &above), input), (Ok(path), &[][..]));

@@ -29,15 +29,21 @@ impl Debt {
     /// What is owed for an account that has this storage locally, if anything is. A download that
     /// the `earlier` debt had begun goes on where it was.
     pub(crate) fn owed(
-        (storage_root, local_root): (B256, B256),
+        storage_root: B256,
+        local_root: B256,
         code: Option<B256>,
         earlier: Option<&Self>,
     ) -> Option<Self> {
-        let gaps = match earlier.filter(|debt| !debt.gaps.is_empty()) {
-            _ if storage_root == local_root => Gaps::default(),
-            Some(debt) => debt.gaps.clone(),
-            None if local_root == EMPTY_ROOT => Gaps::all(),
-            None => Gaps::default(),
+        let gaps = if storage_root == local_root {
+            Gaps::default()
+        } else if let Some(earlier) = earlier
+            && !earlier.gaps.is_empty()
+        {
+            earlier.gaps.clone()
+        } else if local_root == EMPTY_ROOT {
+            Gaps::all()
+        } else {
+            Gaps::default()
         };
         let debt = Self { storage_root, local_root, gaps, code };
         (debt.owes_storage() || code.is_some()).then_some(debt)
@@ -116,17 +122,17 @@ mod tests {
 
     #[test]
     fn a_tree_is_downloaded_if_none_of_it_is_there_and_is_otherwise_healed() {
-        assert_eq!(Debt::owed((NAMED, NAMED), None, None), None);
-        assert_eq!(Debt::owed((NAMED, EMPTY_ROOT), None, None).unwrap().gaps, Gaps::all());
-        assert!(Debt::owed((NAMED, OTHER), None, None).unwrap().gaps.is_empty());
+        assert_eq!(Debt::owed(NAMED, NAMED, None, None), None);
+        assert_eq!(Debt::owed(NAMED, EMPTY_ROOT, None, None).unwrap().gaps, Gaps::all());
+        assert!(Debt::owed(NAMED, OTHER, None, None).unwrap().gaps.is_empty());
     }
 
     #[test]
     fn a_download_goes_on_where_it_was_until_the_roots_are_equal() {
-        let mut begun = Debt::owed((NAMED, EMPTY_ROOT), None, None).unwrap();
+        let mut begun = Debt::owed(NAMED, EMPTY_ROOT, None, None).unwrap();
         begun.gaps.remove(Span::only(OTHER));
-        assert_eq!(Debt::owed((NAMED, OTHER), None, Some(&begun)).unwrap().gaps, begun.gaps);
-        let only_code = Debt::owed((NAMED, NAMED), Some(OTHER), Some(&begun)).unwrap();
+        assert_eq!(Debt::owed(NAMED, OTHER, None, Some(&begun)).unwrap().gaps, begun.gaps);
+        let only_code = Debt::owed(NAMED, NAMED, Some(OTHER), Some(&begun)).unwrap();
         assert!(only_code.gaps.is_empty() && !only_code.owes_storage());
     }
 
@@ -134,7 +140,7 @@ mod tests {
     fn an_account_waits_only_for_the_code_of_its_latest_debt() {
         let mut debts = Debts::default();
         for code in [NAMED, OTHER] {
-            debts.set(B256::ZERO, Debt::owed((EMPTY_ROOT, EMPTY_ROOT), Some(code), None));
+            debts.set(B256::ZERO, Debt::owed(EMPTY_ROOT, EMPTY_ROOT, Some(code), None));
         }
         assert_eq!([NAMED, OTHER].map(|code| debts.waiting_for(code).count()), [0, 1]);
         debts.set(B256::ZERO, None);

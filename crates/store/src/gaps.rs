@@ -89,7 +89,8 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(0);
         let (mut gaps, mut flags) = (Gaps::default(), [false; 40]);
         for _ in 0..2_000 {
-            let (first, is_added) = (rng.random_range(0..40), rng.random());
+            let first = rng.random_range(0..40);
+            let is_added = rng.random();
             let last = rng.random_range(first..40.min(first + 6));
             let span = Span { first: key(first), last: key(last) };
             if is_added {

@@ -104,8 +104,8 @@ impl<'a> Import<'a> {
         }
         batch.set_codes(mem::take(&mut self.codes));
         let (changes, mut meta) = plan(self.writer, &batch.write_set(StorageRoots::Computed))?;
-        // Its code may come long before the accounts that name it.
         meta.gaps = gaps;
+        // Code may come long before the accounts that name it, so none counts as garbage.
         meta.released_code_bytes = 0;
         self.bytes = 0;
         self.writer.apply(changes, meta, Durability::Later)?;

@@ -76,7 +76,7 @@ impl Shared {
         found
     }
 
-    /// Reads everything in the order of the index, which takes no list of all pages. `go_on` is asked
+    /// Reads everything in the order of the index, which needs no list of all pages. `go_on` is asked
     /// before each round. If it returns false, so does this.
     pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
         let mut walk = Walk::all();

@@ -146,14 +146,20 @@ impl Append {
         direct: Option<&fs::File>,
     ) -> io::Result<()> {
         thread::scope(|scope| {
-            let ((to_fill, empty), (to_write, full)) = (mpsc::channel(), mpsc::channel());
-            buffers.into_iter().for_each(|buffer| _ = to_fill.send(buffer));
+            let (to_fill, empty) = mpsc::channel();
+            let (to_write, full) = mpsc::channel();
+            for buffer in buffers {
+                to_fill.send(buffer).ok();
+            }
             let fill = move || self.blocks(empty).try_for_each(|block| to_write.send(block));
             thread::Builder::new().name("store-append".into()).spawn_scoped(scope, fill)?;
             for Block { buffer, start, offset, is_whole_pages } in full {
-                let file = direct.filter(|_| is_whole_pages).unwrap_or(cached);
+                let file = match direct {
+                    Some(direct) if is_whole_pages => direct,
+                    _ => cached,
+                };
                 match file.write_all_at(&buffer[start..], offset) {
-                    // Some file systems refuse only now, and some need larger blocks.
+                    // Some file systems open a file for direct writes and then refuse them, or need a larger alignment.
                     Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                         cached.write_all_at(&buffer[start..], offset)?
                     }
@@ -170,18 +176,21 @@ impl Append {
     fn blocks(&self, buffers: mpsc::Receiver<Vec<u8>>) -> impl Iterator<Item = Block> {
         let page = rustix::param::page_size();
         let mut parts = self.0.iter().map(|(_, part)| &part[..]);
-        let (mut offset, mut part) = (self.start(), &[][..]);
+        let mut offset = self.start();
+        let mut part = &[][..];
         std::iter::from_fn(move || {
-            let (left, in_page) = ((self.end() - offset) as usize, offset as usize % page);
+            let left = (self.end() - offset) as usize;
+            let in_page = offset as usize % page;
             if left == 0 {
                 return None;
             }
             let mut buffer = buffers.recv().ok()?;
             let start = buffer.as_ptr().addr().wrapping_neg() % page;
             let is_whole_pages = in_page == 0 && left >= page;
-            let len = match is_whole_pages {
-                true => left.min(buffer.capacity() - start) / page * page,
-                false => left.min(page - in_page),
+            let len = if is_whole_pages {
+                left.min(buffer.capacity() - start) / page * page
+            } else {
+                left.min(page - in_page)
             };
             buffer.clear();
             buffer.resize(start, 0);
@@ -208,11 +217,13 @@ mod tests {
     fn appends_of_any_size_and_kind_can_be_read_at_once_and_are_in_the_file_after_a_sync() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("log");
-        let (file, mut all) = (OsFileSystem.create(&path).unwrap(), Vec::new());
+        let file = OsFileSystem.create(&path).unwrap();
+        let mut all = Vec::new();
         for (step, len) in [48, 100, 3948, 8192, 1, 70_001, 4096, 9_000, 9 << 20].iter().enumerate()
         {
             let bytes = Vec::from_iter((0..*len).map(|at| (at % 251 + step) as u8));
-            let (offset, (first, second)) = (all.len(), bytes.split_at(len / 3));
+            let offset = all.len();
+            let (first, second) = bytes.split_at(len / 3);
             if step % 4 == 0 && step < 8 {
                 file.write_at(&bytes, offset as u64).unwrap();
             } else {
@@ -237,7 +248,8 @@ mod tests {
 
     #[test]
     fn an_append_that_fails_stays_readable_and_fails_every_later_call() {
-        let (appends, full) = (DirectAppends::default(), Path::new("/dev/full"));
+        let appends = DirectAppends::default();
+        let full = Path::new("/dev/full");
         let file = fs::File::options().write(true).open(full).unwrap();
         appends.begin((&file, full), vec![vec![7; 10_000]], 0).unwrap();
         for _ in 0..2 {

@@ -16,7 +16,7 @@ pub const FORMAT: u64 = 7;
 const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 
 /// Six words: the magic, the format, the salt, the network, the position and a checksum. Later
-/// formats must keep the first two and the last, so that any version can name a format it lacks.
+/// formats must keep the first two and the last, so that any version can report a format that it cannot read.
 pub(crate) const HEADER_BYTES: u32 = 48;
 
 /// What a file says of its store and of its own place in it.

@@ -99,7 +99,7 @@ impl Log {
     }
 
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
-    /// they start. They are durable after the next [`Self::sync`]. The `uncached` bypass the page cache.
+    /// they start. They are durable after the next [`Self::sync`]. With `uncached` they bypass the page cache.
     pub(crate) fn append(
         &self,
         records: Records,
@@ -107,14 +107,15 @@ impl Log {
         uncached: bool,
     ) -> Result<Position> {
         let Tail { head, end, .. } = self.healthy_tail()?;
-        let head = match head.filter(|_| u64::from(end.offset) < file_bytes) {
-            Some(head) => head,
-            None => self.start_file()?,
+        let head = match head {
+            Some(head) if u64::from(end.offset) < file_bytes => head,
+            _ => self.start_file()?,
         };
         let start = self.end();
         let end = u32::try_from(start.offset as usize + records.len())
             .map_err(|_| Error::Io("a single write is too large for a file of the log".into()))?;
-        let (parts, offset) = (records.seal_in_parts(self.salt, start), start.offset.into());
+        let parts = records.seal_in_parts(self.salt, start);
+        let offset = start.offset.into();
         let written = if uncached {
             head.append_uncached(parts, offset)
         } else {
@@ -141,8 +142,8 @@ impl Log {
         self.folder.sync()?;
         self.files.write().insert(number, head.clone());
         let mut tail = self.tail.lock();
-        (tail.head, tail.end) =
-            (Some(head.clone()), Position { file: number, offset: HEADER_BYTES });
+        tail.head = Some(head.clone());
+        tail.end = Position { file: number, offset: HEADER_BYTES };
         Ok(head)
     }
 
@@ -164,9 +165,10 @@ impl Log {
     pub(crate) fn sync(&self) -> Result<()> {
         let mark = self.mark.lock();
         let Tail { head, end, durable, .. } = self.healthy_tail()?;
-        let Some((head, mark)) = head.zip(mark.as_ref()).filter(|_| durable < end) else {
+        let (Some(head), Some(mark)) = (head, &*mark) else { return Ok(()) };
+        if durable >= end {
             return Ok(());
-        };
+        }
         self.note_failure(head.sync().map_err(Error::from))?;
         self.tail.lock().durable = end;
         self.note_failure(self.write_mark(&**mark, end))
@@ -180,7 +182,10 @@ impl Log {
 
     fn healthy_tail(&self) -> Result<Tail> {
         let tail = self.tail.lock().clone();
-        tail.failure.clone().map_or(Ok(tail), Err)
+        match tail.failure {
+            Some(error) => Err(error),
+            None => Ok(tail),
+        }
     }
 
     fn note_failure<T>(&self, result: Result<T>) -> Result<T> {
@@ -252,7 +257,7 @@ impl Log {
         records.step_by(SAMPLE_ONE_IN).all(is_cached)
     }
 
-    /// Has the device start on all of `records` at once. One by one they take ten times as long.
+    /// Has the device start on all of `records` at once. Read one by one, they take ten times as long.
     pub(crate) fn prefetch(&self, records: impl Iterator<Item = Location>) {
         let mut records = Vec::from_iter(records);
         records.sort_unstable();
@@ -261,7 +266,9 @@ impl Log {
         };
         for run in records.chunk_by(adjoin) {
             let bytes = run[0].start.offset.into()..run[run.len() - 1].end();
-            self.file(run[0].start.file).inspect(|file| file.prefetch(bytes));
+            if let Some(file) = self.file(run[0].start.file) {
+                file.prefetch(bytes);
+            }
         }
     }
 }

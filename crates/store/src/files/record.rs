@@ -162,14 +162,15 @@ impl Records {
 
     /// The same, in parts that follow each other.
     pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Vec<u8>> {
-        let (mut parts, mut lens) = (self.earlier, self.lens.into_iter());
+        let mut parts = self.earlier;
+        let mut lens = self.lens.into_iter();
         parts.push(self.last);
         for part in &mut parts {
             let mut rest = &mut part[..];
             while !rest.is_empty() {
                 let len = lens.next().expect("each record has a length");
-                let (record, check) =
-                    (rest.split_off_mut(..len as usize), place_check(salt, start, len));
+                let record = rest.split_off_mut(..len as usize);
+                let check = place_check(salt, start, len);
                 let frame = &mut record.expect("a record is whole")[..FRAME_BYTES];
                 frame[4..8].copy_from_slice(&(check as u32).to_le_bytes());
                 for (byte, mask) in frame[8..].iter_mut().zip(check.to_le_bytes()) {

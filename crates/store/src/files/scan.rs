@@ -114,7 +114,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::new(Arc::new(OsFileSystem), dir.path());
         folder.create(Name::Log(1)).unwrap().write_at(bytes, 0).unwrap();
-        let (file, mut found) = (folder.open(Name::Log(1)).unwrap().unwrap(), Vec::new());
+        let file = folder.open(Name::Log(1)).unwrap().unwrap();
+        let mut found = Vec::new();
         let mut scanner = Scanner::new(&folder, &file, 7, START, bytes.len() as u32);
         while let Some(next) = scanner.next().unwrap() {
             found.push(if let Found::Record(.., body) = next { Some(body.len()) } else { None });
@@ -126,7 +127,8 @@ mod tests {
     fn a_scan_finds_the_next_record_after_damage_and_none_inside_another() {
         let mut inner = Records::default();
         inner.push(RecordKind::Commit, |_| {});
-        let (look_alike, mut records) = (inner.seal(7, START), Records::default());
+        let look_alike = inner.seal(7, START);
+        let mut records = Records::default();
         for body in [&look_alike[..], &vec![1; WINDOW_BYTES + 1], &[2; 9]] {
             records.push(RecordKind::Code, |out| out.extend(body));
         }

@@ -94,8 +94,8 @@ pub trait File: Send + Sync {
         Ok(())
     }
 
-    /// The same where `offset` is the end of a file that still has the
-    /// name that it was made with. They are large, and need not be kept in the cache.
+    /// Appends large `parts` that need not be kept in the page cache. `offset` is the end of the file,
+    /// which must not have been renamed, since it may be opened a second time.
     fn append_uncached(&self, parts: Vec<Vec<u8>>, offset: u64) -> io::Result<()> {
         self.write_parts(parts, offset)
     }

@@ -19,7 +19,9 @@ pub(crate) fn rehash(index: &mut Index) -> Result<()> {
     for (tree, root) in Vec::from_iter(index.trees(Tree::Accounts)) {
         let mut wrong = Vec::new();
         hash(index, root, Path::ROOT, &mut wrong)?;
-        wrong.into_iter().for_each(|(path, node)| index.set_node(tree, &path, node));
+        for (path, node) in wrong {
+            index.set_node(tree, &path, node);
+        }
     }
     Ok(())
 }
@@ -83,7 +85,8 @@ fn count_pages(
     lone: &mut Vec<(Tree, Path)>,
 ) -> usize {
     let Slot::Branch { id, .. } = slot else { return usize::from(slot != Slot::Empty) };
-    let (mut pages, lone_before) = (0, lone.len());
+    let mut pages = 0;
+    let lone_before = lone.len();
     for nibble in 0..16 {
         let child = index.slots(id)[usize::from(nibble)];
         pages += count_pages(index, (tree, path.child(nibble)), child, lone);

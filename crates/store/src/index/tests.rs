@@ -56,7 +56,8 @@ fn an_old_version_reverts_the_newest_records_unless_its_page_was_replaced_since(
 
 #[test]
 fn the_pages_of_a_cleared_tree_are_held_until_the_last_version_that_has_them_expires() {
-    let (mut index, mut released) = (with_pages(&[&[1], &[2, 0], &[2, 1]]), 0);
+    let mut index = with_pages(&[&[1], &[2, 0], &[2, 1]]);
+    let mut released = 0;
     index.begin_version();
     index.set(TREE, &Path::ROOT, Slot::Empty, Undo::Replace);
     index.expire(0, |_| released += 1);
@@ -77,7 +78,8 @@ fn a_hidden_tree_stays_hidden_for_the_versions_before_it_was_shown() {
 
 #[test]
 fn a_walk_misses_no_key_when_pages_are_split_and_merged_around_it() {
-    let (mut index, mut walk) = (with_pages(&[&[1, 0], &[1, 1], &[2], &[3]]), Walk::all());
+    let mut index = with_pages(&[&[1, 0], &[1, 1], &[2], &[3]]);
+    let mut walk = Walk::all();
     assert_eq!(paths(walk.next_pages(&index, 1)), [path(&[1, 0])]);
     index.set(TREE, &path(&[1]), page(7), Undo::Replace);
     assert_eq!(paths(walk.next_pages(&index, 1)), [path(&[1])]);

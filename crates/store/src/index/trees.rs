@@ -121,7 +121,9 @@ impl Index {
             branches.extend(level.iter().map(|(id, ..)| self.slots(*id)));
             for (slots, (_, nibble, _)) in branches.iter().zip(&level) {
                 let slots = if siblings { slots } else { &slots[*nibble..=*nibble] };
-                slots.iter().for_each(|slot| _ = black_box(slot.node_ref().is_some()));
+                for slot in slots {
+                    _ = black_box(slot.node_ref().is_some());
+                }
                 // A slot seldom lies in one line of the cache.
                 black_box(slots[slots.len() - 1]);
             }
@@ -129,7 +131,8 @@ impl Index {
             level.retain_mut(|(id, nibble, key)| {
                 let slot = branches.next().map(|slots| &slots[*nibble]);
                 let Some(Slot::Branch { id: below, .. }) = slot else { return false };
-                (*id, *nibble) = (*below, larkspur_trie::nibble(key, depth).into());
+                *id = *below;
+                *nibble = larkspur_trie::nibble(key, depth).into();
                 true
             });
             if level.is_empty() {
@@ -171,8 +174,9 @@ impl Index {
     pub(crate) fn set(&mut self, tree: Tree, path: &Path, slot: Slot, undo: Undo<'_>) -> Slot {
         let (id, nibble) = self.make_way(tree, path);
         let Undo::Revert(revert) = undo else {
-            if let Some(layer) =
-                self.history.newest().filter(|_| (*path, slot) == (Path::ROOT, Slot::Empty))
+            if *path == Path::ROOT
+                && slot == Slot::Empty
+                && let Some(layer) = self.history.newest()
             {
                 layer.emptied.push(tree);
             }
@@ -197,7 +201,8 @@ impl Index {
     /// the processor's cache.
     pub(crate) fn set_node_above(&mut self, depth: usize, node: NodeRef) {
         let (_, path) = self.last_set.as_ref().expect("a slot has been set");
-        let (id, nibble) = (self.last_way[depth], nibble_above(path, depth));
+        let id = self.last_way[depth];
+        let nibble = nibble_above(path, depth);
         let Branch { slots, latest } = &mut self.branches[id.0 as usize];
         let old = slots[nibble].node().expect("the slot is a branch");
         if old != node {
@@ -222,7 +227,8 @@ impl Index {
         }
         loop {
             let depth = self.last_way.len() - 1;
-            let (parent, nibble) = (self.last_way[depth], nibble_above(path, depth));
+            let parent = self.last_way[depth];
+            let nibble = nibble_above(path, depth);
             if depth == path.depth() {
                 return (parent, nibble);
             }
@@ -276,7 +282,9 @@ impl Index {
     fn free_branch(&mut self, id: BranchId) {
         let Branch { slots, .. } = mem::take(&mut self.branches[id.0 as usize]);
         self.free.push(id);
-        slots.into_iter().for_each(|slot| self.free_under(slot));
+        for slot in slots {
+            self.free_under(slot);
+        }
     }
 
     /// Shows `visit` the pages that only earlier versions read.

@@ -41,7 +41,9 @@ impl Walk {
         let mut pages = Vec::new();
         self.advance(index, |page| {
             let has_room = pages.len() < limit;
-            pages.extend(has_room.then_some(page));
+            if has_room {
+                pages.push(page);
+            }
             has_room
         });
         pages
@@ -54,10 +56,13 @@ impl Walk {
         let trees =
             index.trees(first).take_while(|(tree, _)| !accounts_only || *tree == Tree::Accounts);
         for (tree, root) in trees {
-            let from = (tree == first).then_some(&key);
+            let from = if tree == first { Some(&key) } else { None };
             let mut visit = |page: IndexedPage| {
-                self.next = (!visit(page)).then(|| (tree, *page.path.first_key()));
-                self.next.is_none()
+                let is_passed = visit(page);
+                if !is_passed {
+                    self.next = Some((tree, *page.path.first_key()));
+                }
+                is_passed
             };
             if !descend(index, (tree, Path::ROOT), root, from, &mut visit) {
                 return;
@@ -93,8 +98,8 @@ fn descend(
         Slot::Branch { id, .. } => {
             let first = from.map_or(0, |key| larkspur_trie::nibble(key, path.depth()));
             (first..16).all(|nibble| {
-                let (child, from) =
-                    (index.slots(id)[usize::from(nibble)], from.filter(|_| nibble == first));
+                let child = index.slots(id)[usize::from(nibble)];
+                let from = if nibble == first { from } else { None };
                 descend(index, (tree, path.child(nibble)), child, from, visit)
             })
         }

@@ -7,7 +7,7 @@ use alloy_rlp::Encodable;
 use crate::write::{FileUse, Writer};
 
 /// Routine cleaning starts when garbage is a quarter of the live records, unless the bound is
-/// reached first. A seventh costs a fifth more writes.
+/// reached first. Starting at a seventh would write a fifth more.
 const GARBAGE_DIVISOR: u64 = 4;
 
 /// It then takes files that are a fourteenth garbage, so it moves at most 14 bytes to free one.
@@ -30,7 +30,7 @@ fn commit_bytes(writer: &Writer) -> u64 {
     writer.meta().length() as u64 + COMMIT_FRAME_BYTES
 }
 
-/// What a usual step of maintenance moves. The least moves half of it.
+/// What a usual step of maintenance moves. The smallest step moves half as much.
 pub(super) fn step_bytes(writer: &Writer) -> u64 {
     writer.options().file_bytes.max(COMMITS_PER_STEP * commit_bytes(writer))
 }
@@ -50,13 +50,15 @@ pub(super) enum CleaningMode {
 /// The files before `tail` to empty next: those with the most garbage for their size, up to one
 /// file's worth of live records.
 pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BTreeSet<u32> {
-    let (space, options) = (writer.space(), writer.options());
+    let space = writer.space();
+    let options = writer.options();
     let own = space.files().filter(|(_, file)| !file.is_shared);
     let own_garbage: u64 = own.map(|(_, file)| file.garbage_bytes()).sum();
     let is_routine_due = own_garbage > space.live_bytes() / GARBAGE_DIVISOR + options.file_bytes;
     // Each step of moving a file ends in a commit, which is garbage at once. Without counting those,
     // cleaning could go round and round among the files that it has written itself.
-    let (commit_bytes, step_bytes) = (commit_bytes(writer), step_bytes(writer));
+    let commit_bytes = commit_bytes(writer);
+    let step_bytes = step_bytes(writer);
     let freed_bytes = |file: &FileUse| {
         file.garbage_bytes().saturating_sub(2 * file.live_bytes * commit_bytes / step_bytes)
     };
@@ -83,7 +85,9 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     if let CleaningMode::DiskShort { free_bytes } = mode {
         most_bytes = most_bytes.min(free_bytes / 2);
     }
-    let (mut chosen, mut live_bytes, mut gain_bytes) = (BTreeSet::new(), 0, 0);
+    let mut chosen = BTreeSet::new();
+    let mut live_bytes = 0;
+    let mut gain_bytes = 0;
     for (number, file) in files {
         live_bytes += file.live_bytes;
         if live_bytes >= most_bytes && !chosen.is_empty() {
@@ -92,6 +96,6 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
         chosen.insert(number);
         gain_bytes += freed_bytes(file).saturating_sub(file.bytes / URGENT_COST);
     }
-    // However little they have, the last step ends in a commit too.
+    // The last step ends in a commit too, however little it moves, and the gain must pay for that.
     if gain_bytes > commit_bytes { chosen } else { BTreeSet::new() }
 }

@@ -24,15 +24,16 @@ pub(crate) fn encode_changes(
         // A buffer holds each value once, so entries with the same extents are the same leaf.
         let is_same = |(a, b): &(&Entry, &Entry)| (a.value, a.slots) == (b.value, b.slots);
         let same = from.iter().zip(to).take_while(is_same).count();
-        (from, to) = (&from[same..], &to[same..]);
+        from = &from[same..];
+        to = &to[same..];
         let order = match (from.first(), to.first()) {
             (None, None) => return Ok(()),
             (Some(old), Some(new)) => old.key.cmp(&new.key),
             (Some(_), None) => Ordering::Less,
             (None, Some(_)) => Ordering::Greater,
         };
-        let old = order.is_le().then(|| from.split_off_first()).flatten();
-        let new = order.is_ge().then(|| to.split_off_first()).flatten();
+        let old = if order.is_le() { from.split_off_first() } else { None };
+        let new = if order.is_ge() { to.split_off_first() } else { None };
         encode_change(kind, buffer, old, new, out)?;
     }
 }
@@ -46,7 +47,8 @@ fn encode_change(
 ) -> Result<(), Malformed> {
     let extents =
         |entry: Option<&Entry>| entry.map_or_else(Default::default, |it| (it.value, it.slots));
-    let ((old_value, old_slots), (value, slots)) = (extents(old), extents(new));
+    let (old_value, old_slots) = extents(old);
+    let (value, slots) = extents(new);
     let same_slots = old_slots.of(buffer) == slots.of(buffer);
     let Some(Entry { key, .. }) = new.or(old) else { return Ok(()) };
     if same_slots && old_value.of(buffer) == value.of(buffer) {

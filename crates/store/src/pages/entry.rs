@@ -11,7 +11,7 @@ use larkspur_trie::{Kind, Leaves, Malformed, Packer, Path, Unpacker, Value, head
 use super::page::Edit;
 use crate::codec::{put_bytes, put_bytes_with, put_number, require, take_bytes};
 
-/// Few runs of packed leaves take less for each, so this guesses how many some bytes hold.
+/// A low guess at the size of a packed leaf, for sizing the list that leaves are decoded into.
 pub(super) const TYPICAL_LEAF_BYTES: usize = 40;
 
 /// How inline storage is packed.
@@ -107,8 +107,10 @@ pub(super) fn unpack(
     range: Range<usize>,
     entries: &mut Vec<Entry>,
 ) -> Result<(), Malformed> {
-    let (end, mut rest) = (range.end, &buffer[range]);
-    let (mut unpacker, first) = (Unpacker::after(head(path.first_key())), entries.len());
+    let end = range.end;
+    let mut rest = &buffer[range];
+    let mut unpacker = Unpacker::after(head(path.first_key()));
+    let first = entries.len();
     while !rest.is_empty() {
         let (key, value) = unpacker.unpack(kind, &mut rest)?;
         let value = value.as_slice();

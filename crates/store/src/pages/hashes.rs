@@ -42,13 +42,16 @@ impl<'a> Piece<'a> {
 
     /// Its parts under the children of its top branch. It must have two leaves or more.
     pub(crate) fn children(&self) -> impl Iterator<Item = Self> + use<'a> {
-        let (page, mut rest, mut start) = (self.page, self.entries(), self.at.start);
+        let page = self.page;
+        let mut rest = self.entries();
+        let mut start = self.at.start;
         let depth = shared_nibbles(&rest[0].key, &rest[rest.len() - 1].key);
         std::iter::from_fn(move || {
             let key = &rest.first()?.key;
             let child = nibble(key, depth);
             let len = rest.iter().take_while(|entry| nibble(&entry.key, depth) == child).count();
-            (rest, start) = (&rest[len..], start + len);
+            rest = &rest[len..];
+            start += len;
             Some(Self { page, path: Path::new(key, depth + 1), at: start - len..start })
         })
     }
@@ -57,7 +60,9 @@ impl<'a> Piece<'a> {
         if self.at.len() <= SMALL_SUBTREE {
             visit(&self.path);
         } else {
-            self.children().for_each(|child| child.for_each_small(visit));
+            for child in self.children() {
+                child.for_each_small(visit);
+            }
         }
     }
 }
@@ -75,7 +80,8 @@ pub(crate) struct PageHashes {
 pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
     let count = |pieces: &[Piece<'_>]| pieces.iter().map(|piece| piece.at.len()).sum::<usize>();
     let hash = |pieces: &[Piece<'_>]| {
-        let (mut hasher, mut leaves) = (Hasher::with_capacity(count(pieces)), Leaves::default());
+        let mut hasher = Hasher::with_capacity(count(pieces));
+        let mut leaves = Leaves::default();
         for Piece { page, path, at, .. } in pieces {
             leaves.truncate(0);
             page.copy_leaves(at.clone(), &mut leaves);
@@ -93,7 +99,9 @@ pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
 
 /// The largest small subtrees of each piece. Only those that its page does not know are hashed.
 pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
-    let (mut all, mut unknown, mut places) = (Vec::new(), Vec::new(), Vec::new());
+    let mut all = Vec::new();
+    let mut unknown = Vec::new();
+    let mut places = Vec::new();
     for piece in pieces {
         let mut subtrees = Vec::with_capacity(16);
         let known = piece.page.known();
@@ -172,10 +180,12 @@ pub(super) fn hash_outlines(outlines: &[Outline<'_>]) -> Vec<NodeRef> {
         }
     }
     let below = if below.is_empty() { Vec::new() } else { hash_outlines(&below) };
-    let (mut below, mut branches) = (below.iter(), Branches::default());
+    let mut below = below.iter();
+    let mut branches = Branches::default();
     let mut next_below = || below.next().expect("each inner node below has been hashed");
     for outline in inner() {
-        let (branch, depth) = (outline.branch(), outline.path.depth());
+        let branch = outline.branch();
+        let depth = outline.path.depth();
         if branch.depth() > depth {
             branches.add_extension(depth, &branch, next_below());
             continue;

@@ -32,7 +32,8 @@ impl<'a> Edit<'a> {
     /// One of the ranges of `proven`.
     pub(crate) fn of(proven: &'a Proven, range: &'a ProvenRange) -> Self {
         let ProvenRange { tree, span, at, root, subtrees, .. } = range;
-        let (leaves, at) = (proven.leaves(*tree), at.clone());
+        let leaves = proven.leaves(*tree);
+        let at = at.clone();
         Self { tree: *tree, span: *span, leaves, at, subtrees, root: *root, inline: None }
     }
 
@@ -182,7 +183,8 @@ impl Page {
 
     /// Applies encoded changes.
     pub(crate) fn apply(&mut self, changes: &[u8]) -> Result<(), Malformed> {
-        let (range, mut changed) = (Extent::append(changes, &mut self.buffer).range(), Vec::new());
+        let range = Extent::append(changes, &mut self.buffer).range();
+        let mut changed = Vec::new();
         let note = &mut |key: &B256, _| {
             changed.push(*key);
             true
@@ -198,7 +200,8 @@ impl Page {
     /// Makes ascending `edits` true of its part of the tree, and returns the entries before them.
     /// An account that stays keeps its inline storage.
     pub(crate) fn edit(&mut self, edits: &[Edit<'_>]) -> Vec<Entry> {
-        let (old, own) = (mem::take(&mut self.entries), self.path.span());
+        let old = mem::take(&mut self.entries);
+        let own = self.path.span();
         self.entries.reserve(old.len() + edits.len());
         let mut rest = &old[..];
         for edit @ Edit { span, leaves, .. } in edits {

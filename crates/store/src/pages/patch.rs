@@ -141,7 +141,8 @@ impl Patch {
         page: &Page,
         records: &mut Records,
     ) -> Result<Range<usize>, Malformed> {
-        let (kind, buffer) = (page.kind(), page.buffer());
+        let kind = page.kind();
+        let buffer = page.buffer();
         let mut changes = Vec::with_capacity(BUFFER_BYTES);
         encode_changes(kind, buffer, (&self.base_entries, page.entries()), &mut changes)?;
         let unread = self.unread_changes.iter().map(|(key, at)| (key, &buffer[at.clone()]));

@@ -93,7 +93,8 @@ pub(crate) fn put_base(
 ) -> Range<usize> {
     records.push(RecordKind::Page, |out| {
         heading.put(out);
-        let (entries, mut start) = (piece.page.entries(), piece.at.start);
+        let entries = piece.page.entries();
+        let mut start = piece.at.start;
         for subtree @ Subtree { path, .. } in subtrees {
             let last = path.span().last;
             let len = entries[start..].iter().take_while(|it| !precedes(&last, &it.key)).count();
@@ -182,9 +183,10 @@ impl RawPage {
     }
 
     fn fill(&mut self, log: &Log, stored: &Stored) -> Result<()> {
-        let (len, split) = (stored.bytes() as usize, stored.base().bytes() as usize);
+        let len = stored.bytes() as usize;
+        let split = stored.base().bytes() as usize;
         if self.buffer.capacity() < len {
-            // Each size of block that a thread uses can cost it half a megabyte, so few sizes are used.
+            // The allocator keeps up to half a megabyte for each thread and size class, so few sizes are used.
             self.buffer = Vec::with_capacity((len + SPARE_BYTES).next_power_of_two());
         }
         self.buffer.resize(len.max(self.buffer.len()), 0);
@@ -248,7 +250,9 @@ impl RawPage {
     ) -> Result<(Heading, Range<usize>), Malformed> {
         let mut rest = self.base();
         let base = Heading::take(&mut rest)?;
-        let (mut now, mut listed, mut changes) = (base, &[][..], 0..0);
+        let mut now = base;
+        let mut listed = &[][..];
+        let mut changes = 0..0;
         if let Some(body) = &self.delta {
             let mut rest = &self.buffer[body.clone()];
             now = Heading::take(&mut rest)?;
@@ -257,17 +261,20 @@ impl RawPage {
             changes = body.end - rest.len()..body.end;
         }
         let mut next_listed = || (!listed.is_empty()).then(|| take_subtree(&mut listed, &now));
-        let (mut newer, mut last) = (next_listed().transpose()?, None::<Path>);
+        let mut newer = next_listed().transpose()?;
+        let mut last = None::<Path>;
         while !rest.is_empty() {
             let mut subtree = take_subtree(&mut rest, &base)?;
-            let (len, end) = (take_bytes(&mut rest)?.len(), self.base.end - rest.len());
+            let len = take_bytes(&mut rest)?.len();
+            let end = self.base.end - rest.len();
             require(len > 0 && last.is_none_or(|last| last.lies_before(&subtree.path)))?;
             last = Some(subtree.path);
             let mut is_changed = false;
             if let Some(Subtree { path, node }) = &newer
                 && *path == subtree.path
             {
-                (subtree.node, is_changed) = (*node, true);
+                subtree.node = *node;
+                is_changed = true;
                 newer = next_listed().transpose()?;
             }
             visit(Run { subtree, is_changed, leaves: end - len..end })?;
@@ -302,9 +309,11 @@ impl RawPage {
 pub(crate) fn read_delta(log: &Log, page: &IndexedPage, at: Location) -> Result<Vec<u8>> {
     let mut buffer = vec![0; at.bytes() as usize];
     let body = log.read(at, RecordKind::Delta, &mut buffer)?;
-    let (mut rest, mut copy) = (&buffer[body], Vec::with_capacity(buffer.len()));
+    let mut rest = &buffer[body];
+    let mut copy = Vec::with_capacity(buffer.len());
     check_delta(page, at, rest)?;
-    // Replay goes by the location that it names, and a twin's equal delta may name another.
+    // Replay finds a delta's base by the location in its heading. If this delta came from another copy
+    // of the same backup, that location may be wrong here, so it is written anew.
     Heading { base: Some(page.stored.base()), ..Heading::take(&mut rest)? }.put(&mut copy);
     copy.extend_from_slice(rest);
     Ok(copy)

@@ -109,7 +109,9 @@ impl<'a> PageLeaves<'a> {
         from: &B256,
         mut visit: impl FnMut(&B256, Value<'_>, InlineSlots<'_>) -> bool,
     ) -> Result<bool, Malformed> {
-        let (mut runs, mut changes, mut last) = (self.runs, &self.changes[..], None::<B256>);
+        let mut runs = self.runs;
+        let mut changes = &self.changes[..];
+        let mut last = None::<B256>;
         while let Some(leaf) = next_leaf(Kind::Account, &mut runs, &mut changes)? {
             require(last.as_ref().is_none_or(|last| precedes(last, &leaf.key)))?;
             require(self.path.covers(&leaf.key) && Kind::Account.admits(leaf.value.as_slice()))?;
@@ -154,7 +156,8 @@ fn next_leaf<'a>(
     changes: &mut &'a [Change<'a>],
 ) -> Result<Option<Leaf<'a>>, Malformed> {
     while let Some(&Change { key, .. }) = changes.first() {
-        let (mut ahead, mut packed) = (*runs, Value::default());
+        let mut ahead = *runs;
+        let mut packed = Value::default();
         match ahead.next(kind)? {
             Some(old) if precedes(&old.key, key) => break,
             Some(old) if old.key == *key => (*runs, packed) = (ahead, old.slots.packed),
@@ -163,11 +166,13 @@ fn next_leaf<'a>(
         let mut own;
         (own, *changes) = changes.split_at(changes.iter().take_while(|it| it.key == key).count());
         if let Some(deletion) = own.iter().rposition(|change| change.value.is_empty()) {
-            (own, packed) = (&own[deletion + 1..], Value::default());
+            own = &own[deletion + 1..];
+            packed = Value::default();
         }
         if let Some(last) = own.last() {
             let slots = InlineSlots { packed, changes: own };
-            // An unpacked key has these two parts. With one copy here, both would go through memory.
+            // Copied in the two parts that an unpacked key has, so that the compiler keeps keys in
+            // registers on both paths.
             let mut copy = B256::ZERO;
             copy[..8].copy_from_slice(&head(key).to_be_bytes());
             copy[8..].copy_from_slice(&key[8..]);
@@ -193,7 +198,8 @@ struct Runs<'a> {
 
 impl<'a> Runs<'a> {
     fn of(path: &Path, base: &'a [u8]) -> Self {
-        let (depth, head) = (path.depth(), head(path.first_key()));
+        let depth = path.depth();
+        let head = head(path.first_key());
         let unpacker = Unpacker::default();
         Self { rest: base, after_run: base.len(), after_all: 0, unpacker, depth, head }
     }
@@ -220,17 +226,21 @@ impl<'a> Runs<'a> {
         out: &mut Leaves,
     ) -> Result<(), Malformed> {
         loop {
-            let (mut rest, mut unpacker) = (self.rest, self.unpacker);
+            let mut rest = self.rest;
+            let mut unpacker = self.unpacker;
             while rest.len() > self.after_run {
                 let mut ahead = rest;
                 let (key, value) = unpacker.unpack(Kind::Slot, &mut ahead)?;
                 if head(&key) <= after || head(&key) >= before || value.as_slice()[0] == 0 {
-                    // A key shares with itself whatever it shares with the one before.
-                    (self.rest, self.unpacker) = (rest, unpacker);
+                    // The unpacker has moved on to this key. It can still unpack that key again, since
+                    // the prefix that it keeps is the key's own.
+                    self.rest = rest;
+                    self.unpacker = unpacker;
                     return Ok(());
                 }
                 out.push_value(key, value);
-                (rest, after) = (ahead, head(&key));
+                rest = ahead;
+                after = head(&key);
             }
             self.rest = rest;
             if !self.next_run()? {
@@ -261,7 +271,8 @@ impl<'a> Runs<'a> {
         if self.is_at_end() {
             return Ok(false);
         }
-        let (depth, shared) = (usize::from(take_byte(&mut self.rest)?), self.depth / 2);
+        let depth = usize::from(take_byte(&mut self.rest)?);
+        let shared = self.depth / 2;
         let own = take(&mut self.rest, depth.div_ceil(2).wrapping_sub(shared))?;
         let mut head = self.head;
         for (at, byte) in (shared..8).zip(own) {

@@ -22,21 +22,26 @@ fn key(rng: &mut ChaCha8Rng) -> B256 {
 #[test]
 fn edits_keep_no_stale_hash_and_can_be_reverted() {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
-    let (mut page, mut model) = (Page::empty(Kind::Slot, Path::ROOT), BTreeMap::new());
+    let mut page = Page::empty(Kind::Slot, Path::ROOT);
+    let mut model = BTreeMap::new();
     for _ in 0..500 {
-        let (a, b, was) = (key(&mut rng), key(&mut rng), leaves_of(&page));
+        let a = key(&mut rng);
+        let b = key(&mut rng);
+        let was = leaves_of(&page);
         let span = Span { first: a.min(b), last: a.max(b) };
         let mut new = BTreeMap::from_iter((0..80).map(|at| (key(&mut rng), vec![1 + at % 3; 9])));
         new.retain(|key, _| span.contains(key));
         model.retain(|key, _| !span.contains(key));
         model.extend(new.clone());
         let leaves = &Leaves::from_iter(new);
-        let (tree, at) = (Tree::Storage(a), 0..leaves.len());
+        let tree = Tree::Storage(a);
+        let at = 0..leaves.len();
         let before =
             page.edit(&[Edit { tree, span, leaves, at, subtrees: &[], root: None, inline: None }]);
         assert_eq!(leaves_of(&page), Leaves::from_iter(model.clone()));
 
-        let (mut revert, mut packed) = (Vec::new(), Vec::new());
+        let mut revert = Vec::new();
+        let mut packed = Vec::new();
         encode_changes(Kind::Slot, page.buffer(), (page.entries(), &before), &mut revert).unwrap();
         page.pack(&Path::ROOT, 0..model.len(), &mut packed);
         let mut copy = Page::of_inline(&packed).unwrap();

@@ -86,7 +86,8 @@ impl<'a> Cursor<'a> {
         from: &B256,
         mut visit: impl FnMut(&B256, Value<'_>, Option<InlineSlots<'_>>) -> bool,
     ) -> Result<bool> {
-        let (index, version) = (&self.shared.index, self.version);
+        let index = &self.shared.index;
+        let version = self.version;
         let mut with_pages = index.read().next_with_pages(*from);
         self.scan_pages(Tree::Accounts, from, |page| {
             page.scan_accounts(from, |key, value, slots| {
@@ -150,10 +151,8 @@ impl<'a> Cursor<'a> {
                 Place::Branch(_) => unreachable!("no branch is as deep as a key"),
             };
             let last = passed.span().last;
-            match precedes(&last, &span.last).then(|| span.after(&last)).flatten() {
-                Some(rest) => span = rest,
-                None => return Ok(true),
-            }
+            let Some(rest) = span.after(&last) else { return Ok(true) };
+            span = rest;
         }
     }
 

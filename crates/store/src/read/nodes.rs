@@ -25,7 +25,8 @@ struct Under {
 
 impl Under {
     fn of(trail: &mut Trail<'_>, path: &Path) -> Result<Self> {
-        let (kind, mut below) = (trail.tree().kind(), *path);
+        let kind = trail.tree().kind();
+        let mut below = *path;
         let mut under = Self { kind, path: *path, leaves: Leaves::default(), subtrees: Vec::new() };
         loop {
             match trail.find(&below)? {

@@ -28,11 +28,11 @@ pub struct Reader {
 /// What the writer has made visible.
 #[derive(Debug)]
 struct Published {
-    /// Roots that are whole and durable, oldest first.
+    /// Roots that are complete and durable, oldest first.
     held: VecDeque<(TrustedHeader, View)>,
     /// The numbers of the roots that were given up for memory, and would otherwise still be held.
     given_up: VecDeque<u64>,
-    /// The local tree as it is, whole or not.
+    /// The local tree as it is, complete or not.
     working: View,
     /// The number of the store's [base](crate::Store::base).
     base: Option<u64>,
@@ -223,7 +223,8 @@ impl Reader {
 
     /// The room that it takes on disk. This goes through the whole index.
     pub fn sizes(&self) -> Result<Sizes> {
-        let (Shared { log, index }, mut walk) = (&*self.shared, Walk::all());
+        let Shared { log, index } = &*self.shared;
+        let mut walk = Walk::all();
         let size =
             |name| -> Result<u64> { Ok(log.folder().open(name)?.map_or(Ok(0), |it| it.size())?) };
         let mut sizes = Sizes {

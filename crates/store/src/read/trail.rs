@@ -51,7 +51,7 @@ impl<'a> Trail<'a> {
 
     /// Those slots, packed.
     pub(super) fn inline(&self) -> Option<&[u8]> {
-        self.page.as_ref().filter(|_| !self.has_pages()).map(Page::buffer)
+        if self.has_pages() { None } else { self.page.as_ref().map(Page::buffer) }
     }
 
     /// See [`Cursor::small_tree_bytes`](super::Cursor::small_tree_bytes).
@@ -92,7 +92,8 @@ impl<'a> Trail<'a> {
         loop {
             let (at, slot) = self.descend(path);
             let Slot::Page { node, stored } = slot else { return Ok((at, slot)) };
-            let (level, nibble) = (&self.levels[at.depth()], nibble_above(&at, at.depth()));
+            let level = &self.levels[at.depth()];
+            let nibble = nibble_above(&at, at.depth());
             let node = level.node_before_reverts(nibble).unwrap_or(node);
             let newest = IndexedPage { tree: self.tree, path: at, node, stored };
             match raw.read_another(&self.shared.log, &newest) {

@@ -111,7 +111,7 @@ pub(crate) fn repair(
         meta.swept_code_bytes = 0;
     }
     if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
-        // The store is whole without these trees, so no heal will come that could take them back.
+        // The store is complete without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();
         writer.drop_orphans(&mut meta, &mut changes)?;
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;

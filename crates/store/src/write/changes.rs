@@ -35,7 +35,7 @@ pub(crate) struct PageChange {
     pub tree: Tree,
     pub path: Path,
     pub content: Content,
-    /// If a page takes the place of a page, the place in [`Changes::reverts`] of the way back.
+    /// If a page takes the place of a page, where in [`Changes::reverts`] its revert is.
     pub revert: Option<Range<usize>>,
 }
 
@@ -114,12 +114,16 @@ impl Changes {
             if let Content::Page { record, .. } = content {
                 shift(record, self.records.len());
             }
-            revert.iter_mut().for_each(|revert| shift(revert, self.reverts.len()));
+            if let Some(revert) = revert {
+                shift(revert, self.reverts.len());
+            }
         }
         for branch in &mut other.branches {
             branch.page += self.pages.len() as u32;
         }
-        other.codes.iter_mut().for_each(|(_, record)| shift(record, self.records.len()));
+        for (_, record) in &mut other.codes {
+            shift(record, self.records.len());
+        }
         self.codes.extend(other.codes);
         self.records.append(other.records);
         self.pages.extend(other.pages);

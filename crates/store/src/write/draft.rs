@@ -22,7 +22,7 @@ use crate::{Options, Result};
 /// About what one change adds to a delta: a key, a value and a small subtree's hash.
 const CHANGE_BYTES: u64 = 128;
 
-/// A page that loses more than this share of its base gets a new one. Under a delta the deleted leaves
+/// A page that loses more than a sixteenth of its base gets a new one. Under a delta the deleted leaves
 /// would stay on disk, where no cleaning counts them as garbage.
 const LOST_DIVISOR: usize = 16;
 
@@ -153,16 +153,13 @@ fn delta_limit(base_bytes: u64) -> u64 {
 
 /// Cuts `piece` into pages that are small enough, and adds them to `pieces`.
 fn cut<'a>(piece: Piece<'a>, options: &Options, pieces: &mut Vec<Piece<'a>>) {
-    let mut room = options.page_limit(piece.path.depth());
-    let fits = |entry: &Entry| {
-        room.checked_sub(entry.leaf_bytes() + entry.inline_bytes())
-            .map(|left| room = left)
-            .is_some()
-    };
-    if piece.at.len() == 1 || piece.entries().iter().all(fits) {
+    let sizes = piece.entries().iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes());
+    if piece.at.len() == 1 || sizes.sum::<usize>() <= options.page_limit(piece.path.depth()) {
         pieces.push(piece);
     } else {
-        piece.children().for_each(|child| cut(child, options, pieces));
+        for child in piece.children() {
+            cut(child, options, pieces);
+        }
     }
 }
 
@@ -176,7 +173,7 @@ pub(crate) fn write_drafts(
     write_bases(drafts, options, out)
 }
 
-/// Adds to `out` the way back from `page` to its entries `before`. Returns where that is, unless
+/// Adds to `out` the revert from `page` to its entries `before`. Returns where that is, unless
 /// nothing has changed.
 fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option<Range<usize>>> {
     let start = out.reverts.len();
@@ -185,8 +182,8 @@ fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option
 }
 
 fn write_deltas(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
-    let (mut patches, mut places) =
-        (Vec::with_capacity(drafts.len()), Vec::with_capacity(drafts.len()));
+    let mut patches = Vec::with_capacity(drafts.len());
+    let mut places = Vec::with_capacity(drafts.len());
     for Draft { tree, page, origin, before } in drafts {
         if let Origin::Delta(base, patch) = origin
             && let Some(revert) = put_revert(page, before, out)?
@@ -198,7 +195,8 @@ fn write_deltas(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
     let nodes = Patch::rehash(&mut patches);
     for (((patch, page), (tree, base, revert)), node) in patches.into_iter().zip(places).zip(nodes)
     {
-        let (path, base) = (page.path(), Some(base));
+        let path = page.path();
+        let base = Some(base);
         let record =
             patch.put_delta(&Heading { tree, path, node, base }, page, &mut out.records)?;
         let content = Content::Page { node, base, record };
@@ -208,9 +206,11 @@ fn write_deltas(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
 }
 
 fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
-    let (mut pieces, mut owners) = (Vec::new(), Vec::new());
+    let mut pieces = Vec::new();
+    let mut owners = Vec::new();
     for Draft { tree, page, origin, before } in drafts {
-        let (start, first) = (out.reverts.len(), pieces.len());
+        let start = out.reverts.len();
+        let first = pieces.len();
         match origin {
             Origin::Delta(..) => continue,
             Origin::Page if put_revert(page, before, out)?.is_none() => continue,
@@ -229,7 +229,8 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
         owners.resize(pieces.len(), (*tree, reverts.then_some(start..out.reverts.len())));
     }
     for ((piece, hashes), (tree, revert)) in pieces.iter().zip(page_hashes(&pieces)).zip(owners) {
-        let (PageHashes { node, subtrees }, path) = (hashes, piece.path);
+        let PageHashes { node, subtrees } = hashes;
+        let path = piece.path;
         let heading = Heading { tree, path, node, base: None };
         let record = put_base(&heading, &subtrees, piece, &mut out.records);
         let content = Content::Page { node, base: None, record };

@@ -79,16 +79,19 @@ impl<'a> FreshPages<'a> {
 
     /// Makes a page of each subtree that is small enough for one, and whose parent is not.
     fn cut(&mut self, planner: &Planner<'_>, mut subtrees: &'a [ProvenSubtree]) -> Option<()> {
-        let (mut next_leaf, mut contracts) = (self.at.start, &self.contracts[..]);
+        let mut next_leaf = self.at.start;
+        let mut contracts = &self.contracts[..];
         while next_leaf < self.at.end {
-            let (top, at) = (&subtrees[0], subtrees[0].leaves());
+            let top = &subtrees[0];
+            let at = subtrees[0].leaves();
             let inside = contracts.iter().take_while(|contract| contract.index < at.end);
             let inline_bytes: usize = inside.clone().map(|contract| contract.inline_bytes).sum();
             let bytes = self.edit.leaves.bytes_at(at.clone()) + inline_bytes;
             if bytes <= planner.options.page_limit(top.subtree.path.depth()) {
                 let count = subtrees.iter().take_while(|it| it.leaves().start < at.end).count();
                 self.pages.push(&subtrees[..count]);
-                (next_leaf, subtrees) = (at.end, &subtrees[count..]);
+                next_leaf = at.end;
+                subtrees = &subtrees[count..];
                 contracts = &contracts[inside.count()..];
             } else if top.is_small() {
                 // The hashes of its children are not known.
@@ -117,14 +120,15 @@ impl<'a> FreshPages<'a> {
 
         let mut paged = Vec::new();
         for &Contract { index, storage_root, code, storage, inline_bytes } in &self.contracts {
-            if let Some(edit) = storage.filter(|_| inline_bytes == 0) {
+            if let Some(edit) = storage
+                && inline_bytes == 0
+            {
                 Target::root(edit.tree, Slot::Empty, slice::from_ref(edit))
                     .locate(planner, &mut paged);
             }
             out.named_codes.push(code);
             let local_root = if storage.is_some() { storage_root } else { EMPTY_ROOT };
-            if let Some(debt) = Debt::owed((storage_root, local_root), planner.missing(code), None)
-            {
+            if let Some(debt) = Debt::owed(storage_root, local_root, planner.missing(code), None) {
                 let account = leaves.keys()[index];
                 out.debts.push(DebtChange { account, debt: Some(debt), proven: true });
             }
@@ -140,7 +144,8 @@ fn find_contracts<'a>(
     target: &Target<'a>,
     at: Range<usize>,
 ) -> Option<Vec<Contract<'a>>> {
-    let (span, leaves) = (target.path.span(), target.edits[0].leaves);
+    let span = target.path.span();
+    let leaves = target.edits[0].leaves;
     let next_tree = planner.index.trees(Tree::Storage(span.first)).next();
     if next_tree.is_some_and(|(tree, _)| tree <= Tree::Storage(span.last)) {
         return None;

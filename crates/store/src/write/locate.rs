@@ -58,7 +58,8 @@ impl<'a> Target<'a> {
     pub(super) fn brought_bytes(&self) -> usize {
         let inline_bytes = |edit: &Edit<'_>| {
             let ranges = edit.inline_within(self.path.span());
-            let (first, last) = (ranges.first()?, ranges.last()?);
+            let first = ranges.first()?;
+            let last = ranges.last()?;
             Some(edit.inline?.leaves(first.tree).bytes_at(first.at.start..last.at.end))
         };
         let storage = self.storage.iter().map(Edit::bytes);
@@ -88,7 +89,8 @@ impl<'a> Target<'a> {
     /// are asked about must ascend.
     #[inline]
     pub(super) fn reaches(&self) -> impl FnMut(&Path) -> bool {
-        let (mut edits, mut storage) = (self.edits, self.storage);
+        let mut edits = self.edits;
+        let mut storage = self.storage;
         move |path| {
             let first = path.first_key();
             while edits.first().is_some_and(|edit| precedes(&edit.span.last, first)) {
@@ -112,19 +114,21 @@ impl<'a> Target<'a> {
             && self.edits.get(next).is_some_and(|edit| edit.span.encloses(&keys))
     }
 
-    /// The slots of its children, if its edits are to be shared out among them. They are not at a
-    /// branch that is discarded or is to be merged.
+    /// The slots of its children, if its edits are to be divided among them. A branch that is
+    /// discarded or merged is one target, and so has none.
     fn children<'p>(&self, planner: &'p Planner<'_>) -> Option<&'p [Slot]> {
+        if planner.merges.contains(&(self.tree, self.path)) {
+            return None;
+        }
         let least = SPLIT_PAGES * planner.options.page_limit(self.path.depth());
-        let children = match self.slot {
+        match self.slot {
             Slot::Branch { .. } if self.edits.len() == 1 && self.discards(&self.path) => None,
             Slot::Branch { id, .. } => Some(planner.index.slots(id)),
             Slot::Empty if self.inline.is_empty() && self.own_bytes() > least => {
                 Some(&[Slot::Empty; 16][..])
             }
             Slot::Empty | Slot::Page { .. } => None,
-        };
-        children.filter(|_| !planner.merges.contains(&(self.tree, self.path)))
+        }
     }
 
     /// Goes down to the pages and empty slots that its edits reach, and adds those to `targets` in
@@ -141,7 +145,8 @@ impl<'a> Target<'a> {
             if child == 16 {
                 return;
             }
-            let (path, slot) = (path.child(child), children[usize::from(child)]);
+            let path = path.child(child);
+            let slot = children[usize::from(child)];
             let last = path.span().last;
             let reaching =
                 &edits[..edits.partition_point(|edit| !precedes(&last, &edit.span.first))];

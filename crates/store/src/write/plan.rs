@@ -25,7 +25,8 @@ fn plan_merging_below(
     writer: &Writer,
     set: &WriteSet<'_>,
 ) -> Result<(Changes, Meta)> {
-    let (index, mut meta) = (writer.shared().index.read(), writer.meta().clone());
+    let index = writer.shared().index.read();
+    let mut meta = writer.meta().clone();
     let new_codes = set.codes.iter().map(|(hash, _)| *hash);
     let mut planner = Planner {
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
@@ -44,7 +45,9 @@ fn plan_merging_below(
     plan_codes(&planner, set, &mut changes)?;
 
     if set.roots == StorageRoots::Named {
-        set.split().0.iter().for_each(|edit| meta.gaps.remove(edit.span));
+        for edit in set.split().0 {
+            meta.gaps.remove(edit.span);
+        }
     }
     let added_bytes = changes.added_bytes - std::mem::take(&mut meta.swept_code_bytes) as i64;
     meta.stored_bytes = meta.stored_bytes.saturating_add_signed(added_bytes);
@@ -54,7 +57,8 @@ fn plan_merging_below(
 }
 
 fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
-    let (mut changes, mut targets) = (Changes::default(), Vec::new());
+    let mut changes = Changes::default();
+    let mut targets = Vec::new();
     // A larger write is made in parts.
     let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
     changes.records.reserve(bytes.sum::<usize>().min(2 * PARALLEL_BYTES));
@@ -69,7 +73,8 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
         Target { storage, ..root }.locate(planner, &mut targets);
     }
-    // Ranges read so few pages that a chunk would wait for the device with nothing to ask for at once.
+    // A range reads only the pages at its edges, about one in each chunk. Asking for them chunk by
+    // chunk would wait for the device each time.
     if set.roots == StorageRoots::Named {
         planner.prefetch(&targets);
     }
@@ -80,7 +85,8 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
 /// Adds the new code, and settles the debts that wait for it and that nothing else has touched.
 fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) -> Result<()> {
     changes.named_codes.extend(set.codes.iter().map(|(hash, _)| hash));
-    let (mut new, mut unseen) = (set.codes.clone(), planner.new_codes.clone());
+    let mut new = set.codes.clone();
+    let mut unseen = planner.new_codes.clone();
     new.retain(|(hash, _)| unseen.remove(hash));
     let touched = Vec::from_iter(changes.debts.iter().map(|change| change.account));
     in_chunks(&new, changes, |codes, out| {
@@ -123,10 +129,8 @@ mod tests {
         let folder = Folder::new(Arc::new(OsFileSystem), dir.path());
         let options = Options { page_bytes: 600, ..Options::default() };
         let writer = recovery::open(&folder, options).unwrap().writer;
-        let (mut batch, state) = (
-            Batch::default(),
-            AccountState { nonce: 1, balance: U256::ONE, code_hash: EMPTY_CODE },
-        );
+        let mut batch = Batch::default();
+        let state = AccountState { nonce: 1, balance: U256::ONE, code_hash: EMPTY_CODE };
         for key in BTreeSet::from_iter((0..=255).map(|byte| keccak256([byte]))) {
             batch.push_account(key, state);
         }

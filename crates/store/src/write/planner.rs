@@ -24,7 +24,7 @@ use crate::{Error, Options, Result};
 /// than it saves time on an ordinary block.
 const PARALLEL_PAGES: usize = 4096;
 
-/// So it is with this many bytes of new leaves, which is more than one reply has.
+/// It is also spread with this many bytes of new leaves, which is more than one reply has.
 pub(super) const PARALLEL_BYTES: usize = 3 << 20;
 
 /// The records and new leaves of the pages that are changed together. They should stay in the
@@ -99,7 +99,8 @@ impl<'a> Planner<'a> {
 
     /// Reads the pages of `targets`, and applies their edits.
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
-        let (mut drafts, mut raw) = (Vec::with_capacity(targets.len()), RawPage::default());
+        let mut drafts = Vec::with_capacity(targets.len());
+        let mut raw = RawPage::default();
         for target @ &Target { tree, path, slot, edits, .. } in targets {
             let mut draft = match slot {
                 Slot::Empty if target.inline.is_empty() => {
@@ -202,10 +203,14 @@ fn map_on_all_cores<T: Sync, R: Send + Sync>(items: &[T], map: impl Fn(&T) -> R 
 fn chunks<T: Work>(mut items: &[T]) -> Vec<(&[T], usize)> {
     let mut chunks = Vec::new();
     while !items.is_empty() {
-        let (mut len, mut old_bytes, mut new_bytes) = (0, 0, 0);
+        let mut len = 0;
+        let mut old_bytes = 0;
+        let mut new_bytes = 0;
         while len < items.len() && old_bytes + new_bytes < CHUNK_BYTES {
             let (old, new) = items[len].old_and_new_bytes();
-            (len, old_bytes, new_bytes) = (len + 1, old_bytes + old, new_bytes + new);
+            len += 1;
+            old_bytes += old;
+            new_bytes += new;
         }
         chunks.push((&items[..len], new_bytes));
         items = &items[len..];

@@ -33,7 +33,7 @@ pub(crate) struct WriteSet<'a> {
 }
 
 impl<'a> WriteSet<'a> {
-    /// What was proven against one root. Where two say the same, it is said once.
+    /// What was proven against one root, with overlaps removed.
     pub(crate) fn of_proven(all: &'a [Proven]) -> Self {
         let mut edits = Vec::new();
         for proven in all {
@@ -56,7 +56,7 @@ impl<'a> WriteSet<'a> {
     }
 }
 
-/// Sorts edits that were proven against one root, and takes out what two of them both say.
+/// Sorts edits that were proven against one root, and trims those that overlap.
 pub(super) fn sort_and_merge(edits: &mut Vec<Edit<'_>>) {
     edits.sort_by(|a, b| {
         let widest_first = || a.span.first.cmp(&b.span.first).then(b.span.last.cmp(&a.span.last));

@@ -116,12 +116,16 @@ impl Space {
     }
 
     pub(super) fn add_page(&mut self, page: Stored) {
-        page.records().for_each(|record| self.add(record));
+        for record in page.records() {
+            self.add(record);
+        }
         self.entries += 1;
     }
 
     pub(super) fn release_page(&mut self, page: Stored) {
-        page.records().for_each(|record| self.release(record));
+        for record in page.records() {
+            self.release(record);
+        }
         self.entries -= 1;
     }
 

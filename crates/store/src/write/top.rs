@@ -113,7 +113,8 @@ impl<'a> Top<'a> {
         let first = self.walked.len();
         let is_large = pages.len() > WARMED_TOGETHER;
         for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
-            let (nibble, at) = (nibble_of(&pages[0]), usize::from(nibble_of(&pages[0])));
+            let nibble = nibble_of(&pages[0]);
+            let at = usize::from(nibble_of(&pages[0]));
             if is_large && pages.len() <= WARMED_TOGETHER {
                 if self.branches.len() > self.hashed + 2 * WARMED_TOGETHER {
                     self.hash();
@@ -149,11 +150,12 @@ impl<'a> Top<'a> {
             _ => None,
         });
         let height = below.clone().map(|at| self.branches[at].height + 1).max().unwrap_or(0);
-        let lone = below.clone().next().filter(|_| children == 1);
+        let lone = if children == 1 { below.clone().next() } else { None };
         let extends_to = lone.map(|at| self.branches[at].extends_to.unwrap_or(at));
         let start = self.changed.len();
         self.changed.extend(self.walked.drain(first..));
-        let (changed, node) = (start..self.changed.len(), B256::ZERO.into());
+        let changed = start..self.changed.len();
+        let node = B256::ZERO.into();
         let page = pages.iter().map(|(number, _)| *number).max();
         self.branches.push(Pending { path, page, old, changed, extends_to, height, node });
         Outcome::Branch(self.branches.len() - 1)
@@ -176,7 +178,9 @@ impl<'a> Top<'a> {
         let mut done = 0;
         let mut hashed = Branches::default();
         for level in order.chunk_by(|a, b| a.0 == b.0) {
-            level.iter().for_each(|(_, at)| self.add_to(&mut hashed, &self.branches[*at]));
+            for (_, at) in level {
+                self.add_to(&mut hashed, &self.branches[*at]);
+            }
             for ((_, at), node) in level.iter().zip(&hashed.nodes()[done..]) {
                 self.branches[*at].node = *node;
             }
@@ -213,7 +217,8 @@ struct Census {
 
 impl Census {
     fn of(old: &[Slot], changed: &[(usize, Outcome)], enough_bytes: u64) -> Self {
-        let (mut census, mut changed) = (Self::default(), changed.iter().peekable());
+        let mut census = Self::default();
+        let mut changed = changed.iter().peekable();
         for (nibble, slot) in old.iter().enumerate() {
             match (changed.next_if(|(at, _)| *at == nibble).map(|(_, outcome)| outcome), slot) {
                 (Some(Outcome::Empty), _) | (None, Slot::Empty) => continue,
@@ -221,7 +226,8 @@ impl Census {
                 (Some(Outcome::Page { bytes, .. }), _) => census.page_bytes += bytes,
                 (None, Slot::Page { stored, .. }) => census.page_bytes += stored.bytes(),
             }
-            (census.children, census.last) = (census.children + 1, nibble);
+            census.children += 1;
+            census.last = nibble;
             if census.children > 1 && (census.branches > 0 || census.page_bytes >= enough_bytes) {
                 break;
             }

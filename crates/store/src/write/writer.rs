@@ -174,9 +174,10 @@ impl Writer {
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
         let is_bulk = durability == Durability::LaterInBulk;
-        let file_bytes = match is_bulk {
-            true => self.space.bulk_file_bytes(&self.options),
-            false => self.space.file_bytes(&self.options),
+        let file_bytes = if is_bulk {
+            self.space.bulk_file_bytes(&self.options)
+        } else {
+            self.space.file_bytes(&self.options)
         };
         let start = log.append(records, file_bytes, is_bulk)?;
         if durability == Durability::Now {
