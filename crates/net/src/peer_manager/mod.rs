@@ -3,6 +3,7 @@
 //!
 //! - Slots are shared out by subnet and host, but only when they run out (`slots`).
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
+//! - A subnet that has not had an inbound slot lately gets that of an idle peer (`turns`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
 //! - Rank earns work, not tenure. All of a synced node's dialled peers, and half of a joiner's, are
 //!   kept at random, and one is swapped now and then (`draw`).
@@ -19,6 +20,7 @@ mod slots;
 mod table;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::time::Duration;
 
@@ -32,6 +34,7 @@ pub use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, PeerSlots, Room};
 use self::table::Table;
+use self::turns::Turns;
 use crate::identity::{Contact, NodeId};
 use crate::rlpx::DisconnectReason;
 
@@ -83,6 +86,7 @@ pub struct PeerManager {
     floor: Option<Floor>,
     /// The number and the size of the newest header.
     head: (u64, usize),
+    turns: Turns,
     scheduler: DialScheduler,
     /// When a peer may next be disconnected only to give another a turn.
     next_rotation: Duration,
@@ -112,6 +116,7 @@ impl PeerManager {
             draw: Draw::new(seed),
             floor,
             head: (0, 0),
+            turns: Turns::default(),
             scheduler: DialScheduler::default(),
             next_rotation: Duration::ZERO,
             actions: Vec::new(),
@@ -179,6 +184,9 @@ impl PeerManager {
             }
             None => self.make_room(now, newcomer, inbound)?,
         }
+        if inbound {
+            self.turns.on_admitted(now, host.subnet());
+        }
         self.table.connect(id, Connection::new(peer, host, inbound, now));
         Ok(())
     }
@@ -241,6 +249,7 @@ impl PeerManager {
     pub fn on_request(&mut self, now: Duration, peer: PeerId) {
         if let Some(connection) = self.table.connection_mut(peer) {
             connection.asked_at = Some(now);
+            self.turns.on_request(connection.host.subnet());
         }
     }
 
@@ -371,6 +380,9 @@ impl PeerManager {
         let slots = self.slots(now);
         let mut room =
             if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
+        if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
+            room = slots.for_first_turn(newcomer);
+        }
         if inbound && room.is_none() && now >= self.next_rotation {
             room = slots.for_rotation(newcomer);
             if room.is_some() {

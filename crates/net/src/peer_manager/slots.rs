@@ -253,6 +253,14 @@ impl PeerSlots {
         self.most_crowded(newcomer, |slot| slot.connection.inbound || !has_all_inbound)
     }
 
+    /// The room that a synced node has for the first peer of a subnet that has not had a turn lately.
+    pub(super) fn for_first_turn(&self, newcomer: Newcomer) -> Option<Room> {
+        let is_first = !self.demand.needs_peers && self.census.share(newcomer.host).subnet == 0;
+        let slot = self.next_to_rotate(newcomer).filter(|_| is_first)?;
+        (slot.rank < Rank::Useful && self.is_idle(&slot) && self.has_had_turn(&slot))
+            .then_some(Room::Displace(slot))
+    }
+
     /// The room that a node which dialled us may have when slots are next rotated.
     pub(super) fn for_rotation(&self, newcomer: Newcomer) -> Option<Room> {
         self.next_to_rotate(newcomer).map(Room::Displace)

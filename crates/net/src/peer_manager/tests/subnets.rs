@@ -49,7 +49,7 @@ fn joiners_get_into_a_server_that_sybils_have_filled_and_are_not_rotated_out_by_
 }
 
 #[test]
-fn joiners_and_old_peers_stay_although_idle_sybils_have_more_subnets_than_there_are_slots() {
+fn joiners_get_in_and_stay_although_idle_sybils_have_more_subnets_than_there_are_slots() {
     let mut world = world(150, false, sybils_in::<400>);
     let knock = |world: &mut World| {
         let connected = world.connected();
@@ -62,11 +62,7 @@ fn joiners_and_old_peers_stay_although_idle_sybils_have_more_subnets_than_there_
     // These were here first, and ask for nothing.
     assert!((0..10).all(|n| world.inbound(n).is_ok()));
     (0..40).for_each(|_| knock(&mut world));
-    for n in 10..20 {
-        world.run(2, |_| Some(Unknown));
-        let peer = world.inbound(n).unwrap();
-        world.manager.on_request(world.now, peer);
-    }
+    assert!((10..20).all(|n| world.inbound(n).is_ok()));
     (0..60).for_each(|_| knock(&mut world));
     assert_eq!(honest_peers(&world), 20);
 }
