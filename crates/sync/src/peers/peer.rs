@@ -34,7 +34,7 @@ pub(crate) struct Peer {
     delivered_bytes: u64,
     /// For its other answers.
     allowance: Allowance,
-    /// Whether it is asked only for blocks, because it has overdrawn that.
+    /// Whether it is asked for nothing, because it has overdrawn that.
     is_suspended: bool,
     is_late_with_blocks: bool,
     /// Whether it sent the last block that it was asked for within the patience that blocks get.
@@ -186,15 +186,11 @@ impl Peer {
 
     /// What it can take on, with `seconds_left` of the download to go.
     pub(crate) fn capacity(&self, seconds_left: f64) -> Capacity {
-        // A block's size is signed and a false one is a lie, so no peer need be spared those.
-        let (roots, handovers_from) = match self.is_suspended {
-            true => (None, None),
-            false => (self.holdings.roots(), self.holdings.handovers_from()),
-        };
+        let holdings = if self.is_suspended { &Holdings::default() } else { &self.holdings };
         Capacity {
-            roots,
-            blocks: self.holdings.blocks().filter(|_| !self.is_late_with_blocks),
-            handovers_from,
+            roots: holdings.roots(),
+            blocks: holdings.blocks().filter(|_| !self.is_late_with_blocks),
+            handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.urgent_bytes(),
         }

@@ -9,7 +9,7 @@ use larkspur_trie::{Diff, Entry, Kind, Leaves, Tree};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, LONG_VALUE, hashed};
-use crate::joiner::{Exchange, Joiner, REQUEST_BYTES};
+use crate::joiner::{Exchange, Joiner, REQUEST_BYTES, TURN};
 
 /// The floor of a peer's allowance over a minute, and the one answer that overdraws it.
 const MAX_WASTE_BYTES: usize = 90_000;
@@ -238,4 +238,32 @@ fn a_peer_that_claims_roots_which_nobody_has_signed_does_not_make_a_follower_hea
     joiner.claims.clear();
     joiner.finish(&chain);
     assert!(!joiner.answered.iter().any(Exchange::is_nodes));
+}
+
+#[test]
+fn a_peer_that_has_overdrawn_its_allowance_is_not_asked_for_the_blocks_that_it_offers() {
+    const WASTER: u64 = 5;
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    chain.offers_blocks = true;
+    let mut offer_next_block = |joiner: &mut Joiner, time| {
+        let head = chain.head().number;
+        joiner.claims.extend([(0, 0..=head), (1, 0..=head)]);
+        chain.change_slots(GIANT, |slots| slots.values_mut().for_each(|value| *value += 1));
+        joiner.run_for(&chain, TURN * 5, |exchange| exchange.peer != WASTER);
+        joiner.claims.clear();
+        joiner.run_for(&chain, time, |exchange| exchange.peer != WASTER);
+        assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    };
+    joiner.connect(WASTER);
+    offer_next_block(&mut joiner, REPLY_TIMEOUT * 4);
+
+    // An answer that comes after its timeout is never looked at, and so is all waste.
+    let mut late = joiner.withheld.pop().expect("it was asked for the first block");
+    late.response = Response::ByteCodes(vec![vec![0; 64 << 10].into()]);
+    late.encoding = Encoding::Snap;
+    joiner.deliver(late);
+    offer_next_block(&mut joiner, Duration::from_secs(1));
+    assert!(!joiner.has_judged(Reputation::Liar));
+    assert_eq!(joiner.withheld.len(), 0);
 }
