@@ -5,6 +5,13 @@ use std::collections::HashMap;
 
 use larkspur_wire::{Host, Subnet};
 
+/// The most nodes in any table of them: many times the slots of any node, and few enough to look
+/// through at every decision.
+pub(crate) const MAX_NODES: usize = 1024;
+
+/// The most hosts or subnets in any table of what they have done.
+pub(crate) const MAX_ADDRESSES: usize = 4096;
+
 /// What a host's subnet has in all, and what the host itself has. Subnets are compared first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Share {

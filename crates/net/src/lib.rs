@@ -13,6 +13,7 @@
 //! answered whatever the rest of the node is waiting for. Node keys are free and addresses are not,
 //! so all that peers compete for is shared out by subnet and by host.
 
+mod backoff;
 mod bind;
 mod census;
 mod close_reasons;

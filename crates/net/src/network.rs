@@ -127,7 +127,7 @@ impl NetworkHandle {
     /// swaps useless peers quickly. Any other dials few, and leaves the rest of its slots to joiners.
     /// Once a node has not needed peers, its record says that it holds state.
     pub fn set_needs_peers(&self, needs_peers: bool) {
-        self.hub.update(|manager, now| manager.set_needs_peers(now, needs_peers));
+        self.hub.update(|manager, _| manager.set_needs_peers(needs_peers));
     }
 
     /// Says that the node has begun to offer roots, whether or not it still needs peers.

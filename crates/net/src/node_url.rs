@@ -3,20 +3,15 @@
 use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
-use std::time::Duration;
 
 use discv5::Enr;
 use secp256k1::PublicKey;
 use tokio::net::lookup_host;
 use tracing::warn;
 
+use crate::backoff::Backoff;
 use crate::config::Error;
 use crate::identity::{Contact, key_from_bytes, key_to_bytes};
-
-/// A name is looked up again after pauses that double, because a service that starts together with
-/// us may not have its name yet, and may later move.
-const FIRST_LOOKUP_PAUSE: Duration = Duration::from_secs(1);
-const LAST_LOOKUP_PAUSE: Duration = Duration::from_secs(30);
 
 /// A signed record, `enr:...`, or an enode URL, `enode://KEY@HOST:PORT`.
 #[derive(Clone, Debug)]
@@ -77,7 +72,7 @@ impl Enode {
     /// there are no calls. Of several addresses, one in the family that we listen on is preferred.
     pub(crate) async fn watch(&self, listen: SocketAddr, mut found: impl FnMut(Contact)) {
         let prefers_ipv6 = listen.is_ipv6() && !listen.ip().is_unspecified();
-        let (mut pause, mut is_failing) = (FIRST_LOOKUP_PAUSE, false);
+        let mut is_failing = false;
         // Each lookup takes the next of the name's addresses, so that a dead one is not final.
         for turn in 0.. {
             match lookup_host((self.host.as_str(), self.port)).await {
@@ -85,7 +80,7 @@ impl Enode {
                     let (preferred, others): (Vec<_>, Vec<_>) =
                         addresses.partition(|addr| addr.is_ipv6() == prefers_ipv6);
                     let choices = if preferred.is_empty() { others } else { preferred };
-                    if let Some(addr) = choices.get(turn % choices.len().max(1)) {
+                    if let Some(addr) = choices.get(turn as usize % choices.len().max(1)) {
                         found(self.at(addr.ip()));
                     }
                     is_failing = false;
@@ -96,8 +91,8 @@ impl Enode {
                     is_failing = true;
                 }
             }
-            tokio::time::sleep(pause).await;
-            pause = (2 * pause).min(LAST_LOOKUP_PAUSE);
+            // A service that starts together with us may not have its name yet, and may later move.
+            tokio::time::sleep(Backoff::USUAL.after(turn + 1)).await;
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use larkspur_wire::{Gossip, Host, Protocol, Raw, eth};
 use secp256k1::PublicKey;
@@ -20,13 +19,6 @@ use crate::hub::{Admission, Hub};
 use crate::identity::{Contact, node_id};
 use crate::limits::{MessageKind, PeerBudget};
 use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
-
-/// Three round trips to a server that a crowd has overloaded. Giving up sooner only makes it do
-/// the same work again.
-const TIMEOUT_SECONDS: u32 = 10;
-
-/// How often a dialler that is left waiting for its ban is looked at again.
-const BANNED_RECHECK: Duration = Duration::from_secs(1);
 
 /// A connection that is ready for messages.
 pub(super) struct Established {
@@ -55,7 +47,7 @@ pub(super) async fn accept(
     within_limits(hub, &budget, async {
         // A liar that was answered, or even refused, would be back at once with more junk.
         while hub.is_banned(budget.host()) {
-            tokio::time::sleep(BANNED_RECHECK).await;
+            tokio::time::sleep(keepalive::TICK).await;
         }
         let (remote, reader, writer) = socket::accept(hub, &budget, stream).await?;
         let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;
@@ -73,7 +65,7 @@ async fn within_limits(
 ) -> Result<Established, ConnectionError> {
     tokio::select! {
         established = handshake => established,
-        () = keepalive::awake_for(hub, TIMEOUT_SECONDS) => Err(ConnectionError::Timeout),
+        () = keepalive::handshake_timeout(hub) => Err(ConnectionError::Timeout),
         () = budget.evicted() => Err(ConnectionError::Evicted),
     }
 }

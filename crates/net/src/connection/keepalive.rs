@@ -10,7 +10,7 @@ use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::Hub;
 use crate::rlpx::PING;
 
-const TICK: Duration = Duration::from_secs(1);
+pub(super) const TICK: Duration = Duration::from_secs(1);
 
 /// After this many ticks without bytes in one direction, we ping. That makes the peer speak, and
 /// lets it hear us while its own pings are stuck behind what it sends.
@@ -35,10 +35,11 @@ pub(super) async fn until_silent(hub: &Hub, handle: &ConnectionHandle) {
     }
 }
 
-/// Sleeps for `seconds` in which this process was running, and up to one more.
-pub(super) async fn awake_for(hub: &Hub, seconds: u32) {
+/// Returns when a handshake that begins now is given up. It has as long as a silent connection, which
+/// allows for three round trips to a server that a crowd has overloaded.
+pub(super) async fn handshake_timeout(hub: &Hub) {
     let mut ticks = hub.ticks(TICK);
-    for _ in 0..seconds + 2 {
+    for _ in 0..MIN_TIMEOUT_TICKS + 2 {
         ticks.tick().await;
     }
 }

@@ -34,9 +34,6 @@ use crate::rlpx::{Breach, PING, PONG};
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
 const LINGER: Duration = Duration::from_secs(2);
 
-/// What framing adds to a message on the wire.
-const FRAME_BYTES: usize = 48;
-
 /// Dials `contact`, and runs the connection until it ends.
 pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
     hub.may_dial.wait().await;
@@ -134,7 +131,7 @@ async fn read(
             match kind {
                 MessageKind::AwaitedReply => Ok(()),
                 MessageKind::Request if manager.has_synced() => Ok(()),
-                _ => manager.on_unasked(now, peer, payload_bytes + FRAME_BYTES),
+                _ => manager.on_unasked(now, peer, bytes),
             }
         })
         .map_err(|_| ConnectionError::Overdrawn)?;

@@ -23,10 +23,7 @@ use larkspur_wire::Host;
 use rand::seq::IteratorRandom;
 
 use super::record::Queryable;
-use crate::census::Census;
-
-/// The nodes that we remember as starting points. The peer manager keeps its own list for dialling.
-const MAX_NODES: usize = 1024;
+use crate::census::{Census, MAX_NODES};
 
 /// A node is forgotten when it has failed to answer this many times in a row.
 const MAX_FAILURES: u32 = 3;

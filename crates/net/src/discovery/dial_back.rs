@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 
 use super::record::Queryable;
 use crate::bind;
+use crate::census::MAX_NODES;
 use crate::identity::{Contact, random_key};
 use crate::rlpx::{self, Initiator, PREFIX_BYTES};
 
@@ -26,9 +27,6 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Attempts that run at once. A subnet has one at a time.
 const MAX_ATTEMPTS: usize = 16;
-
-/// As many as the `discv5` crate keeps.
-const MAX_SESSIONS: usize = 1000;
 
 /// Asks `witness` to connect to `us`. The result says whether it could, or is `None` if it did not try.
 pub(super) fn request(
@@ -56,8 +54,8 @@ impl Responder {
     }
 
     pub(super) fn on_session(&mut self, id: NodeId, ip: IpAddr) {
-        if self.sessions.len() >= MAX_SESSIONS
-            && let Some(&any) = self.sessions.keys().nth(rand::random_range(..MAX_SESSIONS))
+        if self.sessions.len() >= MAX_NODES
+            && let Some(&any) = self.sessions.keys().nth(rand::random_range(..MAX_NODES))
         {
             self.sessions.remove(&any);
         }

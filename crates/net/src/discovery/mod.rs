@@ -57,10 +57,6 @@ use crate::node_url::NodeUrl;
 /// of all, with round trips of over a second, and they are all that a joiner has.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How often the crate pings each node in its table by itself. That moves the node to the end of
-/// its bucket, so the nodes that we list take turns.
-const ROTATION_INTERVAL: Duration = Duration::from_secs(120);
-
 /// A handle to running discovery.
 #[derive(Clone)]
 pub(crate) struct Discovery {
@@ -143,7 +139,8 @@ fn settings(sockets: UdpSockets) -> discv5::Config {
     ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6 })
         .executor(Box::new(executor))
         .max_nodes_response(table::RECORDS_PER_ANSWER)
-        .ping_interval(ROTATION_INTERVAL)
+        // The crate's own ping moves a node to the end of its bucket, so the nodes that we list take turns.
+        .ping_interval(table::PING_INTERVAL)
         .request_timeout(REQUEST_TIMEOUT)
         // `own_address` does this.
         .disable_enr_update()

@@ -8,10 +8,7 @@ use std::time::Duration;
 use larkspur_wire::Host;
 
 use super::votes::{LIFETIME, Votes};
-
-/// Requests to dial back are made after pauses that double from the first to the last.
-const FIRST_PAUSE: Duration = Duration::from_secs(1);
-const LAST_PAUSE: Duration = Duration::from_secs(120);
+use crate::backoff::Backoff;
 
 /// One failure may be a full link. This many are worth a warning.
 const MIN_FAILURES: u32 = 3;
@@ -26,7 +23,7 @@ pub(super) struct Reachability {
     reports: Votes<bool>,
     failures: u32,
     last_request: Duration,
-    pause: Duration,
+    requests: u32,
 }
 
 impl Reachability {
@@ -38,7 +35,7 @@ impl Reachability {
             reports,
             failures: 0,
             last_request: now,
-            pause: FIRST_PAUSE,
+            requests: 0,
         }
     }
 
@@ -48,11 +45,11 @@ impl Reachability {
     }
 
     pub(super) fn is_request_due(&self, now: Duration) -> bool {
-        now >= self.last_request + self.pause
+        now >= self.last_request + Backoff::USUAL.after(self.requests + 1)
     }
 
     pub(super) fn on_request(&mut self, now: Duration) {
-        (self.last_request, self.pause) = (now, (2 * self.pause).min(LAST_PAUSE));
+        (self.last_request, self.requests) = (now, self.requests + 1);
     }
 
     pub(super) fn on_report(&mut self, now: Duration, reporter: Host, connected: bool) {

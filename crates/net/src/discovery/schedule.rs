@@ -3,8 +3,7 @@
 
 use std::time::Duration;
 
-/// The shortest pause between random queries.
-pub(super) const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
+use crate::hub::SEARCHING_TICK;
 
 /// The longest pause while the peer manager wants peers.
 const SEARCHING_PAUSE: Duration = Duration::from_secs(4);
@@ -37,7 +36,7 @@ impl Schedule {
             started: now,
             burst: 0,
             wanted_nodes: 0,
-            pause: SHORTEST_PAUSE,
+            pause: SEARCHING_TICK,
             last_random_query: now,
             last_neighbour_refresh: now,
         }
@@ -47,14 +46,14 @@ impl Schedule {
     pub(super) fn set_wanted_nodes(&mut self, wanted_nodes: usize, is_joiner: bool) {
         if wanted_nodes > self.wanted_nodes {
             self.burst = if is_joiner { JOINER_BURST } else { wanted_nodes };
-            self.pause = SHORTEST_PAUSE;
+            self.pause = SEARCHING_TICK;
         }
         self.wanted_nodes = wanted_nodes;
     }
 
     /// A new node has turned up, so there may be more.
     pub(super) fn on_new_node(&mut self) {
-        self.pause = SHORTEST_PAUSE;
+        self.pause = SEARCHING_TICK;
     }
 
     pub(super) fn allow_burst(&mut self, queries: usize) {
@@ -79,7 +78,7 @@ impl Schedule {
     /// Whether it is time to query our neighbours again. If so, that counts as done.
     pub(super) fn take_neighbour_refresh(&mut self, now: Duration) -> bool {
         let last = self.last_neighbour_refresh;
-        let is_time = now >= last + (last - self.started).clamp(SHORTEST_PAUSE, NEIGHBOURS_PAUSE);
+        let is_time = now >= last + (last - self.started).clamp(SEARCHING_TICK, NEIGHBOURS_PAUSE);
         if is_time {
             self.last_neighbour_refresh = now;
         }
@@ -95,7 +94,7 @@ mod tests {
     fn steady_state(wanted_nodes: usize) -> (usize, usize) {
         let mut schedule = Schedule::new(Duration::ZERO);
         schedule.set_wanted_nodes(wanted_nodes, false);
-        let ticks = (0..2 * 14_400).map(|tick| SHORTEST_PAUSE * tick);
+        let ticks = (0..2 * 14_400).map(|tick| SEARCHING_TICK * tick);
         let taken = ticks
             .map(|now| (schedule.take_random_query(now), schedule.take_neighbour_refresh(now)));
         let hour: Vec<_> = taken.collect::<Vec<_>>().split_off(14_400);

@@ -17,7 +17,7 @@ use super::crawl::{Crawl, Query};
 use super::dial_back::{self, Responder};
 use super::local_node::{LocalNode, Snapshot};
 use super::record::{Node, Queryable, Source};
-use super::schedule::{self, Schedule};
+use super::schedule::Schedule;
 use super::table::Table;
 use crate::hub::Hub;
 use crate::peer_manager::{Discovered, PeerManager};
@@ -94,7 +94,7 @@ impl Service {
         let mut events = self.start().await?;
         let mut located = self.bootnodes.locate(self.hub.config.listen);
         let hub = self.hub.clone();
-        let mut ticks = hub.ticks_by_demand(schedule::SHORTEST_PAUSE);
+        let mut ticks = hub.ticks_by_demand();
         loop {
             tokio::select! {
                 () = ticks.tick() => {

@@ -20,7 +20,7 @@ use crate::census::Census;
 pub(super) const RECORDS_PER_ANSWER: usize = 7;
 
 /// How often we ping each node, to see that it lives and to hear which address it sees us at.
-const PING_INTERVAL: Duration = Duration::from_secs(240);
+pub(super) const PING_INTERVAL: Duration = Duration::from_secs(240);
 
 struct Entry {
     node: Queryable,

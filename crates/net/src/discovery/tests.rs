@@ -12,8 +12,9 @@ use larkspur_wire::{Host, Reputation};
 
 use super::crawl::{Crawl, Query, distance};
 use super::record::{Content, Endpoint, Node, Queryable, Source};
-use super::schedule::{SHORTEST_PAUSE, Schedule};
+use super::schedule::Schedule;
 use super::table::RECORDS_PER_ANSWER;
+use crate::hub::SEARCHING_TICK;
 use crate::identity::random_key;
 use crate::peer_manager::{Action, Arrival, PeerManager};
 
@@ -60,7 +61,7 @@ fn join(servers: &[Queryable]) -> Vec<IpAddr> {
     let mut manager = PeerManager::new(local.raw().into(), SLOTS, true, None, rand::random());
     let mut heard: Vec<_> = bootnodes.iter().map(|node| Node::clone(node)).collect();
     let mut dialled = Vec::new();
-    for now in (0..80).map(|tick| SHORTEST_PAUSE * tick) {
+    for now in (0..80).map(|tick| SEARCHING_TICK * tick) {
         for node in heard.drain(..) {
             manager.on_discovered(now, node.discovered().unwrap());
             crawl.insert(node.queryable().unwrap());

@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use larkspur_wire::{Host, Subnet};
 
+use crate::census::MAX_ADDRESSES;
+
 /// Debts are paid off at one part in this many of a core. That is 250 handshakes or 50,000 small
 /// messages a second, and it leaves most of even one core for syncing.
 const CORE_DIVISOR: u32 = 4;
@@ -28,9 +30,6 @@ const SUBNET_ALLOWANCE: Duration = HOST_ALLOWANCE.saturating_mul(MAX_ALLOWANCES 
 
 /// How often debts are paid off. Each time they are all sorted.
 pub(super) const REPAYMENT_INTERVAL: Duration = Duration::from_millis(50);
-
-/// Beyond this many debtors the smallest debts are forgiven, which bounds the tables.
-const MAX_DEBTORS: usize = 4096;
 
 #[derive(Default)]
 pub(super) struct CpuBudget {
@@ -76,13 +75,14 @@ impl CpuBudget {
 }
 
 /// Takes `amount` off `debts` in equal shares. What a small debt leaves over goes to the larger.
+/// The smallest debts are forgiven if there are too many.
 fn repay<K: Eq + Hash>(debts: &mut HashMap<K, Duration>, mut amount: Duration) {
     let mut sorted: Vec<_> = debts.values_mut().collect();
     sorted.sort_unstable();
     for (debtors, owed) in (1..=sorted.len()).rev().zip(sorted) {
         let paid = (amount / debtors as u32).min(*owed);
         amount -= paid;
-        *owed = if debtors > MAX_DEBTORS { Duration::ZERO } else { *owed - paid };
+        *owed = if debtors > MAX_ADDRESSES { Duration::ZERO } else { *owed - paid };
     }
     debts.retain(|_, owed| !owed.is_zero());
 }
@@ -140,6 +140,6 @@ mod tests {
         budget.charge(Duration::ZERO, host(0, 0), Duration::from_secs(1));
         (1..=u16::MAX).for_each(|n| budget.charge(Duration::ZERO, host(n, 0), MS));
         assert!(budget.is_overdrawn(REPAYMENT_INTERVAL, host(0, 0)));
-        assert_eq!((budget.hosts.len(), budget.subnets.len()), (MAX_DEBTORS, MAX_DEBTORS));
+        assert_eq!((budget.hosts.len(), budget.subnets.len()), (MAX_ADDRESSES, MAX_ADDRESSES));
     }
 }

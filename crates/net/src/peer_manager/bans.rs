@@ -10,16 +10,13 @@ use std::time::Duration;
 use larkspur_wire::{Allowance, Floor, Host, Reputation, Subnet, wait_after_lies};
 
 use super::table::Table;
-use crate::census::Census;
+use crate::census::{Census, MAX_ADDRESSES};
 
 /// A subnet waits when this many of its hosts do. In IPv6 it has 65,536.
 const HOSTS_THAT_BAN_A_SUBNET: u64 = 4;
 
 /// A host's lies are forgotten when its wait has been over for this long.
 const MEMORY: Duration = Duration::from_secs(3600);
-
-/// Beyond this many hosts, the one whose wait ends first is forgotten.
-const MAX_HOSTS: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Bans(BTreeMap<Host, Record>);
@@ -88,9 +85,10 @@ impl Bans {
         }
     }
 
+    /// In a full table, the host whose wait ends first makes room.
     fn record(&mut self, now: Duration, host: Host) -> &mut Record {
         self.0.retain(|_, record| now < record.waits_until + MEMORY);
-        if self.0.len() >= MAX_HOSTS
+        if self.0.len() >= MAX_ADDRESSES
             && !self.0.contains_key(&host)
             && let Some((&first, _)) = self.0.iter().min_by_key(|(_, record)| record.waits_until)
         {

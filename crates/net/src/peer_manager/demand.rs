@@ -1,7 +1,5 @@
 //! How many peers we want, and how the slots are divided between dialled and inbound peers.
 
-use std::time::Duration;
-
 /// How many peers a synced node dials. With a third of the network bad, all of them are bad for one
 /// node in half a million. That node falls behind, needs peers again, and dials more.
 const SYNCED_DIALS: usize = 12;
@@ -13,8 +11,6 @@ pub(super) struct Demand {
     pub(super) needs_peers: bool,
     /// Whether we have been synced at any time since we started.
     pub(super) has_synced: bool,
-    /// When `needs_peers` last changed.
-    pub(super) since: Duration,
 }
 
 impl Demand {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use larkspur_wire::Host;
 
+use super::FEW_ROUND_TRIPS;
 use super::bans::Banned;
 use super::demand::Demand;
 use super::draw::Draw;
@@ -25,9 +26,6 @@ const MAX_DIALS: usize = 64;
 /// This many more are for static peers, and for the first of each subnet, so that
 /// records of nodes that never answer cannot make those wait.
 const RESERVED_DIALS: usize = 16;
-
-/// A dial that takes longer than this no longer keeps a slot from other candidates.
-const SLOW_DIAL: Duration = Duration::from_secs(1);
 
 /// While we need peers, one dial in this many goes to the node that has waited longest since it
 /// last failed us. Otherwise a stream of new strangers could keep a misjudged node out for ever.
@@ -154,13 +152,14 @@ fn candidates(round: &Round) -> Vec<Candidate> {
     candidates
 }
 
-/// Reserves a slot for each dial that should succeed soon, and returns the number of all dials.
+/// Reserves a slot for each dial that should succeed soon, and returns the number of all dials. A slow
+/// one keeps no slot from other candidates.
 fn reserve_for_dials_under_way(round: &mut Round) -> usize {
     let mut under_way = 0;
     for (_, node) in round.table.nodes() {
         let Some(since) = node.dialling_since() else { continue };
         under_way += 1;
-        if round.now < since + SLOW_DIAL
+        if round.now < since + FEW_ROUND_TRIPS
             && node.connection().is_none()
             && let Some(host) = node.host()
             && let Some(room) = round.slots.for_dialled(Newcomer::new(node, host))

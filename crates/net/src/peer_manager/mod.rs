@@ -38,14 +38,14 @@ use self::turns::Turns;
 use crate::identity::{Contact, NodeId};
 use crate::rlpx::DisconnectReason;
 
+/// Time enough for a dial to succeed, or for a new peer to deliver something.
+const FEW_ROUND_TRIPS: Duration = Duration::from_secs(1);
+
 /// Two connections to one node that begin within this time are taken for dials that crossed.
 const CROSSING: Duration = Duration::from_secs(2);
 
 /// A full node rotates a slot this often. Each time, the replies in flight to one peer are lost.
 const ROTATION_INTERVAL: Duration = Duration::from_secs(2);
-
-/// A node that has synced keeps all its dialled peers for this long, in case it falls behind again.
-const SURPLUS_GRACE: Duration = Duration::from_secs(10);
 
 /// The headers that a peer may send at once: the newest four on connecting, and two more before we
 /// have heard of them.
@@ -104,12 +104,7 @@ impl PeerManager {
     ) -> Self {
         Self {
             local,
-            demand: Demand {
-                max_peers,
-                needs_peers,
-                has_synced: !needs_peers,
-                since: Duration::ZERO,
-            },
+            demand: Demand { max_peers, needs_peers, has_synced: !needs_peers },
             table: Table::default(),
             has_discovered: false,
             bans: Bans::default(),
@@ -262,9 +257,9 @@ impl PeerManager {
     }
 
     /// Whether we are syncing or have fallen behind.
-    pub fn set_needs_peers(&mut self, now: Duration, needs_peers: bool) {
+    pub fn set_needs_peers(&mut self, needs_peers: bool) {
         if needs_peers != self.demand.needs_peers {
-            self.demand = Demand { needs_peers, has_synced: true, since: now, ..self.demand };
+            self.demand = Demand { needs_peers, has_synced: true, ..self.demand };
         }
     }
 
@@ -404,12 +399,10 @@ impl PeerManager {
     /// Drops half of the dialled peers that a synced node has too many of, now and then. When the
     /// chain stalls every node fills its slots, and joiners find no room until this is done.
     fn drop_surplus(&mut self, now: Duration) {
-        let slots = self.slots(now);
-        let is_time = now >= self.demand.since + SURPLUS_GRACE || slots.is_full();
-        if !is_time || now < self.next_rotation {
+        if now < self.next_rotation {
             return;
         }
-        let surplus = slots.surplus();
+        let surplus = self.slots(now).surplus();
         for &slot in &surplus[..surplus.len().div_ceil(2)] {
             self.next_rotation = now + ROTATION_INTERVAL;
             self.disconnect(now, slot.connection.peer, DisconnectReason::TOO_MANY_PEERS);

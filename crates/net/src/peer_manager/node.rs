@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use larkspur_wire::{Allowance, Host, PeerId, Reputation};
 
+use super::FEW_ROUND_TRIPS;
+use crate::backoff::Backoff;
 use crate::identity::Contact;
 
 /// The order in which nodes get slots, from last to first.
@@ -20,33 +22,15 @@ pub(super) enum Rank {
     Static,
 }
 
-/// A connection that ends sooner than this counts as a failed dial, so that a node that accepts us
-/// and then disconnects is not dialled in a loop.
-const SHORT_CONNECTION: Duration = Duration::from_secs(1);
-
 /// A useful node that has not answered this many dials, two minutes' worth, is a stranger again.
 const USEFUL_FAILURES: u32 = 60;
 
-/// How long we wait before dialling a node again. The wait doubles each time, from `first` to
-/// `last`.
-struct Backoff {
-    first: Duration,
-    last: Duration,
-}
+/// A server that restarts is back in use within two seconds.
+const USEFUL_BACKOFF: Backoff =
+    Backoff { first: Duration::from_millis(250), last: Duration::from_secs(2) };
 
-impl Backoff {
-    /// A server that restarts is back in use within two seconds.
-    const USEFUL: Self = Self { first: Duration::from_millis(250), last: Duration::from_secs(2) };
-    /// It was down, full or useless. Each can change soon, but many records are of nodes long gone.
-    const OTHER: Self = Self { first: Duration::from_secs(1), last: Duration::from_secs(30) };
-    /// With no useful peer we have nothing to lose, so no back-off is longer than this.
-    const STARVING: Duration = Duration::from_secs(4);
-
-    fn after(&self, times: u32) -> Duration {
-        let Some(doublings) = times.checked_sub(1) else { return Duration::ZERO };
-        self.first.saturating_mul(2u32.saturating_pow(doublings)).min(self.last)
-    }
-}
+/// With no useful peer we have nothing to lose, so no back-off is longer than this.
+const STARVING_BACKOFF: Duration = Duration::from_secs(4);
 
 /// What a signed discovery record says of a node.
 #[derive(Clone, Debug)]
@@ -222,8 +206,8 @@ impl Node {
     /// When its back-off ends. Every back-off does: no node is banned for good.
     pub(super) fn due(&self, starving: bool) -> Duration {
         let is_wanted = self.has_served() || (self.is_static && !self.is_liar());
-        let wait = if is_wanted { Backoff::USEFUL } else { Backoff::OTHER }.after(self.failures);
-        self.idle_since + if starving { wait.min(Backoff::STARVING) } else { wait }
+        let wait = if is_wanted { USEFUL_BACKOFF } else { Backoff::USUAL }.after(self.failures);
+        self.idle_since + if starving { wait.min(STARVING_BACKOFF) } else { wait }
     }
 
     /// Takes in a record, if it is newer than the one that we have.
@@ -284,7 +268,8 @@ impl Node {
     pub(super) fn disconnect(&mut self, now: Duration) {
         let Some(connection) = self.connection.take() else { return };
         (self.idle_since, self.is_invited) = (now, false);
-        if self.has_disappointed() || now < connection.since + SHORT_CONNECTION {
+        // A node that accepts us and then disconnects must not be dialled in a loop.
+        if self.has_disappointed() || now < connection.since + FEW_ROUND_TRIPS {
             self.fail(now);
         } else {
             self.failures = 0;

@@ -21,20 +21,16 @@ use std::time::Duration;
 
 use larkspur_wire::{Host, PeerId, Reputation};
 
+use super::FEW_ROUND_TRIPS;
 use super::demand::Demand;
 use super::draw::Draw;
 use super::node::{Connection, Node, Rank};
 use super::table::Table;
 use crate::census::{Census, Share};
 
-/// How long even a useless peer stays, which paces the swapping.
+/// How long even a useless or idle peer stays when another wants its slot, which paces the swapping.
+/// While no peer is useful, a useless one has only a few round trips.
 const MIN_STAY: Duration = Duration::from_secs(5);
-
-/// The same while no peer is useful: a few round trips, in which a good one can deliver something.
-const STARVING_MIN_STAY: Duration = Duration::from_secs(1);
-
-/// An inbound peer has had a fair turn after this, when others wait for its slot.
-const INBOUND_TURN: Duration = Duration::from_secs(10);
 
 /// A peer that has sent no request for this long is idle. A follower asks each of its peers for a block
 /// only now and then.
@@ -137,7 +133,7 @@ impl PeerSlots {
         draw: Draw,
         starving: bool,
     ) -> Self {
-        let min_stay = if starving { STARVING_MIN_STAY } else { MIN_STAY };
+        let min_stay = if starving { FEW_ROUND_TRIPS } else { MIN_STAY };
         let slot = |(node, connection): (&Node, Connection)| {
             let rank = node.rank(connection.reputation);
             PeerSlot {
@@ -166,7 +162,7 @@ impl PeerSlots {
         slots
     }
 
-    pub(super) fn is_full(&self) -> bool {
+    fn is_full(&self) -> bool {
         self.occupied.len() + self.reserved.len() >= self.demand.max_peers
     }
 
@@ -316,7 +312,7 @@ impl PeerSlots {
     }
 
     fn has_had_turn(&self, slot: &PeerSlot) -> bool {
-        slot.connection.inbound && self.now >= slot.connection.since + INBOUND_TURN
+        slot.connection.inbound && self.now >= slot.connection.since + MIN_STAY
     }
 
     fn is_idle(&self, slot: &PeerSlot) -> bool {

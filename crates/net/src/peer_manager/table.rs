@@ -10,11 +10,8 @@ use std::time::Duration;
 use larkspur_wire::{Host, PeerId};
 
 use super::node::{Connection, Node, Rank};
-use crate::census::Census;
+use crate::census::{Census, MAX_NODES};
 use crate::identity::{Contact, NodeId};
-
-/// Many times the slots of any node, and few enough to look through at every decision.
-pub(super) const MAX_NODES: usize = 1024;
 
 /// How many records are saved for the next run. After a long stop most of those nodes are gone, and
 /// dialling them must not use up all the dials that we make at once.

@@ -9,24 +9,23 @@ use std::time::Duration;
 
 use larkspur_wire::Subnet;
 
+use crate::census::MAX_ADDRESSES;
+
 /// How long a turn is remembered. A thousand subnets then displace fewer than two peers a second.
 const MEMORY: Duration = Duration::from_secs(600);
 
-/// While so many turns are remembered, every subnet counts as having had one.
-const MAX_SUBNETS: usize = 4096;
-
-/// When each subnet's turn is forgotten.
+/// When each subnet's turn is forgotten. While the table is full, every subnet counts as having had one.
 #[derive(Default)]
 pub(super) struct Turns(BTreeMap<Subnet, Duration>);
 
 impl Turns {
     pub(super) fn is_due(&self, now: Duration, subnet: Subnet) -> bool {
-        self.0.len() < MAX_SUBNETS && self.0.get(&subnet).is_none_or(|until| now >= *until)
+        self.0.len() < MAX_ADDRESSES && self.0.get(&subnet).is_none_or(|until| now >= *until)
     }
 
     pub(super) fn on_admitted(&mut self, now: Duration, subnet: Subnet) {
         self.0.retain(|_, until| now < *until);
-        if self.0.len() < MAX_SUBNETS {
+        if self.0.len() < MAX_ADDRESSES {
             self.0.insert(subnet, now + MEMORY);
         }
     }

@@ -137,8 +137,8 @@ impl SimNetwork {
         }
     }
 
-    pub(super) fn set_needs_peers(&mut self, needs_peers: bool, now: Duration) {
-        self.manager.set_needs_peers(now - self.started, needs_peers);
+    pub(super) fn set_needs_peers(&mut self, needs_peers: bool) {
+        self.manager.set_needs_peers(needs_peers);
     }
 
     pub(super) fn on_serving(&mut self) {

@@ -237,9 +237,7 @@ impl Process {
                     opening.ready.set(ready).ok();
                     self.network.on_serving();
                 }
-                (Action::NeedPeers(needed), _) => {
-                    self.network.set_needs_peers(needed, now.monotonic)
-                }
+                (Action::NeedPeers(needed), _) => self.network.set_needs_peers(needed),
                 (action, _) => rest.push(action),
             }
         }

@@ -11,8 +11,8 @@ use proptest::prelude::*;
 
 use self::world::{STEP, World, contact, discovered};
 use super::Reputation::{Liar, Unknown, Useful, Useless};
-use super::table::MAX_NODES;
 use super::*;
+use crate::census::MAX_NODES;
 
 #[test]
 fn a_joiner_dials_for_every_slot_at_once() {
@@ -27,7 +27,7 @@ fn a_node_that_filled_its_slots_while_the_chain_stalled_soon_has_room_again() {
     let mut world = World::new(100, true);
     world.discover(0..100, true);
     world.run(2, |_| Some(Useful));
-    world.manager.set_needs_peers(world.now, false);
+    world.manager.set_needs_peers(false);
     world.run(1, |_| Some(Useful));
     assert!((100..140).all(|n| world.inbound(n).is_ok()));
 }
@@ -277,7 +277,7 @@ proptest! {
             match kind {
                 0 => world.discover([n], dice % 2 == 0),
                 1 if n >= 4 => _ = world.arrive(n, n % 2, true),
-                2 => world.manager.set_needs_peers(world.now, dice % 4 != 0),
+                2 => world.manager.set_needs_peers(dice % 4 != 0),
                 _ => world.run(n + 1, behaviour),
             }
             // A step that ends with a dial leaves that peer unjudged.

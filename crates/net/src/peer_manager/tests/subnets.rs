@@ -196,7 +196,7 @@ fn a_node_that_falls_behind_takes_back_half_of_its_slots_from_useful_inbound_pee
     let mut world = world(30, false, sybils_in::<400>);
     assert_eq!(SYBILS.filter(|&n| world.inbound(n).is_ok()).count(), 20);
     world.run(1, |_| Some(Useful));
-    world.manager.set_needs_peers(world.now, true);
+    world.manager.set_needs_peers(true);
     world.discover(HONEST, true);
     world.run(2, |_| Some(Useful));
     assert_eq!(honest_peers(&world), 15);

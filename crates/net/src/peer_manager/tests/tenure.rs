@@ -32,7 +32,7 @@ fn a_node_that_has_synced_keeps_a_dozen_peers_whatever_their_speed_and_stops_loo
     for seed in 0..20 {
         let mut world = joiner(48, seed);
         world.run(5, |_| Some(Useful));
-        world.manager.set_needs_peers(world.now, false);
+        world.manager.set_needs_peers(false);
         world.run(23, |_| Some(Useful));
         assert_eq!((world.connected().len(), world.manager.wanted_nodes()), (12, 0));
         assert!(gang_peers(&world) < 12);
@@ -103,7 +103,7 @@ fn records_that_one_subnet_has_made_up_take_one_turn_however_many_subnets_they_n
 fn a_gang_that_also_fills_the_inbound_slots_does_not_keep_all_the_dialled_ones() {
     for (has_synced, inbound_slots) in [(false, 3), (true, 5)] {
         let mut world = World::new(10, !has_synced);
-        world.manager.set_needs_peers(world.now, true);
+        world.manager.set_needs_peers(true);
         world.address = |n| n << 8;
         world.rate = |_| Some(1_000_000);
         assert_eq!((100..105).filter(|n| world.inbound(*n).is_ok()).count(), inbound_slots);
@@ -142,7 +142,7 @@ fn a_joiner_whose_only_dialled_peer_is_protected_swaps_an_inbound_one() {
 fn a_node_with_few_slots_that_has_fallen_behind_tries_ten_others_in_a_minute() {
     let mut world = World::new(3, false);
     world.discover(0..30, true);
-    world.manager.set_needs_peers(world.now, true);
+    world.manager.set_needs_peers(true);
     world.run(65, |_| Some(Useful));
     assert_eq!(world.dials.len(), 3 + 10);
 }
@@ -150,7 +150,7 @@ fn a_node_with_few_slots_that_has_fallen_behind_tries_ten_others_in_a_minute() {
 #[test]
 fn a_node_that_has_fallen_behind_tries_again_a_server_that_it_once_found_useless() {
     let mut world = World::new(2, false);
-    world.manager.set_needs_peers(world.now, true);
+    world.manager.set_needs_peers(true);
     world.discover([0], true);
     world.run(1, |_| Some(Useless));
     world.discover([1, 2], true);
