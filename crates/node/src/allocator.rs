@@ -1,9 +1,20 @@
-//! Handing back the memory that the allocator keeps for a thread.
+//! When the allocator gives memory back.
+
+use mimalloc::sys::mi_option_purge_delay;
+
+/// mimalloc returns free memory to the kernel after four times this. That has to be longer than the
+/// time between roots, or each block faults in again the 3 MB that the last one used.
+const PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 
 /// mimalloc frees an empty page only after this many collections. A forced collection would do it
 /// at once, but it also returns all the heap's free pages to the kernel, and faulting those in
 /// again costs 3 ms a root.
 const COLLECTIONS: usize = 32;
+
+/// Lets the allocator keep its free memory from one root to the next.
+pub(crate) fn keep_memory_between_roots() {
+    mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+}
 
 /// Call it when a thread is about to sit idle. mimalloc keeps a page of up to half a megabyte for each
 /// size of block that a thread has used. With the two dozen threads of a node that follows and answers

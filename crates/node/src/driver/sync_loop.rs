@@ -9,6 +9,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::inbox::{Input, StoreChannels};
 use super::shared::Shared;
+use crate::allocator::keep_memory_between_roots;
 
 /// Any number of replies can be verified at once, but only one write is made at a time. So when the
 /// processor is full, verifying yields to the writer and to the engine. Serving yields to all three.
@@ -105,6 +106,7 @@ impl SyncLoop<'_> {
                 *self.shared.report.lock() = self.engine.report();
                 store.ready.set(ready).ok();
                 self.net.on_serving();
+                keep_memory_between_roots();
             }
             (Action::Run(_) | Action::Ready(_), None) => {}
         }

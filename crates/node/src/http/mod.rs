@@ -32,7 +32,6 @@ pub use self::pinned::{Pinned, PinnedStatus};
 pub use self::probes::Probes;
 use self::rpc::Rpc;
 pub use self::site::Site;
-use crate::allocator::release_spare_memory;
 
 /// Parsing and routing are light; a second thread keeps `/status` clear of one large call.
 const THREADS: usize = 2;
@@ -112,7 +111,6 @@ impl Server {
             .thread_name("http")
             .on_thread_start(latency::ask_for_short_slices)
             .worker_threads(THREADS)
-            .on_thread_park(release_spare_memory)
             .max_blocking_threads(READ_THREADS)
             .enable_all()
             .build()?;
