@@ -112,8 +112,6 @@ pub(crate) struct Records {
     earlier: Vec<Vec<u8>>,
     earlier_bytes: usize,
     last: Vec<u8>,
-    /// The length of each. Reading them from their frames would be one wait for memory after another.
-    lens: Vec<u32>,
 }
 
 impl Records {
@@ -132,7 +130,6 @@ impl Records {
         frame[..4].copy_from_slice(&len.to_le_bytes());
         // The record is in this core's cache now. What depends on its place is mixed in later.
         frame[8..].copy_from_slice(&XxHash3_64::oneshot(payload).to_le_bytes());
-        self.lens.push(len);
         self.earlier_bytes + start..self.len()
     }
 
@@ -149,7 +146,6 @@ impl Records {
         self.earlier.push(std::mem::take(&mut self.last));
         self.earlier.extend(other.earlier);
         self.earlier.push(other.last);
-        self.lens.extend(other.lens);
     }
 
     /// The bytes to write at `start`, with every checksum filled in.
@@ -163,20 +159,18 @@ impl Records {
     /// The same, in parts that follow each other.
     pub(super) fn seal_in_parts(self, salt: u64, mut start: Position) -> Vec<Vec<u8>> {
         let mut parts = self.earlier;
-        let mut lens = self.lens.into_iter();
         parts.push(self.last);
         for part in &mut parts {
             let mut rest = &mut part[..];
-            while !rest.is_empty() {
-                let len = lens.next().expect("each record has a length");
-                let record = rest.split_off_mut(..len as usize);
+            while let Some(len) = rest.first_chunk().copied().map(u32::from_le_bytes) {
                 let check = place_check(salt, start, len);
-                let frame = &mut record.expect("a record is whole")[..FRAME_BYTES];
+                let frame = &mut rest[..FRAME_BYTES];
                 frame[4..8].copy_from_slice(&(check as u32).to_le_bytes());
                 for (byte, mask) in frame[8..].iter_mut().zip(check.to_le_bytes()) {
                     *byte ^= mask;
                 }
                 start.offset += len;
+                rest = &mut rest[len as usize..];
             }
         }
         parts

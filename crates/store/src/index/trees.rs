@@ -6,7 +6,7 @@ use std::mem;
 
 use alloy_primitives::B256;
 use alloy_primitives::map::{B256Map, HashMap};
-use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree, shared_nibbles};
+use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
 
 use super::history::{Children, History, Link, Version};
 use super::slot::{BranchId, Slot};
@@ -58,10 +58,6 @@ pub(crate) struct Index {
     branches: Vec<Branch>,
     free: Vec<BranchId>,
     history: History,
-    /// The slot that was set last, and the branches on the way to it from its tree's holder. Slots
-    /// are mostly set in order, so the next one shares nearly all of that way.
-    last_set: Option<(Tree, Path)>,
-    last_way: Vec<BranchId>,
     codes: B256Map<Location>,
     /// See [`Meta::orphans`](crate::meta::Meta::orphans). Each has the first version whose readers
     /// see its tree, which is the last of all while it is an orphan.
@@ -112,7 +108,11 @@ impl Index {
     /// Brings the slots on the way to each key into the processor's cache, and with `siblings` the
     /// rest of their branches. Going down to many keys a level at a time, it waits for a dozen loads
     /// from memory at once, where whoever follows one key waits for each in turn.
-    pub(crate) fn warm<'a>(&self, keys: impl Iterator<Item = (Tree, &'a B256)>, siblings: bool) {
+    pub(crate) fn prefetch<'a>(
+        &self,
+        keys: impl Iterator<Item = (Tree, &'a B256)>,
+        siblings: bool,
+    ) {
         let holder = |(tree, key)| Some((*self.trees.get(&tree)?, 0, key));
         let mut level = Vec::from_iter(keys.filter_map(holder));
         let mut branches = Vec::with_capacity(level.len());
@@ -193,16 +193,7 @@ impl Index {
 
     /// Sets the hash of the branch at `path`.
     pub(crate) fn set_node(&mut self, tree: Tree, path: &Path, node: NodeRef) {
-        self.make_way(tree, path);
-        self.set_node_above(path.depth(), node);
-    }
-
-    /// The same for the branch at `depth` on the way to the slot that was set last, which is still in
-    /// the processor's cache.
-    pub(crate) fn set_node_above(&mut self, depth: usize, node: NodeRef) {
-        let (_, path) = self.last_set.as_ref().expect("a slot has been set");
-        let id = self.last_way[depth];
-        let nibble = nibble_above(path, depth);
+        let (id, nibble) = self.make_way(tree, path);
         let Branch { slots, latest } = &mut self.branches[id.0 as usize];
         let old = slots[nibble].node().expect("the slot is a branch");
         if old != node {
@@ -211,36 +202,20 @@ impl Index {
         }
     }
 
-    /// The branch and the nibble of the slot at `path`.
+    /// The branch and the nibble of the slot at `path`. Missing branches above it are made.
     fn make_way(&mut self, tree: Tree, path: &Path) -> (BranchId, usize) {
-        let shared = match self.last_set.replace((tree, *path)) {
-            Some((last_tree, last)) if last_tree == tree => {
-                // The tree's holder, its root, and one more branch for each nibble in common.
-                (2 + shared_nibbles(last.first_key(), path.first_key())).min(1 + path.depth())
-            }
-            _ => 0,
-        };
-        self.last_way.truncate(shared);
-        if self.last_way.is_empty() {
-            let holder = self.holder_of(tree);
-            self.last_way.push(holder);
-        }
-        loop {
-            let depth = self.last_way.len() - 1;
-            let parent = self.last_way[depth];
+        let mut parent = self.holder_of(tree);
+        for depth in 0..path.depth() {
             let nibble = nibble_above(path, depth);
-            if depth == path.depth() {
-                return (parent, nibble);
-            }
-            let id = if let Slot::Branch { id, .. } = self.slots(parent)[nibble] {
+            parent = if let Slot::Branch { id, .. } = self.slots(parent)[nibble] {
                 id
             } else {
                 let id = self.new_branch(16);
                 self.replace(parent, nibble, Slot::Branch { node: B256::ZERO.into(), id });
                 id
             };
-            self.last_way.push(id);
         }
+        (parent, nibble_above(path, path.depth()))
     }
 
     /// The branch that holds the root of `tree`, which is made if there is none.
@@ -341,7 +316,6 @@ impl Index {
                 let Some(&id) = self.trees.get(&tree) else { continue };
                 let Branch { slots, latest } = &self.branches[id.0 as usize];
                 if slots[0] == Slot::Empty && latest.version <= version {
-                    self.last_set = None;
                     self.trees.remove(&tree);
                     self.order.remove(&tree);
                     self.free_branch(id);

@@ -17,9 +17,6 @@ pub(super) const ROUTINE_COST: u64 = 14;
 /// this many times what it otherwise would, and does not clean for ever.
 pub(super) const URGENT_COST: u64 = 32;
 
-/// A file of which at most an eighth is live is always worth cleaning.
-const NEARLY_EMPTY_DIVISOR: u64 = 8;
-
 /// About what a commit record takes besides its `Meta`.
 const COMMIT_FRAME_BYTES: u64 = 32;
 
@@ -65,10 +62,7 @@ pub(super) fn choose_files(writer: &Writer, tail: u32, mode: CleaningMode) -> BT
     let frees_enough = |file: &FileUse, cost| freed_bytes(file) > file.bytes / cost;
     let is_worth_it = |file: &FileUse| match mode {
         CleaningMode::Routine => {
-            let is_nearly_empty =
-                file.live_bytes <= file.bytes / NEARLY_EMPTY_DIVISOR && freed_bytes(file) > 0;
-            let is_due = is_routine_due && frees_enough(file, ROUTINE_COST);
-            !file.is_shared && (is_nearly_empty || is_due)
+            !file.is_shared && is_routine_due && frees_enough(file, ROUTINE_COST)
         }
         CleaningMode::NearBound => frees_enough(file, URGENT_COST),
         CleaningMode::DiskShort { free_bytes } => {

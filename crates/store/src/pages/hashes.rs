@@ -8,16 +8,12 @@ use std::ops::Range;
 use larkspur_trie::{
     Branches, Hasher, Leaves, NodeRef, Parts, Path, SMALL_SUBTREE, Subtree, nibble, shared_nibbles,
 };
-use rayon::prelude::*;
 
 use super::entry::Entry;
 use super::page::Page;
 
 /// Subtrees that one hasher takes: enough to fill its lanes, and few enough to stay in the cache.
 const HASHED_TOGETHER: usize = 64;
-
-/// With this many leaves to hash, all cores help. Only an import or a large heal has as many.
-const PARALLEL_LEAVES: usize = 1 << 15;
 
 /// The leaves of a page that lie under `path`. There is at least one.
 #[derive(Clone, Debug)]
@@ -78,23 +74,19 @@ pub(crate) struct PageHashes {
 
 /// The node at the top of each piece, computed from its leaves.
 pub(crate) fn hash_leaves(pieces: &[Piece<'_>]) -> Vec<NodeRef> {
-    let count = |pieces: &[Piece<'_>]| pieces.iter().map(|piece| piece.at.len()).sum::<usize>();
-    let hash = |pieces: &[Piece<'_>]| {
-        let mut hasher = Hasher::with_capacity(count(pieces));
-        let mut leaves = Leaves::default();
+    let mut nodes = Vec::with_capacity(pieces.len());
+    let mut leaves = Leaves::default();
+    for pieces in pieces.chunks(HASHED_TOGETHER) {
+        let mut hasher = Hasher::with_capacity(pieces.iter().map(|piece| piece.at.len()).sum());
         for Piece { page, path, at, .. } in pieces {
             leaves.truncate(0);
             page.copy_leaves(at.clone(), &mut leaves);
             hasher.add(Parts::of(page.kind(), &leaves), path.depth());
         }
         let hashed = hasher.finish();
-        (0..pieces.len()).map(move |index| hashed.top(index).expect("a piece has a leaf"))
-    };
-    if count(pieces) >= PARALLEL_LEAVES {
-        pieces.par_chunks(HASHED_TOGETHER).flat_map_iter(hash).collect()
-    } else {
-        pieces.chunks(HASHED_TOGETHER).flat_map(hash).collect()
+        nodes.extend((0..pieces.len()).map(|index| hashed.top(index).expect("a piece has a leaf")));
     }
+    nodes
 }
 
 /// The largest small subtrees of each piece. Only those that its page does not know are hashed.
@@ -128,19 +120,12 @@ pub(crate) fn small_subtrees(pieces: &[Piece<'_>]) -> Vec<Vec<Subtree>> {
 /// The hashes of each piece, as a page of its own.
 pub(crate) fn page_hashes(pieces: &[Piece<'_>]) -> Vec<PageHashes> {
     let subtrees = small_subtrees(pieces);
-    let known = Vec::from_iter(pieces.iter().map(|piece| piece.page.known_node(&piece.path)));
-    let mut unknown = Vec::new();
-    for ((piece, subtrees), known) in pieces.iter().zip(&subtrees).zip(&known) {
-        if known.is_none() {
-            unknown.push(Outline { path: piece.path, subtrees });
-        }
+    let mut outlines = Vec::new();
+    for (piece, subtrees) in pieces.iter().zip(&subtrees) {
+        outlines.push(Outline { path: piece.path, subtrees });
     }
-    let mut computed = hash_outlines(&unknown).into_iter();
-    let finish = |(known, subtrees): (Option<NodeRef>, _)| PageHashes {
-        node: known.or_else(|| computed.next()).expect("each node that is not known was hashed"),
-        subtrees,
-    };
-    known.into_iter().zip(subtrees).map(finish).collect()
+    let nodes = hash_outlines(&outlines);
+    nodes.into_iter().zip(subtrees).map(|(node, subtrees)| PageHashes { node, subtrees }).collect()
 }
 
 /// A part of a page: a path, and all the small subtrees under it.

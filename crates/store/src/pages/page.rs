@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{
-    Kind, Leaves, Malformed, NodeRef, Path, Proven, ProvenRange, ProvenSubtree, Span, Subtree,
-    Tree, Value, precedes,
+    Kind, Leaves, Malformed, Path, Proven, ProvenRange, ProvenSubtree, Span, Subtree, Tree, Value,
+    precedes,
 };
 
 use super::changes::apply_changes;
@@ -161,12 +161,6 @@ impl Page {
     /// The subtrees whose hashes it knows.
     pub(super) fn known(&self) -> &[Subtree] {
         &self.known
-    }
-
-    /// The node that starts at `path`, if it is known.
-    pub(super) fn known_node(&self, path: &Path) -> Option<NodeRef> {
-        let at = self.known.binary_search_by(|subtree| subtree.path.cmp(path)).ok()?;
-        Some(self.known[at].node)
     }
 
     /// Remembers hashes, which must be those of its present leaves.

@@ -288,14 +288,11 @@ impl RawPage {
         let kind = Heading::take_place(&mut self.base())?.0.kind();
         let mut entries =
             Vec::with_capacity((self.base.len() / TYPICAL_LEAF_BYTES).next_power_of_two());
-        let mut known = Vec::with_capacity(17);
-        let (Heading { path, node, .. }, changes) = self.for_each_run(|run| {
+        let mut known = Vec::with_capacity(16);
+        let (Heading { path, .. }, changes) = self.for_each_run(|run| {
             known.push(run.subtree);
             unpack((kind, &run.subtree.path), &self.buffer, run.leaves, &mut entries)
         })?;
-        if known.len() > 1 {
-            known.insert(0, Subtree { path, node });
-        }
         let mut buffer = self.buffer;
         if !changes.is_empty() {
             entries = apply_changes(kind, &mut buffer, &entries, changes, &mut |_, _| true)?;

@@ -64,9 +64,7 @@ fn sorted_changes<'a>(
             changes.push(Change { key, value, nested });
         }
     }
-    if !changes.is_sorted_by(|a, b| precedes(a.key, b.key)) {
-        changes.sort_by_key(|change| change.key);
-    }
+    changes.sort_by_key(|change| change.key);
     Ok(changes)
 }
 

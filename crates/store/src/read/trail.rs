@@ -1,6 +1,6 @@
 //! The way down one tree at one version, which is kept since the next read is usually close by.
 
-use larkspur_trie::{Path, Subtree, Tree};
+use larkspur_trie::{Path, Tree};
 
 use crate::index::{Children, Slot, Version, nibble_above};
 use crate::pages::{IndexedPage, Page, RawPage};
@@ -70,18 +70,17 @@ impl<'a> Trail<'a> {
     pub(super) fn find(&mut self, path: &Path) -> Result<Place<'_>> {
         if self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
             let mut raw = RawPage::default();
-            let (at, node) = match self.read(path, &mut raw)? {
+            let at = match self.read(path, &mut raw)? {
                 (at, Slot::Empty) => return Ok(Place::Nothing(at)),
                 (at, Slot::Branch { .. }) => {
                     return Ok(Place::Branch(&self.levels[at.depth() + 1]));
                 }
-                (at, Slot::Page { node, .. }) => (at, node),
+                (at, Slot::Page { .. }) => at,
             };
             let mut page = raw.decode()?;
             for revert in self.reverts(&at) {
                 page.apply(revert)?;
             }
-            page.learn([Subtree { path: at, node }]);
             self.page = Some(page);
         }
         Ok(Place::Page(self.page.as_ref().expect("it was read above")))

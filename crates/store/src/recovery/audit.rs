@@ -5,7 +5,7 @@
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::{Subtree, Tree};
+use larkspur_trie::Tree;
 
 use super::debts::list_debts;
 use crate::debts::Debts;
@@ -106,20 +106,18 @@ impl Contents {
 pub(super) fn check_page(indexed: &IndexedPage, raw: RawPage) -> Result<Contents> {
     let IndexedPage { tree, path, node, .. } = *indexed;
     let mut page = raw.decode()?;
-    let kept = page.forget_hashes();
-    let small =
-        Vec::from_iter(kept.iter().copied().filter(|it| it.path != path || kept.len() == 1));
+    let small = page.forget_hashes();
     let pieces = Vec::from_iter(small.iter().map(|subtree| Piece::under(&page, subtree.path)));
     let sizes = pieces.iter().map(|piece| piece.at.len());
-    if sizes.clone().all(|size| size > 0)
+    // A lone subtree must be the page itself.
+    if (small.len() > 1 || small[0].path == path)
+        && sizes.clone().all(|size| size > 0)
         && sizes.sum::<usize>() == page.entries().len()
         && hash_leaves(&pieces).into_iter().eq(small.iter().map(|it| it.node))
     {
         // Those hashes are right, and spare hashing the leaves a second time.
         page.learn(small);
-        if page_hashes(&[Piece::whole(&page)])[0].node == node
-            && kept[0] == (Subtree { path, node })
-        {
+        if page_hashes(&[Piece::whole(&page)])[0].node == node {
             return Contents::of(&page);
         }
     }

@@ -69,7 +69,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
         targets.reserve(edits.len());
     }
     if !set.edits.is_empty() {
-        planner.index.warm(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
+        planner.index.prefetch(edits.iter().map(|edit| (edit.tree, &edit.span.first)), false);
         let root = Target::root(Tree::Accounts, planner.index.root(Tree::Accounts), edits);
         Target { storage, ..root }.locate(planner, &mut targets);
     }

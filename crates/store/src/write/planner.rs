@@ -37,8 +37,6 @@ pub(super) struct Planner<'a> {
     pub log: &'a Log,
     pub index: &'a Index,
     pub debts: &'a Debts,
-    /// False while [some accounts](crate::meta::Meta::unlisted) may lack code and have no debt.
-    pub lists_all_debts: bool,
     pub orphans: &'a [B256],
     pub roots: StorageRoots,
     /// The code that this write adds.
@@ -56,7 +54,6 @@ impl<'a> Planner<'a> {
             log: &writer.shared().log,
             index,
             debts: writer.debts(),
-            lists_all_debts: writer.meta().unlisted.is_empty(),
             orphans: &writer.meta().orphans,
             roots,
             new_codes: B256Set::default(),

@@ -14,7 +14,7 @@ use crate::index::{Index, Slot};
 
 /// The branches above this many pages are loaded into the processor's cache together, and are hashed
 /// before they have left it.
-const WARMED_TOGETHER: usize = 128;
+const PREFETCHED_TOGETHER: usize = 128;
 
 /// About how many branches a block changes for each page of a large state.
 const BRANCHES_A_PAGE: usize = 3;
@@ -111,23 +111,23 @@ impl<'a> Top<'a> {
         };
         let nibble_of = |(_, page): &(u32, &PageChange)| page.path.nibble(path.depth());
         let first = self.walked.len();
-        let is_large = pages.len() > WARMED_TOGETHER;
+        let is_large = pages.len() > PREFETCHED_TOGETHER;
         for pages in pages.chunk_by(|a, b| nibble_of(a) == nibble_of(b)) {
             let nibble = nibble_of(&pages[0]);
             let at = usize::from(nibble_of(&pages[0]));
-            if is_large && pages.len() <= WARMED_TOGETHER {
-                if self.branches.len() > self.hashed + 2 * WARMED_TOGETHER {
+            if is_large && pages.len() <= PREFETCHED_TOGETHER {
+                if self.branches.len() > self.hashed + 2 * PREFETCHED_TOGETHER {
                     self.hash();
                 }
-                self.index.warm(pages.iter().map(|(_, page)| (tree, page.path.first_key())), true);
+                let keys = pages.iter().map(|(_, page)| (tree, page.path.first_key()));
+                self.index.prefetch(keys, true);
             }
             let outcome = self.walk(tree, path.child(nibble), &old[at], pages);
             self.walked.push((at, outcome));
         }
 
         let changed = &self.walked[first..];
-        let Census { children, branches, page_bytes, last } =
-            Census::of(old, changed, self.merge_bytes);
+        let Census { children, branches, page_bytes, last } = Census::of(old, changed);
         // A plan rewrites only what its edits reach, so an unchanged branch stays however small it is.
         let is_small = page_bytes < self.merge_bytes && !changed.is_empty();
         if branches == 0 && (children < 2 || is_small) {
@@ -205,7 +205,7 @@ fn outcome_of(content: &Content) -> Outcome {
     Outcome::Page { node: *node, bytes: record.len() as u64 + base.map_or(0, |base| base.bytes()) }
 }
 
-/// What a branch has under it after the write, counted until it is clear that the branch stays.
+/// What a branch has under it after the write.
 #[derive(Default)]
 struct Census {
     children: usize,
@@ -216,7 +216,7 @@ struct Census {
 }
 
 impl Census {
-    fn of(old: &[Slot], changed: &[(usize, Outcome)], enough_bytes: u64) -> Self {
+    fn of(old: &[Slot], changed: &[(usize, Outcome)]) -> Self {
         let mut census = Self::default();
         let mut changed = changed.iter().peekable();
         for (nibble, slot) in old.iter().enumerate() {
@@ -228,9 +228,6 @@ impl Census {
             }
             census.children += 1;
             census.last = nibble;
-            if census.children > 1 && (census.branches > 0 || census.page_bytes >= enough_bytes) {
-                break;
-            }
         }
         census
     }

@@ -216,7 +216,8 @@ impl Writer {
         let mut branches = changes.branches.iter().peekable();
         let mut done = 0;
         for pages in changes.pages.chunks(SET_TOGETHER) {
-            index.read().warm(pages.iter().map(|page| (page.tree, page.path.first_key())), false);
+            let keys = pages.iter().map(|page| (page.tree, page.path.first_key()));
+            index.read().prefetch(keys, false);
             let mut index = index.write();
             for PageChange { tree, path, content, revert } in pages {
                 let undo =
@@ -231,7 +232,8 @@ impl Writer {
                     self.space.add_page(stored);
                 }
                 while let Some(branch) = branches.next_if(|branch| branch.page == done) {
-                    index.set_node_above(branch.depth.into(), branch.node);
+                    let above = Path::new(path.first_key(), branch.depth.into());
+                    index.set_node(*tree, &above, branch.node);
                 }
                 done += 1;
             }
