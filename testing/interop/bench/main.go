@@ -34,6 +34,7 @@ var (
 	scale    = flag.Float64("scale", 1, "multiplies the size of the state")
 	lab      = flag.String("lab", "../../target/release/larkspur-lab", "the lab's binary")
 	cacheDir = flag.String("cache", filepath.Join(os.TempDir(), "interop-cache"), "where geth's database is kept between runs")
+	dataDir  = flag.String("data", os.TempDir(), "where the joiner writes")
 	peers    = flag.Int("peers", 16, "servers of each kind")
 	cores    = flag.Int("cores", 4, "the joiner's cores; the servers have the rest")
 	rounds   = flag.Int("rounds", 3, "runs of each pairing")
@@ -98,6 +99,11 @@ func compare(ctx context.Context) error {
 		return err
 	}
 	defer os.RemoveAll(work)
+	data, err := os.MkdirTemp(*dataDir, "joiner")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(data)
 	clients := map[string]client{"geth": gethClient{state}, "larkspur": larkspurClient{state}}
 	servers := map[string][]server{}
 	var runs []run
@@ -116,7 +122,7 @@ func compare(ctx context.Context) error {
 				}
 			}
 			result := run{joiner: joining, servers: serving}
-			if err := result.measure(ctx, clients[joining], filepath.Join(work, "joiner"), joinerCPUs, servers[serving]); err != nil {
+			if err := result.measure(ctx, clients[joining], filepath.Join(data, "joiner"), joinerCPUs, servers[serving]); err != nil {
 				return fmt.Errorf("%s: %w", pairing, err)
 			}
 			log.Print(result.row())

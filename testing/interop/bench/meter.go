@@ -19,7 +19,7 @@ type cpus []string
 // taskset is the command that runs another on these cores.
 func (c cpus) taskset() []string { return []string{"taskset", "--cpu-list", strings.Join(c, ",")} }
 
-// splitCPUs gives the joiner the last cores that we may use, and the servers the rest. On a
+// splitCPUs gives the joiner the first cores that we may use, and the servers the rest. On a
 // machine with none to spare they share.
 func splitCPUs(joining int) (joiner, servers cpus, err error) {
 	var allowed unix.CPUSet
@@ -32,8 +32,8 @@ func splitCPUs(joining int) (joiner, servers cpus, err error) {
 			all = append(all, strconv.Itoa(cpu))
 		}
 	}
-	if spare := len(all) - joining; spare > 0 {
-		return all[spare:], all[:spare], nil
+	if len(all) > joining {
+		return all[:joining], all[joining:], nil
 	}
 	return all, all, nil
 }
