@@ -33,6 +33,11 @@ impl Slot {
         }
     }
 
+    /// Where its page is, if it is one.
+    pub(crate) fn stored(&self) -> Option<Stored> {
+        if let Self::Page { stored, .. } = self { Some(*stored) } else { None }
+    }
+
     pub(super) fn set_node(&mut self, new: NodeRef) {
         if let Self::Page { node, .. } | Self::Branch { node, .. } = self {
             *node = new;

@@ -99,6 +99,15 @@ impl Index {
         })
     }
 
+    /// Where the page at or above `path` is, if there is one.
+    pub(crate) fn page_above(&self, tree: Tree, path: &Path) -> Option<Stored> {
+        let slot = (0..path.depth()).fold(self.root(tree), |slot, depth| match slot {
+            Slot::Branch { id, .. } => self.slots(id)[usize::from(path.nibble(depth))],
+            _ => slot,
+        });
+        slot.stored()
+    }
+
     /// Whether the page at `path` is the one that `stored` is a delta for, if it is a delta.
     pub(crate) fn has_base_of(&self, tree: Tree, path: &Path, stored: &Stored) -> bool {
         stored.delta().is_none()

@@ -31,7 +31,7 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn trail(&mut self, tree: Tree) -> Result<&mut Trail<'a>> {
+    pub(super) fn trail(&mut self, tree: Tree) -> Result<&mut Trail<'a>> {
         let Tree::Storage(account) = tree else { return Ok(&mut self.accounts) };
         if self.storage.as_ref().is_none_or(|trail| trail.tree() != tree) {
             let mut trail = Trail::new(self.shared, self.version, tree);

@@ -3,6 +3,8 @@
 use alloy_primitives::Bytes;
 use larkspur_trie::{Leaves, Path, ReadTrie, Tree};
 
+use super::trail::Place;
+use crate::index::Slot;
 use crate::{Cursor, Error, Result};
 
 /// Room for the leaves that a sketch asks for, so that their list does not grow four times.
@@ -16,6 +18,14 @@ impl ReadTrie for Cursor<'_> {
     }
 
     fn leaves_under(&mut self, tree: Tree, path: &Path, most: usize) -> Result<Option<Leaves>> {
+        let at_least = match self.trail(tree)?.find(path)? {
+            Place::Nothing(_) => 0,
+            Place::Page(page) => page.within(path.span()).len(),
+            Place::Branch(children) => children.slots().iter().filter_map(Slot::node).count(),
+        };
+        if at_least > most {
+            return Ok(None);
+        }
         let mut leaves = Leaves::with_capacity(ROOM_BYTES);
         let are_few = self.scan_span(tree, path.span(), |key, value| {
             leaves.push(*key, value);

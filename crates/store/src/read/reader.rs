@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
+use larkspur_trie::Tree;
 use parking_lot::RwLock;
 
 use super::view::View;
 use crate::files::{Name, Position};
 use crate::index::{Version, Walk};
+use crate::pages::RawPage;
 use crate::shared::Shared;
 use crate::{DiskUse, Result};
 
@@ -163,6 +165,14 @@ impl Reader {
     /// The code with this hash. Code that a [`View`] names is there for as long as that is kept.
     pub fn code(&self, hash: &B256) -> Result<Option<Bytes>> {
         self.shared.code(hash)
+    }
+
+    /// Has the device start on the pages at or above these paths, unless they seem to be cached.
+    pub fn prefetch(&self, places: impl Iterator<Item = (Tree, larkspur_trie::Path)>) {
+        let index = self.shared.index.read();
+        let pages = Vec::from_iter(places.filter_map(|(tree, path)| index.page_above(tree, &path)));
+        drop(index);
+        RawPage::prefetch(&self.shared.log, pages.into_iter());
     }
 
     /// Makes every write that has returned durable. The writer may go on meanwhile.

@@ -40,7 +40,7 @@ impl<'a> Target<'a> {
 
     /// Where its page is, if it is one.
     pub(super) fn stored(&self) -> Option<Stored> {
-        if let Slot::Page { stored, .. } = self.slot { Some(stored) } else { None }
+        self.slot.stored()
     }
 
     /// About how much its edits add to its page.

@@ -32,7 +32,7 @@ impl HealReply {
         if diffs.len() > nodes.len() || nodes.iter().any(|node| node.dispute.is_some()) {
             return Err(Forgery::Surplus);
         }
-        let mut verifier = DiffVerifier::default();
+        let mut verifier = DiffVerifier::with_capacity(diffs.len());
         for (node, encoded) in nodes.iter().zip(diffs) {
             verifier.add(&node.target, &node.decode(encoded)?)?;
         }

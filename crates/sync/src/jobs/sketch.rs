@@ -26,6 +26,8 @@ impl ReadSketches {
 
     /// Reads the store as it is now.
     pub fn run(self, reader: &Reader) -> Result<Sketches> {
+        // A fast download has gone past the page cache.
+        reader.prefetch(self.nodes.iter().map(|(tree, path, _)| (*tree, *path)));
         let view = reader.working();
         let mut cursor = view.cursor();
         let target = |(tree, path, node)| {

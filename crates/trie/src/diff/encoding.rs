@@ -160,7 +160,8 @@ fn take_parts<T: Part>(
     kind: Kind,
     mut input: &[u8],
 ) -> Result<Vec<(Path, T)>, Malformed> {
-    let mut parts = Vec::new();
+    // Most are of one branch.
+    let mut parts = Vec::with_capacity(16);
     if !input.is_empty() {
         take_node(path, kind, &mut input, &mut parts)?;
     }

@@ -8,8 +8,8 @@ use crate::{Hasher, Kind, Leaves, Node, NodeRef, Parts, Path, Span, Tree};
 
 /// A subtree of up to this many leaves is sketched leaf by leaf, and so is healed in one round trip
 /// however deep it is. More would save few round trips, and lengthen requests, which often have the
-/// slower direction of a link.
-const FEW_LEAVES: usize = 16;
+/// slower direction of a link. It is less than 16, so that a full branch is known to have more, unread.
+const FEW_LEAVES: usize = 15;
 
 /// A larger subtree is sketched level by level until it has this many parts. With hashed keys that
 /// is one level. Where keys share long prefixes it is many, which then cost one round trip.
@@ -41,7 +41,7 @@ impl Sketch {
         // If a local extension passes through `path`, no node starts there. The one part that is
         // left then says only that there are leaves, and matches no node.
         let mut unopened = std::collections::VecDeque::from([(path, B256::ZERO.into())]);
-        let mut parts = Vec::new();
+        let mut parts = Vec::with_capacity(16);
         while parts.len() + unopened.len() < ENOUGH_PARTS
             && let Some(part) = unopened.pop_front()
         {

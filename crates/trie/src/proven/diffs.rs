@@ -30,6 +30,11 @@ struct PendingDiff<'a> {
 }
 
 impl<'a> DiffVerifier<'a> {
+    /// A verifier with room for this many diffs, most of which are of one branch.
+    pub fn with_capacity(diffs: usize) -> Self {
+        Self { hasher: Hasher::with_capacity(16 * diffs), pending: Vec::with_capacity(diffs) }
+    }
+
     /// Adds the answer for `target`.
     pub fn add(&mut self, target: &'a Target, diff: &Diff) -> Result<(), Forgery> {
         let (kind, (leaves, subtrees)) = (target.tree.kind(), target.parts(diff)?);
