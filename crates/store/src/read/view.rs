@@ -30,7 +30,7 @@ impl View {
         Self { shared, version }
     }
 
-    pub(super) fn version(&self) -> Version {
+    pub(crate) fn version(&self) -> Version {
         *self.version
     }
 

@@ -1,5 +1,6 @@
 //! The store against a plain model of the state, under random ranges, heals, blocks and restarts.
 
+use larkspur_chain::{AccountChange, AccountState, Block};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::Options;
 use larkspur_trie::{Span, Tree};
@@ -149,6 +150,22 @@ fn a_heal_keeps_the_held_roots_unless_that_takes_more_memory_than_it_may() {
         store.declare(world.header()).unwrap();
         world.state.assert_read_by(&store.reader().latest().unwrap().1);
     }
+}
+
+#[test]
+fn a_heal_of_many_small_writes_gives_the_held_roots_up_before_it_takes_more_memory_than_it_may() {
+    let (world, disk) = (World::new(0), SimFs::default());
+    let options = Options { history_bytes: 0, heal_bytes: 200_000, ..options() };
+    let mut store = world.import(&disk, options);
+    let key = *world.state.accounts.keys().next().unwrap();
+    let state = world.state.accounts[&key].0;
+    for nonce in 0..40 {
+        let state = Some(AccountState { nonce, ..state });
+        let accounts = vec![AccountChange { key, state, ..AccountChange::default() }];
+        store.roll_forward(&[Block { accounts, codes: Vec::new() }], Default::default()).unwrap();
+        assert!(nonce > 10 || store.reader().latest().is_some());
+    }
+    assert!(store.reader().latest().is_none());
 }
 
 #[test]
