@@ -1,6 +1,6 @@
 //! The bound on memory, judged from what a process frees when it ends.
 //!
-//! Held roots, blocks and the backlog each have a setting. All else may grow with the state, the window
+//! Held roots, heals, blocks and the backlog each have a setting. All else may grow with the state, the window
 //! and the number of peers, and with nothing else: not with time, nor with what blocks do.
 
 use larkspur_adversary::Behaviour;
@@ -18,6 +18,9 @@ const RECORD_BYTES: usize = 2 << 10;
 
 /// A branch of the store's index.
 const BRANCH_BYTES: usize = 1 << 10;
+
+/// The store's cache of the branches that old roots had.
+const UNDONE_BYTES: usize = 1_024 * BRANCH_BYTES;
 
 /// What the parts of a process owned.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +40,10 @@ pub(super) fn is_within_bound(weights: Weights, setup: &Setup, chain: &Chain) ->
     // Pages are at least half full on the whole. Keys in a clump have a branch for each shared nibble.
     let depth = 1 + (64.0 * setup.shape.clustered) as usize;
     let index_bytes = flat_bytes * 2 / setup.store.page_bytes * depth * BRANCH_BYTES;
-    let store = setup.store.history_bytes + headers_bytes + index_bytes + flat_bytes;
+    // The limits are passed by at most one write, which may replace all of the state.
+    let undo_bytes = setup.store.history_bytes + setup.store.heal_bytes + flat_bytes;
+    let undone_bytes = (index_bytes * setup.store.retained_roots as usize).min(UNDONE_BYTES);
+    let store = undo_bytes + headers_bytes + index_bytes + undone_bytes;
 
     // The backlog is held as replies, as leaves and as pages, and a bad peer's reply may be too large.
     let bad_peers = setup.peers.iter().filter(|peer| peer.behaviour != Behaviour::Honest).count();

@@ -340,6 +340,10 @@ impl Joiner {
                 self.active_faults.set_rot(Rot::None);
             }
         }
+        // Without the mark, damage to the end of the log is taken for a torn write.
+        if is_opened && had_rot && process.store().is_some_and(Store::has_lost_mark) {
+            self.refetch.on_data_destroyed();
+        }
         if is_opened { self.check(env, |watch, it, env| watch.on_opened(it, env)) } else { Ok(()) }
     }
 
@@ -431,6 +435,7 @@ impl Joiner {
         env.time.trace(format_args!("joiner {}: {failure}", self.index));
         process.close(env.time.now());
         self.active_faults.on_store_closed(env.time.now());
+        self.refetch.on_store_closed(env.time.now());
         if self.active_faults.explain(&failure) { Ok(()) } else { Err(failure.into()) }
     }
 

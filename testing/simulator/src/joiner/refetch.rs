@@ -18,6 +18,9 @@ const GRACE_INTERVALS: u32 = 2;
 /// A node may have given up on a bad peer's answer that takes longer.
 const PROMPT: Duration = Duration::from_secs(1);
 
+/// A reply has been verified this long after it came.
+const VERIFYING: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(super) struct Refetch {
     /// The blocks that the running process has asked for and when, by link and request.
@@ -55,12 +58,24 @@ impl Refetch {
         if !(is_honest || (is_prompt && blocks.iter().zip(numbers.start..).all(is_true))) {
             return Ok(());
         }
+        // From a header whose time is impossible a node may go back to any fresh one, stopped or not.
+        if blocks.iter().any(|(signed, _)| signed.header.timestamp_ms > env.time.now_ms()) {
+            self.received.clear();
+            self.kept.clear();
+            return Ok(());
+        }
         for (signed, _) in blocks {
             let block @ (number, _) = (signed.header.number, signed.header.hash());
             promise(3, !self.kept.contains(&block), || format!("a stop has cost block {number}"))?;
             self.received.entry(block).or_insert(env.time.now());
         }
         Ok(())
+    }
+
+    /// Its store has failed. No reply to an earlier request is verified any more.
+    pub(super) fn on_store_closed(&mut self, now: Duration) {
+        self.asked.clear();
+        self.received.retain(|_, at| *at + VERIFYING < now);
     }
 
     /// A fault has destroyed what was durable, and any block so far may have been in that.
