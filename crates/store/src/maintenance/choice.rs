@@ -23,6 +23,9 @@ const COMMIT_FRAME_BYTES: u64 = 32;
 /// However large commits grow, with gaps or orphans, a step moves this many times as much.
 const COMMITS_PER_STEP: u64 = 8;
 
+/// A step moves at most this many times [`step_bytes`], so that the next write waits little.
+pub(super) const MAX_STEP_FILES: u64 = 3;
+
 fn commit_bytes(writer: &Writer) -> u64 {
     writer.meta().length() as u64 + COMMIT_FRAME_BYTES
 }

@@ -10,6 +10,7 @@ mod collect;
 mod reserve;
 mod schedule;
 mod snapshot;
+mod snapshot_schedule;
 
 pub use self::bound::DiskUse;
 pub(crate) use self::schedule::Maintenance;

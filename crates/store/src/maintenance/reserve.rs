@@ -1,6 +1,9 @@
 //! The reserve: an empty file that holds the room in which a full disk can still be cleaned.
 
+use super::snapshot::next_snapshot_bytes;
+use super::snapshot_schedule::SnapshotSchedule;
 use crate::files::{Folder, Name};
+use crate::write::Writer;
 use crate::{Error, Result};
 
 /// How much room is held.
@@ -18,8 +21,25 @@ impl Reserve {
         self.bytes
     }
 
+    /// Holds room for a snapshot, and then for moving the largest file that no clone shares. That
+    /// second part is capped, since the store may be tiny or one huge write may have made the file.
+    pub(super) fn keep(&mut self, writer: &Writer, snapshots: &SnapshotSchedule) -> Result<()> {
+        let space = writer.space();
+        let options = writer.options();
+        let own = space.files().map(|(_, file)| file).filter(|file| !file.is_shared);
+        let largest = own.map(|file| file.bytes).max().unwrap_or(0);
+        let most = (space.own_bytes() / 2).min(space.file_bytes(options) + options.slack_bytes / 8);
+        let snapshot_bytes = next_snapshot_bytes(writer);
+        let returned_bytes = snapshots.own_bytes(writer)?.min(snapshot_bytes);
+        let wanted = snapshot_bytes + largest.min(most).saturating_sub(returned_bytes);
+        if wanted < options.file_bytes / 2 && self.bytes < options.file_bytes {
+            return Ok(());
+        }
+        self.resize(writer.shared().log.folder(), wanted)
+    }
+
     /// Holds about `wanted` bytes, if the disk has them. It is not made again for a small change.
-    pub(super) fn keep(&mut self, folder: &Folder, wanted: u64) -> Result<()> {
+    fn resize(&mut self, folder: &Folder, wanted: u64) -> Result<()> {
         if (wanted..=wanted + wanted / 2).contains(&self.bytes) {
             return Ok(());
         }

@@ -91,6 +91,11 @@ impl Space {
         self.live_bytes
     }
 
+    /// The size of the files that no clone shares.
+    pub(crate) fn own_bytes(&self) -> u64 {
+        self.files.values().filter(|file| !file.is_shared).map(|file| file.bytes).sum()
+    }
+
     pub(crate) fn entries(&self) -> u64 {
         self.entries
     }
