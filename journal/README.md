@@ -113,6 +113,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Memory and processor time are charged to addresses](budgets-by-address.md) (partly replaced)
 - [The uplink is measured, and crowded subnets are capped](sharing-the-uplink.md)
 - [Discovery asks each node for the parts of its table in which we know nobody](discovery-crawl.md) (partly replaced)
+- [A node looks for the first subnets in a random order](first-subnets.md)
 - [A node follows one report of its address, and asks to be dialled back](own-address.md)
 - [Discovery trusts an address by who named it, and is paced from outside](discovery-under-attack.md)
 

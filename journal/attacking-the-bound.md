@@ -75,4 +75,5 @@ pad headers for honest peers to pass on: every signature must be a validator's.
 ### A clique in discovery
 
 The crawl, its schedule and the peer manager were run as in `discovery/tests.rs`, but in larger networks. A third of the servers, each in its own subnet,
-answer with each other's records only.
+answer with each other's records only. They became about 70% of a joiner's peers in networks of 10,000 and more. A joiner now
+[asks for nodes by subnet](first-subnets.md), and they get their third.

@@ -1,6 +1,6 @@
 # Discovery asks each node for the parts of its table in which we know nobody
 
-**Status: partly replaced.** The crawl stands. Dialling the nearest nodes first, in the last paragraph, gave way to
+**Status: partly replaced.** The crawl stands for small networks; large ones are [searched by subnet](first-subnets.md). Dialling the nearest nodes first, in the last paragraph, gave way to
 [a random order](tenure-and-waste.md#who-is-kept).
 
 **Problem.** A join without link limits takes seconds, so finding fifty peers must take a fraction

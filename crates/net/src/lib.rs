@@ -29,6 +29,7 @@ pub mod limits;
 mod listener;
 mod network;
 mod node_url;
+mod order;
 pub mod peer_manager;
 pub mod rlpx;
 

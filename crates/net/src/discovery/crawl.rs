@@ -5,9 +5,9 @@
 //! nobody. Every node that we lack lies in such a bucket of the known node nearest to it, so a small
 //! network is found whole in a few rounds, and with few records that we have already.
 //!
-//! In a large one, every node hears of the same nodes first, and bad nodes list only each other. So
-//! a joiner's queries go to the nodes that we heard of last, all over the range of ids, and also ask for the
-//! buckets in which we know fewer nodes than their width suggests.
+//! A large one cannot be found whole, and each step through nodes that list only each other would
+//! leave more of what we know to them. So we look for a fixed part of it: the first subnets in our
+//! [order](crate::order). We query those, and ask each for more of them.
 //!
 //! Places in the list and turns to be queried are shared out by subnet, so that many identities on
 //! a few addresses cannot become all that we know. A node that has not answered yet counts for the
@@ -23,7 +23,9 @@ use larkspur_wire::Host;
 use rand::seq::IteratorRandom;
 
 use super::record::Queryable;
+use super::sample::Sample;
 use crate::census::{Census, MAX_NODES};
+use crate::order::{FIRST_FEW, SubnetOrder};
 
 /// A node is forgotten when it has failed to answer this many times in a row.
 const MAX_FAILURES: u32 = 3;
@@ -49,25 +51,18 @@ const WIDEST: [u64; 3] = [256, 255, 254];
 /// A bucket in which we know fewer nodes than this is asked for too: they may all be dead or lying.
 const ENOUGH_KNOWN: usize = 3;
 
-/// So are this many of the thinnest, singly, among those with fewer nodes than a full bucket.
-const THIN_BUCKETS: usize = 2;
-const FULL_BUCKET: usize = 16;
-
-/// The last nodes that we heard of are queried first. With a fifth as many, the crawl stays in one place.
-const RECENT_NODES: u64 = 100;
-
-/// The FINDNODE requests for one node. Each is a list of distances from it.
+/// The requests for one node.
 pub(super) struct Query {
     pub(super) node: Queryable,
+    /// Each is a FINDNODE: a list of distances from the node. Distance 0 is its own latest record.
     pub(super) requests: Vec<Vec<u64>>,
+    pub(super) sample: Option<Sample>,
 }
 
 struct Entry {
     node: Queryable,
     /// The host that it counts for.
     sponsor: Host,
-    /// How many nodes we had heard of before it.
-    heard: u64,
     is_bootnode: bool,
     is_queried: bool,
     failures: u32,
@@ -76,10 +71,9 @@ struct Entry {
 
 pub(super) struct Crawl {
     local: NodeId,
+    order: SubnetOrder,
     bootnodes: HashSet<NodeId>,
     entries: HashMap<NodeId, Entry>,
-    /// How many nodes we have heard of.
-    heard: u64,
     random_queries: u32,
     /// How many more queries go to the nodes nearest to us.
     neighbour_queries: usize,
@@ -87,12 +81,12 @@ pub(super) struct Crawl {
 
 impl Crawl {
     /// The nodes with the ids `bootnodes` are never forgotten once they have been inserted.
-    pub(super) fn new(local: NodeId, bootnodes: HashSet<NodeId>) -> Self {
+    pub(super) fn new(local: NodeId, order: SubnetOrder, bootnodes: HashSet<NodeId>) -> Self {
         Self {
             local,
+            order,
             bootnodes,
             entries: HashMap::new(),
-            heard: 0,
             random_queries: 0,
             neighbour_queries: 0,
         }
@@ -100,6 +94,12 @@ impl Crawl {
 
     pub(super) fn nodes(&self) -> impl Iterator<Item = &Queryable> {
         self.entries.values().map(|entry| &entry.node)
+    }
+
+    /// The nodes that we have heard from ourselves, and that have not failed us since.
+    pub(super) fn live_nodes(&self) -> impl Iterator<Item = &Queryable> {
+        let is_live = |entry: &&Entry| entry.sponsor == entry.node.host() && entry.failures == 0;
+        self.entries.values().filter(is_live).map(|entry| &entry.node)
     }
 
     pub(super) fn is_bootnode(&self, id: NodeId) -> bool {
@@ -139,22 +139,21 @@ impl Crawl {
             Entry {
                 node,
                 sponsor,
-                heard: self.heard,
                 is_bootnode,
                 is_queried: false,
                 failures: 0,
                 last_failure: None,
             },
         );
-        self.heard += 1;
         true
     }
 
-    /// Forgets a random node of the subnet and host that have the most.
+    /// Forgets a node of the subnet and host that have the most: the last in our order.
     fn forget_one(&mut self) {
         let census = self.census(|_| true);
         let candidates = self.entries.values().filter(|entry| !entry.is_bootnode);
-        let by_share = |entry: &&Entry| (census.share(entry.sponsor), rand::random::<u32>());
+        let by_share =
+            |entry: &&Entry| (census.share(entry.sponsor), self.order.place(entry.node.host()));
         if let Some(id) = candidates.max_by_key(by_share).map(|entry| entry.node.id()) {
             self.entries.remove(&id);
         }
@@ -199,18 +198,19 @@ impl Crawl {
     }
 
     /// A query of a node that has had none: a bootnode, or else one from the subnets that have had the
-    /// fewest. That is the nearest to us, since our neighbours must hear of us. A joiner, unless it is
-    /// looking for those, takes a recent one near a random id.
-    pub(super) fn next_query(&mut self, is_joiner: bool) -> Option<Query> {
+    /// fewest. It is among the first in our order, or the nearest to us while we look for our neighbours.
+    pub(super) fn next_query(&mut self) -> Option<Query> {
         let queried = self.census(|entry| entry.is_queried);
-        let wants_neighbour = !is_joiner || self.neighbour_queries > 0;
-        let target = if wants_neighbour { self.local } else { NodeId::random() };
-        let order = |(id, entry): &(&NodeId, &Entry)| {
-            let is_old = !wants_neighbour && entry.heard + RECENT_NODES < self.heard;
-            (!entry.is_bootnode, queried.share(entry.sponsor), is_old, distance(&target, id))
+        let wants_neighbour = self.neighbour_queries > 0;
+        let turn = |entry: &Entry| (!entry.is_bootnode, queried.share(entry.sponsor));
+        let mut waiting: Vec<_> = self.entries.values().filter(|entry| !entry.is_queried).collect();
+        let next = if wants_neighbour {
+            waiting.iter().min_by_key(|it| (turn(it), distance(&self.local, &it.node.id())))
+        } else {
+            waiting.sort_by_cached_key(|it| (turn(it), self.order.place(it.node.host())));
+            waiting.iter().take(FIRST_FEW).min_by_key(|it| (turn(it), rand::random::<u32>()))
         };
-        let (&id, _) =
-            self.entries.iter().filter(|(_, entry)| !entry.is_queried).min_by_key(order)?;
+        let id = next?.node.id();
         self.neighbour_queries = self.neighbour_queries.saturating_sub(1);
         self.query(id, wants_neighbour)
     }
@@ -220,39 +220,66 @@ impl Crawl {
         self.random_queries += 1;
         let preferred = match self.random_queries % BOOTNODE_TURN {
             1 => self.random(|entry| entry.is_bootnode),
-            2 => self.random(|entry| !entry.is_queried),
+            2 if self.entries.values().any(|entry| !entry.is_queried) => return self.next_query(),
             _ => None,
         };
         self.query(preferred.or_else(|| self.random(|_| true))?, false)
     }
 
     fn query(&mut self, id: NodeId, wants_neighbour: bool) -> Option<Query> {
+        let entry = self.entries.get_mut(&id)?;
+        // A bootnode is all that we have at first, and a second query is for what the first missed.
+        let is_thorough = std::mem::replace(&mut entry.is_queried, true) || entry.is_bootnode;
+        let node = entry.node.clone();
+        let sample = (node.is_larkspur() && !wants_neighbour).then(|| self.sample());
+        // Once the list is full, nodes that were not picked by our order would only be forgotten again.
+        let requests = if sample.is_some() && self.is_full() && !is_thorough {
+            vec![vec![0]]
+        } else {
+            self.buckets_to_ask(id, is_thorough, wants_neighbour)
+        };
+        Some(Query { node, requests, sample })
+    }
+
+    /// A request for the subnets around one of the first that we know. Made-up records can take all
+    /// the first places, so half of the time only live nodes count.
+    fn sample(&self) -> Sample {
+        let place = |node: &Queryable| self.order.place(node.host());
+        let mut places: Vec<_> = match rand::random() {
+            true => self.live_nodes().map(place).collect(),
+            false => self.nodes().map(place).collect(),
+        };
+        places.sort_unstable();
+        places.dedup();
+        let place = places.into_iter().take(FIRST_FEW).choose(&mut rand::rng());
+        Sample::new(self.order, place.unwrap_or(0))
+    }
+
+    fn buckets_to_ask(
+        &self,
+        id: NodeId,
+        is_thorough: bool,
+        wants_neighbour: bool,
+    ) -> Vec<Vec<u64>> {
         let known = self.known_by_distance_from(id);
         let buckets_with = |count: Range<usize>| {
             (NEAREST..=FARTHEST).filter(move |&at| count.contains(&known[at])).map(|at| at as u64)
         };
-        // Distance 0 is the node's own latest record.
         let mut requests = vec![buckets_with(0..1).chain([0]).collect::<Vec<_>>()];
-        let entry = self.entries.get_mut(&id)?;
-        if std::mem::replace(&mut entry.is_queried, true) || entry.is_bootnode {
-            // A bootnode is all that we have at first, and a second query is for what the first
-            // missed. The widest buckets would each fill an answer, so they are asked for singly.
+        if is_thorough {
+            // The widest buckets would each fill an answer, so they are asked for singly.
             requests[0].retain(|at| !WIDEST.contains(at));
             requests.extend(WIDEST.map(|at| vec![at]));
         } else {
             requests.push(buckets_with(1..ENOUGH_KNOWN).collect());
-            if wants_neighbour {
-                // The bucket that we are in ourselves leads to our neighbours.
-                let toward_us = distance(&id, &self.local).bit_len();
-                requests.extend((known[toward_us] >= ENOUGH_KNOWN).then(|| vec![toward_us as u64]));
-            } else {
-                let mut thin: Vec<_> = buckets_with(1..FULL_BUCKET).collect();
-                thin.sort_by_key(|&at| known[at as usize] << (FARTHEST - at as usize));
-                requests.extend(thin.into_iter().take(THIN_BUCKETS).map(|at| vec![at]));
+            // The bucket that we are in ourselves leads to our neighbours.
+            let toward_us = distance(&id, &self.local).bit_len();
+            if wants_neighbour && known[toward_us] >= ENOUGH_KNOWN {
+                requests.push(vec![toward_us as u64]);
             }
         }
         requests.retain(|distances| !distances.is_empty());
-        Some(Query { node: entry.node.clone(), requests })
+        requests
     }
 
     /// How many nodes we know in each bucket of node `id`. No subnet counts with more nodes than the
@@ -301,7 +328,7 @@ mod tests {
     #[test]
     fn a_flood_of_records_neither_grows_the_list_nor_keeps_us_from_the_bootnode() {
         let bootnode = node_at("127.0.0.1");
-        let mut crawl = Crawl::new(NodeId::random(), [bootnode.id()].into());
+        let mut crawl = Crawl::new(NodeId::random(), SubnetOrder(0), [bootnode.id()].into());
         crawl.insert(bootnode.clone());
         (0..2 * MAX_NODES).for_each(|_| assert!(crawl.insert(node_at("127.0.0.1"))));
         (0..MAX_FAILURES).for_each(|n| _ = crawl.on_timeout(n * SAME_FAILURE, bootnode.id()));
@@ -313,7 +340,8 @@ mod tests {
 
     #[test]
     fn requests_that_time_out_together_do_not_make_a_node_dead() {
-        let (mut crawl, node) = (Crawl::new(NodeId::random(), HashSet::new()), node_at("10.0.0.1"));
+        let (mut crawl, node) =
+            (Crawl::new(NodeId::random(), SubnetOrder(0), HashSet::new()), node_at("10.0.0.1"));
         crawl.insert(node.clone());
         assert!((0..10).all(|_| !crawl.on_timeout(Duration::ZERO, node.id())));
         assert!((1..MAX_FAILURES).any(|n| crawl.on_timeout(n * SAME_FAILURE, node.id())));
@@ -321,10 +349,10 @@ mod tests {
 
     #[test]
     fn each_node_is_queried_once_and_our_neighbours_first() {
-        let mut crawl = Crawl::new(NodeId::random(), HashSet::new());
+        let mut crawl = Crawl::new(NodeId::random(), SubnetOrder(0), HashSet::new());
         (0..20).for_each(|_| assert!(crawl.insert(node_at("127.0.0.1"))));
         let (local, nearest) = (crawl.local, crawl.refresh_neighbours());
-        let queries = std::iter::from_fn(|| crawl.next_query(true));
+        let queries = std::iter::from_fn(|| crawl.next_query());
         let distances: Vec<_> = queries.map(|query| distance(&local, &query.node.id())).collect();
         assert_eq!(distances.len(), 20);
         assert!((0..nearest).all(|at| distances[at..].iter().min() == Some(&distances[at])));
@@ -332,13 +360,13 @@ mod tests {
 
     #[test]
     fn many_identities_on_three_addresses_push_out_nobody_else_and_take_three_turns() {
-        let mut crawl = Crawl::new(NodeId::random(), HashSet::new());
+        let mut crawl = Crawl::new(NodeId::random(), SubnetOrder(0), HashSet::new());
         let honest: Vec<_> = (0..20).map(|subnet| node_at(&format!("10.0.{subnet}.1"))).collect();
         honest.iter().for_each(|node| _ = crawl.insert(node.clone()));
         (0..2 * MAX_NODES).for_each(|n| _ = crawl.insert(node_at(&format!("10.1.{}.1", n % 3))));
 
         assert_eq!(crawl.known_by_distance_from(crawl.local).iter().sum::<usize>(), 23);
-        let queried: Vec<_> = (0..23).map(|_| crawl.next_query(true).unwrap().node.id()).collect();
+        let queried: Vec<_> = (0..23).map(|_| crawl.next_query().unwrap().node.id()).collect();
         assert!(honest.iter().all(|node| queried.contains(&node.id())));
     }
 }

@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `bootnodes` | where to start |
 //! | `crawl`, `schedule` | whom to ask for nodes, and when |
+//! | `sample` | asking for nodes by subnet, and answering |
 //! | `record`, `scope` | which addresses in a record we may use |
 //! | `table` | whom we list to those who ask us |
 //! | `flood`, `socket_filter` | whose packets we read |
@@ -24,6 +25,7 @@ mod local_node;
 mod own_address;
 mod reachability;
 mod record;
+mod sample;
 mod schedule;
 mod scope;
 mod service;

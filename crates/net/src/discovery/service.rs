@@ -17,6 +17,7 @@ use super::crawl::{Crawl, Query};
 use super::dial_back::{self, Responder};
 use super::local_node::{LocalNode, Snapshot};
 use super::record::{Node, Queryable, Source};
+use super::sample;
 use super::schedule::Schedule;
 use super::table::Table;
 use crate::hub::Hub;
@@ -62,7 +63,11 @@ impl Service {
         table: Table,
     ) -> Self {
         let mut service = Self {
-            crawl: Crawl::new(local.snapshot().record.node_id(), bootnodes.ids()),
+            crawl: Crawl::new(
+                local.snapshot().record.node_id(),
+                hub.inspect(PeerManager::order),
+                bootnodes.ids(),
+            ),
             published: Arc::new(Mutex::new(local.snapshot().clone())),
             responder: Responder::new(hub.config.listen),
             schedule: Schedule::new(Duration::ZERO),
@@ -107,10 +112,8 @@ impl Service {
                 Some(event) = events.recv() => self.on_event(event),
                 Some(bootnode) = located.recv() => self.on_located(&bootnode),
             }
-            let is_joiner = self.is_joiner();
             while self.requests.len() < MAX_REQUESTS
-                && let Some(query) =
-                    self.schedule.take_from_burst(|| self.crawl.next_query(is_joiner))
+                && let Some(query) = self.schedule.take_from_burst(|| self.crawl.next_query())
             {
                 self.send_query(query);
             }
@@ -154,14 +157,10 @@ impl Service {
         changes.address
     }
 
-    fn is_joiner(&self) -> bool {
-        !self.hub.inspect(PeerManager::has_synced)
-    }
-
     fn on_tick(&mut self) {
         let now = self.started.elapsed();
-        self.schedule
-            .set_wanted_nodes(self.hub.inspect(|manager| manager.wanted_nodes()), self.is_joiner());
+        let is_joiner = !self.hub.inspect(PeerManager::has_synced);
+        self.schedule.set_wanted_nodes(self.hub.inspect(PeerManager::wanted_nodes), is_joiner);
         if self.schedule.take_neighbour_refresh(now) {
             self.schedule.allow_burst(self.crawl.refresh_neighbours());
         }
@@ -204,6 +203,12 @@ impl Service {
                     && let Some(node) = self.node(enr, Source::Relayed(socket.ip())).queryable()
                 {
                     self.crawl.insert(node);
+                }
+            }
+            Event::TalkRequest(request) if request.protocol() == sample::PROTOCOL => {
+                match self.table.recommended() {
+                    Some(nodes) => sample::respond(request, nodes),
+                    None => sample::respond(request, self.crawl.live_nodes()),
                 }
             }
             Event::TalkRequest(request) => self.responder.on_request(request),
@@ -269,7 +274,10 @@ impl Service {
         }
     }
 
-    fn send_query(&mut self, Query { node, requests }: Query) {
+    fn send_query(&mut self, Query { node, requests, sample }: Query) {
+        if let Some(sample) = sample {
+            self.send(node.clone(), sample.request(&self.discv5, &node), Outcome::Nodes);
+        }
         for distances in requests {
             let records = self.discv5.find_node_designated_peer(node.record().clone(), distances);
             self.send(node.clone(), records, Outcome::Nodes);

@@ -134,6 +134,11 @@ impl Table {
         entries.for_each(|(_, entry)| entry.next_ping = Duration::ZERO);
     }
 
+    /// Its nodes, if we were told to recommend no others.
+    pub(super) fn recommended(&self) -> Option<impl Iterator<Item = &Queryable>> {
+        self.allowed.is_some().then(|| self.entries.values().map(|entry| &entry.node))
+    }
+
     pub(super) fn random_larkspur_node(&self) -> Option<Queryable> {
         let nodes = self.entries.values().map(|entry| &entry.node);
         nodes.filter(|node| node.is_larkspur()).choose(&mut rand::rng()).cloned()

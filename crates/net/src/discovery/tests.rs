@@ -1,6 +1,6 @@
-//! A crowd of joiners in virtual time, with the real crawl, schedule and peer manager. The servers all
-//! list the same nodes first, as they do those that were first in the network, and a third of them
-//! list only each other.
+//! Joiners in virtual time, with the real crawl, schedule and peer manager. The servers all list the
+//! same nodes first, as they do those that were first in the network. A third of them are a gang, which
+//! lists only itself, and tells each joiner of its members that come first in that joiner's order.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -16,82 +16,190 @@ use super::schedule::Schedule;
 use super::table::RECORDS_PER_ANSWER;
 use crate::hub::SEARCHING_TICK;
 use crate::identity::random_key;
+use crate::order::SubnetOrder;
 use crate::peer_manager::{Action, Arrival, PeerManager};
 
-const SERVERS: u32 = 400;
-const BOOTNODES: usize = 6;
-const JOINERS: usize = 24;
 const SLOTS: usize = 38;
 
 /// About as many as fill the requests that may be in flight.
 const QUERIES_PER_TICK: usize = 20;
 
-/// Server `n` has a subnet of its own.
-fn server(n: u32) -> Queryable {
-    let addr = SocketAddr::new(Ipv4Addr::from((10 << 24) + (n << 8) + 1).into(), 1);
+/// What a gang does besides listing only itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Trick {
+    None,
+    /// It has ten more servers in each of its subnets, which no honest node knows.
+    SpareKeys,
+    /// It also lists servers that do not exist, in subnets that come before all real ones.
+    MadeUpRecords,
+}
+
+/// The real subnets are those of 10.0.0.0/8.
+fn address(subnet: u32) -> IpAddr {
+    Ipv4Addr::from((10 << 24) + (subnet << 8) + 1).into()
+}
+
+fn exists(ip: IpAddr) -> bool {
+    ip < address(1 << 16)
+}
+
+fn server(subnet: u32) -> Queryable {
+    let addr = SocketAddr::new(address(subnet), 1);
     let content = Content { endpoints: vec![Endpoint::at(addr)], holds_state: true, fork_id: None };
     Node::new(content.sign(&random_key(), 1), Source::Operator, IpMode::Ip4).queryable().unwrap()
 }
 
 fn is_bad(ip: IpAddr) -> bool {
-    matches!(ip, IpAddr::V4(ip) if (ip.to_bits() >> 8).is_multiple_of(3))
+    matches!(ip, IpAddr::V4(ip) if (ip.to_bits() << 8 >> 16).is_multiple_of(3))
 }
 
-/// The records that come of a query: the node's own, and those that it lists.
-fn answer(servers: &[Queryable], Query { node, requests }: Query) -> Vec<Node> {
-    let ip = node.addr().ip();
-    let heard = |node: &Queryable, source| Node::new(node.record().clone(), source, IpMode::Ip4);
-    let bucket = |other: &Queryable| distance(&node.id(), &other.id()).bit_len() as u64;
-    let mut table: Vec<_> =
-        servers.iter().filter(|other| !is_bad(ip) || is_bad(other.addr().ip())).collect();
-    table.sort_by_cached_key(|other| bucket(other));
-    let mut records = vec![heard(&node, Source::Owner(ip))];
-    for buckets in requests {
-        let listed = table.iter().filter(|other| buckets.contains(&bucket(other)));
-        records.extend(listed.take(RECORDS_PER_ANSWER).map(|it| heard(it, Source::Relayed(ip))));
-    }
-    records
+struct Network {
+    /// One in each subnet. Honest nodes list them all.
+    servers: Vec<Queryable>,
+    /// What bad nodes list.
+    gang: Vec<Queryable>,
+    trick: Trick,
 }
 
-/// The peers that a joiner has after twenty seconds.
-fn join(servers: &[Queryable]) -> Vec<IpAddr> {
-    let (local, bootnodes) = (NodeId::random(), &servers[..BOOTNODES]);
-    let mut crawl = Crawl::new(local, bootnodes.iter().map(|node| node.id()).collect());
-    let mut schedule = Schedule::new(Duration::ZERO);
-    let mut manager = PeerManager::new(local.raw().into(), SLOTS, true, None, rand::random());
-    let mut heard: Vec<_> = bootnodes.iter().map(|node| Node::clone(node)).collect();
-    let mut dialled = Vec::new();
-    for now in (0..80).map(|tick| SEARCHING_TICK * tick) {
-        for node in heard.drain(..) {
-            manager.on_discovered(now, node.discovered().unwrap());
-            crawl.insert(node.queryable().unwrap());
+impl Network {
+    fn new(subnets: u32, trick: Trick) -> Self {
+        let servers: Vec<_> = (0..subnets).map(server).collect();
+        let mut gang: Vec<_> = servers.iter().step_by(3).cloned().collect();
+        if trick == Trick::SpareKeys {
+            gang.extend((0..10).flat_map(|_| (0..subnets).step_by(3).map(server)));
         }
-        schedule.set_wanted_nodes(manager.wanted_nodes(), true);
-        let burst = std::iter::from_fn(|| schedule.take_from_burst(|| crawl.next_query(true)));
-        heard.extend(burst.take(QUERIES_PER_TICK).flat_map(|query| answer(servers, query)));
-
-        for action in manager.poll(now) {
-            let Action::Dial(contact) = action else { continue };
-            let (peer, node, ip) = (dialled.len() as u64, contact.id(), contact.addr.ip());
-            dialled.push((peer, ip));
-            manager.admit(now, Arrival { peer, node, host: Host::of(ip), inbound: false }).unwrap();
-            manager.report_peer(now, peer, Reputation::Useful);
-            manager.dial_ended(now, node);
-        }
+        Self { servers, gang, trick }
     }
-    dialled.retain(|(peer, _)| manager.reputation(*peer).is_some());
-    dialled.into_iter().map(|(_, ip)| ip).collect()
+
+    /// What the gang's samples list, over and over, to a joiner with this `order`.
+    fn advertised(&self, order: SubnetOrder) -> Vec<Queryable> {
+        let mut first = self.gang.clone();
+        first.sort_by_cached_key(|node| order.place(node.host()));
+        first.dedup_by_key(|node| node.host());
+        first.truncate(300);
+        if self.trick != Trick::MadeUpRecords {
+            return first;
+        }
+        let mut unused: Vec<_> = (1 << 16..1 << 21).collect();
+        unused.sort_by_cached_key(|subnet| order.place(Host::of(address(*subnet))));
+        first.into_iter().zip(unused).flat_map(|(real, subnet)| [real, server(subnet)]).collect()
+    }
+
+    /// Each honest node has heard from 600 of the others, or from all if there are fewer.
+    fn has_met(&self, a: &Queryable, b: &Queryable) -> bool {
+        distance(&a.id(), &b.id()).wrapping_to::<usize>() % self.servers.len() < 600
+    }
+
+    /// The records that come of a query. A bad node's sample is the next of the `advertised`.
+    fn answer<'a>(
+        &self,
+        query: Query,
+        advertised: impl Iterator<Item = &'a Queryable>,
+    ) -> Vec<Node> {
+        let Query { node, requests, sample } = query;
+        let ip = node.addr().ip();
+        if !exists(ip) {
+            return Vec::new();
+        }
+        let mut buckets = HashMap::<u64, Vec<_>>::new();
+        for other in if is_bad(ip) { &self.gang } else { &self.servers } {
+            let bucket = distance(&node.id(), &other.id()).bit_len() as u64;
+            if requests.iter().flatten().any(|asked| *asked == bucket) {
+                buckets.entry(bucket).or_default().push(other.record());
+            }
+        }
+        let mut records = Vec::new();
+        for mut distances in requests {
+            distances.sort_unstable();
+            let listed = distances.iter().filter_map(|at| buckets.get(at)).flatten();
+            records.extend(listed.take(RECORDS_PER_ANSWER).map(|&record| record.clone()));
+        }
+        match sample {
+            Some(_) if is_bad(ip) => {
+                records.extend(advertised.take(RECORDS_PER_ANSWER).map(|it| it.record().clone()))
+            }
+            Some(sample) => records
+                .extend(sample.choose(self.servers.iter().filter(|it| self.has_met(&node, it)))),
+            None => {}
+        }
+        let own = Node::new(node.record().clone(), Source::Owner(ip), IpMode::Ip4);
+        let listed = records.into_iter().map(|it| Node::new(it, Source::Relayed(ip), IpMode::Ip4));
+        std::iter::once(own).chain(listed).collect()
+    }
+
+    /// The peers that a joiner has after thirty seconds. Two of its six bootnodes are bad.
+    fn join(&self) -> Vec<IpAddr> {
+        let (local, bootnodes) = (NodeId::random(), &self.servers[..6]);
+        let mut manager = PeerManager::new(local.raw().into(), SLOTS, true, None, rand::random());
+        let order = manager.order();
+        let mut crawl = Crawl::new(local, order, bootnodes.iter().map(|node| node.id()).collect());
+        let mut schedule = Schedule::new(Duration::ZERO);
+
+        let advertised = self.advertised(order);
+        let mut advertised = advertised.iter().cycle();
+        let mut heard: Vec<_> = bootnodes.iter().map(|node| Node::clone(node)).collect();
+        let mut dialled = Vec::new();
+        for now in (0..120).map(|tick| SEARCHING_TICK * tick) {
+            for node in heard.drain(..) {
+                manager.on_discovered(now, node.discovered().unwrap());
+                crawl.insert(node.queryable().unwrap());
+            }
+            schedule.set_wanted_nodes(manager.wanted_nodes(), true);
+            let burst = std::iter::from_fn(|| schedule.take_from_burst(|| crawl.next_query()));
+            heard.extend(
+                burst.take(QUERIES_PER_TICK).flat_map(|it| self.answer(it, &mut advertised)),
+            );
+
+            for action in manager.poll(now) {
+                let Action::Dial(contact) = action else { continue };
+                let (peer, node, ip) = (dialled.len() as u64, contact.id(), contact.addr.ip());
+                if exists(ip) {
+                    dialled.push((peer, ip));
+                    let arrival = Arrival { peer, node, host: Host::of(ip), inbound: false };
+                    manager.admit(now, arrival).unwrap();
+                    manager.report_peer(now, peer, Reputation::Useful);
+                }
+                manager.dial_ended(now, node);
+            }
+        }
+        dialled.retain(|(peer, _)| manager.reputation(*peer).is_some());
+        assert_eq!(dialled.len(), SLOTS);
+        dialled.into_iter().map(|(_, ip)| ip).collect()
+    }
+
+    /// The gang's share of the peers of so many `joiners`.
+    fn bad_share(&self, joiners: usize) -> f64 {
+        let peers = (0..joiners).flat_map(|_| self.join());
+        peers.filter(|ip| is_bad(*ip)).count() as f64 / (joiners * SLOTS) as f64
+    }
 }
 
 #[test]
 fn a_crowd_stays_neither_with_the_servers_that_are_listed_first_nor_with_a_clique() {
-    let servers: Vec<_> = (0..SERVERS).map(server).collect();
-    let peers: Vec<_> = (0..JOINERS).flat_map(|_| join(&servers)).collect();
-    assert_eq!(peers.len(), JOINERS * SLOTS);
+    let network = Network::new(400, Trick::None);
+    let peers: Vec<_> = (0..24).flat_map(|_| network.join()).collect();
 
     let mut joiners = HashMap::<_, usize>::new();
     peers.iter().filter(|ip| !is_bad(**ip)).for_each(|ip| *joiners.entry(ip).or_default() += 1);
     let (most, honest) = (joiners.values().max().unwrap(), joiners.values().sum::<usize>());
     assert!(*most <= 15, "{most} joiners on one server, where the mean is 2.3");
     assert!(honest > peers.len() / 2, "{honest} of {} peers are honest", peers.len());
+}
+
+#[test]
+fn a_clique_in_a_network_too_large_to_find_whole_gets_about_its_share_whatever_it_lists() {
+    for trick in [Trick::None, Trick::SpareKeys, Trick::MadeUpRecords] {
+        let share = Network::new(5_000, trick).bad_share(8);
+        assert!(share < 0.55, "{share:.2} of the peers are bad, with {trick:?}");
+    }
+}
+
+#[test]
+#[ignore = "it prints the figures in journal/first-subnets.md"]
+fn the_share_of_a_clique_by_the_size_of_the_network() {
+    for subnets in [400, 2_000, 10_000, 20_000, 40_000] {
+        let shares = [Trick::None, Trick::SpareKeys, Trick::MadeUpRecords]
+            .map(|trick| (trick, Network::new(subnets, trick).bad_share(24)));
+        println!("{subnets} subnets: {shares:.2?}");
+    }
 }

@@ -2,8 +2,10 @@
 //! peer stays until the new one has answered, so a failed dial costs nothing.
 //!
 //! Nodes of one rank are dialled a subnet at a time, starting with the subnets that have had the
-//! fewest of our slots. Ties are broken at random. A peer that disappointed us still counts against its subnet
-//! once it is gone, and a node that we know only by hearsay counts for the subnet that told us of it.
+//! fewest of our slots. A peer that disappointed us still counts against its subnet once it is gone,
+//! and a node that we know only by hearsay counts for the subnet that told us of it. Ties are broken at
+//! random among the first few in our [order](crate::order). A gang may have most of the nodes that we
+//! know, but only its share of those.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -19,6 +21,7 @@ use super::slots::{Newcomer, PeerSlots};
 use super::table::Table;
 use crate::census::{Census, Share};
 use crate::identity::Contact;
+use crate::order::FIRST_FEW;
 
 /// Enough for a joiner to dial all its peers at once. It bounds the sockets that dials hold.
 const MAX_DIALS: usize = 64;
@@ -40,6 +43,7 @@ struct Candidate {
     contact: Contact,
     newcomer: Newcomer,
     sponsor: Host,
+    is_hearsay: bool,
     failures: u32,
     /// When its back-off ended.
     due: Duration,
@@ -120,6 +124,7 @@ fn candidates(round: &Round) -> Vec<Candidate> {
                 contact: node.contact().filter(|_| due <= round.now)?,
                 newcomer: Newcomer::new(node, node.host()?),
                 sponsor: node.sponsor()?,
+                is_hearsay: node.relay().is_some(),
                 failures: node.failures(),
                 due,
                 ticket: round.draw.ticket(id),
@@ -132,7 +137,8 @@ fn candidates(round: &Round) -> Vec<Candidate> {
     if candidates.is_empty() {
         return candidates;
     }
-    candidates.sort_by_key(|it| (it.newcomer.rank, Reverse(it.failures), it.ticket));
+    candidates
+        .sort_by_key(|it| (it.newcomer.rank, Reverse(it.failures), !it.is_hearsay, it.ticket));
     // Failed dials count only against a relay, because anyone can sign a record that names any address.
     let tried = round.table.nodes().filter_map(|(_, node)| match node.is_idle() {
         true if node.has_disappointed() => node.proven_host(),
@@ -144,11 +150,13 @@ fn candidates(round: &Round) -> Vec<Candidate> {
         candidate.turn = census.share(candidate.sponsor);
         census.add(candidate.sponsor, 1);
     }
-    // Otherwise the best of its many tickets would put a crowded subnet first in every turn.
-    candidates.sort_by_cached_key(|it| {
-        let ticket = round.draw.ticket(it.sponsor.subnet());
-        (it.newcomer.rank, Reverse(it.turn), Reverse(it.failures), ticket)
-    });
+    let merit = |it: &Candidate| (it.newcomer.rank, Reverse((it.turn, it.failures, it.is_hearsay)));
+    let order = round.table.order();
+    candidates.sort_by_cached_key(|it| (merit(it), Reverse(order.place(it.sponsor))));
+    for few in candidates.rchunks_mut(FIRST_FEW) {
+        // The ticket is the subnet's, or the best of its many would put a crowded one first in every turn.
+        few.sort_by_cached_key(|it| (merit(it), round.draw.ticket(it.sponsor.subnet())));
+    }
     candidates
 }
 

@@ -36,6 +36,7 @@ use self::slots::{Newcomer, PeerSlots, Room};
 use self::table::Table;
 use self::turns::Turns;
 use crate::identity::{Contact, NodeId};
+use crate::order::SubnetOrder;
 use crate::rlpx::DisconnectReason;
 
 /// Time enough for a dial to succeed, or for a new peer to deliver something.
@@ -102,13 +103,14 @@ impl PeerManager {
         floor: Option<Floor>,
         seed: u64,
     ) -> Self {
+        let draw = Draw::new(seed);
         Self {
             local,
             demand: Demand { max_peers, needs_peers, has_synced: !needs_peers },
-            table: Table::default(),
+            table: Table::new(SubnetOrder(draw.ticket("order"))),
             has_discovered: false,
             bans: Bans::default(),
-            draw: Draw::new(seed),
+            draw,
             floor,
             head: (0, 0),
             turns: Turns::default(),
@@ -303,6 +305,11 @@ impl PeerManager {
         } else {
             0
         }
+    }
+
+    /// The order in which discovery should look for subnets.
+    pub(crate) fn order(&self) -> SubnetOrder {
+        self.table.order()
     }
 
     /// The records of the nodes that the next run should dial first.

@@ -12,19 +12,28 @@ use larkspur_wire::{Host, PeerId};
 use super::node::{Connection, Node, Rank};
 use crate::census::{Census, MAX_NODES};
 use crate::identity::{Contact, NodeId};
+use crate::order::SubnetOrder;
 
 /// How many records are saved for the next run. After a long stop most of those nodes are gone, and
 /// dialling them must not use up all the dials that we make at once.
 const MAX_KNOWN_PEERS: usize = 32;
 
-#[derive(Default)]
 pub(super) struct Table {
+    order: SubnetOrder,
     nodes: BTreeMap<NodeId, Node>,
     /// Exactly the nodes that have a connection.
     connected: BTreeMap<PeerId, NodeId>,
 }
 
 impl Table {
+    pub(super) fn new(order: SubnetOrder) -> Self {
+        Self { order, nodes: BTreeMap::new(), connected: BTreeMap::new() }
+    }
+
+    pub(super) fn order(&self) -> SubnetOrder {
+        self.order
+    }
+
     pub(super) fn add_static(&mut self, contact: Contact) {
         self.entry(Duration::ZERO, contact.id()).set_static(contact);
     }
@@ -111,7 +120,7 @@ impl Table {
     }
 
     /// Forgets an idle node: one that we could not dial anyway, or else the least promising of the
-    /// most crowded subnet.
+    /// most crowded subnet. Of equals, it is the last in our order.
     fn forget_one(&mut self) {
         let is_spare =
             |(_, node): &(NodeId, &Node)| node.is_idle() && node.expected_rank() != Rank::Static;
@@ -119,7 +128,10 @@ impl Table {
         let census = Census::count(spare.iter().filter_map(|(_, node)| node.sponsor()));
         let least = spare.into_iter().min_by_key(|(_, node)| {
             let share = node.sponsor().map(|host| Reverse(census.share(host)));
-            (share, node.expected_rank(), node.has_served(), Reverse(node.idle_since()))
+            let is_live = node.relay().is_none() && node.failures() == 0;
+            let place = node.host().map(|host| self.order.place(host));
+            let promise = (node.expected_rank(), node.has_served(), is_live);
+            (share, promise, Reverse(place), Reverse(node.idle_since()))
         });
         if let Some((id, _)) = least {
             self.nodes.remove(&id);

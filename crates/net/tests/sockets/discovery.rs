@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::time::{Duration, Instant};
 
 use aes::cipher::{KeyIvInit, StreamCipher};
+use alloy_rlp::{Header, PayloadView};
 use discv5::{ConfigBuilder, Discv5, IpMode, Key, ListenConfig, NodeContact};
 use enr::{CombinedKey, EnrPublicKey};
 use larkspur_net::{Config, Contact, Enr, Reputation, random_key, record};
@@ -173,6 +174,26 @@ async fn identities_that_filled_a_bootnodes_table_from_three_addresses_hide_no_s
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_request_for_a_sample_is_answered_with_seven_nodes_in_one_packet() {
+    let node = Node::start(Config { max_peers: 0, ..at([127, 1, 0, 1]) });
+    let describe = |record: &mut enr::Builder<_>, udp: SocketAddr| {
+        record.ip(udp.ip()).udp4(udp.port());
+    };
+    let mut others = Vec::new();
+    for subnet in 0..12 {
+        others.push(introduce(&node, [127, 2, subnet, 1], describe).await);
+    }
+    let record = node.network.enr().parse::<Enr>().unwrap();
+    let contact = NodeContact::try_from_enr(record, IpMode::Ip4).unwrap();
+    let ask = |body: Vec<u8>| others[0].talk_req(contact.clone(), b"lark-sample".into(), body);
+    assert!(ask(vec![0xff]).await.unwrap().is_empty());
+
+    let answer = ask(alloy_rlp::encode(vec![7_u64, 0])).await.unwrap();
+    let records = Header::decode_raw(&mut &answer[..]).unwrap();
+    assert!(matches!(records, PayloadView::List(records) if records.len() == 7));
 }
 
 #[test]
