@@ -23,6 +23,9 @@ pub struct Options {
     /// What a heal may write, and keep in memory to undo it, while the roots from before it stay
     /// held. Nothing is cleaned meanwhile. One that needs more gives them up.
     pub heal_bytes: usize,
+    /// The memory that one write of blocks may take, for its pages and for undoing it. A change of a few
+    /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.
+    pub write_bytes: usize,
 }
 
 impl Default for Options {
@@ -36,6 +39,7 @@ impl Default for Options {
             file_bytes: 4 << 20,
             slack_bytes: 128 << 20,
             heal_bytes: 64 << 20,
+            write_bytes: usize::MAX,
         }
     }
 }

@@ -86,9 +86,9 @@ impl Chain {
             import(&state, &first, &setup.store).expect("a state can be imported");
         let replica = || {
             let retained_roots = network.retained_roots + LAG_ROOTS;
-            let Options { history_bytes, slack_bytes, .. } = Options::default();
-            let options =
-                Options { retained_roots, history_bytes, slack_bytes, ..setup.store.clone() };
+            let Options { history_bytes, slack_bytes, write_bytes, .. } = Options::default();
+            let roomy = Options { history_bytes, slack_bytes, write_bytes, ..setup.store.clone() };
+            let options = Options { retained_roots, ..roomy };
             let store = disk.copy().open_store(options).expect("it opens");
             Arc::new(Replica::new(store, retained_roots, validators.clone()))
         };

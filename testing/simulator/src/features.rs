@@ -152,6 +152,7 @@ impl Setup {
             Feature::TightMemory => {
                 self.store.history_bytes = spread(1_000..200_000, rng) as usize;
                 self.block_cache_bytes = spread(100_000..1_000_000, rng) as usize;
+                self.store.write_bytes = spread(2_000..200_000, rng) as usize;
             }
             Feature::TightDisk => {
                 // Smaller pages are mostly their own headers.

@@ -27,6 +27,13 @@ const BLOCKS_DIVISOR: u64 = 10;
 /// little, so this mostly reuses the backlog's room.
 const HISTORY_DIVISOR: u64 = 3;
 
+/// The same for one write of blocks. At the default setting, only a block that was made to change far
+/// more than its size needs several.
+const WRITE_DIVISOR: u64 = 3;
+
+/// One write lies in one file of the log, which has less than 4 GiB.
+const MAX_WRITE_BYTES: u64 = 1 << 30;
+
 /// Four of the largest handovers are 90 kB. Every bad peer can waste this much of a joiner's link
 /// before it is caught, so the limit is kept tight.
 const MAX_GOSSIP_BYTES: usize = 96 << 10;
@@ -53,6 +60,7 @@ fn store(network: &Network, settings: &Settings) -> Options {
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
         history_bytes: (settings.memory_bytes / HISTORY_DIVISOR) as usize,
         heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_DIVISOR) as usize),
+        write_bytes: (settings.memory_bytes / WRITE_DIVISOR).min(MAX_WRITE_BYTES) as usize,
         ..defaults
     }
 }

@@ -83,6 +83,11 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
+    /// The size of its records, and of what it takes to undo them.
+    pub(crate) fn bytes(&self) -> usize {
+        self.records.len() + self.reverts.len()
+    }
+
     /// Drops all that is under a path.
     pub(crate) fn clear(&mut self, tree: Tree, path: Path) {
         put_clear(tree, &path, &mut self.records);

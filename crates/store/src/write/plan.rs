@@ -17,11 +17,20 @@ const EDIT_BYTES: usize = 256;
 
 /// The changes that make `set` true of the store, and the store's state after them.
 pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
-    plan_merging_below(writer.options().merge_limit(), writer, set)
+    plan_with(writer.options().merge_limit(), usize::MAX, writer, set)
 }
 
-fn plan_merging_below(
+/// The same for blocks, which fail with [`Error::TooLarge`](crate::Error::TooLarge) as soon as they
+/// have taken the memory that one write may. The least piece, a slot and its account, never does.
+pub(crate) fn plan_blocks(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
+    let options = writer.options();
+    let limit_bytes = if set.edits.len() > 2 { options.write_bytes } else { usize::MAX };
+    plan_with(options.merge_limit(), limit_bytes, writer, set)
+}
+
+fn plan_with(
     merge_bytes: u64,
+    limit_bytes: usize,
     writer: &Writer,
     set: &WriteSet<'_>,
 ) -> Result<(Changes, Meta)> {
@@ -31,6 +40,7 @@ fn plan_merging_below(
     let mut planner = Planner {
         new_codes: new_codes.filter(|hash| !index.codes().contains_key(hash)).collect(),
         merge_bytes,
+        limit_bytes,
         ..Planner::new(writer, &index, set.roots)
     };
     let mut changes = loop {
@@ -136,7 +146,7 @@ mod tests {
         }
         let set = batch.write_set(StorageRoots::Computed);
 
-        let (changes, meta) = plan_merging_below(u64::MAX, &writer, &set).unwrap();
+        let (changes, meta) = plan_with(u64::MAX, usize::MAX, &writer, &set).unwrap();
         assert!(changes.pages.len() >= 16);
         assert_eq!(meta.root, plan(&writer, &set).unwrap().1.root);
     }

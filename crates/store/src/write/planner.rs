@@ -9,7 +9,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{EMPTY_CODE, Path, Tree};
 
 use super::changes::Changes;
-use super::draft::Draft;
+use super::draft::{Draft, write_drafts};
 use super::flat::flat_bytes_of_pages;
 use super::locate::Target;
 use super::set::StorageRoots;
@@ -45,6 +45,9 @@ pub(super) struct Planner<'a> {
     pub merge_bytes: u64,
     /// The branches that are to become one page.
     pub merges: BTreeSet<(Tree, Path)>,
+    /// The most that the records and reverts of its drafts may take, and what they have taken so far.
+    pub limit_bytes: usize,
+    pub drafted_bytes: AtomicUsize,
 }
 
 impl<'a> Planner<'a> {
@@ -59,6 +62,8 @@ impl<'a> Planner<'a> {
             new_codes: B256Set::default(),
             merge_bytes: writer.options().merge_limit(),
             merges: BTreeSet::new(),
+            limit_bytes: usize::MAX,
+            drafted_bytes: AtomicUsize::new(0),
         }
     }
 
@@ -75,6 +80,7 @@ impl<'a> Planner<'a> {
             self.merge_bytes = 0;
         }
         self.merges.extend(branches);
+        self.drafted_bytes = AtomicUsize::new(0);
         Ok(())
     }
 
@@ -96,6 +102,8 @@ impl<'a> Planner<'a> {
 
     /// Reads the pages of `targets`, and applies their edits.
     pub(super) fn drafts(&self, targets: &[Target<'_>], out: &mut Changes) -> Result<Vec<Draft>> {
+        // Other threads go on to their next chunks after one has failed.
+        self.check_size()?;
         let mut drafts = Vec::with_capacity(targets.len());
         let mut raw = RawPage::default();
         for target @ &Target { tree, path, slot, edits, .. } in targets {
@@ -127,6 +135,21 @@ impl<'a> Planner<'a> {
             drafts.push(draft);
         }
         Ok(drafts)
+    }
+
+    /// Adds the records of `drafts` to `out`.
+    pub(super) fn write_drafts(&self, drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
+        let before = out.bytes();
+        write_drafts(drafts, self.options, out)?;
+        self.drafted_bytes.fetch_add(out.bytes() - before, Ordering::Relaxed);
+        self.check_size()
+    }
+
+    fn check_size(&self) -> Result<()> {
+        if self.drafted_bytes.load(Ordering::Relaxed) > self.limit_bytes {
+            return Err(Error::TooLarge);
+        }
+        Ok(())
     }
 }
 

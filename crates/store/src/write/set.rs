@@ -50,6 +50,20 @@ impl<'a> WriteSet<'a> {
         Self { edits, codes, roots: StorageRoots::Named }
     }
 
+    /// The edits `at` these indexes of a set of blocks. An edit of storage needs that of its account, which
+    /// gets a new storage root. All code goes with them, since unnamed code may be collected at any time.
+    pub(crate) fn piece(&self, at: Range<usize>) -> Self {
+        let chosen = &self.edits[at.clone()];
+        let owns_chosen = |account: &Edit<'_>| {
+            let storage = Tree::Storage(account.span.first);
+            account.tree == Tree::Accounts
+                && chosen.binary_search_by_key(&storage, |edit| edit.tree).is_ok()
+        };
+        let owners = self.edits[..at.start].iter().filter(|edit| owns_chosen(edit));
+        let edits = owners.chain(chosen).cloned().collect();
+        Self { edits, codes: self.codes.clone(), roots: self.roots }
+    }
+
     /// Its edits of the account tree, and its edits of storage.
     pub(super) fn split(&self) -> (&[Edit<'a>], &[Edit<'a>]) {
         self.edits.split_at(self.edits.partition_point(|edit| edit.tree == Tree::Accounts))

@@ -12,6 +12,7 @@ mod layout;
 mod mending;
 mod model;
 mod outages;
+mod pieces;
 mod recovery;
 mod script;
 mod space;

@@ -25,7 +25,8 @@ pub(crate) enum Change {
     Blocks(Vec<Bytes>, TrustedHeader),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<Bytes>, NextBlock),
-    /// The blocks after the base of a store that a heal left unfinished, and the header of the last.
+    /// The blocks after the base of a store that a heal left unfinished, or those that are too large for
+    /// one write, and the header of the last.
     Replay(Vec<Bytes>, TrustedHeader),
 }
 
@@ -74,6 +75,8 @@ pub(crate) enum Outcome {
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
     /// reach that root.
     WrongRoot,
+    /// These blocks change too much for one write, and were not applied. They can be replayed.
+    TooLarge(Vec<Bytes>, TrustedHeader),
 }
 
 impl Write {
@@ -93,7 +96,7 @@ impl Write {
                 let stored = store.replay(&decode(&blocks), header.clone())?;
                 Outcome::Replayed { stored, complete: store.is_complete_at(header.root) }
             }
-            Change::Blocks(blocks, header) => apply(&blocks, header, store)?,
+            Change::Blocks(blocks, header) => apply(blocks, header, store)?,
         };
         Ok(WriteResult { outcome, held: Held::of(store) })
     }
@@ -104,10 +107,12 @@ fn decode(blocks: &[Bytes]) -> Vec<Block> {
     blocks.iter().filter_map(|block| Block::decode(block).ok()).collect()
 }
 
-fn apply(blocks: &[Bytes], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    match store.commit(store.prepare(&decode(blocks))?, header.clone()) {
+fn apply(blocks: Vec<Bytes>, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    let prepared = store.prepare(&decode(&blocks));
+    match prepared.and_then(|prepared| store.commit(prepared, header.clone())) {
         Ok(()) => Ok(Outcome::Complete(header)),
         Err(Error::Incomplete(_)) => Ok(Outcome::WrongRoot),
+        Err(Error::TooLarge) => Ok(Outcome::TooLarge(blocks, header)),
         Err(error) => Err(error),
     }
 }

@@ -55,7 +55,8 @@ enum Mode {
         /// The header that it was complete at before, if any.
         from: Option<TrustedHeader>,
     },
-    /// Blocks are being replayed over an unfinished heal. Nothing else is decided meanwhile.
+    /// Blocks are being replayed over an unfinished heal, or in pieces because they were too large to
+    /// commit. Nothing else is decided meanwhile.
     Replaying,
 }
 
@@ -320,6 +321,15 @@ impl Syncer {
                     self.follower.on_bad_block(head);
                 }
                 self.on_complete(head.clone(), now);
+            }
+            (Outcome::TooLarge(blocks, last), _) => {
+                tracing::warn!(
+                    "block {} changes so much that it is applied in pieces",
+                    last.number
+                );
+                self.backlog.end_write(true);
+                self.mode = Mode::Partial;
+                self.replay(blocks, last, now);
             }
             (Outcome::WrongRoot, mode) => unreachable!("blocks were applied in {mode:?}"),
         }

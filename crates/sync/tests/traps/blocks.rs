@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Block, Header, MAX_BLOCK_BYTES, TrustedHeader};
+use larkspur_store::Options;
 use larkspur_sync::{Event, Rejection, Submission};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
-use crate::joiner::{Exchange, Joiner};
+use crate::joiner::{Exchange, Joiner, options};
 
 fn submit(joiner: &mut Joiner, chain: &Chain, header: TrustedHeader) -> Result<(), Rejection> {
     let block = chain.blocks[header.number as usize].clone();
@@ -158,6 +159,27 @@ fn a_half_healed_node_reaches_the_head_from_a_peer_that_has_only_blocks() {
         exchange.response = Response::blocks(all.skip(first as usize), count, bytes);
         true
     });
+}
+
+#[test]
+fn blocks_that_are_too_large_for_one_write_are_applied_without_a_heal_however_they_come() {
+    for is_submitted in [true, false] {
+        let (mut joiner, mut chain) = left_behind();
+        joiner
+            .restart(|disk| disk.open_store(Options { write_bytes: 5_000, ..options() }).unwrap());
+        let first = Block::decode(&chain.blocks[1]).unwrap();
+        assert!(joiner.store().prepare(&[first]).is_err());
+        if is_submitted {
+            (1..=4).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+        } else {
+            chain.offers_blocks = true;
+            chain.window = 0..=4;
+            joiner.connect(0);
+        }
+        joiner.finish(&chain);
+        assert!(!joiner.answered.iter().any(Exchange::is_nodes));
+        assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+    }
 }
 
 /// A node that has replayed four blocks over a heal, and has found that they do not give their root.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use larkspur_chain::Block;
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{Result, Store};
+use larkspur_store::{Options, Result, Store};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -134,7 +134,8 @@ impl Life {
     /// The store and a copy of it follow a few blocks, of which the copy gets one with other values.
     /// Then a file of the copy takes the place of the store's.
     fn take_file_of_twin(&mut self) -> Result<()> {
-        let (twin_disk, options) = (self.disk.copy(), self.features.options.clone());
+        let twin_disk = self.disk.copy();
+        let options = Options { write_bytes: usize::MAX, ..self.features.options.clone() };
         let mut store = self.disk.open_store(options.clone())?;
         let Some(head) = store.head() else { return Ok(()) };
         let mut twin = twin_disk.open_store(options)?;

@@ -123,7 +123,7 @@ impl Features {
             LoseTailAndMark,
             SnapshotOfBackup,
         ];
-        Self {
+        let mut features = Self {
             options: options(rng),
             workload: Workload::draw(rng),
             steps: pick(rng, &[60, 200, 400]),
@@ -148,7 +148,11 @@ impl Features {
             harms: some_of(rng, &harms),
             mend: Chance::draw(rng, &[1.0]),
             scrub: Chance::draw(rng, ANY),
+        };
+        if rng.random_ratio(1, 4) {
+            features.options.write_bytes = features.options.page_bytes * pick(rng, &[1, 10]);
         }
+        features
     }
 }
 

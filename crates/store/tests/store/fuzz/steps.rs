@@ -104,7 +104,15 @@ impl<'a> Session<'a> {
             chain.grow();
         }
         let (blocks, header) = (chain.blocks(head, last), chain.header(last));
-        let prepared = self.store.prepare(&blocks)?;
+        let prepared = match self.store.prepare(&blocks) {
+            Err(Error::TooLarge) => {
+                self.store.replay(&blocks, header.clone())?;
+                assert!(self.store.is_complete_at(header.root), "block {last}, in pieces");
+                (self.life.confirmed, self.life.is_replayable) = (Some(last), true);
+                return self.store.declare(header);
+            }
+            prepared => prepared?,
+        };
         assert_eq!(prepared.root(), header.root, "the root of block {last}");
         let is_maintained = features.maintain_before_commit.hits(rng);
         if is_maintained {
@@ -112,7 +120,11 @@ impl<'a> Session<'a> {
         }
         match self.store.commit(prepared, header.clone()) {
             Err(Error::Incomplete(_)) if is_maintained => {
-                self.store.commit(self.store.prepare(&blocks)?, header)?;
+                match self.store.prepare(&blocks) {
+                    // Maintenance has moved the pages, and they now need new bases.
+                    Err(Error::TooLarge) => return Ok(()),
+                    prepared => self.store.commit(prepared?, header)?,
+                }
             }
             committed => committed?,
         }

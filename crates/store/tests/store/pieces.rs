@@ -1,0 +1,63 @@
+//! Blocks that change more than one write may.
+
+use larkspur_chain::Block;
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Options};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed};
+use crate::world::{self, World, options};
+
+fn small_writes() -> Options {
+    Options { write_bytes: 10_000, heal_bytes: 20_000, ..options() }
+}
+
+/// A store, the state that it has, and the next state with its block: a few changes in each page.
+fn before_large_block() -> (SimFs, World, World, [Block; 1]) {
+    let (mut before, disk) = (World::sized(0, 50, 0), SimFs::default());
+    before.large_block(2_000, 0, 0);
+    before.import(&disk, options()).close().unwrap();
+    let mut after = before.clone();
+    let block = after.large_block(300, 0, 0);
+    (disk, before, after, [block])
+}
+
+#[test]
+fn a_block_that_is_too_large_for_one_write_is_replayed_in_pieces_and_costs_no_held_root() {
+    let (disk, before, after, blocks) = before_large_block();
+    let mut store = disk.open_store(small_writes()).unwrap();
+    assert_eq!(store.prepare(&blocks).err(), Some(Error::TooLarge));
+
+    let used_bytes = disk.used_bytes();
+    store.replay(&blocks, after.header()).unwrap();
+    assert!(disk.used_bytes() - used_bytes > 2 * small_writes().heal_bytes as u64);
+    store.declare(after.header()).unwrap();
+    for world in [before, after] {
+        world.state.assert_read_by(&store.reader().at(&world.state.root()).unwrap());
+    }
+}
+
+#[test]
+fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_replayed_again() {
+    let (sound, before, after, blocks) = before_large_block();
+    let counted = sound.copy();
+    counted.open_store(small_writes()).unwrap().replay(&blocks, after.header()).unwrap();
+    let has_pieces = (0..counted.changes()).into_par_iter().map(|changes| {
+        let disk = sound.copy();
+        disk.die_after(changes);
+        let replay = |mut store: larkspur_store::Store| store.replay(&blocks, after.header());
+        disk.open_store(small_writes()).and_then(replay).ok();
+
+        let way = changes as usize % CRASHES.len();
+        let mut store = crashed(&disk, way, 0).open_store(small_writes()).unwrap();
+        world::assert_consistent(&store);
+        before.state.assert_read_by(&store.reader().at(&before.state.root()).unwrap());
+        let is_between = ![before.state.root(), after.state.root()].contains(&store.root());
+        if store.base() != Some(after.header()) {
+            store.replay(&blocks, after.header()).unwrap();
+        }
+        store.declare(after.header()).unwrap();
+        is_between
+    });
+    assert!(has_pieces.filter(|is_between| *is_between).count() > 0);
+}
