@@ -101,12 +101,13 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
     let touched = Vec::from_iter(changes.debts.iter().map(|change| change.account));
     in_chunks(&new, changes, |codes, out| {
         for (hash, code) in codes {
+            let start = out.records.len();
             out.add_code(*hash, code);
             out.added_bytes += code.len() as i64;
             let mut waiting = planner.debts.waiting_for(*hash).peekable();
-            // Code that nobody waits for may never be named at all.
+            // Code that nobody waits for may never be named at all. Its record can be many times its size.
             if waiting.peek().is_none() {
-                out.released_code_bytes += code.len() as u64;
+                out.released_code_bytes += (out.records.len() - start) as u64;
             }
             for (account, debt) in waiting.filter(|(it, _)| touched.binary_search(it).is_err()) {
                 let debt = debt.owes_storage().then(|| Debt { code: None, ..debt.clone() });

@@ -230,6 +230,20 @@ fn blocks_that_replace_large_code_cost_held_roots_and_not_the_bound() {
 }
 
 #[test]
+fn tiny_codes_that_no_account_names_are_collected_before_their_records_break_the_bound() {
+    let (mut world, disk) = (World::sized(0, 0, 0), SimFs::default());
+    let options = Options { retained_roots: 128, ..tight_options() };
+    let mut store = world.import(&disk, options.clone());
+    let flat_bytes = store.stored_bytes();
+    for round in 0..200 {
+        let codes = Vec::from_iter((0..20).map(|index| Bytes::from(vec![round, index])));
+        let block = world.set(&[], &codes);
+        world.commit(&mut store, block).unwrap();
+        assert!(folder_bytes(&disk) <= options.disk_limit_bytes(flat_bytes), "round {round}");
+    }
+}
+
+#[test]
 fn a_download_whose_commits_are_larger_than_its_files_is_still_cleaned() {
     let (world, disk) = (World::sized(0, 3_000, 0), SimFs::default());
     let source = world.import(&SimFs::default(), options());
