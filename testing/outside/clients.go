@@ -8,12 +8,18 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/ethereum/go-ethereum/trie"
+	"github.com/gorilla/websocket"
 	"github.com/holiman/uint256"
 )
 
@@ -27,6 +33,11 @@ type read struct {
 	Slot    hash
 	Block   int // a number, or latest
 	reply
+}
+
+type head struct {
+	Number          hexutil.Uint64
+	Hash, StateRoot hash
 }
 
 type served struct {
@@ -44,6 +55,7 @@ func (n *node) load(c *chain) {
 		record(event{Node: n.name, Kind: "ready", Sent: sent, Value: int64(code)})
 	})
 	go repeat(10, func() { n.readOnce(c) })
+	go repeat(200, n.hearHeads)
 	ip := newIP()
 	go repeat(200, func() {
 		if p := n.dial(ip); p != nil {
@@ -54,6 +66,60 @@ func (n *node) load(c *chain) {
 			ip = newIP() // a node that is syncing bans an address that keeps asking
 		}
 	})
+}
+
+// hearHeads records the heads that one subscription gets, until its connection ends.
+func (n *node) hearHeads() {
+	socket, _, err := websocket.DefaultDialer.Dial(strings.Replace(n.url(), "http", "ws", 1), nil)
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	sent := now()
+	socket.WriteMessage(websocket.TextMessage, request("eth_subscribe", "newHeads"))
+	for {
+		var message struct{ Params struct{ Result *head } }
+		if socket.ReadJSON(&message) != nil {
+			return
+		}
+		if message.Params.Result != nil {
+			record(event{Node: n.name, Kind: "head", Sent: sent, Head: message.Params.Result})
+		}
+	}
+}
+
+// pin serves a backup that was made at block `claimed` or later, and reads from it.
+func (n *node) pin(backup string, claimed uint64) {
+	c, pinned := n.chain, &node{name: n.name, ip: newIP()}
+	command := func(root hash) *exec.Cmd {
+		cmd := exec.Command(*program, "pin", backup, "--root", root.Hex(), "--http", pinned.ip+":8511")
+		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		return cmd
+	}
+	said, _ := n.commandOn(backup, "verify").CombinedOutput()
+	at := slices.IndexFunc(c.all(), func(b block) bool { return bytes.Contains(said, []byte(b.Root.Hex())) })
+	if n.expect("pinned", at >= int(claimed), "the backup is of block %d or later: %s", claimed, said); at < 1 {
+		return
+	}
+	wrong := command(c.all()[at-1].Root)
+	check(wrong.Start())
+	defer time.AfterFunc(20*time.Second, func() { wrong.Process.Kill() }).Stop()
+	wrong.Wait()
+	n.expect("pinned", wrong.ProcessState.ExitCode() == 1, "it is not pinned at another root")
+
+	right := command(c.all()[at].Root)
+	check(right.Start())
+	defer right.Wait()
+	defer right.Process.Kill()
+	n.until("pinned", "the pinned backup answers", func(status) bool { return pinned.call("eth_blockNumber").Result != nil })
+	for range 200 {
+		i := skewed(2 * accounts)
+		r := read{Method: "eth_getProof", Address: address(i), Slot: slot(i, skewed(2*slotsOf(i)))}
+		r.reply = pinned.call(r.Method, r.Address, []hash{r.Slot}, "latest")
+		n.expect("pinned", r.trueAt(c, c.all()[at].Root), "it reads account %d as of block %d", i, at)
+	}
+	code, _ := pinned.fetch("/ready", nil)
+	n.expect("pinned", code == 503, "it is never ready: %d", code)
 }
 
 func (n *node) readOnce(c *chain) {
@@ -110,6 +176,13 @@ func (s *served) path() []byte { return []byte{0, s.First[0]} }
 // audit rebuilds the root of all that the node exports, and has it verify its disk. The node may be
 // up or down, and has claimed block `claimed`.
 func (n *node) audit(c *chain, claimed uint64) { n.auditFolder("stored", n.folder(), c, claimed) }
+
+// verify is the quick half of an audit, for a large state: the node's own rehash names a root of the chain.
+func (n *node) verify(claim string, claimed uint64) {
+	said, err := n.command("verify").CombinedOutput()
+	isNamed := func(b block) bool { return bytes.Contains(said, []byte(b.Root.Hex())) }
+	n.expect(claim, err == nil && slices.ContainsFunc(n.chain.all()[claimed:], isNamed), "verify passes at block %d or later: %s", claimed, bytes.TrimSpace(said))
+}
 
 func (n *node) auditFolder(claim, folder string, c *chain, claimed uint64) {
 	said, err := n.commandOn(folder, "verify").CombinedOutput()

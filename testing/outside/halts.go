@@ -24,6 +24,7 @@ func haltAndRestart() {
 	go c.keepGrowing()
 	go feed(c, first)
 	misdate(c, nodes)
+	signTwice(c, nodes)
 
 	standStill(c, nodes)
 	first.fault("a second history")
@@ -87,6 +88,27 @@ func misdate(c *chain, nodes []*node) {
 	allGoOn(c, nodes, "misdated", "misdated headers and then a handover")
 	stray(handover)
 	allGoOn(c, nodes, "misdated", "a handover and then misdated headers")
+}
+
+// signTwice has the validators sign a second header for the newest number, and then go on from the first.
+func signTwice(c *chain, nodes []*node) {
+	for c.halt.Lock(); c.head().Next != (hash{}); c.halt.Lock() { // a second handover would be a second history
+		c.halt.Unlock()
+		sleep(intervalMs)
+	}
+	other := c.head().header
+	other.Root[0]++
+	for _, n := range nodes {
+		n.until("recovers", "it gets the last block", func(s status) bool { return number(s) == other.Number })
+	}
+	nodes[0].fault("two headers for one number")
+	(&attacker{node: nodes[0]}).once(headers, encode(c.sign(other)))
+	for _, n := range nodes {
+		n.until("twice", "it has heard of both", func(s status) bool { return s.Equivocations > 0 })
+		n.expect("twice", n.call("eth_getBalance", address(0), "latest").Result == nil, "it refuses reads")
+	}
+	c.halt.Unlock()
+	allGoOn(c, nodes, "twice", "two headers for one number")
 }
 
 // standStill halts the chain, and waits until every node has its last block.

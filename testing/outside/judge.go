@@ -25,7 +25,11 @@ var claims = map[string]string{
 	"held":      "1: a root that it answers at while it heals is whole on the disk",
 	"backup":    "1: the backup of a synced node verifies, at the root that it claimed or a later one",
 	"rolled":    "3: a crash while it rolls forward loses no block that it has had for 2 s",
-	"applies":   "no valid block stops it, however cleaning has left its pages",
+	"applies":   "no valid block stops it, however extreme it is and however cleaning has left its pages",
+	"heads":     "2: a subscription gets only the chain's heads",
+	"pinned":    "1: a pinned backup answers at its own root, and at no other",
+	"twice":     "4: it refuses reads while two headers for one number are fresh, and then goes on",
+	"stalled":   "2: it joins and follows though a third of its peers hold back the ends of their replies",
 	"bounded":   "its folder stays within 128 MiB and 1.5 times the state, though backups share it",
 	"misdated":  "4: a header with a wrong time is not applied, and halts nobody at a handover",
 	"revived":   "4: a halted network goes on from the chosen block under a new file, in the same processes",
@@ -76,6 +80,9 @@ func judge(events []event) *verdict {
 			v.read(e)
 		case "served":
 			v.served(i, e)
+		case "head":
+			blocks, at := e.node().chain.all(), int(e.Head.Number)
+			v.hold("heads", e, at < len(blocks) && blocks[at].hash() == e.Head.Hash && blocks[at].Root == e.Head.StateRoot)
 		case "refetched":
 			v.hold("refetch", e, e.Value <= e.Limit)
 		case "repaired":
@@ -223,6 +230,9 @@ var forgeries = map[string]func(e event) (event, bool){
 		applies := e.Kind == "served" && e.Served.Request == getAccountRange && !e.Served.refused() && e.Served.Block > 1
 		return changed(e, applies, func(e *event) { e.Served.Block-- })
 	},
+	"heads": func(e event) (event, bool) {
+		return changed(e, e.Kind == "head", func(e *event) { e.Head.StateRoot[0]++ })
+	},
 	"expired": func(e event) (event, bool) {
 		return changed(e, e.Kind == "served" && !e.Served.refused(), func(e *event) { e.Served.Block = invented })
 	},
@@ -249,8 +259,11 @@ func (v *verdict) notices(claim string) bool {
 // report prints the faults, the figures and the verdicts, and returns how many claims failed.
 func (v *verdict) report() (failed int) {
 	faults, figures := map[string]int{}, map[string][]int64{}
+	calls := map[string]int{}
 	for _, e := range v.events {
 		switch e.Kind {
+		case "status", "ready", "read", "served", "head", "confirmed":
+			calls[e.Kind]++
 		case "fault":
 			faults[e.What]++
 		case "figure", "span":
@@ -263,7 +276,7 @@ func (v *verdict) report() (failed int) {
 			figures["refetched after an outage, KiB"] = append(figures["refetched after an outage, KiB"], e.Value>>10)
 		}
 	}
-	fmt.Printf("\nFaults: %v\nThe machine itself was late for %d ms.\n\n", faults, v.hiccups(event{Sent: began, Got: now()}))
+	fmt.Printf("\nCalls: %v\nFaults: %v\nThe machine itself was late for %d ms.\n\n", calls, faults, v.hiccups(event{Sent: began, Got: now()}))
 	for _, what := range slices.Sorted(maps.Keys(figures)) {
 		all := slices.Sorted(slices.Values(figures[what]))
 		fmt.Printf("%-52s median %5d, most %5d, of %d\n", what, all[len(all)/2], all[len(all)-1], len(all))

@@ -2,8 +2,8 @@
 // processes through their public interfaces, and shares no code with them or with the lab.
 //
 // It signs its own chain (chain.go), keeps clients busy on every node (clients.go), does harm
-// (stories.go, power.go, repairs.go, handovers.go, heals.go, ageing.go, halts.go, attacks.go), writes
-// all of it down (record.go), and then judges the record (judge.go).
+// (stories.go, power.go, repairs.go, handovers.go, heals.go, ageing.go, halts.go, attacks.go,
+// extremes.go), writes all of it down (record.go), and then judges the record (judge.go).
 package main
 
 import (
@@ -97,7 +97,9 @@ func play() {
 		func() { followRootSource(newJoiner(c, "sourced"), anchor) },
 		func() { followWithoutBlocks(newJoiner(c, "blockless"), anchor) },
 		func() { rollForwardThroughCrashes(newJoiner(c, "forward", "--download-rate", "250KB"), anchor) },
+		func() { joinAmongStallers(newJoiner(c, "stalled", "--download-rate", "1MB"), anchor) },
 		age,
+		deleteEverything,
 		haltAndRestart,
 		func() { signNonsense(c, founder(c, genesis, "lone", nil)) },
 	)
@@ -125,6 +127,7 @@ func play() {
 	c.halt.Unlock()
 	each(func(n *node) { n.audit(c, number(n.recovers(c, "the chain stood still"))) })
 	each(stop)
+	applyExtremes() // by itself, since it needs the whole machine
 }
 
 // writeNetwork writes a network file with the first validators.

@@ -41,7 +41,7 @@ type status struct {
 	Root                 *hash
 	Progress             float64
 	Stored               int64 `json:"stored_bytes"`
-	Lies                 int
+	Lies, Equivocations  int
 	Epoch                uint64
 	Enode, Enr           string `json:",omitempty"`
 }

@@ -21,6 +21,7 @@ type event struct {
 	Status       *status `json:",omitempty"`
 	Read         *read   `json:",omitempty"`
 	Served       *served `json:",omitempty"`
+	Head         *head   `json:",omitempty"`
 }
 
 func (e event) node() *node {

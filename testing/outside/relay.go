@@ -38,6 +38,12 @@ type delivery struct {
 	at     int64
 }
 
+// In place of `lieEvery`, for a relay that holds back the last byte of each answer.
+const stalls = -1
+
+// Such relays let go together, this often.
+const stallMs = 3000
+
 // relay adds a peer to the joiner's flags. It alters one answer in `lieEvery`, or none for 0.
 func (l *link) relay(server *node, lieEvery int) {
 	key, ip := newKey(), newIP()
@@ -86,6 +92,10 @@ func (l *link) pass(from, to *peer, lieEvery int) {
 		case id > getBlocks && lies:
 			message = mutate(message)
 			record(event{Node: l.joiner.name, Kind: "fault", What: "lie"})
+		case id > getBlocks && !asks && lieEvery == stalls:
+			record(event{Node: l.joiner.name, Kind: "fault", What: "an answer held back"})
+			to.sendWithPause(id, message, func() { sleep(stallMs - int(now()%stallMs)) })
+			continue
 		case lieEvery == 0:
 			l.count(id, message)
 		}

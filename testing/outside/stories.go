@@ -130,9 +130,27 @@ func joinAmongLiars(l *link, server *node) {
 	n.losePowerWhenSynced(l.chain, "a join among liars")
 }
 
+// joinAmongStallers has a third of its peers send all of each answer but its last byte, and then let go of
+// those bytes together.
+func joinAmongStallers(l *link, server *node) {
+	n := l.joiner
+	for _, lieEvery := range []int{0, 0, 0, 0, stalls, stalls} {
+		l.relay(server, lieEvery)
+	}
+	n.start()
+	n.load(l.chain)
+	for range 10 {
+		allGoOn(l.chain, []*node{n}, "stalled", "answers whose ends were held back")
+	}
+	n.audit(l.chain, n.held())
+	stop(n)
+}
+
 func serveThroughCrashes(c *chain, n *node) {
 	n.losePowerWhenSynced(c, "its start")
+	claimed := number(n.recovers(c, "its start"))
 	copied := n.backUp("backup")
+	n.pin(copied, claimed)
 	if n.disk.own {
 		n.stallDisk(c)
 		n.losePowerWhenSynced(c, "a stalled disk")
