@@ -167,6 +167,11 @@ impl Shape {
         }
     }
 
+    /// Whether no block replaces more than a few small leaves.
+    pub(crate) fn changes_little(&self) -> bool {
+        self.upheavals == 0.0 && self.tide_leaves == 0 && self.code_bytes == Self::EMPTY.code_bytes
+    }
+
     pub(crate) fn first(&self, rng: &mut SeededRng) -> State {
         let mut state = State::default();
         for index in 0..self.accounts {

@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::promises::{Verdict, Violation};
+use crate::setup::Setup;
 
 /// Where a joiner keeps its history of validators.
 pub(super) const VALIDATORS: &str = "/validators";
@@ -33,7 +34,8 @@ pub(super) fn is_durable(disk: &SimFs) -> bool {
 }
 
 /// The bound on the store's folder, for a state that has had at most `flat_bytes`.
-pub(super) fn is_within_bound(disk: &SimFs, options: &Options, flat_bytes: usize) -> Verdict {
+pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) -> Verdict {
+    let options = &setup.store;
     let files = files_in(disk, SimFs::STORE);
     let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
     // The bound is for pages of a real node's size. Smaller ones make the index larger in proportion,
@@ -41,8 +43,11 @@ pub(super) fn is_within_bound(disk: &SimFs, options: &Options, flat_bytes: usize
     let snapshots = files.iter().filter(|file| file.file_stem() == Some("index".as_ref()));
     let index_bytes = snapshots.map(|file| disk.size(file)).max().unwrap_or(0);
     let real_index_bytes = index_bytes * options.page_bytes / Options::default().page_bytes;
+    let documented = options.slack_bytes as usize + flat_bytes * 3 / 2;
+    let for_index = 3 * (index_bytes - real_index_bytes);
+    // A store whose blocks change little has room to spare, and gets no allowance.
     let limit =
-        options.slack_bytes as usize + flat_bytes * 3 / 2 + 3 * (index_bytes - real_index_bytes);
+        documented + if setup.shape.changes_little() { 0 } else { for_index.min(documented) };
     if bytes > limit {
         return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
     }

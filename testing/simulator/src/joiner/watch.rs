@@ -174,7 +174,7 @@ impl Watch {
         let (reader, chain, rng) = (it.store.reader(), env.chain, env.time.rng());
         promises::serves_truly(&reader, chain, rng)?;
         if let Some(flat_bytes) = chain.peak_flat_bytes.filter(|_| env.setup.has_tight_disk()) {
-            is_within_bound(it.disk, &env.setup.store, flat_bytes)?;
+            is_within_bound(it.disk, env.setup, flat_bytes)?;
         }
         if let Some(synced) = &it.synced {
             let readable = it.known.ancestors(synced, reader.held());
