@@ -72,6 +72,76 @@ pad headers for honest peers to pass on: every signature must be a validator's.
 
 ## A second attack
 
+It was made in two sittings, by people who had not written the defences: about 45 minutes, and then about 40. The first found the four defects in this table and
+[the clique](#a-clique-in-discovery). Each fix has a test, and the second sitting read each fix again and found it sound. The first sitting's measurements were not kept.
+
+| found | fix |
+|---|---|
+| One peer could make a follower heal. It passed on a new header, and claimed a root after it. The follower then waited only a second for the block. | Such a claim counts only once a signed header for that root is known. |
+| A range makes no lookups, so the limit of 100 ms on an answer did not apply to it. On a cold disk it kept a thread for seconds. | The clock is also read after each 128 KiB. |
+| Snappy can spell a byte in six, and allowances are charged for the message and not for its spelling. | A spelling that is longer than any encoder's is a breach. |
+| Blocks that keep replacing a large code broke the bound on the disk. Code that was released while a collection waited for old roots was not counted as theirs. | It is counted, and those roots are given up. |
+
+### A small block that rewrites every page
+
+A page is written again when one of its small subtrees appears. In a full page about one new key in fifteen causes that, so anyone who can create accounts can choose such
+keys. All the pages of a block were held in memory and appended as one write. The documents said that a change takes up to 3 kB, which is true only of random keys.
+
+The store alone, with 43 million accounts (1.9 GB) in pages of about 30 kB. The block has 3.0 MB, and adds one account to each of the 65,536 pages:
+
+| | peak memory | time | held roots |
+|---|--:|--:|---|
+| one write | 2,512 MiB | 7.9 s | kept |
+| **in pieces of at most 341 MiB**, a third of the default `--memory` | 588 MiB | 7.6 s | kept |
+
+Both gave the same root. The largest block has room for 180,000 such changes. At production's size that is over 5 GB, which is more than a node has and more than one write can hold, and every node
+would have stopped at the same block. That case was worked out and not run.
+
+- *Heal past such a block.* If every node does, none has its root. Not built.
+- *Spill the records to disk.* One write would still be limited to 4 GiB, and the undo data would stay in memory. Not built.
+- *Replay it in pieces.* Chosen, since replaying blocks over a heal was there already, with its rules for crashes. The root is compared only afterwards,
+  so a block that is both too large and wrong costs a heal.
+
+**Left:** such a block still takes every node seconds, and nothing but the validators' own limit on blocks bounds how often one comes.
+
+### Tiny codes
+
+Sixty blocks of 50,000 codes each, from an empty state:
+
+| | data folder | its bound |
+|---|--:|--:|
+| codes of 4 bytes that no account names, as it was | 465 MiB and rising | 128 MiB |
+| the same, **counted by their records** and not by their length | at most 62 MiB in twelve samples | 128 MiB |
+| codes of 4 bytes that the same accounts keep replacing | at most 60 MiB in six samples | 133 MiB |
+| new accounts, each with its own code of 45 bytes | 975 MiB | 629 MiB |
+
+The last is **left**, and [stated](../docs/design/store.md#space). Codes would have to be packed into pages, and it matters only in a state that has little else.
+
+### Messages that never end
+
+On real sockets, with the relays of `testing/outside/`: a state of 9 MB, `--download-rate 250KB`, 34 honest peers and 16 others. Two runs each, all at once on a loaded machine.
+
+| the sixteen | join, s |
+|---|--:|
+| are absent | 46.9, 53.7 |
+| hold back the last byte of each answer, and let go together every 3 s | 55.3, 55.8 |
+| dial in, send 90 kB of a message, hang up, and dial again | **82.1, 84.6** |
+
+Held-back answers stay within a quarter plus 3 s. The unfinished messages do not, since no allowance is charged for them. That is **left**, and [stated](../docs/design/bound.md#what-it-does-not-cover).
+A charge would also fall on every honest server that crashes in the middle of a reply. And it would stop nobody: on a real link, bytes that are sent to the listening port have used the link before any rule can see them.
+
+### What held in the second attack
+
+- **Withheld blocks and storage that is never inline,** now with real processes: `gang.toml` at `--scale 0.04` and 12 Mbit/s, one run each. The join took 27.0 s without the gang, 28.7 s when it offered blocks and
+  never sent them, and 29.4 s when it also sent bare accounts, and their storage late and in halves.
+- **A cold disk,** on real sockets. Each read of one server was delayed by 4 ms. Alone, a peer got ranges at 1,000 kB/s. Beside sixteen others that asked for ranges too it got 214, and 180 to 201 when they asked for scattered nodes,
+  absent trees, codes, diffs or a giant tree. No answer took a second, and the server was never more than a root behind.
+- **New pages and direct appends** were read for anything of a peer's that reaches the disk unchecked. Each leaf is packed afresh from a `Proven`, each hash is the verifier's own, and a direct append has no padding.
+  `make outside` now cuts the power during such appends, with a liar among the peers.
+- **Extreme blocks:** a full branch at each of 64 nibbles, a code of 8 MiB, 131,072 codes, blocks of nearly 8 MiB, and the deletion of every account. They are now part of `make outside`.
+
+**Read, and not run.** The flat size of a destroyed tree is scaled from every *n*th page, so a contract that lays its pages out for it can make the running sum drift. It would have to write several times the drift.
+
 ### A clique in discovery
 
 The crawl, its schedule and the peer manager were run as in `discovery/tests.rs`, but in larger networks. A third of the servers, each in its own subnet,

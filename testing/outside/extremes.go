@@ -140,7 +140,9 @@ func applyExtremes() {
 
 	fillPages(c, paths[0])
 	allGoOn(c, nodes[:2], "applies", "the largest blocks")
-	joinInBulk(newNode(c, "bulk", "--peer", maker.enode(), "--peer", follower.enode()))
+	l = newJoiner(c, "bulk", "--peer", maker.enode(), "--peer", follower.enode())
+	l.relay(maker, 5)
+	joinInBulk(l.joiner)
 	rewritePages(c, paths[0], maker, follower)
 	stop(follower)
 	stop(maker)
