@@ -14,10 +14,7 @@ use tracing::warn;
 
 use crate::census::Census;
 use crate::connection;
-use crate::hub::Hub;
-
-/// A handshake takes two round trips, so this admits hundreds a second.
-const MAX_HANDSHAKES: usize = 128;
+use crate::hub::{Hub, MAX_SPARE_SOCKETS};
 
 /// Accepting fails when descriptors run out, and would fail again at once.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -31,7 +28,7 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
                 handshakes.retain(|(_, task)| !task.is_finished());
                 let task = tokio::spawn(connection::accept(hub.clone(), stream, from));
                 handshakes.push((Host::of(from.ip()), task.abort_handle()));
-                if handshakes.len() > MAX_HANDSHAKES {
+                if handshakes.len() > MAX_SPARE_SOCKETS {
                     handshakes.remove(oldest_of_the_busiest(&handshakes)).1.abort();
                 }
             }

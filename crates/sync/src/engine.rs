@@ -19,7 +19,7 @@ use crate::task::Task;
 
 /// A complete node looks for more peers when its newest header is this many root intervals old, or
 /// when it has waited as long for its next block.
-const QUIET_ROOTS: u32 = 3;
+pub(crate) const QUIET_ROOTS: u32 = 3;
 
 /// The longest between two steps. What is due by the clock alone, such as a lazy announcement or
 /// looking for more peers, can be late by this much.

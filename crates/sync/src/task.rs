@@ -9,11 +9,13 @@ use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
 use larkspur_trie::{Diff, Malformed, NodeRef, Path, Span, Target, Tree};
 use larkspur_wire::{Encoding, PeerId, Request};
 
-/// A request's budget is at most this many times its expected size, plus `MIN_BUDGET_BYTES`.
+/// A request's budget is at most this many times its expected size, plus `SMALL_REPLY_BYTES`.
 /// Deadlines and the cost of copies rest on the expected size, and a batch of small trees may turn
 /// out to include a giant.
 const MAX_BUDGET_FACTOR: usize = 4;
-const MIN_BUDGET_BYTES: usize = 64 << 10;
+
+/// A reply of this size is no burden to any link, and yet its proof is small beside it.
+pub(crate) const SMALL_REPLY_BYTES: usize = 64 << 10;
 
 /// A trusted root that state is asked for at.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -175,7 +177,7 @@ impl Assignment {
     pub(crate) fn new(task: Task, pivot: Pivot, expected_bytes: usize, size: usize) -> Self {
         // With room to spare most answers are complete, and leave no small remainder to ask for.
         let budget_bytes =
-            (size * 3 / 2).min(expected_bytes * MAX_BUDGET_FACTOR + MIN_BUDGET_BYTES);
+            (size * 3 / 2).min(expected_bytes * MAX_BUDGET_FACTOR + SMALL_REPLY_BYTES);
         Self {
             task,
             pivot,

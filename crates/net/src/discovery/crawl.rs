@@ -22,6 +22,7 @@ use enr::NodeId;
 use larkspur_wire::Host;
 use rand::seq::IteratorRandom;
 
+use super::REQUEST_TIMEOUT;
 use super::record::Queryable;
 use super::sample::Sample;
 use crate::census::{Census, MAX_NODES};
@@ -29,10 +30,6 @@ use crate::order::{FIRST_FEW, SubnetOrder};
 
 /// A node is forgotten when it has failed to answer this many times in a row.
 const MAX_FAILURES: u32 = 3;
-
-/// Timeouts this close together are one failure. One lost handshake fails all the requests that were
-/// waiting for it.
-const SAME_FAILURE: Duration = Duration::from_secs(1);
 
 /// One random query in this many goes to a bootnode, so that nodes which list only each other cannot
 /// become all that we know.
@@ -166,7 +163,8 @@ impl Crawl {
     /// Takes note of a request that got no answer, and says whether the node counts as dead.
     pub(super) fn on_timeout(&mut self, now: Duration, id: NodeId) -> bool {
         let Some(entry) = self.entries.get_mut(&id) else { return true };
-        if entry.last_failure.is_none_or(|last| now >= last + SAME_FAILURE) {
+        // Requests that were under way together are one failure: one lost handshake fails them all.
+        if entry.last_failure.is_none_or(|last| now >= last + REQUEST_TIMEOUT) {
             (entry.failures, entry.last_failure) = (entry.failures + 1, Some(now));
         }
         let is_dead = entry.failures >= MAX_FAILURES;
@@ -331,7 +329,7 @@ mod tests {
         let mut crawl = Crawl::new(NodeId::random(), SubnetOrder(0), [bootnode.id()].into());
         crawl.insert(bootnode.clone());
         (0..2 * MAX_NODES).for_each(|_| assert!(crawl.insert(node_at("127.0.0.1"))));
-        (0..MAX_FAILURES).for_each(|n| _ = crawl.on_timeout(n * SAME_FAILURE, bootnode.id()));
+        (0..MAX_FAILURES).for_each(|n| _ = crawl.on_timeout(n * REQUEST_TIMEOUT, bootnode.id()));
         assert_eq!(crawl.entries.len(), MAX_NODES);
         assert!(
             (0..BOOTNODE_TURN).any(|_| crawl.random_query().unwrap().node.id() == bootnode.id())
@@ -344,7 +342,7 @@ mod tests {
             (Crawl::new(NodeId::random(), SubnetOrder(0), HashSet::new()), node_at("10.0.0.1"));
         crawl.insert(node.clone());
         assert!((0..10).all(|_| !crawl.on_timeout(Duration::ZERO, node.id())));
-        assert!((1..MAX_FAILURES).any(|n| crawl.on_timeout(n * SAME_FAILURE, node.id())));
+        assert!((1..MAX_FAILURES).any(|n| crawl.on_timeout(n * REQUEST_TIMEOUT, node.id())));
     }
 
     #[test]

@@ -189,7 +189,7 @@ fn a_crowd_stays_neither_with_the_servers_that_are_listed_first_nor_with_a_cliqu
 #[test]
 fn a_clique_in_a_network_too_large_to_find_whole_gets_about_its_share_whatever_it_lists() {
     for trick in [Trick::None, Trick::SpareKeys, Trick::MadeUpRecords] {
-        let share = Network::new(5_000, trick).bad_share(8);
+        let share = Network::new(5_000, trick).bad_share(4);
         assert!(share < 0.55, "{share:.2} of the peers are bad, with {trick:?}");
     }
 }

@@ -7,13 +7,11 @@ use larkspur_wire::MAX_MESSAGE_BYTES;
 
 use super::breach::Breach;
 use super::gcm::{self, Gcm};
+use super::handshake::MAX_PACKET_BYTES;
 use super::keccak_mac::{self, KeccakMac};
 use super::message::{DISCONNECT, Frame, Framing};
 use super::secrets::Secrets;
 use super::snappy;
-
-/// A Hello is a few hundred bytes, and until it has come the sender has not proved its key.
-const MAX_HELLO_BYTES: usize = 2048;
 
 /// The most data that carries a message of `message_bytes`: its id, and what snappy can add to it.
 const fn max_data_bytes(message_bytes: usize) -> usize {
@@ -160,7 +158,7 @@ impl Opener {
             Framing::Plain | Framing::Snappy => self.direction.keccak.open_head(head)?,
         };
         let max =
-            if self.has_hello { max_data_bytes(self.max_message_bytes) } else { MAX_HELLO_BYTES };
+            if self.has_hello { max_data_bytes(self.max_message_bytes) } else { MAX_PACKET_BYTES };
         if size > max {
             return Err(Breach::Oversized);
         }

@@ -18,8 +18,9 @@ use crate::identity::{key_from_bytes, key_to_bytes, random_key};
 /// The size that leads a handshake packet.
 pub const PREFIX_BYTES: usize = 2;
 
-/// Real packets are under 600 bytes. go-ethereum draws the line at the same place.
-const MAX_PACKET_BYTES: usize = 2048;
+/// The most that is read from a sender that has not proved its key: a handshake packet, and then its
+/// Hello. Real ones are under 600 bytes, and go-ethereum draws the line at the same place.
+pub(super) const MAX_PACKET_BYTES: usize = 2048;
 
 /// EIP-8 asks for this much padding, which makes a packet longer than those of the old encoding.
 const PADDING_BYTES: usize = 100;

@@ -9,6 +9,7 @@ use larkspur_wire::LARGE_ITEM_BYTES;
 
 use super::{Blocks, Chain, ChainReader};
 use crate::config::Config;
+use crate::engine::QUIET_ROOTS;
 use crate::ewma::Ewma;
 use crate::task::{Assignment, Capacity, Pivot, Task};
 
@@ -23,10 +24,6 @@ const CROWDED_RATE: f64 = 100_000.0;
 /// That time is at most this share of a root interval, since a gang can hold a block up for all of
 /// it.
 const MAX_PATIENCE_SHARE: f64 = 0.75;
-
-/// It is multiplied by the number of blocks that we lack, up to this many. The total must be over
-/// before a follower turns to healing.
-const MAX_PATIENT_BLOCKS: u64 = 3;
 
 /// The most blocks in one request, however small they are: half a window.
 const MAX_BLOCKS: usize = 64;
@@ -161,7 +158,8 @@ impl Fetcher {
         self.asked.extend(numbers.clone());
         let task = Task::Blocks(numbers);
         // A node that is behind is seldom the only one, and the uplinks then carry several blocks for each.
-        let behind = (self.wanted.end - self.wanted.start).min(MAX_PATIENT_BLOCKS) as u32;
+        // Beyond a few it looks for other peers, and must stop waiting before it turns to healing.
+        let behind = (self.wanted.end - self.wanted.start).min(QUIET_ROOTS.into()) as u32;
         let each = Duration::from_secs_f64(largest as f64 / CROWDED_RATE).min(self.max_patience);
         let patience = each * behind;
         Some(Assignment {

@@ -9,15 +9,13 @@ use std::time::Duration;
 use larkspur_trie::Proven;
 
 use super::{Backlog, Change, Write};
+use crate::clock::TICK;
 use crate::task::Pivot;
 
 /// A write gathers at most one part in this many of the checkpoint limit, so that several are on
 /// their way at once, and at most this much, beyond which nothing is gained.
 const WRITES_IN_LIMIT: usize = 12;
 const MAX_BYTES: usize = 16 << 20;
-
-/// The longest that an idle store is kept waiting for replies that are being verified.
-const MAX_WAIT: Duration = Duration::from_millis(100);
 
 /// Writes in order. The backlog counts each from the moment that it is here.
 #[derive(Debug, Default)]
@@ -71,11 +69,11 @@ impl Outbox {
     }
 
     /// The writes to hand out now. The open one stays while the store has another to do, and for a
-    /// moment if replies that could join it are `verifying`.
+    /// tick if replies that could join it are `verifying`.
     pub(crate) fn take(&mut self, backlog: &Backlog, verifying: bool, now: Duration) -> Vec<Write> {
         if let Some(open) = &self.open {
             let is_next = backlog.is_written(backlog.next_write() - 2);
-            if is_next && (!verifying || now >= open.since + MAX_WAIT) {
+            if is_next && (!verifying || now >= open.since + TICK) {
                 self.close();
             }
         }
@@ -126,11 +124,11 @@ mod tests {
         setup.add(10, 1);
         assert_eq!(setup.take(false, START), [1]);
         assert_eq!([setup.add(10, 1), setup.add(10, 1)], [2, 2]);
-        assert!(setup.take(false, MAX_WAIT).is_empty());
+        assert!(setup.take(false, TICK).is_empty());
         assert_eq!(setup.1.usage().bytes(), 30);
         setup.1.end_write(false);
         assert!(setup.take(true, START).is_empty());
-        assert_eq!(setup.take(true, MAX_WAIT), [2]);
+        assert_eq!(setup.take(true, TICK), [2]);
     }
 
     #[test]

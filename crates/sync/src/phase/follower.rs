@@ -17,8 +17,9 @@ use crate::peers::Peers;
 const PATIENCE_ROOTS: u32 = 4;
 
 /// It waits only this long when peers have later roots and none says that it has the block. Until it
-/// has caught up, more than a third of them must say so.
-const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+/// has caught up, more than a third of them must say so. A finished join waits as long for the blocks after
+/// its pivot, before it answers.
+pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// The state of following.
 #[derive(Debug)]

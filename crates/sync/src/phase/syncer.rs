@@ -11,7 +11,7 @@ use larkspur_store::NextBlock;
 use larkspur_trie::Proven;
 use larkspur_wire::PeerId;
 
-use super::follower::Follower;
+use super::follower::{Follower, SHORT_PATIENCE};
 use super::pivot::{PivotInputs, PivotSelector};
 use super::readiness::{Readiness, Ready};
 use super::resume::Resume;
@@ -30,9 +30,6 @@ use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
 
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
-
-/// For at most this long a finished join fetches the blocks after its pivot before it answers.
-const CATCH_UP_TIME: Duration = Duration::from_secs(1);
 
 /// What the store is, given the writes that have been handed out.
 ///
@@ -149,7 +146,7 @@ impl Syncer {
         let mut held = held.map(|held| &**held);
         // A join ends at its pivot, which may be some roots old. Clients should not see it start behind.
         if let (Some(ours), Some(head)) = (held, heard)
-            && self.declared_at.is_some_and(|at| now < at + CATCH_UP_TIME)
+            && self.declared_at.is_some_and(|at| now < at + SHORT_PATIENCE)
             && ours.number.saturating_add(1) < head.number
             && first_block_offered(ours.number + 1, context) == Some(ours.number + 1)
         {

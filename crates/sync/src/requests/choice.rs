@@ -9,16 +9,15 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::peers::{GANG_SHARE, Peer, Peers, quantile};
-use crate::task::{Assignment, Task};
+use crate::task::{Assignment, SMALL_REPLY_BYTES, Task};
 
 /// A peer that has not been measured is taken to be an ordinary one, across an ocean on a home
 /// line. A low guess would let the only measured peers be as slow as they liked.
 const ORDINARY_ROUND_TRIP: Duration = Duration::from_millis(200);
 const ORDINARY_RATE: f64 = 2e6;
 
-/// One round asks for no more copies of blocks than our link carries in this many seconds, or this many bytes.
+/// One round asks for no more copies of blocks than our link carries in this many seconds, or than a small reply has.
 const ROUND_SECONDS: f64 = 0.5;
-const MIN_ROUND_BYTES: f64 = 50_000.0;
 
 /// A peer's place in the queue for new work: the least goes first. It is when the peer would deliver an
 /// urgent request, so that both its round trip and its rate count. Only verified replies improve it.
@@ -58,7 +57,7 @@ pub(super) fn round_width(assignment: &Assignment, failures: usize, peers: &Peer
         return 1 + failures;
     }
     let rates = peers.all().filter_map(|peer| peer.pace().measured_rate());
-    let room = rates.map(|rate| rate * ROUND_SECONDS).fold(MIN_ROUND_BYTES, f64::max);
+    let room = rates.map(|rate| rate * ROUND_SECONDS).fold(SMALL_REPLY_BYTES as f64, f64::max);
     (room as usize / assignment.expected_bytes.max(1)).clamp(1, 1 + failures)
 }
 
