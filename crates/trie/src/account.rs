@@ -179,6 +179,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_account_can_be_given_another_storage_root_with_or_without_code() {
+        let hash = B256::repeat_byte(1);
+        for (storage_root, code_hash) in [(EMPTY_ROOT, hash), (hash, hash), (hash, EMPTY_CODE)] {
+            let old =
+                Account { storage_root: B256::repeat_byte(2), code_hash, ..Account::default() };
+            let mut new = Vec::new();
+            Account::with_storage_root(&old.slim(), &storage_root, &mut new);
+            assert_eq!(new, Account { storage_root, ..old }.slim());
+            assert_eq!(Account::has_storage(&new), storage_root != EMPTY_ROOT);
+        }
+    }
+
+    #[test]
     fn the_quick_check_agrees_with_decoding_whichever_byte_is_changed() {
         let (storage_root, code_hash) = (B256::repeat_byte(1), B256::repeat_byte(2));
         let largest = Account { nonce: u64::MAX, balance: U256::MAX, storage_root, code_hash };

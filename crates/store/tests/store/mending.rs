@@ -3,9 +3,10 @@
 use std::cell::RefCell;
 use std::path::Path;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_simfs::{SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
+use larkspur_trie::Proven;
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
@@ -114,4 +115,24 @@ fn mending_reads_little_of_a_store_and_the_check_of_its_files_goes_on_from_there
     drop(reader);
     assert!(reads_of(&mut || drop(store.mend().unwrap())) < all / 20);
     assert!(reads_of(&mut || assert!(store.reader().check_files(|| true).unwrap())) < all * 6 / 10);
+}
+
+/// So much damage may be the machine's and not the disk's, which only a repair checks.
+#[test]
+fn mending_gives_way_to_a_repair_once_it_has_dropped_eight_megabytes_in_all() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options { file_bytes: 1 << 20, ..Options::default() }).unwrap();
+    let codes = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 3 << 20]));
+    let mut files = Vec::new();
+    for code in &codes {
+        store.write(&Proven::from_codes(vec![code.clone()])).unwrap();
+        files.push(disk.files().into_iter().rfind(|path| is_log(path)).unwrap());
+    }
+    let mut outcomes = Vec::new();
+    for (code, file) in codes.iter().zip(files) {
+        disk.make_unreadable(&file, 1 << 20..2 << 20);
+        assert!(store.reader().code(&keccak256(code)).is_err());
+        outcomes.push(store.mend().map(|repair| repair.lost_codes.len()));
+    }
+    assert!(matches!(outcomes[..], [Ok(1), Ok(1), Err(Error::Damaged(_))]), "{outcomes:?}");
 }

@@ -160,6 +160,19 @@ fn a_block_does_not_give_a_new_account_the_orphaned_storage_of_an_old_one() {
 }
 
 #[test]
+fn an_account_that_is_made_again_with_slots_has_none_of_the_orphaned_ones() {
+    let code = Bytes::from(vec![0xab; 999]);
+    let disk = with_orphan(&code);
+    let mut store = disk.open_store(layout::options()).unwrap();
+    let (_, moments) = disk.record(|| store.write(&Proven::from_codes(vec![code])).unwrap());
+    let reopened = moments.iter().map(|moment| moment.open_store(layout::options()).unwrap());
+    for mut store in reopened.filter(|store| store.head().is_some()).chain([store]) {
+        commit(&mut store, [change(DESTROYED, [key(1_000)], &[1])]);
+        assert_eq!(world::read(&store.reader().working(), Tree::Storage(DESTROYED)).len(), 1);
+    }
+}
+
+#[test]
 fn orphaned_storage_is_gone_when_a_heal_ends_at_a_later_root() {
     let code = Bytes::from(vec![0xab; 999]);
     let mut store = with_orphan(&code).open_store(layout::options()).unwrap();
@@ -174,6 +187,23 @@ fn orphaned_storage_is_gone_when_a_heal_ends_at_a_later_root() {
     store.declare(TrustedHeader::vouched(header, B256::ZERO)).unwrap();
     assert_eq!(store.reader().working().slot(&DESTROYED, &key(0)), Ok(U256::ZERO));
     store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn a_lost_delta_costs_its_own_changes_and_not_its_page() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(layout::options()).unwrap();
+    commit(&mut store, [change(key(1), (0..200).map(key), &[1; 32])]);
+    commit(&mut store, [change(key(1), [key(0)], &[0xab; 32])]);
+    // This leaves a snapshot, which names the delta.
+    commit(&mut store, [change(key(2), (0..20_000).map(key), &[2; 32])]);
+    store.close().unwrap();
+    flip_in(&disk, &[0xab; 32]);
+
+    disk.repair_store(layout::options()).unwrap();
+    let store = disk.open_store(layout::options()).unwrap();
+    world::assert_consistent(&store);
+    assert_eq!(world::read(&store.reader().working(), Tree::Storage(key(1))).len(), 200);
 }
 
 #[test]
@@ -194,9 +224,8 @@ fn what_a_repair_dropped_is_not_counted_twice_once_it_is_fetched_again() {
     }
 }
 
-#[test]
-fn the_loss_of_code_that_every_account_names_does_not_make_a_debt_of_each() {
-    let codes = [1, 2].map(|byte| Bytes::from(vec![byte; 99]));
+/// A store that has lost both `codes`, which more accounts name than get a debt at once, and its root.
+fn without_common_code(codes: &[Bytes; 2]) -> (SimFs, B256) {
     let (disk, options) = (SimFs::default(), Options::default());
     let mut store = disk.open_store(options.clone()).unwrap();
     let mut import = store.import();
@@ -211,9 +240,27 @@ fn the_loss_of_code_that_every_account_names_does_not_make_a_debt_of_each() {
     let root = import.finish().unwrap();
     drop(store);
     codes.iter().for_each(|code| flip_in(&disk, code));
-    disk.repair_store(options.clone()).unwrap();
+    disk.repair_store(options).unwrap();
+    (disk, root)
+}
 
-    let mut store = disk.open_store(options).unwrap();
+#[test]
+fn accounts_that_lack_code_get_their_debts_also_if_the_node_stops_just_before() {
+    let codes = [1, 2].map(|byte| Bytes::from(vec![byte; 99]));
+    let (disk, _) = without_common_code(&codes);
+    let mut store = disk.open_store(Options::default()).unwrap();
+    let first = Proven::from_codes(vec![codes[0].clone()]);
+    let (_, moments) = disk.record(|| store.write(&first).unwrap());
+    for moment in moments {
+        assert!(moment.open_store(Options::default()).unwrap().debts().len() > 0);
+    }
+}
+
+#[test]
+fn the_loss_of_code_that_every_account_names_does_not_make_a_debt_of_each() {
+    let codes = [1, 2].map(|byte| Bytes::from(vec![byte; 99]));
+    let (disk, root) = without_common_code(&codes);
+    let mut store = disk.open_store(Options::default()).unwrap();
     assert_eq!(store.debts().len(), 100_000);
     let written = store.write(&Proven::from_codes(vec![codes[0].clone()])).unwrap();
     assert_eq!(written.debts.iter().filter(|change| change.debt.is_some()).count(), 1);

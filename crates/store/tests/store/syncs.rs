@@ -3,12 +3,14 @@
 use std::path::Path;
 
 use alloy_primitives::{B256, U256};
+use larkspur_chain::Header;
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::{Error, NextBlock, Options, Store};
 use larkspur_trie::{EMPTY_CODE, Proven, Span, Tree};
 
 use crate::crashes::{CRASHES, crashed, is_log, without_unsynced};
 use crate::harms::assert_repair_can_be_interrupted;
+use crate::layout::next_header;
 use crate::recovery::flip_in;
 use crate::world::{self, Summary, World, open_checked, options};
 
@@ -103,4 +105,36 @@ fn an_opening_syncs_the_last_file_of_the_log_though_one_without_a_header_comes_a
     let killed = disk.copy();
     let found = Summary::of(&killed.open_store(options()).unwrap());
     assert_eq!(Summary::of(&open_checked(&without_unsynced(&killed)).unwrap()), found);
+}
+
+#[test]
+fn the_next_block_of_a_download_outlasts_a_power_cut_until_the_store_has_a_new_base() {
+    let handover =
+        Header { number: 4, epoch: 1, next_validators: B256::repeat_byte(1), ..Header::default() };
+    let next_block = NextBlock::after(&handover);
+    assert_eq!(next_block, NextBlock { number: 5, epoch: 2 });
+    for is_replayed in [false, true] {
+        let disk = SimFs::default();
+        let durable = || without_unsynced(&disk).open_store(options()).unwrap().next_block();
+        let mut store = disk.open_store(options()).unwrap();
+        store.roll_forward(&[], next_block).unwrap();
+        assert_eq!(durable(), Some(next_block));
+
+        let header = next_header(&store, store.root());
+        if is_replayed {
+            store.replay(&[], header).unwrap();
+        } else {
+            store.declare(header).unwrap();
+        }
+        assert_eq!(durable(), None);
+    }
+}
+
+#[test]
+fn an_opening_says_how_many_bytes_of_a_torn_write_it_left_out() {
+    let disk = SimFs::default();
+    let path = Path::new("/state/00000001.log");
+    drop(disk.open_store(options()).unwrap());
+    disk.replace(path, Some([disk.read(path), vec![7; 100]].concat()));
+    assert_eq!(disk.open_store(options()).unwrap().torn_bytes(), 100);
 }

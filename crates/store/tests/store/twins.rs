@@ -90,6 +90,19 @@ fn a_file_of_a_twin_is_not_replayed() {
     assert_noticed(live, read_all);
 }
 
+/// Our next write replaces its one page, so the root is right. Only the chain of commits shows that
+/// our code is missing.
+#[test]
+fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_replayed() {
+    let live = |mut store: Store, byte| {
+        let code = Bytes::from(vec![byte; 3_000]);
+        let accounts = vec![with_code(key(1), &code)];
+        commit_block(&mut store, Block { accounts, codes: vec![code] });
+        commit(&mut store, [change(key(2), [], &[])]);
+    };
+    assert_noticed(live, read_all);
+}
+
 /// It has our hash and our base's, so it reads right. But replay goes by the place that it names.
 #[test]
 fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_moved() {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_trie::{
-    Diff, Entry, Fingerprints, Forgery, Kind, Leaves, NodeSet, Path, ProvenDiff, Target,
+    Diff, EMPTY_ROOT, Entry, Fingerprints, Forgery, HealedSpan, Kind, Leaves, NodeSet, Path,
+    Proven, ProvenDiff, Span, Target, Tree,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -246,4 +247,70 @@ fn fingerprints_and_diffs_that_would_take_much_memory_do_not_decode() {
     assert!(Diff::decode(Kind::Slot, Path::ROOT, &deeper(same)).is_err());
     // An extension of no nibbles, again and again.
     assert!(Diff::decode(Kind::Slot, Path::ROOT, &[0; 400_000]).is_err());
+}
+
+#[test]
+fn a_server_that_may_read_no_more_answers_with_hashes() {
+    let new = hashed_tree(20);
+    let old = Oracle::slots(new.leaves.iter().map(|(key, _)| (*key, vec![2])));
+    let sent = new.target(Path::ROOT, &old).fingerprints(0);
+    let has_leaves = |may_read: bool| {
+        let diff = sent.answer(&mut &new, new.tree, 0, || may_read).unwrap();
+        diff.0.iter().any(|(_, entry)| matches!(entry, Entry::Leaves(_)))
+    };
+    assert!(has_leaves(true) && !has_leaves(false));
+}
+
+#[test]
+fn a_node_that_was_proven_earlier_answers_only_for_the_same_path_and_hash() {
+    let (new, target) = one_change();
+    let proven = by_nodes(&new, &target);
+    assert_eq!(target.recall(&proven.known).unwrap().missing, proven.missing);
+    assert!(proven.known.bytes() > 16 * 32);
+
+    let other_hash = Target { node: hashed_tree(500).root.into(), ..target.clone() };
+    let other_path = Target { path: Path::ROOT.child(0), ..target };
+    assert!(other_hash.recall(&proven.known).is_none());
+    assert!(other_path.recall(&proven.known).is_none());
+}
+
+#[test]
+fn only_the_empty_root_proves_that_a_tree_has_no_leaves() {
+    let tree = hashed_tree(1);
+    assert!(HealedSpan::empty_tree(tree.tree, tree.root).is_none());
+    let healed = HealedSpan::empty_tree(tree.tree, EMPTY_ROOT).unwrap();
+    assert!(healed.place() == (tree.tree, Span::ALL) && healed.leaves().is_empty());
+}
+
+#[test]
+fn healed_spans_that_overlap_are_written_once_but_only_within_one_tree() {
+    let trees = [1, 2].map(|byte| Tree::Storage(B256::repeat_byte(byte)));
+    let spans = [0, 1, 0].map(|at| HealedSpan::empty_tree(trees[at], EMPTY_ROOT).unwrap());
+    let proven = Proven::from_healed(spans.into());
+    assert!(proven.ranges().iter().map(|range| range.tree).eq(trees));
+}
+
+#[test]
+fn each_path_whose_node_no_hash_leads_to_excuses_one_stray_node_and_no_more() {
+    let tree = hashed_tree(500);
+    let target = tree.target(Path::ROOT, &tree_of([]));
+    // The peer's nodes at these paths are real, but their parents were not asked for.
+    let deep = Vec::from_iter(tree.nodes.keys().filter(|path| path.depth() == 2).take(2).copied());
+    let items = tree.nodes_at(&[Path::ROOT, deep[0], deep[1]]);
+    let finish = |asked: &[Path]| {
+        let mut nodes = NodeSet::new(&items, items.len()).unwrap();
+        target.verify_nodes([&[Path::ROOT], asked].concat(), &mut nodes).unwrap();
+        nodes.finish()
+    };
+    assert_eq!(finish(&deep), Ok(items[0].len()));
+    assert_eq!(finish(&deep[..1]), Err(Forgery::Mismatch));
+}
+
+#[test]
+fn trie_nodes_heal_an_embedded_node_that_differs_at_once_and_no_other() {
+    let old = tree_of([deep("1"), deep("2"), deep("3")]);
+    let new = changed(&old, deep("2"), &[2]);
+    let proven = by_nodes(&new, &new.target(Path::new(&deep("1"), 63), &old));
+    let healed = proven.healed.iter().flat_map(|healed| healed.leaves().keys());
+    assert!(proven.missing.is_empty() && healed.eq([&deep("2")]));
 }

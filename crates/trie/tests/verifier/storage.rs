@@ -1,8 +1,9 @@
 //! Replies that carry many trees: batches of storage, and storage that travels with its accounts.
 
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_trie::{
-    Account, EMPTY_ROOT, Forgery, Leaves, Proven, Span, Tree, verify_accounts, verify_storage,
+    Account, EMPTY_ROOT, Forgery, Kind, Leaves, Proven, Span, Tree, proof_path_bytes,
+    verify_accounts, verify_storage,
 };
 
 use crate::oracle::{Leaf, Oracle};
@@ -147,4 +148,36 @@ fn inline_storage_that_is_empty_repeated_out_of_order_or_for_no_account_is_refus
     assert!(inline(Span::ALL, &[], &[4], &[&a.leaves]).is_err());
     let backwards: Vec<_> = a.leaves.into_iter().rev().collect();
     assert_eq!(inline(Span::ALL, &[1], &[1], &[&backwards]), Err(Forgery::Disorder));
+}
+
+#[test]
+fn a_tree_that_is_asked_for_twice_is_not_proven_twice() {
+    let [a, ..] = contracts();
+    let (slots, counts) = joined(&[&a.leaves, &a.leaves]);
+    let twice = verify_storage(&[(account_key(1), a.root); 2], Span::ALL, slots, &counts, &[]);
+    assert_eq!(twice.err(), Some(Forgery::Surplus));
+}
+
+#[test]
+fn the_size_of_what_was_proven_is_that_of_its_code_and_of_the_ranges_that_are_kept() {
+    let codes = Proven::from_codes(vec![Bytes::from_static(b"code")]);
+    assert_eq!(codes.codes(), [(keccak256("code"), Bytes::from_static(b"code"))]);
+    assert_eq!(codes.bytes(), 4);
+
+    let [a, b, _] = contracts();
+    let (slots, counts) = joined(&[&a.leaves, &b.leaves]);
+    let asked = [(account_key(1), a.root), (account_key(2), b.root)];
+    let mut proven = verify_storage(&asked, Span::ALL, slots, &counts, &[]).unwrap();
+    assert_eq!(proven.bytes(), 203 * 33);
+    proven.retain(|range, _| range.tree == a.tree);
+    assert_eq!((sizes(&proven), proven.bytes()), (vec![3], 3 * 33));
+}
+
+#[test]
+fn the_useful_size_of_a_proof_counts_only_the_nodes_on_the_way_to_its_keys() {
+    let tree = hashed_tree(500);
+    let [asked, other] = [0, 499].map(|at| tree.leaves[at].0);
+    let needed: usize = tree.proof(&[asked]).iter().map(|node| node.len()).sum();
+    let padded = tree.proof(&[asked, other]);
+    assert_eq!(proof_path_bytes(Kind::Slot, tree.root, [&asked].into_iter(), &padded), needed);
 }
