@@ -67,20 +67,18 @@ pub(crate) fn options() -> Options {
     Options { retained_roots: 2, file_bytes: 256 << 10, ..Options::default() }
 }
 
+/// Cleaning can make a branch that small, by folding deltas in. Larger pages do it whatever the rules for
+/// deltas are.
 #[test]
-fn the_last_sibling_of_a_branch_that_cleaning_has_made_small_can_be_deleted() {
+fn the_last_sibling_of_a_branch_that_is_small_enough_to_merge_can_be_deleted() {
     let (disk, account) = (SimFs::default(), key(1));
     let mut store = disk.open_store(options()).unwrap();
     let under = |byte| Vec::from_iter((0..).map(key).filter(|key| key[0] == byte).take(33));
-    let (pages, sibling) = (Vec::from_iter((0..16).map(under)), under(0x80)[0]);
-    let of_each_page =
-        |at: std::ops::Range<usize>| pages.iter().flat_map(move |page| page[at.clone()].to_vec());
-    commit(&mut store, [change(account, of_each_page(0..33).chain([sibling]), &[9; 32])]);
-    // The first deletion writes new bases, and the second deltas, which make the pages larger.
-    commit(&mut store, [change(account, of_each_page(8..33), &[])]);
-    commit(&mut store, [change(account, of_each_page(1..8), &[])]);
-    follow_until_cleaned(&mut store, &disk, "/state/00000001.log");
+    let sibling = under(0x80)[0];
+    commit(&mut store, [change(account, (0..16).flat_map(under).chain([sibling]), &[9; 32])]);
+    store.close().unwrap();
 
+    let mut store = disk.open_store(Options { page_bytes: 256 << 10, ..options() }).unwrap();
     commit(&mut store, [change(account, [sibling], &[])]);
     store.audit(|_| {}).unwrap();
 }
