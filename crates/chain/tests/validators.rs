@@ -92,6 +92,14 @@ fn a_header_from_the_future_does_not_lengthen_the_trust() {
     }
 }
 
+#[test]
+fn a_header_that_is_ahead_by_less_than_clocks_may_differ_is_trusted_from_now_and_not_from_its_time()
+{
+    let history = history(network(), &[header(Header::default(), 67, 1, None)]);
+    assert!(history.distrust(59 + PERIOD_MS).is_none());
+    assert!(history.distrust(60 + PERIOD_MS).is_some());
+}
+
 /// The same header with another time, signed by key 1.
 fn dated(signed: &SignedHeader, timestamp_ms: u64) -> SignedHeader {
     let header = Header { timestamp_ms, ..signed.header };
