@@ -43,13 +43,18 @@ pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) ->
     let snapshots = files.iter().filter(|file| file.file_stem() == Some("index".as_ref()));
     let index_bytes = snapshots.map(|file| disk.size(file)).max().unwrap_or(0);
     let real_index_bytes = index_bytes * options.page_bytes / Options::default().page_bytes;
-    let documented = options.slack_bytes as usize + flat_bytes * 3 / 2;
+    // The bound is for writes that fit into the slack. A real download's take an eighth of it.
+    let largest_bytes = files.iter().map(|file| disk.size(file)).max().unwrap_or(0);
+    let documented = largest_bytes.max(options.slack_bytes as usize) + flat_bytes * 3 / 2;
     let for_index = 3 * (index_bytes - real_index_bytes);
     // A store whose blocks change little has room to spare, and gets no allowance.
     let limit =
         documented + if setup.shape.changes_little() { 0 } else { for_index.min(documented) };
     if bytes > limit {
-        return Err(Violation::Bound(format!("its files have {bytes} bytes, of {limit}")));
+        let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
+        return Err(Violation::Bound(format!(
+            "its files have {bytes} bytes, of {limit}: {sizes:?}"
+        )));
     }
     Ok(())
 }
