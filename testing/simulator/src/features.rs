@@ -97,6 +97,10 @@ pub(crate) enum Feature {
     SharedAddresses,
     /// The chain stands still, or the honest peers are gone, for about as long as a root is fresh
     Standstills,
+    /// Until the calm each block changes dozens of leaves, so that even a short run leaves much garbage
+    BusyBlocks,
+    /// One tree grows with every block, so that its pages split again and again
+    Growth,
 }
 
 impl Setup {
@@ -215,6 +219,8 @@ impl Setup {
                 self.bad_addresses = Some((spread(1..5, rng) as usize, spread(1..9, rng) as usize));
             }
             Feature::Standstills => self.add_standstills(rng),
+            Feature::BusyBlocks => self.shape.busy_changes = spread(16..128, rng),
+            Feature::Growth => self.shape.growth_leaves = spread(4..64, rng),
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
                 Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))

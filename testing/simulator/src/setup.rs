@@ -236,6 +236,7 @@ impl Setup {
     fn cost(&self) -> f64 {
         let Shape { accounts, giants, giant_slots, tide_leaves, .. } = self.shape;
         let state = 2 * accounts + giants.min(accounts) * giant_slots / 4 + tide_leaves / 2;
+        let state = state + 4 * (self.shape.busy_changes + self.shape.growth_leaves);
         let per_root = (30 + state as usize + 5 * self.peers.len()) * (self.joiners.len() + 1);
         per_root as f64 * (self.calm.div_duration_f64(self.root_interval) + 8.0)
     }

@@ -16,6 +16,9 @@ use rand::seq::IndexedRandom;
 
 use super::{SeededRng, spread};
 
+/// A tree grows no further, so that the slowest link can still fetch it in time.
+const MAX_GROWN_LEAVES: usize = 2_000;
+
 pub(crate) type Slots = BTreeMap<B256, Vec<u8>>;
 
 /// An account with all that it names.
@@ -65,6 +68,10 @@ pub(crate) struct Shape {
     pub(crate) upheavals: f64,
     /// The most leaves that a tide brings a tree to, or zero if there are no tides.
     pub(crate) tide_leaves: u32,
+    /// The changes of single leaves that each block has besides, until the calm.
+    pub(crate) busy_changes: u32,
+    /// The leaves that each block adds to the largest storage tree, until the calm.
+    pub(crate) growth_leaves: u32,
     /// The lengths that most values have, if any are favoured.
     pub(crate) value_bytes: Option<[u32; 2]>,
     /// No code is as long as this.
@@ -150,6 +157,8 @@ impl Shape {
         changes: 0,
         upheavals: 0.0,
         tide_leaves: 0,
+        busy_changes: 0,
+        growth_leaves: 0,
         value_bytes: None,
         code_bytes: 600,
     };
@@ -169,7 +178,8 @@ impl Shape {
 
     /// Whether no block replaces more than a few small leaves.
     pub(crate) fn changes_little(&self) -> bool {
-        self.upheavals == 0.0 && self.tide_leaves == 0 && self.code_bytes == Self::EMPTY.code_bytes
+        let added = self.tide_leaves + self.busy_changes + self.growth_leaves;
+        self.upheavals == 0.0 && added == 0 && self.code_bytes == Self::EMPTY.code_bytes
     }
 
     pub(crate) fn first(&self, rng: &mut SeededRng) -> State {
@@ -195,7 +205,26 @@ impl Shape {
                 self.touch(&mut state, rng);
             }
         }
+        if !calm {
+            for _ in 0..self.busy_changes {
+                self.touch(&mut state, rng);
+            }
+            self.grow(&mut state, rng);
+        }
         state
+    }
+
+    fn grow(&self, state: &mut State, rng: &mut SeededRng) {
+        let largest = state.0.values_mut().max_by_key(|holder| holder.slots.len());
+        if let Some(holder) = largest
+            && self.growth_leaves > 0
+            && holder.slots.len() < MAX_GROWN_LEAVES
+        {
+            let slots = Arc::make_mut(&mut Arc::make_mut(holder).slots);
+            for _ in 0..self.growth_leaves {
+                slots.insert(self.key(slots, rng), self.value(rng));
+            }
+        }
     }
 
     /// Brings each of two trees nearer to the size that its tide is heading for.
