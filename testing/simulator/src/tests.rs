@@ -53,7 +53,7 @@ fn networks_with_random_features_keep_every_promise_and_converge() {
         "leaves passed off as hashes",
         "answers for which no lie was found",
         "faults: backup",
-        "bytes of memory weighed",
+        "processes weighed",
         "connections evicted for their memory",
         "messages held up by an overdrawn budget",
         "roots at which a follower kept up",

@@ -529,7 +529,8 @@ impl Joiner {
     /// Frees its process, which shows how much memory that had.
     fn drop_process(&mut self, env: &mut Env<'_>) -> Verdict {
         let Some(weights) = self.process.take().map(Process::weigh) else { return Ok(()) };
-        env.time.count("bytes of memory weighed", (weights.engine + weights.store) as u64);
+        // The weights themselves do not replay, since a hash table's size depends on its random keys.
+        env.time.count("processes weighed", u64::from(weights.engine > 0));
         memory::is_within_bound(weights, env.setup, env.chain)
     }
 
