@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use alloy_primitives::{B256, U256, uint};
+use alloy_primitives::{B256, U256, keccak256, uint};
 use larkspur_chain::{
     Epoch, Genesis, Header, MAX_VALIDATORS, Network, SecretKey, Signature, SignedHeader,
     TrustedHeader, Untrusted, address_of,
@@ -175,4 +175,83 @@ fn a_broken_network_file_is_refused_with_the_name_of_the_key() {
         let error = Network::parse(&text).unwrap_err().to_string();
         assert!(error.contains(key), "{line}: {error}");
     }
+}
+
+#[test]
+fn a_child_follows_its_parent_and_names_its_own_block_and_no_other() {
+    let parent = Header { next_validators: B256::repeat_byte(4), ..HEADER };
+    let child = parent.child(3000, B256::repeat_byte(5), b"block");
+    let expected = Header {
+        number: 2,
+        parent: parent.hash(),
+        timestamp_ms: 3000,
+        root: B256::repeat_byte(5),
+        block_hash: keccak256("block"),
+        block_bytes: 5,
+        epoch: 1,
+        handover: parent.hash(),
+        ..HEADER
+    };
+    assert_eq!(child, expected);
+    assert!(child.names_block(b"block") && !child.names_block(b"clock"));
+    assert!(!Header { block_bytes: 6, ..child }.names_block(b"block"));
+}
+
+#[test]
+fn headers_contradict_each_other_only_at_one_number_or_by_naming_another_parent() {
+    let trusted = |header: Header| TrustedHeader::vouched(header, header.hash());
+    let first = Header { number: 10, ..HEADER };
+    let child = first.child(3000, B256::ZERO, &[]);
+    let stranger = Header { parent: B256::ZERO, ..child };
+    for (other, contradicts) in [
+        (first, false),
+        (Header { root: B256::ZERO, ..first }, true),
+        (child, false),
+        (stranger, true),
+        (Header { number: 12, ..stranger }, false),
+    ] {
+        assert_eq!(trusted(first).contradicts(&trusted(other)), contradicts, "{other:?}");
+        assert_eq!(trusted(other).contradicts(&trusted(first)), contradicts, "{other:?}");
+    }
+}
+
+#[test]
+fn a_trusted_header_says_whether_validators_signed_it_or_a_root_source_gave_it() {
+    let signed = network(1).trust(SignedHeader::sign(HEADER, &keys(1))).unwrap();
+    assert!(signed.is_signed() && !signed.is_from_root_source() && signed.source_json().is_none());
+    let given = TrustedHeader::vouched_with(HEADER, B256::ZERO, Some("{}".into()));
+    assert!(!given.is_signed() && given.is_from_root_source());
+    assert_eq!(given.source_json(), Some(&b"{}"[..]));
+}
+
+#[test]
+fn a_forged_signature_is_a_lie() {
+    assert!(network(1).trust(SignedHeader::sign(HEADER, &keys(2)[1..])).unwrap_err().is_lie());
+}
+
+#[test]
+fn a_node_with_a_root_source_has_no_validators_and_no_trust_that_could_expire() {
+    let epoch = Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2 });
+    let file = Network { trust_period: Some(Duration::from_secs(60)), epoch, ..network(1) };
+    assert_eq!(file.without_validators(), network(0));
+}
+
+#[test]
+fn a_restarted_network_trusts_only_its_new_validators_and_only_in_their_new_epoch() {
+    let (old, new) = (&keys(2)[..1], &keys(2)[1..]);
+    let network = network(1).restarted(&HEADER, vec![address_of(&new[0])], 5000);
+    let first = network.child(&HEADER, 6000, B256::ZERO, &[]);
+    let second = network.child(&first, 7000, B256::ZERO, &[]);
+    for header in [first, second] {
+        assert!(network.trust(SignedHeader::sign(header, new)).is_ok());
+        assert!(network.trust(SignedHeader::sign(header, old)).is_err());
+    }
+    let in_the_old_epoch = HEADER.child(6000, B256::ZERO, &[]);
+    assert!(network.trust(SignedHeader::sign(in_the_old_epoch, new)).is_err());
+}
+
+#[test]
+fn the_first_validators_take_office_at_the_time_of_the_genesis() {
+    let network = Network { genesis: Some(Genesis::new(7, 1000, HEADER.root)), ..network(1) };
+    assert_eq!(network.epoch().timestamp_ms, 1000);
 }

@@ -203,3 +203,35 @@ fn the_handovers_of_a_network_that_was_reset_are_not_restored() {
     let reset = restored(&history(network(), &chain()), Network { genesis, ..network() });
     assert_eq!(reset.epoch().number, 0);
 }
+
+#[test]
+fn only_headers_of_the_files_epoch_or_of_later_ones_that_it_leads_to_follow_from_it() {
+    let chain = chain();
+    let recorded = history(network(), &chain);
+    assert!(chain.iter().all(|signed| recorded.follows_from_file(&signed.header)));
+    let other_handover = header(Header::default(), 10, 1, Some(9));
+    assert!(!recorded.follows_from_file(&header(other_handover.header, 11, 9, None).header));
+
+    let under_a_newer_file = restored(&recorded, history(network(), &chain[..1]).current_network());
+    let follow = chain.map(|signed| under_a_newer_file.follows_from_file(&signed.header));
+    assert_eq!(follow, [false, true, true]);
+}
+
+#[test]
+fn a_handover_below_the_latest_header_is_an_equivocation_whatever_else_was_seen() {
+    let [early, late] = [18, 22].map(|number| header(Header::default(), number, 1, None));
+    let handover = header(Header::default(), 20, 1, Some(2));
+    for seen in [[early.clone(), late.clone()], [late, early]] {
+        let mut history = history(network(), &seen);
+        take(&mut history, &handover, 60);
+        assert!(matches!(history.distrust(60), Some(Distrust::Equivocated(_))));
+    }
+}
+
+#[test]
+fn a_file_that_names_other_validators_for_the_oldest_recorded_epoch_overrules_the_record() {
+    let other = Network { validators: vec![address_of(&key(9))], ..network() };
+    let history = restored(&history(network(), &chain()), other);
+    assert_eq!(history.newest_epoch(), 0);
+    assert!(history.verify(chain()[0].clone(), 60).is_err());
+}
