@@ -21,7 +21,7 @@ A case was deleted if it bought less than about 3% and guarded no promise, bound
 
 | special case | without it |
 |---|---|
-| The index remembers the way to the slot that it set last. | Following: within 1%. Opening 200 million leaves: 0.9 s either way. |
+| The index remembers the way to the cell that it set last. | Following: within 1%. Opening 200 million leaves: 0.9 s either way. |
 | An account that keeps its code is not looked up in the index of code. | Following: within 1%. |
 | Counting a branch's children stops once the branch is sure to stay. | Following: within 1%. |
 | A list of the lengths of records, beside their frames. | Following: within 1%. Large writes: noise. |
@@ -43,7 +43,7 @@ With all of them gone, `examples/following.rs` takes 38.3, 40.3 and 41.7 ms a ro
 | Nine lists and buffers are given their likely size at first. | Following: 2 to 3% more, and 5% with the deletions above. Planning a download: 4 to 10% more. |
 | A range goes straight into its records. | Planning a download: 70% more, or 24% over `snap/1`. |
 | A small tree that arrives complete is not hashed again. | Planning a download: 38% more, or 71% over `snap/1`. |
-| An empty slot is divided among its children; small trees become edits on the workers; a worker divides its storage again. | Planning writes of 32 replies on several cores takes 145%, 20% and 6 to 16% longer. The last needs ten cores to show; on four it is a loss of 11%. |
+| An empty cell is divided among its children; small trees become edits on the workers; a worker divides its storage again. | Planning writes of 32 replies on several cores takes 145%, 20% and 6 to 16% longer. The last needs ten cores to show; on four it is a loss of 11%. |
 | Large writes bypass the page cache, fill larger files, and get fewer snapshots. | The writes of a download take 49%, 9% and 28% more processor time. Without the last they also write 14% more. |
 | Upper branches of old roots are cached. | A read at the oldest root takes 7.5 times as long. |
 | A branch of hashes is encoded without the hasher. | A proof takes 2.3 times as long. |

@@ -1,6 +1,6 @@
 # Following for less: one buffer, fewer wake-ups, and prefetching late
 
-**Status: partly replaced.** The index [no longer](fewer-mechanisms-in-the-store.md#deleted) sets a slot from where the last one was.
+**Status: partly replaced.** The index [no longer](fewer-mechanisms-in-the-store.md#deleted) sets a cell from where the last one was.
 
 **The problem.** Eight nodes on a one-core machine spent all of it on following. With 50 followers of 200 million leaves a node
 took 77 ms a root: 57 in the writer, 10 in the network and 6 in the engine. The aim is 45, and 80 with a cold page cache.

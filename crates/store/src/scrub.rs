@@ -7,7 +7,7 @@ use alloy_primitives::B256;
 use rayon::prelude::*;
 
 use crate::files::{Location, Position};
-use crate::index::{HeldPage, IndexedPage, Slot, Walk};
+use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::shared::{READ_TOGETHER, Shared};
 use crate::{Error, Result};
@@ -171,9 +171,9 @@ impl Shared {
         }
         // A page may have kept its base, and have another delta.
         let Live::Page(page) = live else { return Ok(()) };
-        let now = self.index.read().slot(page.tree, &page.path);
+        let now = self.index.read().cell(page.tree, &page.path);
         match now {
-            Slot::Page { node, stored } if stored.base() == first && stored != page.stored => {
+            Cell::Page { node, stored } if stored.base() == first && stored != page.stored => {
                 self.read_unless_gone(&Live::Page(IndexedPage { node, stored, ..*page }))
             }
             _ => Ok(()),

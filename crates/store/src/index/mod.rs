@@ -1,21 +1,21 @@
 //! The index: the top of every tree, down to the pages, and where all code is. It is in memory.
 //!
-//! The top of a tree is a plain 16-way radix tree. Each [`Slot`] has the hash of the trie node that
+//! The top of a tree is a plain 16-way radix tree. Each [`Cell`] has the hash of the trie node that
 //! starts at its path, so an extension is a chain of branches of one child each. Every branch has
 //! two children or more, or one that is a branch. A lone page would have to be hashed from higher
 //! up, so the writer moves it there.
 //!
-//! Slots are changed in place, and earlier versions are read by undoing the changes since.
+//! Cells are changed in place, and earlier versions are read by undoing the changes since.
 
+mod cell;
 mod history;
 mod rehash;
-mod slot;
 mod trees;
 mod walk;
 
+pub(crate) use self::cell::Cell;
 pub(crate) use self::history::{Children, Version};
 pub(crate) use self::rehash::{hashes_match, prune, rehash};
-pub(crate) use self::slot::Slot;
 pub(crate) use self::trees::{HeldPage, Index, Undo, nibble_above};
 pub(crate) use self::walk::{Walk, pages_under};
 pub(crate) use crate::pages::IndexedPage;

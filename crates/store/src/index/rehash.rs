@@ -3,11 +3,11 @@
 
 use larkspur_trie::{NodeRef, Path, Tree, encode_branch, encode_extension};
 
-use super::slot::Slot;
+use super::cell::Cell;
 use super::trees::{Index, Undo};
 use crate::{Error, Result};
 
-/// The node that starts at a slot, and the trie branch that it is or extends to, if any.
+/// The node that starts at a cell, and the trie branch that it is or extends to, if any.
 #[derive(Clone, Copy)]
 struct Top {
     node: NodeRef,
@@ -35,18 +35,18 @@ pub(crate) fn hashes_match(index: &Index) -> Result<bool> {
     Ok(wrong.is_empty())
 }
 
-/// Hashes what is under `slot`, and lists the branches whose hashes are not what they should be.
+/// Hashes what is under `cell`, and lists the branches whose hashes are not what they should be.
 fn hash(
     index: &Index,
-    slot: Slot,
+    cell: Cell,
     path: Path,
     wrong: &mut Vec<(Path, NodeRef)>,
 ) -> Result<Option<Top>> {
-    let Slot::Branch { node: had, id } = slot else {
-        return Ok(slot.node().map(|node| Top { node, branch: None }));
+    let Cell::Branch { node: had, id } = cell else {
+        return Ok(cell.node().map(|node| Top { node, branch: None }));
     };
     let (mut children, mut last) = ([None; 16], None);
-    for (nibble, child) in (0..).zip(index.slots(id)) {
+    for (nibble, child) in (0..).zip(index.cells(id)) {
         let top = hash(index, *child, path.child(nibble), wrong)?;
         children[usize::from(nibble)] = top.map(|top| top.node);
         last = top.or(last);
@@ -81,18 +81,18 @@ pub(crate) fn prune(index: &mut Index) -> Vec<(Tree, Path)> {
 fn count_pages(
     index: &mut Index,
     (tree, path): (Tree, Path),
-    slot: Slot,
+    cell: Cell,
     lone: &mut Vec<(Tree, Path)>,
 ) -> usize {
-    let Slot::Branch { id, .. } = slot else { return usize::from(slot != Slot::Empty) };
+    let Cell::Branch { id, .. } = cell else { return usize::from(cell != Cell::Empty) };
     let mut pages = 0;
     let lone_before = lone.len();
     for nibble in 0..16 {
-        let child = index.slots(id)[usize::from(nibble)];
+        let child = index.cells(id)[usize::from(nibble)];
         pages += count_pages(index, (tree, path.child(nibble)), child, lone);
     }
     if pages == 0 {
-        index.set(tree, &path, Slot::Empty, Undo::Replace);
+        index.set(tree, &path, Cell::Empty, Undo::Replace);
     } else if pages == 1 {
         lone.truncate(lone_before);
         lone.push((tree, path));

@@ -10,9 +10,9 @@ use crate::pages::Stored;
 const TREE: Tree = Tree::Storage(B256::ZERO);
 
 /// A page whose hash and place both follow from `number`.
-fn page(number: u8) -> Slot {
+fn page(number: u8) -> Cell {
     let base = Position { file: number.into(), offset: 0 }.locate(0..100);
-    Slot::Page { node: B256::repeat_byte(number).into(), stored: Stored::new(base, None) }
+    Cell::Page { node: B256::repeat_byte(number).into(), stored: Stored::new(base, None) }
 }
 
 fn path(nibbles: &[u8]) -> Path {
@@ -45,7 +45,7 @@ fn an_old_version_reverts_the_newest_records_unless_its_page_was_replaced_since(
     }
     let read = |version| {
         let root = index.root_at(TREE, version).unwrap();
-        let Slot::Page { node, stored } = root.slots()[0] else { panic!("it is a page") };
+        let Cell::Page { node, stored } = root.cells()[0] else { panic!("it is a page") };
         (node.hash()[0], stored.base().start.file, root.reverts(0).collect::<Vec<_>>().concat())
     };
     assert_eq!(read(4), (5, 5, b"".to_vec()));
@@ -59,7 +59,7 @@ fn the_pages_of_a_cleared_tree_are_held_until_the_last_version_that_has_them_exp
     let mut index = with_pages(&[&[1], &[2, 0], &[2, 1]]);
     let mut released = 0;
     index.begin_version();
-    index.set(TREE, &Path::ROOT, Slot::Empty, Undo::Replace);
+    index.set(TREE, &Path::ROOT, Cell::Empty, Undo::Replace);
     index.expire(0, |_| released += 1);
     assert!(released == 0 && index.root_at(TREE, 0).is_some() && index.root_at(TREE, 1).is_none());
     index.expire(1, |_| released += 1);
@@ -93,8 +93,8 @@ fn a_walk_misses_no_key_when_pages_are_split_and_merged_around_it() {
 #[test]
 fn pruning_removes_empty_branches_and_names_the_highest_that_has_one_page() {
     let mut index = with_pages(&[&[1, 0, 0], &[2, 0], &[3]]);
-    index.set(TREE, &path(&[2, 0]), Slot::Empty, Undo::Replace);
+    index.set(TREE, &path(&[2, 0]), Cell::Empty, Undo::Replace);
     assert!(rehash(&mut index).is_err());
     assert_eq!(prune(&mut index), [(TREE, path(&[1]))]);
-    assert_eq!(index.slot(TREE, &path(&[2])), Slot::Empty);
+    assert_eq!(index.cell(TREE, &path(&[2])), Cell::Empty);
 }

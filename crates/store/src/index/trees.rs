@@ -8,15 +8,15 @@ use alloy_primitives::B256;
 use alloy_primitives::map::{B256Map, HashMap};
 use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
 
+use super::cell::{BranchId, Cell};
 use super::history::{Children, History, Link, Version};
-use super::slot::{BranchId, Slot};
 use crate::files::Location;
 use crate::pages::Stored;
 
-/// How the versions before a change see the slot that it sets.
+/// How the versions before a change see the cell that it sets.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Undo<'a> {
-    /// They see the slot as it was, and need the records that it named.
+    /// They see the cell as it was, and need the records that it named.
     Replace,
     /// They see the new page with these changes applied to it. None, if it has only been moved.
     Revert(&'a [u8]),
@@ -32,10 +32,10 @@ pub(crate) struct HeldPage {
     holder: Holder,
 }
 
-/// Where the slot of a [`HeldPage`] is.
+/// Where the cell of a [`HeldPage`] is.
 #[derive(Clone, Copy, Debug)]
 enum Holder {
-    /// Among the replaced slots of its version's layer.
+    /// Among the replaced cells of its version's layer.
     Layer(usize),
     /// In a branch that was replaced whole.
     Branch(BranchId, usize),
@@ -44,7 +44,7 @@ enum Holder {
 #[derive(Debug, Default)]
 struct Branch {
     /// Sixteen, or one in the branch that holds the root of a tree.
-    slots: Box<[Slot]>,
+    cells: Box<[Cell]>,
     latest: Link,
 }
 
@@ -65,10 +65,10 @@ pub(crate) struct Index {
 }
 
 impl Index {
-    /// The trees from `first` on, with their root slots.
-    pub(crate) fn trees(&self, first: Tree) -> impl Iterator<Item = (Tree, Slot)> {
+    /// The trees from `first` on, with their root cells.
+    pub(crate) fn trees(&self, first: Tree) -> impl Iterator<Item = (Tree, Cell)> {
         let roots = self.order.range(first..).map(|tree| (*tree, self.root(*tree)));
-        roots.filter(|(_, slot)| *slot != Slot::Empty)
+        roots.filter(|(_, cell)| *cell != Cell::Empty)
     }
 
     /// The first account from `key` on whose storage may have pages at any version that is read.
@@ -76,9 +76,9 @@ impl Index {
         self.order.range(Tree::Storage(key)..).next()?.account()
     }
 
-    /// The slot at the root of a tree.
-    pub(crate) fn root(&self, tree: Tree) -> Slot {
-        self.trees.get(&tree).map_or(Slot::Empty, |id| self.slots(*id)[0])
+    /// The cell at the root of a tree.
+    pub(crate) fn root(&self, tree: Tree) -> Cell {
+        self.trees.get(&tree).map_or(Cell::Empty, |id| self.cells(*id)[0])
     }
 
     /// The root hash of a tree's pages.
@@ -87,34 +87,34 @@ impl Index {
     }
 
     #[inline]
-    pub(crate) fn slots(&self, id: BranchId) -> &[Slot] {
-        &self.branches[id.0 as usize].slots
+    pub(crate) fn cells(&self, id: BranchId) -> &[Cell] {
+        &self.branches[id.0 as usize].cells
     }
 
-    /// The slot at exactly `path`, or an empty one if a page lies above that.
-    pub(crate) fn slot(&self, tree: Tree, path: &Path) -> Slot {
-        (0..path.depth()).fold(self.root(tree), |slot, depth| match slot {
-            Slot::Branch { id, .. } => self.slots(id)[usize::from(path.nibble(depth))],
-            _ => Slot::Empty,
+    /// The cell at exactly `path`, or an empty one if a page lies above that.
+    pub(crate) fn cell(&self, tree: Tree, path: &Path) -> Cell {
+        (0..path.depth()).fold(self.root(tree), |cell, depth| match cell {
+            Cell::Branch { id, .. } => self.cells(id)[usize::from(path.nibble(depth))],
+            _ => Cell::Empty,
         })
     }
 
     /// Where the page at or above `path` is, if there is one.
     pub(crate) fn page_above(&self, tree: Tree, path: &Path) -> Option<Stored> {
-        let slot = (0..path.depth()).fold(self.root(tree), |slot, depth| match slot {
-            Slot::Branch { id, .. } => self.slots(id)[usize::from(path.nibble(depth))],
-            _ => slot,
+        let cell = (0..path.depth()).fold(self.root(tree), |cell, depth| match cell {
+            Cell::Branch { id, .. } => self.cells(id)[usize::from(path.nibble(depth))],
+            _ => cell,
         });
-        slot.stored()
+        cell.stored()
     }
 
     /// Whether the page at `path` is the one that `stored` is a delta for, if it is a delta.
     pub(crate) fn has_base_of(&self, tree: Tree, path: &Path, stored: &Stored) -> bool {
         stored.delta().is_none()
-            || matches!(self.slot(tree, path), Slot::Page { stored: now, .. } if now.base() == stored.base())
+            || matches!(self.cell(tree, path), Cell::Page { stored: now, .. } if now.base() == stored.base())
     }
 
-    /// Brings the slots on the way to each key into the processor's cache, and with `siblings` the
+    /// Brings the cells on the way to each key into the processor's cache, and with `siblings` the
     /// rest of their branches. Going down to many keys a level at a time, it waits for a dozen loads
     /// from memory at once, where whoever follows one key waits for each in turn.
     pub(crate) fn prefetch<'a>(
@@ -127,19 +127,19 @@ impl Index {
         let mut branches = Vec::with_capacity(level.len());
         for depth in 0..64 {
             branches.clear();
-            branches.extend(level.iter().map(|(id, ..)| self.slots(*id)));
-            for (slots, (_, nibble, _)) in branches.iter().zip(&level) {
-                let slots = if siblings { slots } else { &slots[*nibble..=*nibble] };
-                for slot in slots {
-                    _ = black_box(slot.node_ref().is_some());
+            branches.extend(level.iter().map(|(id, ..)| self.cells(*id)));
+            for (cells, (_, nibble, _)) in branches.iter().zip(&level) {
+                let cells = if siblings { cells } else { &cells[*nibble..=*nibble] };
+                for cell in cells {
+                    _ = black_box(cell.node_ref().is_some());
                 }
-                // A slot seldom lies in one line of the cache.
-                black_box(slots[slots.len() - 1]);
+                // A cell seldom lies in one line of the cache.
+                black_box(cells[cells.len() - 1]);
             }
             let mut branches = branches.iter();
             level.retain_mut(|(id, nibble, key)| {
-                let slot = branches.next().map(|slots| &slots[*nibble]);
-                let Some(Slot::Branch { id: below, .. }) = slot else { return false };
+                let cell = branches.next().map(|cells| &cells[*nibble]);
+                let Some(Cell::Branch { id: below, .. }) = cell else { return false };
                 *id = *below;
                 *nibble = larkspur_trie::nibble(key, depth).into();
                 true
@@ -150,18 +150,18 @@ impl Index {
         }
     }
 
-    /// The root slot that readers of `version` see, unless the tree has no pages for them.
+    /// The root cell that readers of `version` see, unless the tree has no pages for them.
     pub(crate) fn root_at(&self, tree: Tree, version: Version) -> Option<Children> {
         let id = self.trees.get(&tree)?;
         let shown_from = tree.account().and_then(|account| self.hidden.get(&account));
         let is_hidden = shown_from.is_some_and(|first| version < *first);
-        Some(self.children_at(*id, version)).filter(|it| !is_hidden && it.slots() != [Slot::Empty])
+        Some(self.children_at(*id, version)).filter(|it| !is_hidden && it.cells() != [Cell::Empty])
     }
 
-    /// A branch's slots at `version`, whose layers must not have expired.
+    /// A branch's cells at `version`, whose layers must not have expired.
     pub(crate) fn children_at(&self, id: BranchId, version: Version) -> Children {
-        let Branch { slots, latest } = &self.branches[id.0 as usize];
-        self.history.slots_at(id, slots, *latest, version)
+        let Branch { cells, latest } = &self.branches[id.0 as usize];
+        self.history.cells_at(id, cells, *latest, version)
     }
 
     pub(crate) fn version(&self) -> Version {
@@ -178,22 +178,22 @@ impl Index {
         self.history.oldest_within(bytes)
     }
 
-    /// Sets the slot at `path`, and returns the one that was there. Branches are made above it
+    /// Sets the cell at `path`, and returns the one that was there. Branches are made above it
     /// where there are none, and their hashes must be set afterwards.
-    pub(crate) fn set(&mut self, tree: Tree, path: &Path, slot: Slot, undo: Undo<'_>) -> Slot {
+    pub(crate) fn set(&mut self, tree: Tree, path: &Path, cell: Cell, undo: Undo<'_>) -> Cell {
         let (id, nibble) = self.make_way(tree, path);
         let Undo::Revert(revert) = undo else {
             if *path == Path::ROOT
-                && slot == Slot::Empty
+                && cell == Cell::Empty
                 && let Some(layer) = self.history.newest()
             {
                 layer.emptied.push(tree);
             }
-            return self.replace(id, nibble, slot);
+            return self.replace(id, nibble, cell);
         };
-        let Branch { slots, latest } = &mut self.branches[id.0 as usize];
-        let old = mem::replace(&mut slots[nibble], slot);
-        let Slot::Page { node, .. } = old else { panic!("only a page can be reverted to") };
+        let Branch { cells, latest } = &mut self.branches[id.0 as usize];
+        let old = mem::replace(&mut cells[nibble], cell);
+        let Cell::Page { node, .. } = old else { panic!("only a page can be reverted to") };
         if !revert.is_empty() {
             self.history.node_changes(latest, nibble, node, revert);
         }
@@ -203,24 +203,24 @@ impl Index {
     /// Sets the hash of the branch at `path`.
     pub(crate) fn set_node(&mut self, tree: Tree, path: &Path, node: NodeRef) {
         let (id, nibble) = self.make_way(tree, path);
-        let Branch { slots, latest } = &mut self.branches[id.0 as usize];
-        let old = slots[nibble].node().expect("the slot is a branch");
+        let Branch { cells, latest } = &mut self.branches[id.0 as usize];
+        let old = cells[nibble].node().expect("the cell is a branch");
         if old != node {
             self.history.node_changes(latest, nibble, old, &[]);
-            slots[nibble].set_node(node);
+            cells[nibble].set_node(node);
         }
     }
 
-    /// The branch and the nibble of the slot at `path`. Missing branches above it are made.
+    /// The branch and the nibble of the cell at `path`. Missing branches above it are made.
     fn make_way(&mut self, tree: Tree, path: &Path) -> (BranchId, usize) {
         let mut parent = self.holder_of(tree);
         for depth in 0..path.depth() {
             let nibble = nibble_above(path, depth);
-            parent = if let Slot::Branch { id, .. } = self.slots(parent)[nibble] {
+            parent = if let Cell::Branch { id, .. } = self.cells(parent)[nibble] {
                 id
             } else {
                 let id = self.new_branch(16);
-                self.replace(parent, nibble, Slot::Branch { node: B256::ZERO.into(), id });
+                self.replace(parent, nibble, Cell::Branch { node: B256::ZERO.into(), id });
                 id
             };
         }
@@ -237,59 +237,59 @@ impl Index {
         })
     }
 
-    fn replace(&mut self, id: BranchId, nibble: usize, slot: Slot) -> Slot {
-        let Branch { slots, latest } = &mut self.branches[id.0 as usize];
-        let old = mem::replace(&mut slots[nibble], slot);
+    fn replace(&mut self, id: BranchId, nibble: usize, cell: Cell) -> Cell {
+        let Branch { cells, latest } = &mut self.branches[id.0 as usize];
+        let old = mem::replace(&mut cells[nibble], cell);
         if self.history.newest().is_some() {
-            self.history.slot_changes(latest, nibble, old);
+            self.history.cell_changes(latest, nibble, old);
         } else {
             self.free_under(old);
         }
         old
     }
 
-    fn new_branch(&mut self, slots: usize) -> BranchId {
+    fn new_branch(&mut self, cells: usize) -> BranchId {
         let id = self.free.pop().unwrap_or_else(|| {
             self.branches.push(Branch::default());
             BranchId(self.branches.len() as u32 - 1)
         });
-        self.branches[id.0 as usize].slots = vec![Slot::Empty; slots].into();
+        self.branches[id.0 as usize].cells = vec![Cell::Empty; cells].into();
         id
     }
 
-    fn free_under(&mut self, slot: Slot) {
-        if let Slot::Branch { id, .. } = slot {
+    fn free_under(&mut self, cell: Cell) {
+        if let Cell::Branch { id, .. } = cell {
             self.free_branch(id);
         }
     }
 
     fn free_branch(&mut self, id: BranchId) {
-        let Branch { slots, .. } = mem::take(&mut self.branches[id.0 as usize]);
+        let Branch { cells, .. } = mem::take(&mut self.branches[id.0 as usize]);
         self.free.push(id);
-        for slot in slots {
-            self.free_under(slot);
+        for cell in cells {
+            self.free_under(cell);
         }
     }
 
     /// Shows `visit` the pages that only earlier versions read.
     pub(crate) fn held_pages(&self, mut visit: impl FnMut(HeldPage)) {
-        for (version, at, slot) in self.history.replaced() {
-            self.held_under(slot, (version, Holder::Layer(at)), &mut visit);
+        for (version, at, cell) in self.history.replaced() {
+            self.held_under(cell, (version, Holder::Layer(at)), &mut visit);
         }
     }
 
     fn held_under(
         &self,
-        slot: Slot,
+        cell: Cell,
         (replaced_at, holder): (Version, Holder),
         visit: &mut impl FnMut(HeldPage),
     ) {
-        match slot {
-            Slot::Empty => {}
-            Slot::Page { node, stored } => visit(HeldPage { node, stored, replaced_at, holder }),
-            Slot::Branch { id, .. } => {
-                for (nibble, slot) in self.slots(id).iter().enumerate() {
-                    self.held_under(*slot, (replaced_at, Holder::Branch(id, nibble)), visit);
+        match cell {
+            Cell::Empty => {}
+            Cell::Page { node, stored } => visit(HeldPage { node, stored, replaced_at, holder }),
+            Cell::Branch { id, .. } => {
+                for (nibble, cell) in self.cells(id).iter().enumerate() {
+                    self.held_under(*cell, (replaced_at, Holder::Branch(id, nibble)), visit);
                 }
             }
         }
@@ -302,11 +302,11 @@ impl Index {
 
     /// Notes that the records of a page that it [holds](Self::holds) have been copied.
     pub(crate) fn move_held(&mut self, page: &HeldPage, copy: Stored) {
-        let slot = match page.holder {
+        let cell = match page.holder {
             Holder::Layer(at) => self.history.replaced_mut(page.replaced_at, at),
-            Holder::Branch(id, nibble) => &mut self.branches[id.0 as usize].slots[nibble],
+            Holder::Branch(id, nibble) => &mut self.branches[id.0 as usize].cells[nibble],
         };
-        let Slot::Page { stored, .. } = slot else { panic!("a replaced slot never changes") };
+        let Cell::Page { stored, .. } = cell else { panic!("a replaced cell never changes") };
         *stored = copy;
     }
 
@@ -314,17 +314,17 @@ impl Index {
     /// the pages that were held for it.
     pub(crate) fn expire(&mut self, oldest: Version, mut release: impl FnMut(HeldPage)) {
         while let Some((version, layer)) = self.history.pop_unneeded(oldest) {
-            for (at, slot) in layer.slots.into_iter().enumerate() {
-                self.held_under(slot, (version, Holder::Layer(at)), &mut release);
-                self.free_under(slot);
+            for (at, cell) in layer.cells.into_iter().enumerate() {
+                self.held_under(cell, (version, Holder::Layer(at)), &mut release);
+                self.free_under(cell);
             }
             for account in layer.shown {
                 self.hidden.remove(&account);
             }
             for tree in layer.emptied {
                 let Some(&id) = self.trees.get(&tree) else { continue };
-                let Branch { slots, latest } = &self.branches[id.0 as usize];
-                if slots[0] == Slot::Empty && latest.version <= version {
+                let Branch { cells, latest } = &self.branches[id.0 as usize];
+                if cells[0] == Cell::Empty && latest.version <= version {
                     self.trees.remove(&tree);
                     self.order.remove(&tree);
                     self.free_branch(id);
@@ -360,7 +360,7 @@ impl Index {
     }
 }
 
-/// Which slot of its branch holds the first `depth` nibbles of `path`.
+/// Which cell of its branch holds the first `depth` nibbles of `path`.
 pub(crate) fn nibble_above(path: &Path, depth: usize) -> usize {
     depth.checked_sub(1).map_or(0, |above| path.nibble(above).into())
 }

@@ -3,13 +3,13 @@
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
-use super::slot::Slot;
+use super::cell::Cell;
 use super::trees::Index;
 use crate::pages::IndexedPage;
 
 impl IndexedPage {
-    pub(crate) fn slot(&self) -> Slot {
-        Slot::Page { node: self.node, stored: self.stored }
+    pub(crate) fn cell(&self) -> Cell {
+        Cell::Page { node: self.node, stored: self.stored }
     }
 }
 
@@ -71,34 +71,34 @@ impl Walk {
     }
 }
 
-/// Shows `visit` every page under `slot`, which is or was at `place`.
+/// Shows `visit` every page under `cell`, which is or was at `place`.
 pub(crate) fn pages_under(
     index: &Index,
     place: (Tree, Path),
-    slot: Slot,
+    cell: Cell,
     mut visit: impl FnMut(IndexedPage),
 ) {
-    descend(index, place, slot, None, &mut |page| {
+    descend(index, place, cell, None, &mut |page| {
         visit(page);
         true
     });
 }
 
-/// Visits the pages under `slot` from the one that holds the key `from`, which lies under it too.
+/// Visits the pages under `cell` from the one that holds the key `from`, which lies under it too.
 fn descend(
     index: &Index,
     (tree, path): (Tree, Path),
-    slot: Slot,
+    cell: Cell,
     from: Option<&B256>,
     visit: &mut impl FnMut(IndexedPage) -> bool,
 ) -> bool {
-    match slot {
-        Slot::Empty => true,
-        Slot::Page { node, stored } => visit(IndexedPage { tree, path, node, stored }),
-        Slot::Branch { id, .. } => {
+    match cell {
+        Cell::Empty => true,
+        Cell::Page { node, stored } => visit(IndexedPage { tree, path, node, stored }),
+        Cell::Branch { id, .. } => {
             let first = from.map_or(0, |key| larkspur_trie::nibble(key, path.depth()));
             (first..16).all(|nibble| {
-                let child = index.slots(id)[usize::from(nibble)];
+                let child = index.cells(id)[usize::from(nibble)];
                 let from = if nibble == first { from } else { None };
                 descend(index, (tree, path.child(nibble)), child, from, visit)
             })

@@ -12,7 +12,7 @@ use larkspur_trie::{Path, Tree};
 
 use crate::Result;
 use crate::files::{Location, RecordKind};
-use crate::index::{HeldPage, IndexedPage, Slot, Walk};
+use crate::index::{Cell, HeldPage, IndexedPage, Walk};
 use crate::pages::{RawPage, read_delta};
 use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Content, Draft, Durability, Space, Writer, write_drafts};
@@ -112,7 +112,7 @@ impl Cleaning {
         let mut whole = Vec::new();
         let is_inside = |record: &Location| self.files.contains(&record.start.file);
         for &(_, (tree, path)) in places.iter().rev() {
-            let Slot::Page { node, stored } = shared.index.read().slot(tree, &path) else {
+            let Cell::Page { node, stored } = shared.index.read().cell(tree, &path) else {
                 continue;
             };
             let page = IndexedPage { tree, path, node, stored };

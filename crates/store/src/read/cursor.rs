@@ -6,7 +6,7 @@ use larkspur_trie::{Account, Leaves, Malformed, Path, Span, Tree, Value, precede
 use super::nodes;
 use super::trail::{Place, Trail};
 use crate::Result;
-use crate::index::{Slot, Version};
+use crate::index::{Cell, Version};
 use crate::pages::{InlineSlots, Page, PageLeaves, RawPage};
 use crate::shared::Shared;
 
@@ -117,8 +117,8 @@ impl<'a> Cursor<'a> {
         }
         let mut rest = Some(Span { first: *from, ..Span::ALL });
         while let Some(span) = rest {
-            let (path, slot) = trail.read(&Path::new(&span.first, 64), &mut raw)?;
-            if slot != Slot::Empty
+            let (path, cell) = trail.read(&Path::new(&span.first, 64), &mut raw)?;
+            if cell != Cell::Empty
                 && !visit(PageLeaves::new(tree.kind(), &raw, trail.reverts(&path))?)?
             {
                 break;

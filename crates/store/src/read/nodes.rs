@@ -8,7 +8,7 @@ use larkspur_trie::{
 
 use super::trail::{Place, Trail};
 use crate::Result;
-use crate::index::Slot;
+use crate::index::Cell;
 use crate::pages::{Piece, small_subtrees};
 
 /// The size of a branch with sixteen hashes.
@@ -32,10 +32,10 @@ impl Under {
             match trail.find(&below)? {
                 Place::Nothing(_) => {}
                 Place::Branch(children) => {
-                    let subtree = |(nibble, slot): (u8, &Slot)| {
-                        Some(Subtree { node: slot.node()?, path: below.child(nibble) })
+                    let subtree = |(nibble, cell): (u8, &Cell)| {
+                        Some(Subtree { node: cell.node()?, path: below.child(nibble) })
                     };
-                    under.subtrees = (0..).zip(children.slots()).filter_map(subtree).collect();
+                    under.subtrees = (0..).zip(children.cells()).filter_map(subtree).collect();
                     if let [only] = under.subtrees[..] {
                         below = only.path;
                         continue;
@@ -101,7 +101,7 @@ fn has_sibling(trail: &mut Trail<'_>, path: &Path) -> Result<bool> {
     Ok(match trail.find(&parent)? {
         Place::Nothing(_) => false,
         Place::Page(page) => page.within(parent.span()) != page.within(path.span()),
-        Place::Branch(children) => children.slots().iter().filter_map(Slot::node).count() > 1,
+        Place::Branch(children) => children.cells().iter().filter_map(Cell::node).count() > 1,
     })
 }
 

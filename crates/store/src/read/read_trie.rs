@@ -4,7 +4,7 @@ use alloy_primitives::Bytes;
 use larkspur_trie::{Leaves, Path, ReadTrie, Tree};
 
 use super::trail::Place;
-use crate::index::Slot;
+use crate::index::Cell;
 use crate::{Cursor, Error, Result};
 
 /// Room for the leaves that a sketch asks for, so that their list does not grow four times.
@@ -21,7 +21,7 @@ impl ReadTrie for Cursor<'_> {
         let at_least = match self.trail(tree)?.find(path)? {
             Place::Nothing(_) => 0,
             Place::Page(page) => page.within(path.span()).len(),
-            Place::Branch(children) => children.slots().iter().filter_map(Slot::node).count(),
+            Place::Branch(children) => children.cells().iter().filter_map(Cell::node).count(),
         };
         if at_least > most {
             return Ok(None);

@@ -2,14 +2,14 @@
 
 use larkspur_trie::{Path, Tree};
 
-use crate::index::{Children, Slot, Version, nibble_above};
+use crate::index::{Cell, Children, Version, nibble_above};
 use crate::pages::{IndexedPage, Page, RawPage};
 use crate::shared::Shared;
 use crate::{Error, Result};
 
 /// What a trail finds in the direction of a path.
 pub(super) enum Place<'a> {
-    /// An empty slot, at or above the path.
+    /// An empty cell, at or above the path.
     Nothing(Path),
     /// A page, at or above the path.
     Page(&'a Page),
@@ -22,7 +22,7 @@ pub(super) struct Trail<'a> {
     shared: &'a Shared,
     version: Version,
     tree: Tree,
-    /// The root's slot, and then the children of the branch at each depth along `path`. Empty if
+    /// The root's cell, and then the children of the branch at each depth along `path`. Empty if
     /// the tree has no pages, and then `page` is all of it.
     levels: Vec<Children>,
     path: Path,
@@ -56,14 +56,14 @@ impl<'a> Trail<'a> {
 
     /// See [`Cursor::small_tree_bytes`](super::Cursor::small_tree_bytes).
     pub(super) fn top_bytes(&mut self) -> Option<u64> {
-        let bytes = |slot: &Slot| match slot {
-            Slot::Empty => Some(0),
-            Slot::Page { stored, .. } => Some(stored.base().bytes()),
-            Slot::Branch { .. } => None,
+        let bytes = |cell: &Cell| match cell {
+            Cell::Empty => Some(0),
+            Cell::Page { stored, .. } => Some(stored.base().bytes()),
+            Cell::Branch { .. } => None,
         };
         match self.descend(&Path::ROOT).1 {
-            Slot::Branch { .. } => self.levels[1].slots().iter().map(bytes).sum(),
-            slot => bytes(&slot),
+            Cell::Branch { .. } => self.levels[1].cells().iter().map(bytes).sum(),
+            cell => bytes(&cell),
         }
     }
 
@@ -71,11 +71,11 @@ impl<'a> Trail<'a> {
         if self.page.as_ref().is_none_or(|page| !page.path().leads_to(path)) {
             let mut raw = RawPage::default();
             let at = match self.read(path, &mut raw)? {
-                (at, Slot::Empty) => return Ok(Place::Nothing(at)),
-                (at, Slot::Branch { .. }) => {
+                (at, Cell::Empty) => return Ok(Place::Nothing(at)),
+                (at, Cell::Branch { .. }) => {
                     return Ok(Place::Branch(&self.levels[at.depth() + 1]));
                 }
-                (at, Slot::Page { .. }) => at,
+                (at, Cell::Page { .. }) => at,
             };
             let mut page = raw.decode()?;
             for revert in self.reverts(&at) {
@@ -86,18 +86,18 @@ impl<'a> Trail<'a> {
         Ok(Place::Page(self.page.as_ref().expect("it was read above")))
     }
 
-    /// The slot at or above `path`, and where that is. If it is a page, `raw` gets its newest records.
-    pub(super) fn read(&mut self, path: &Path, raw: &mut RawPage) -> Result<(Path, Slot)> {
+    /// The cell at or above `path`, and where that is. If it is a page, `raw` gets its newest records.
+    pub(super) fn read(&mut self, path: &Path, raw: &mut RawPage) -> Result<(Path, Cell)> {
         loop {
-            let (at, slot) = self.descend(path);
-            let Slot::Page { node, stored } = slot else { return Ok((at, slot)) };
+            let (at, cell) = self.descend(path);
+            let Cell::Page { node, stored } = cell else { return Ok((at, cell)) };
             let level = &self.levels[at.depth()];
             let nibble = nibble_above(&at, at.depth());
             let node = level.node_before_reverts(nibble).unwrap_or(node);
             let newest = IndexedPage { tree: self.tree, path: at, node, stored };
             match raw.read_another(&self.shared.log, &newest) {
-                Err(Error::Damaged(_)) if self.has_moved(&at, slot) => {}
-                read => return read.map(|()| (at, slot)),
+                Err(Error::Damaged(_)) if self.has_moved(&at, cell) => {}
+                read => return read.map(|()| (at, cell)),
             }
         }
     }
@@ -107,34 +107,34 @@ impl<'a> Trail<'a> {
         self.levels[page.depth()].reverts(nibble_above(page, page.depth()))
     }
 
-    /// The slot at `path`, or the page or empty slot above it, and where that is.
-    fn descend(&mut self, path: &Path) -> (Path, Slot) {
+    /// The cell at `path`, or the page or empty cell above it, and where that is.
+    fn descend(&mut self, path: &Path) -> (Path, Cell) {
         let shared = larkspur_trie::shared_nibbles(self.path.first_key(), path.first_key());
         let mut depth = shared.min(path.depth()).min(self.levels.len().saturating_sub(2));
         if shared + 2 < self.levels.len() {
             self.levels.truncate(shared + 2);
         }
         loop {
-            let Some(level) = self.levels.get(depth) else { return (Path::ROOT, Slot::Empty) };
-            let slot = level.slots()[nibble_above(path, depth)];
-            let Slot::Branch { id, .. } = slot else {
-                return (Path::new(path.first_key(), depth), slot);
+            let Some(level) = self.levels.get(depth) else { return (Path::ROOT, Cell::Empty) };
+            let cell = level.cells()[nibble_above(path, depth)];
+            let Cell::Branch { id, .. } = cell else {
+                return (Path::new(path.first_key(), depth), cell);
             };
             if self.levels.len() == depth + 1 {
                 self.levels.push(self.shared.index.read().children_at(id, self.version));
                 self.path = *path;
             }
             if depth == path.depth() {
-                return (*path, slot);
+                return (*path, cell);
             }
             depth += 1;
         }
     }
 
-    /// Whether a page has been written again since the trail saw `slot`, and so may have lost its
+    /// Whether a page has been written again since the trail saw `cell`, and so may have lost its
     /// file. The trail is made anew.
-    fn has_moved(&mut self, path: &Path, slot: Slot) -> bool {
+    fn has_moved(&mut self, path: &Path, cell: Cell) -> bool {
         *self = Self::new(self.shared, self.version, self.tree);
-        self.descend(path).1 != slot
+        self.descend(path).1 != cell
     }
 }

@@ -16,7 +16,7 @@ use super::replay::{OnDamage, Replayed, renew_mark, replay};
 use crate::debts::Debts;
 use crate::error::unless_damaged;
 use crate::files::{Folder, Location};
-use crate::index::{IndexedPage, Slot, Undo, Walk, prune, rehash};
+use crate::index::{Cell, IndexedPage, Undo, Walk, prune, rehash};
 use crate::maintenance::Maintenance;
 use crate::meta::Meta;
 use crate::pages::{Heading, RawPage, Stored};
@@ -215,8 +215,8 @@ fn drop_bad_pages(
         for (bytes, damage) in shared.map_pages(&mut walk, salvage)? {
             sound_bytes += bytes;
             let Some((bad, left)) = damage else { continue };
-            let slot = left.map_or(Slot::Empty, |page| page.slot());
-            shared.index.write().set(bad.tree, &bad.path, slot, Undo::Replace);
+            let cell = left.map_or(Cell::Empty, |page| page.cell());
+            shared.index.write().set(bad.tree, &bad.path, cell, Undo::Replace);
             if left.is_none() {
                 lost.push(bad.stored.base());
             }
@@ -236,7 +236,7 @@ fn move_up(writer: &Writer, branches: &[(Tree, Path)]) -> Result<Changes> {
     let index = shared.index.read();
     for &(tree, path) in branches {
         let draft =
-            Draft::merged((&shared.log, &index), (tree, path), index.slot(tree, &path), |_| true)?;
+            Draft::merged((&shared.log, &index), (tree, path), index.cell(tree, &path), |_| true)?;
         write_drafts(&mut [draft], writer.options(), &mut changes)?;
     }
     Ok(changes)

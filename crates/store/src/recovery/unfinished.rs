@@ -8,14 +8,14 @@ use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
 use crate::files::{Location, Position};
-use crate::index::{Slot, rehash};
+use crate::index::{Cell, rehash};
 use crate::meta::Commit;
 use crate::write::{Changes, Content, PageChange, Writer};
 use crate::{Error, Result};
 
 /// What a record of the log says.
 pub(super) enum Logged {
-    Slot(Tree, Path, Slot),
+    Cell(Tree, Path, Cell),
     Code(B256, Location),
     /// The end of a write, all of which is in the file with this number.
     Commit(u32, Box<Commit>),
@@ -43,7 +43,7 @@ impl UnfinishedHeal {
         };
         for logged in self.0 {
             match logged {
-                Logged::Slot(tree, path, Slot::Page { node, stored }) => {
+                Logged::Cell(tree, path, Cell::Page { node, stored }) => {
                     if !writer.shared().index.read().has_base_of(tree, &path, &stored) {
                         return Err(Error::Damaged("a delta of its last heal has no page".into()));
                     }
@@ -57,7 +57,7 @@ impl UnfinishedHeal {
                     };
                     changes.pages.push(PageChange { tree, path, content, revert: None });
                 }
-                Logged::Slot(tree, path, _) => {
+                Logged::Cell(tree, path, _) => {
                     let content = Content::Empty;
                     changes.pages.push(PageChange { tree, path, content, revert: None });
                 }

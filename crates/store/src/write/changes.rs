@@ -7,7 +7,7 @@ use larkspur_trie::{NodeRef, Path, Tree};
 
 use crate::DebtChange;
 use crate::files::{Location, Position, RecordKind, Records};
-use crate::index::{HeldPage, Slot};
+use crate::index::{Cell, HeldPage};
 use crate::pages::{RawPage, Stored, put_clear};
 use crate::shared::put_code;
 
@@ -21,15 +21,15 @@ pub(crate) enum Content {
 }
 
 impl Content {
-    /// Its slot in the index, once the records have been written at `start`.
-    pub(super) fn slot(&self, start: Position) -> Slot {
-        let Self::Page { node, base, record } = self else { return Slot::Empty };
+    /// Its cell in the index, once the records have been written at `start`.
+    pub(super) fn cell(&self, start: Position) -> Cell {
+        let Self::Page { node, base, record } = self else { return Cell::Empty };
         let stored = Stored::of_record(start.locate(record.clone()), *base);
-        Slot::Page { node: *node, stored }
+        Cell::Page { node: *node, stored }
     }
 }
 
-/// A change to one slot of the index.
+/// A change to one cell of the index.
 #[derive(Clone, Debug)]
 pub(crate) struct PageChange {
     pub tree: Tree,

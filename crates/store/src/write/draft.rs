@@ -12,7 +12,7 @@ use larkspur_trie::{Path, Tree};
 use super::changes::{Changes, Content, PageChange};
 use super::locate::Target;
 use crate::files::{Location, Log};
-use crate::index::{Index, IndexedPage, Slot, pages_under};
+use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
     Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, encode_changes,
     page_hashes, put_base,
@@ -26,7 +26,7 @@ const CHANGE_BYTES: u64 = 128;
 /// would stay on disk, where no cleaning counts them as garbage.
 const LOST_DIVISOR: usize = 16;
 
-/// What was in a draft's slot.
+/// What was in a draft's cell.
 #[derive(Debug)]
 enum Origin {
     Nothing,
@@ -55,7 +55,7 @@ impl Draft {
         Self { tree, page, origin, before: Vec::new() }
     }
 
-    /// For an empty slot.
+    /// For an empty cell.
     pub(super) fn fresh(tree: Tree, page: Page) -> Self {
         Self::new(tree, page, Origin::Nothing)
     }
@@ -87,16 +87,16 @@ impl Draft {
         Ok(Self::new(tree, raw.decode()?, Origin::Moved))
     }
 
-    /// For all that is under `slot`, which is at `place`, with the leaves of the pages that are
+    /// For all that is under `cell`, which is at `place`, with the leaves of the pages that are
     /// `wanted`.
     pub(crate) fn merged(
         (log, index): (&Log, &Index),
         place @ (tree, path): (Tree, Path),
-        slot: Slot,
+        cell: Cell,
         mut wanted: impl FnMut(&IndexedPage) -> bool,
     ) -> Result<Self> {
         let mut pages = Vec::new();
-        pages_under(index, place, slot, |page| {
+        pages_under(index, place, cell, |page| {
             if wanted(&page) {
                 pages.push(page);
             }

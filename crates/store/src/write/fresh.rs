@@ -14,7 +14,7 @@ use super::accounts::write_storage;
 use super::changes::{Changes, Content, PageChange};
 use super::locate::{Target, owner};
 use super::planner::Planner;
-use crate::index::Slot;
+use crate::index::Cell;
 use crate::pages::{Edit, Heading, put_new_base};
 use crate::{Debt, DebtChange, Result};
 
@@ -36,10 +36,10 @@ pub(super) fn write_fresh_or<'a>(
     if targets.is_empty() { Ok(()) } else { by_drafts(targets, out) }
 }
 
-/// The pages that take the place of one empty slot.
+/// The pages that take the place of one empty cell.
 struct FreshPages<'a> {
     edit: &'a Edit<'a>,
-    /// The indexes of the edit's leaves that lie under the slot.
+    /// The indexes of the edit's leaves that lie under the cell.
     at: Range<usize>,
     /// The subtrees of each page, its own first.
     pages: Vec<&'a [ProvenSubtree]>,
@@ -60,9 +60,9 @@ struct Contract<'a> {
 }
 
 impl<'a> FreshPages<'a> {
-    /// The pages of `target`, if its slot is empty and one range proves all that is under it.
+    /// The pages of `target`, if its cell is empty and one range proves all that is under it.
     fn of(planner: &Planner<'_>, target: &Target<'a>) -> Option<Self> {
-        let (Slot::Empty, [edit]) = (target.slot, target.edits) else { return None };
+        let (Cell::Empty, [edit]) = (target.cell, target.edits) else { return None };
         if !target.inline.is_empty() || !planner.merges.is_empty() {
             return None;
         }
@@ -123,7 +123,7 @@ impl<'a> FreshPages<'a> {
             if let Some(edit) = storage
                 && inline_bytes == 0
             {
-                Target::root(edit.tree, Slot::Empty, slice::from_ref(edit))
+                Target::root(edit.tree, Cell::Empty, slice::from_ref(edit))
                     .locate(planner, &mut paged);
             }
             out.named_codes.push(code);

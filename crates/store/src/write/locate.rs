@@ -1,24 +1,24 @@
-//! Finding the slots of the index that a write set touches.
+//! Finding the cells of the index that a write set touches.
 
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Span, Tree, nibble, precedes};
 
 use super::planner::Planner;
 use super::set::sort_and_merge;
-use crate::index::Slot;
+use crate::index::Cell;
 use crate::pages::{Edit, Stored};
 
-/// An empty slot that gets this many pages' worth of leaves is certain to become a branch. Its
+/// An empty cell that gets this many pages' worth of leaves is certain to become a branch. Its
 /// children are then worked on apart, in the processor's cache and on any core.
 const SPLIT_PAGES: usize = 4;
 
-/// One slot, and the edits that reach into it.
+/// One cell, and the edits that reach into it.
 #[derive(Clone, Debug)]
 pub(super) struct Target<'a> {
     pub tree: Tree,
     pub path: Path,
     /// A branch, if all that is under it is to be replaced or merged.
-    pub slot: Slot,
+    pub cell: Cell,
     pub edits: &'a [Edit<'a>],
     /// In the account tree, the edits to the storage of the accounts under `path`.
     pub storage: &'a [Edit<'a>],
@@ -34,13 +34,13 @@ pub(super) fn owner<'a>(edit: &'a Edit<'_>) -> &'a B256 {
 
 impl<'a> Target<'a> {
     /// The root of a tree.
-    pub(super) fn root(tree: Tree, slot: Slot, edits: &'a [Edit<'a>]) -> Self {
-        Self { tree, path: Path::ROOT, slot, edits, storage: &[], inline: Vec::new() }
+    pub(super) fn root(tree: Tree, cell: Cell, edits: &'a [Edit<'a>]) -> Self {
+        Self { tree, path: Path::ROOT, cell, edits, storage: &[], inline: Vec::new() }
     }
 
     /// Where its page is, if it is one.
     pub(super) fn stored(&self) -> Option<Stored> {
-        self.slot.stored()
+        self.cell.stored()
     }
 
     /// About how much its edits add to its page.
@@ -114,24 +114,24 @@ impl<'a> Target<'a> {
             && self.edits.get(next).is_some_and(|edit| edit.span.encloses(&keys))
     }
 
-    /// The slots of its children, if its edits are to be divided among them. A branch that is
+    /// The cells of its children, if its edits are to be divided among them. A branch that is
     /// discarded or merged is one target, and so has none.
-    fn children<'p>(&self, planner: &'p Planner<'_>) -> Option<&'p [Slot]> {
+    fn children<'p>(&self, planner: &'p Planner<'_>) -> Option<&'p [Cell]> {
         if planner.merges.contains(&(self.tree, self.path)) {
             return None;
         }
         let least = SPLIT_PAGES * planner.options.page_limit(self.path.depth());
-        match self.slot {
-            Slot::Branch { .. } if self.edits.len() == 1 && self.discards(&self.path) => None,
-            Slot::Branch { id, .. } => Some(planner.index.slots(id)),
-            Slot::Empty if self.inline.is_empty() && self.own_bytes() > least => {
-                Some(&[Slot::Empty; 16][..])
+        match self.cell {
+            Cell::Branch { .. } if self.edits.len() == 1 && self.discards(&self.path) => None,
+            Cell::Branch { id, .. } => Some(planner.index.cells(id)),
+            Cell::Empty if self.inline.is_empty() && self.own_bytes() > least => {
+                Some(&[Cell::Empty; 16][..])
             }
-            Slot::Empty | Slot::Page { .. } => None,
+            Cell::Empty | Cell::Page { .. } => None,
         }
     }
 
-    /// Goes down to the pages and empty slots that its edits reach, and adds those to `targets` in
+    /// Goes down to the pages and empty cells that its edits reach, and adds those to `targets` in
     /// ascending order.
     pub(super) fn locate(self, planner: &Planner<'_>, targets: &mut Vec<Self>) {
         let Self { tree, path, mut edits, mut storage, .. } = self;
@@ -146,7 +146,7 @@ impl<'a> Target<'a> {
                 return;
             }
             let path = path.child(child);
-            let slot = children[usize::from(child)];
+            let cell = children[usize::from(child)];
             let last = path.span().last;
             let reaching =
                 &edits[..edits.partition_point(|edit| !precedes(&last, &edit.span.first))];
@@ -156,7 +156,7 @@ impl<'a> Target<'a> {
             // The last edit may go on into the next child.
             let goes_on = reaching.last().is_some_and(|edit| precedes(&last, &edit.span.last));
             edits = &edits[reaching.len() - usize::from(goes_on)..];
-            let target = Self { path, storage: owned, ..Self::root(tree, slot, reaching) };
+            let target = Self { path, storage: owned, ..Self::root(tree, cell, reaching) };
             target.locate(planner, targets);
             next = child + 1;
         }

@@ -29,8 +29,8 @@ pub(crate) fn plan_loss(writer: &Writer, lost: &BTreeSet<(Tree, Path)>) -> Resul
             }
             above = Some((tree, path));
             let is_left = |page: &IndexedPage| !lost.contains(&(tree, page.path));
-            let slot = index.slot(tree, &path);
-            let draft = Draft::merged((planner.log, &index), (tree, path), slot, is_left)?;
+            let cell = index.cell(tree, &path);
+            let draft = Draft::merged((planner.log, &index), (tree, path), cell, is_left)?;
             write_drafts(&mut [draft], planner.options, &mut changes)?;
         }
         let roots = rehash_top(&planner, &mut changes, 0, |_| true);

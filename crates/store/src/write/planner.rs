@@ -16,7 +16,7 @@ use super::set::StorageRoots;
 use super::writer::Writer;
 use crate::debts::Debts;
 use crate::files::Log;
-use crate::index::{Index, IndexedPage, Slot};
+use crate::index::{Cell, Index, IndexedPage};
 use crate::pages::{Page, RawPage};
 use crate::{Error, Options, Result};
 
@@ -106,17 +106,17 @@ impl<'a> Planner<'a> {
         self.check_size()?;
         let mut drafts = Vec::with_capacity(targets.len());
         let mut raw = RawPage::default();
-        for target @ &Target { tree, path, slot, edits, .. } in targets {
-            let mut draft = match slot {
-                Slot::Empty if target.inline.is_empty() => {
+        for target @ &Target { tree, path, cell, edits, .. } in targets {
+            let mut draft = match cell {
+                Cell::Empty if target.inline.is_empty() => {
                     Draft::fresh(tree, Page::empty(tree.kind(), path)).edit(edits)
                 }
-                Slot::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
-                Slot::Page { node, stored } => {
+                Cell::Empty => Draft::fresh(tree, Page::of_inline(&target.inline)?).edit(edits),
+                Cell::Page { node, stored } => {
                     let page = IndexedPage { tree, path, node, stored };
                     Draft::edited(self.log, self.options, target, &page, &mut raw)?
                 }
-                Slot::Branch { .. } => {
+                Cell::Branch { .. } => {
                     let mut discarded = Vec::new();
                     let wanted = |page: &IndexedPage| {
                         let discards = target.discards(&page.path);
@@ -125,7 +125,7 @@ impl<'a> Planner<'a> {
                         }
                         !discards
                     };
-                    let merged = Draft::merged((self.log, self.index), (tree, path), slot, wanted)?;
+                    let merged = Draft::merged((self.log, self.index), (tree, path), cell, wanted)?;
                     out.added_bytes -= flat_bytes_of_pages(self.log, &discarded)? as i64;
                     merged.edit(edits)
                 }

@@ -10,7 +10,7 @@ use larkspur_trie::{Branches, EMPTY_ROOT, NodeRef, Path, Tree};
 
 use super::changes::{BranchChange, Changes, Content, PageChange};
 use super::planner::Planner;
-use crate::index::{Index, Slot};
+use crate::index::{Cell, Index};
 
 /// The branches above this many pages are loaded into the processor's cache together, and are hashed
 /// before they have left it.
@@ -19,9 +19,9 @@ const PREFETCHED_TOGETHER: usize = 128;
 /// About how many branches a block changes for each page of a large state.
 const BRANCHES_A_PAGE: usize = 3;
 
-const NO_SLOTS: &[Slot] = &[Slot::Empty; 16];
+const NO_CELLS: &[Cell] = &[Cell::Empty; 16];
 
-/// What a slot holds after the write.
+/// What a cell holds after the write.
 #[derive(Clone, Copy, Debug)]
 enum Outcome {
     Empty,
@@ -39,7 +39,7 @@ struct Pending<'a> {
     path: Path,
     /// The last of the changed pages under it, if there is any.
     page: Option<u32>,
-    old: &'a [Slot],
+    old: &'a [Cell],
     /// Its changed children, as indexes of [`Top::changed`].
     changed: Range<usize>,
     /// If it has only one child, the first branch below that has more.
@@ -95,19 +95,19 @@ pub(super) fn rehash_top(
 }
 
 impl<'a> Top<'a> {
-    /// What `slot` becomes by the ascending `pages`, which are all at or under its `path`.
+    /// What `cell` becomes by the ascending `pages`, which are all at or under its `path`.
     fn walk(
         &mut self,
         tree: Tree,
         path: Path,
-        slot: &Slot,
+        cell: &Cell,
         pages: &[(u32, &PageChange)],
     ) -> Outcome {
-        let (old, pages) = match (pages, slot) {
+        let (old, pages) = match (pages, cell) {
             ([(_, only)], _) if only.path == path => return outcome_of(&only.content),
-            ([(_, cleared), below @ ..], _) if cleared.path == path => (NO_SLOTS, below),
-            (_, Slot::Branch { id, .. }) => (self.index.slots(*id), pages),
-            _ => (NO_SLOTS, pages),
+            ([(_, cleared), below @ ..], _) if cleared.path == path => (NO_CELLS, below),
+            (_, Cell::Branch { id, .. }) => (self.index.cells(*id), pages),
+            _ => (NO_CELLS, pages),
         };
         let nibble_of = |(_, page): &(u32, &PageChange)| page.path.nibble(path.depth());
         let first = self.walked.len();
@@ -216,15 +216,15 @@ struct Census {
 }
 
 impl Census {
-    fn of(old: &[Slot], changed: &[(usize, Outcome)]) -> Self {
+    fn of(old: &[Cell], changed: &[(usize, Outcome)]) -> Self {
         let mut census = Self::default();
         let mut changed = changed.iter().peekable();
-        for (nibble, slot) in old.iter().enumerate() {
-            match (changed.next_if(|(at, _)| *at == nibble).map(|(_, outcome)| outcome), slot) {
-                (Some(Outcome::Empty), _) | (None, Slot::Empty) => continue,
-                (Some(Outcome::Branch(_)), _) | (None, Slot::Branch { .. }) => census.branches += 1,
+        for (nibble, cell) in old.iter().enumerate() {
+            match (changed.next_if(|(at, _)| *at == nibble).map(|(_, outcome)| outcome), cell) {
+                (Some(Outcome::Empty), _) | (None, Cell::Empty) => continue,
+                (Some(Outcome::Branch(_)), _) | (None, Cell::Branch { .. }) => census.branches += 1,
                 (Some(Outcome::Page { bytes, .. }), _) => census.page_bytes += bytes,
-                (None, Slot::Page { stored, .. }) => census.page_bytes += stored.bytes(),
+                (None, Cell::Page { stored, .. }) => census.page_bytes += stored.bytes(),
             }
             census.children += 1;
             census.last = nibble;

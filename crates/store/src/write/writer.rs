@@ -14,14 +14,14 @@ use super::flat::flat_bytes_of_pages;
 use super::space::Space;
 use crate::debts::Debts;
 use crate::files::Position;
-use crate::index::{Slot, Undo, Version, pages_under};
+use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::pages::Stored;
 use crate::read::View;
 use crate::shared::Shared;
 use crate::{DebtChange, Error, Options, Result};
 
-/// Slots that are set under one lock of the index. A reader waits for at most this many.
+/// Cells that are set under one lock of the index. A reader waits for at most this many.
 const SET_TOGETHER: usize = 64;
 
 /// When a write becomes durable.
@@ -222,13 +222,13 @@ impl Writer {
             for PageChange { tree, path, content, revert } in pages {
                 let undo =
                     revert.clone().map_or(Undo::Replace, |at| Undo::Revert(&changes.reverts[at]));
-                let new = content.slot(start);
+                let new = content.cell(start);
                 let old = index.set(*tree, path, new, undo);
                 // What is replaced outright is held, and is released when its versions expire.
-                if let (Slot::Page { stored, .. }, Undo::Revert(_)) = (old, undo) {
+                if let (Cell::Page { stored, .. }, Undo::Revert(_)) = (old, undo) {
                     self.space.release_page(stored);
                 }
-                if let Slot::Page { stored, .. } = new {
+                if let Cell::Page { stored, .. } = new {
                     self.space.add_page(stored);
                 }
                 while let Some(branch) = branches.next_if(|branch| branch.page == done) {

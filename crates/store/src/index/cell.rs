@@ -8,18 +8,18 @@ use crate::pages::Stored;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct BranchId(pub(super) u32);
 
-/// What lies under a path. `node` is the trie node that starts there.
+/// One of the sixteen children of a branch, or the root of a tree: what lies under one path. `node` is the trie node that starts there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Slot {
+pub(crate) enum Cell {
     Empty,
     Page { node: NodeRef, stored: Stored },
     Branch { node: NodeRef, id: BranchId },
 }
 
-// Slots are most of the index. Sixteen of this size fill one of the allocator's size classes.
-const _: () = assert!(size_of::<Slot>() == 56);
+// Cells are most of the index. Sixteen of this size fill one of the allocator's size classes.
+const _: () = assert!(size_of::<Cell>() == 56);
 
-impl Slot {
+impl Cell {
     #[inline]
     pub(crate) fn node(&self) -> Option<NodeRef> {
         self.node_ref().copied()
