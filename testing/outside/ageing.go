@@ -79,7 +79,8 @@ func (n *node) deleteAfterCleaning() bool {
 	written := slices.Max(n.files("*.log"))
 	isCleaned := func() bool { return !slices.Contains(n.files("*.log"), written) }
 	for blocks := 0; going && !isCleaned() && blocks < 200; blocks++ {
-		going = n.applyFiller()
+		// A small code that stays keeps each file from simply being removed, so garbage adds up until it is cleaned.
+		going = n.applyFiller() && n.apply(1000+blocks, noise(100), nil)
 	}
 	n.expect("applies", isCleaned(), "the file with those pages is cleaned")
 	if !going || !n.apply(1, nil, map[hash][]byte{sibling: nil}) {

@@ -51,6 +51,8 @@ type header struct {
 type block struct {
 	header
 	body []byte
+	// The most that it takes from the flat size of any part of the state.
+	removedBytes int64
 }
 
 type chain struct {
@@ -62,6 +64,8 @@ type chain struct {
 	blobs    sync.Map   // trie nodes and code, by hash
 	mu       sync.Mutex
 	blocks   []block
+	// The same as a block's, for the one that is being made.
+	removedBytes int64
 }
 
 func address(i int) common.Address { return common.BigToAddress(big.NewInt(int64(i) + 1)) }
@@ -161,12 +165,20 @@ func accountIn(state *trie.Trie, key hash) *types.StateAccount {
 	return account
 }
 
+// remove counts a storage tree as removed by the next block.
+func (c *chain) remove(storage hash) {
+	for slots := trie.NewIterator(must(c.open(storage).NodeIterator(nil))); slots.Next(); {
+		c.removedBytes += int64(len(slots.Key) + len(slots.Value))
+	}
+}
+
 // write changes one account, and returns the change as a block spells it.
 func (c *chain) write(state *trie.Trie, key hash, wipe bool, code []byte, slots map[hash][]byte) []any {
 	account := accountIn(state, key)
 	account.Nonce++
 	account.Balance = uint256.NewInt(rand.Uint64())
 	if wipe {
+		c.remove(account.Root)
 		account.Root = types.EmptyRootHash
 	}
 	if code != nil {
@@ -179,14 +191,18 @@ func (c *chain) write(state *trie.Trie, key hash, wipe bool, code []byte, slots 
 	}
 	change, storage := []any{key, wipe, fields}, c.open(account.Root)
 	for _, k := range slices.SortedFunc(maps.Keys(slots), hash.Cmp) {
+		old := must(storage.Get(k[:]))
 		if value := slots[k]; value == nil {
+			c.removedBytes += int64(min(len(old), 1) * (len(k) + len(old)))
 			check(storage.Delete(k[:]))
 		} else {
+			c.removedBytes += int64(max(0, len(old)-len(value)))
 			check(storage.Update(k[:], must(rlp.EncodeToBytes(value))))
 		}
 		change = append(change, k, slots[k])
 	}
 	account.Root = c.commit(storage)
+	c.removedBytes += int64(max(0, len(types.SlimAccountRLP(*accountIn(state, key)))-len(types.SlimAccountRLP(*account))))
 	check(state.Update(key[:], must(rlp.EncodeToBytes(account))))
 	return change
 }
@@ -256,6 +272,8 @@ func (c *chain) grow() {
 		}
 		small := i > 30
 		if small && rand.N(8) == 0 {
+			c.remove(accountIn(state, key).Root)
+			c.removedBytes += int64(len(key) + len(must(state.Get(key[:]))))
 			check(state.Delete(key[:]))
 			changes[key] = []any{key, false, []any{}}
 			continue
@@ -288,5 +306,6 @@ func (c *chain) add(state *trie.Trie, changes map[hash][]any, codes [][]byte) {
 	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.blocks = append(c.blocks, block{next, body})
+	c.blocks = append(c.blocks, block{next, body, c.removedBytes})
+	c.removedBytes = 0
 }

@@ -30,7 +30,7 @@ type link struct {
 	outages int
 	seen    map[string]int // for each leaf, the number of outages before it was last delivered
 	again   int64          // bytes of leaves from before the last outage, delivered since
-	blocks  []delivery     // in the order in which honest relays passed them on
+	blocks  []delivery     // in the order in which relays passed them on
 }
 
 type delivery struct {
@@ -81,6 +81,9 @@ func (l *link) pass(from, to *peer, lieEvery int) {
 		}
 		if id == holding && l.hidesBlocks {
 			message = encode(decode[[]rlp.RawValue](message)[0], []uint64{})
+		}
+		if id == getBlocks+1 {
+			l.noteBlocks(message)
 		}
 		switch lies := lieEvery > 0 && rand.N(lieEvery) == 0; {
 		case asks && id != getHandovers && l.withheld.Load(), l.barred[id].Load():
@@ -170,16 +173,31 @@ func leaves(id byte, message []byte) (names []string) {
 	return names
 }
 
+func (l *link) noteBlocks(message []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, pair := range decode[[][2]rlp.RawValue](decode[[2]rlp.RawValue](message)[1]) {
+		l.blocks = append(l.blocks, delivery{decode[header](decode[[3]rlp.RawValue](pair[0])[0]).Number, now()})
+	}
+}
+
+// removedSince is the most that the blocks which were passed on since then can have taken from the joiner's store.
+func (l *link) removedSince(ms int64) (bytes int64) {
+	counted := map[uint64]bool{}
+	for _, d := range l.deliveredBlocks() {
+		if d.at >= ms && !counted[d.number] {
+			counted[d.number] = true
+			bytes += l.chain.all()[d.number].removedBytes
+		}
+	}
+	return bytes
+}
+
 func (l *link) count(id byte, message []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if id > getBlocks && id%2 == 0 {
 		l.answers[id-1].Add(int64(len(message)))
-	}
-	if id == getBlocks+1 {
-		for _, pair := range decode[[][2]rlp.RawValue](decode[[2]rlp.RawValue](message)[1]) {
-			l.blocks = append(l.blocks, delivery{decode[header](decode[[3]rlp.RawValue](pair[0])[0]).Number, now()})
-		}
 	}
 	for _, name := range leaves(id, message) {
 		if before, ok := l.seen[name]; ok && before < l.outages {

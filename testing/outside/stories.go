@@ -83,9 +83,16 @@ func (l *link) crash(end func()) {
 	l.cut.Store(false)
 	opened, lost := now(), ended
 	n.measure("kept cut off after a restart by this check, ms", opened-started)
+	// Blocks can shrink the store just before a range hides that, and the disk then has a figure that was
+	// never seen. They may have lain unread for some seconds.
+	var removed int64
+	if !slices.ContainsFunc(past, func(e event) bool { return e.Value == kept }) {
+		removed = l.removedSince(ended - 6000)
+	}
+	n.measure("allowed for what blocks removed before a crash, bytes", removed)
 	// Healing can also shrink the store, so a larger figure was lost only if none since was as small.
 	for _, e := range slices.Backward(past) {
-		if e.Value <= kept {
+		if e.Value <= kept+removed {
 			break
 		}
 		lost = e.Got
