@@ -44,7 +44,8 @@ pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) ->
     let index_bytes = snapshots.map(|file| disk.size(file)).max().unwrap_or(0);
     let real_index_bytes = index_bytes * options.page_bytes / Options::default().page_bytes;
     // The bound is for writes that fit into the slack. A real download's take an eighth of it.
-    let largest_bytes = files.iter().map(|file| disk.size(file)).max().unwrap_or(0);
+    let logs = files.iter().filter(|file| file.extension() == Some("log".as_ref()));
+    let largest_bytes = logs.map(|file| disk.size(file)).max().unwrap_or(0);
     let documented = largest_bytes.max(options.slack_bytes as usize) + flat_bytes * 3 / 2;
     let for_index = 3 * (index_bytes - real_index_bytes);
     // A store whose blocks change little has room to spare, and gets no allowance.
