@@ -335,3 +335,58 @@ file system exercises; blocks that overtake another; and the bound on how much b
 | The simulator's I/O faults no longer overlap | **Looser.** Two together look like a bad sector. |
 | Two more of the [swarm's](swarm.md) own limits: few places, and the disk's bound under large blocks | **Looser,** by their author's account, after seeds failed. Not examined further. |
 | The lab does not count the lag that a joiner arrives with, and on one core acts an eighth as often | **Looser,** but no promise's rule has changed. |
+
+## After the fast writer and the second attack
+
+Someone who wrote neither the node nor the check listed the promises again, from the README, promises.md, store.md, bound.md, operating.md and rpc.md.
+The 29 claims above still apply. These promises had no check from outside, and now do:
+
+| promise | how it is pressed |
+|---|---|
+| A subscription gets only the chain's heads | Every node that has clients has a WebSocket subscriber too. |
+| A pinned backup answers at its own root, and at no other | 200 proofs, and an attempt with the root before. |
+| Reads are refused while two headers for one number are fresh | Three nodes, of which one is shown the second header. They must then go on. |
+| Peers that hold back the ends of their replies do not stop a node | Two relays of six. Only the end of the join is demanded, not its time. |
+| A power cut during a direct append loses nothing that was claimed | A state of 110 MB. Eight cuts, each when the joiner is seen to have a file open with `O_DIRECT`. One of its three peers lies. |
+| No valid block stops a node, at the protocol's limits either | The deepest trees, the largest code, the most codes, blocks of nearly 8 MiB, and no account at all. Four blocks are applied in pieces, with a power cut in each. |
+
+The first four are new claims, which makes 33. Only the first has been seen to fail, by a forged event. The check now takes about five minutes and 3 GB.
+
+**Still not checked from outside:** discovery and who is kept as a peer; how much bad peers can slow a node; reorganisations under a root source; a heal too large to keep its root;
+a moment of read errors; a twin's files; SIGHUP; block filters; a network file without a trust period; and all of interop.md. The lab, the simulator or `make interop` has each.
+
+### The runs
+
+On 24 cores of a shared machine, at a load of about 100. Each run draws new random faults.
+
+| at | calls recorded | faults | result |
+|---|--:|--:|---|
+| `461cd64` | 253,177 | 618 | All 29 claims held. |
+| `5538146` | 373,632 | 677 | 31 of 33. Both failures were the check's own, as below. |
+| with those two mended | 302,318 | 661 | 32 of 33. The new block of 131,072 codes changed no account, so two blocks had one root, and the judge took it for expired a block early. That block now changes one. |
+
+No read, root or answer to a peer was wrong in any of them.
+
+- **A write seemed to have waited 3.0 s to be durable.** The check infers that from `stored_bytes`, which had been 1,223,773 for that long and was 1,219,747 after the power cut.
+  But blocks that roll a download forward can shrink the store, and a range that follows at once hides that from `/status`. The record cannot prove that this happened. So a build that logs each write was
+  put through 128 such power cuts: 56 durable writes shrank the store, six of those were hidden within 50 ms, and none of 2,251 writes waited over 1.1 s. Now, if the figure on disk was never seen, the check allows for what the blocks just
+  delivered removed from the state. Otherwise it is unchanged.
+- **A file was never cleaned,** so the story of the deleted sibling could not begin. It had relied on a rule for nearly empty files, which has been deleted, and which nothing promised. The story now makes enough garbage for
+  routine cleaning. The program of `1eaf856` still aborts on it.
+
+### Fault tests that were changed
+
+Reviewed against `bd1c435`, by someone who wrote neither version. Renamings and additions are left out.
+
+| test | as strict? |
+|---|---|
+| `joiners_get_in_and_stay_although_idle_sybils…` | **Looser, restored,** together with the rule that it tests. Its joiners had been allowed to wait for a rotation. |
+| The simulator's bound on the disk | **Both.** It lost its factor of two, but every seed gained an allowance for the index. **Restored** for blocks that change little, and capped at the old factor for the others; 1,445 seeds pass. |
+| The same, for a write that is larger than the slack | **Looser, tightened.** store.md names that exception. But any large file was excused, and now only one of the log is. |
+| The simulator's check of lost blocks | **Both.** Blocks behind a missing one and true blocks from bad peers now count. Those that were never verified, or that damage or a misdated header took, no longer do; promise 3 covers none of them. |
+| The simulator's backups | **Looser,** in one case: a node that is not synced, on a full disk, with its mark lost, cannot be backed up. It fails with an error. Left. |
+| The simulator's I/O faults and few places; the store's fuzzer on unreadable files; the lab's lag, and its pace on one core | Stricter. The earlier loosenings are taken back. |
+| `the_last_sibling_of_a_branch…` | Stricter. By its author's account the old one had come to pass without the fix. |
+| The peer manager's inbound slots; `peers_that_do_not_read…` | Yes. A joiner admits fewer, so the second needs more slots for the same twenty peers. |
+| The tests of small tasks going to three peers, of their budget, and of the allowance for late answers | Gone with [what they tested](fewer-mechanisms.md#deleted). |
+| The verifier's oracle | Stricter: it also checks which leaves lie under each subtree. |

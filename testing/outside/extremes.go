@@ -115,6 +115,7 @@ func applyExtremes() {
 			d.write(paths[1], code, nil)
 		}},
 		{"the most codes, which no account names", func(d *draft) {
+			d.write(paths[0], nil, nil) // the judge takes each root to be of one block
 			for i := range uint32(mostCodes) {
 				d.codes = append(d.codes, binary.BigEndian.AppendUint32(nil, i))
 			}
