@@ -180,6 +180,11 @@ impl Chain {
         self.replaced.iter().any(|(real, _)| real.hash() == header.hash())
     }
 
+    /// Whether two headers have had this number.
+    pub(crate) fn has_rivals(&self, number: u64) -> bool {
+        self.replaced.iter().any(|(header, _)| header.number == number)
+    }
+
     /// When a header of the chain was made, whatever time it names.
     pub(crate) fn made_ms(&self, header: &TrustedHeader) -> u64 {
         self.made_ms.get(&header.hash()).copied().unwrap_or(0)

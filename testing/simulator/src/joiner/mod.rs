@@ -20,7 +20,7 @@ use std::time::Duration;
 use larkspur::supervisor::{Folder, Trust};
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::{Error, FileSystem, Options, Store};
 use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
 use rand::Rng;
 
@@ -38,6 +38,9 @@ use crate::setup::{Kind, Setup};
 use crate::signers::far_ahead;
 use crate::timeline::{Event, Timeline};
 use crate::world::Env;
+
+/// The size of a store's file `mark`.
+const MARK_BYTES: u64 = 48;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum JoinerEvent {
@@ -557,7 +560,10 @@ impl Joiner {
         let verdict = self.check(env, |_, it, env| {
             let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE);
             // On a full disk a store cannot replace a mark that was lost, and none is read without one.
-            if frozen.is_err() && it.store.has_lost_mark() && was_full && it.synced.is_none() {
+            let has_no_room =
+                it.disk.free_bytes(SimFs::STORE.as_ref()).is_some_and(|it| it < MARK_BYTES);
+            let is_excused = has_no_room || (was_full && it.synced.is_none());
+            if frozen.is_err() && it.store.has_lost_mark() && is_excused {
                 return Ok(());
             }
             frozen?.reader().clone_to(Path::new(&new))?;

@@ -64,7 +64,8 @@ impl Refetch {
             self.kept.clear();
             return Ok(());
         }
-        for (signed, _) in blocks {
+        // Of two headers for one number a node keeps the first, and drops the other's block if it is stale.
+        for (signed, _) in blocks.iter().filter(|(it, _)| !env.chain.has_rivals(it.header.number)) {
             let block @ (number, _) = (signed.header.number, signed.header.hash());
             promise(3, !self.kept.contains(&block), || format!("a stop has cost block {number}"))?;
             self.received.entry(block).or_insert(env.time.now());
