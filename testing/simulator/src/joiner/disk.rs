@@ -48,9 +48,9 @@ pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) ->
     let largest_bytes = logs.map(|file| disk.size(file)).max().unwrap_or(0);
     let documented = largest_bytes.max(options.slack_bytes as usize) + flat_bytes * 3 / 2;
     let for_index = 3 * (index_bytes - real_index_bytes);
-    // A store whose blocks change little has room to spare, and gets no allowance.
-    let limit =
-        documented + if setup.shape.changes_little() { 0 } else { for_index.min(documented) };
+    // A store whose blocks change little has room to spare, and must fit that much of it into its slack.
+    let spare = if setup.shape.changes_little() { options.slack_bytes as usize / 2 } else { 0 };
+    let limit = documented + for_index.saturating_sub(spare).min(documented);
     if bytes > limit {
         let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
         return Err(Violation::Bound(format!(
