@@ -70,7 +70,7 @@ impl SmallTrees<'_> {
     fn take(
         &mut self,
         account: &B256,
-        beside: Option<InlineSlots<'_>>,
+        beside: Option<&InlineSlots<'_>>,
         budget: &mut Budget,
     ) -> Result<usize, Error> {
         let (start, start_bytes) = (self.slots.len(), self.slots.bytes());

@@ -27,7 +27,7 @@ pub struct InlineSlots<'a> {
 
 impl InlineSlots<'_> {
     /// Appends them to `leaves`.
-    pub fn append_to(self, leaves: &mut Leaves) -> crate::Result<()> {
+    pub fn append_to(&self, leaves: &mut Leaves) -> crate::Result<()> {
         let changes = sorted_changes(Kind::Slot, self.changes.iter().map(|it| it.nested))?;
         Ok(append_slots(Runs::one(self.packed), &changes, &B256::ZERO, leaves)?)
     }
@@ -105,7 +105,7 @@ impl<'a> PageLeaves<'a> {
     pub(crate) fn scan_accounts(
         self,
         from: &B256,
-        mut visit: impl FnMut(&B256, Value<'_>, InlineSlots<'_>) -> bool,
+        mut visit: impl FnMut(&B256, Value<'_>, &InlineSlots<'_>) -> bool,
     ) -> Result<bool, Malformed> {
         let mut runs = self.runs;
         let mut changes = &self.changes[..];
@@ -114,7 +114,7 @@ impl<'a> PageLeaves<'a> {
             require(last.as_ref().is_none_or(|last| precedes(last, &leaf.key)))?;
             require(self.path.covers(&leaf.key) && Kind::Account.admits(leaf.value.as_slice()))?;
             last = Some(leaf.key);
-            if !precedes(&leaf.key, from) && !visit(&leaf.key, leaf.value, leaf.slots) {
+            if !precedes(&leaf.key, from) && !visit(&leaf.key, leaf.value, &leaf.slots) {
                 return Ok(false);
             }
         }

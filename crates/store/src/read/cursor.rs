@@ -84,7 +84,7 @@ impl<'a> Cursor<'a> {
     pub fn scan_accounts(
         &mut self,
         from: &B256,
-        mut visit: impl FnMut(&B256, Value<'_>, Option<InlineSlots<'_>>) -> bool,
+        mut visit: impl FnMut(&B256, Value<'_>, Option<&InlineSlots<'_>>) -> bool,
     ) -> Result<bool> {
         let index = &self.shared.index;
         let version = self.version;

@@ -46,12 +46,12 @@ pub(super) fn put(accounts: &Leaves, out: &mut Output) {
         }
         let Some(hash) = fields.code_hash else { continue };
         let known = code_indexes.len();
-        let index = *code_indexes.entry(B256::from(hash)).or_insert(known as u64);
-        let is_repeat = index < known as u64;
-        out.bits.put_flag(is_repeat);
-        if is_repeat {
+        let earlier = code_indexes.get(hash).copied();
+        out.bits.put_flag(earlier.is_some());
+        if let Some(index) = earlier {
             out.bits.put(index, index_width(known));
         } else {
+            code_indexes.insert(B256::from(hash), known as u64);
             out.bytes.extend_from_slice(hash);
         }
     }

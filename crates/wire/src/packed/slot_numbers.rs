@@ -3,9 +3,9 @@
 //! A slot's key is the hash of its number, and compilers number a contract's plain variables from
 //! zero. So a few keys recur in almost every storage tree, and their numbers can stand for them.
 
-use std::num::NonZeroU16;
 use std::sync::LazyLock;
 
+use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, keccak256};
 
 /// The greatest number that is sent in place of a key. Upgradeable contracts leave 50 slots for each
@@ -17,29 +17,28 @@ pub(super) static SLOT_NUMBERS: LazyLock<SlotNumbers> = LazyLock::new(SlotNumber
 pub(super) struct SlotNumbers {
     /// The key of each number.
     keys: Vec<B256>,
-    /// A hash table of each number plus one, by the first two bytes of its key. One whose place is taken
-    /// is in the next free one. The keys of a large tree are sorted, and so read the table in order.
-    numbers: Box<[Option<NonZeroU16>; 1 << 16]>,
+    numbers: B256Map<u32>,
+    /// A bit for the first two bytes of each key. It rules out 63 other keys in 64, and unlike a
+    /// table it stays in the processor's cache while a reply passes through.
+    filter: [u8; 1 << 13],
 }
 
+/// The byte of the filter that stands for `key`, and the bit of that.
 #[inline]
-fn place(key: &B256) -> u16 {
-    u16::from_be_bytes([key[0], key[1]])
+fn place(key: &B256) -> (usize, u8) {
+    let start = u16::from_be_bytes([key[0], key[1]]);
+    (usize::from(start / 8), 1 << (start % 8))
 }
 
 impl SlotNumbers {
     fn new() -> Self {
         let key = |number: u32| keccak256(B256::left_padding_from(&number.to_be_bytes()));
         let keys: Vec<_> = (0..=MAX_NUMBER).map(key).collect();
-        let mut numbers = Box::new([None; 1 << 16]);
-        for (number, key) in (1..).zip(&keys) {
-            let mut at = place(key);
-            while numbers[usize::from(at)].is_some() {
-                at = at.wrapping_add(1);
-            }
-            numbers[usize::from(at)] = NonZeroU16::new(number);
+        let mut filter = [0; _];
+        for (byte, bit) in keys.iter().map(place) {
+            filter[byte] |= bit;
         }
-        Self { keys, numbers }
+        Self { numbers: keys.iter().copied().zip(0..).collect(), keys, filter }
     }
 
     /// The key of slot `number`, which is at most [`MAX_NUMBER`].
@@ -52,13 +51,11 @@ impl SlotNumbers {
     #[inline]
     pub(super) fn find(&self, keys: &[B256]) -> Option<(usize, u32)> {
         for (index, key) in keys.iter().enumerate() {
-            let mut at = place(key);
-            while let Some(number) = self.numbers[usize::from(at)] {
-                let number = u32::from(number.get()) - 1;
-                if self.key(number) == *key {
-                    return Some((index, number));
-                }
-                at = at.wrapping_add(1);
+            let (byte, bit) = place(key);
+            if self.filter[byte] & bit != 0
+                && let Some(number) = self.numbers.get(key)
+            {
+                return Some((index, *number));
             }
         }
         None
