@@ -82,6 +82,11 @@ impl Pace {
         self.rate.get().unwrap_or(FIRST_RATE).max(MIN_RATE)
     }
 
+    /// The bytes that are expected of its open requests.
+    pub(super) fn expected_bytes(&self) -> usize {
+        self.expected_bytes
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
         self.requests == 0
     }

@@ -166,6 +166,16 @@ fn a_random_draw_gives_each_subnet_the_same_chance_and_begins_with_a_peer_that_w
 }
 
 #[test]
+fn a_peer_gets_a_second_request_only_once_it_has_delivered_as_much_as_the_first_asks_for() {
+    let mut bench = Bench::with_peers(1);
+    bench.measure(0, 1e6);
+    bench.next_round();
+    assert!(!bench.peers[0].has_room(bench.now));
+    bench.peers[0].on_answer(CODE_BYTES, 0, bench.now);
+    assert!(bench.peers[0].has_room(bench.now));
+}
+
+#[test]
 fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
     let mut bench = Bench::with_peers(4);
     for peer in 0..4 {
