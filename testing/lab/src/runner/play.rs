@@ -233,10 +233,13 @@ impl Rounds {
         if now_ms >= self.measure_ms {
             self.measure_ms = now_ms + MEASURE_MS;
             measure(local_run)?;
-            measure_folders(local_run);
+            if local_run.part.run.machines == 1 {
+                measure_folders(local_run);
+            }
         }
         if now_ms >= self.save_ms && local_run.part.run.machines > 1 {
             self.save_ms = now_ms + SAVE_MS;
+            measure_folders(local_run);
             local_run.save()?;
         }
         Ok(())
@@ -252,7 +255,8 @@ fn notice_crashes(local_run: &mut LocalRun) -> Result<()> {
     Ok(())
 }
 
-/// This asks the kernel about every file of every node.
+/// This asks the kernel about every file of every node. Four times a second, that takes 2.5% of a small
+/// machine with eight nodes.
 fn measure_folders(local_run: &mut LocalRun) {
     let now_ms = now_ms();
     let honest = local_run.nodes.iter().filter(|node| node.member.is_larkspur());

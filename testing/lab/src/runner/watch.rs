@@ -16,6 +16,8 @@ use crate::now_ms;
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a joiner is asked the far cheaper `/ready`. This is the error of a join time.
 const READY_INTERVAL: Duration = Duration::from_millis(20);
+/// That begins only once it expects to take less than this, since it costs a slow core several percent.
+const NEARLY_SYNCED_SECONDS: f64 = 15.0;
 /// Of more nodes of a kind than this, each is asked more rarely, so that the load stays the same.
 const FULL_PACE_NODES: f64 = 16.0;
 
@@ -34,6 +36,7 @@ pub(super) struct Observation {
     pub(super) number: Option<u64>,
     pub(super) root: Option<B256>,
     pub(super) progress: f64,
+    seconds_left: Option<f64>,
     pub(super) pivots: u64,
     pub(super) verified_bytes: u64,
     pub(super) heal_bytes: u64,
@@ -43,6 +46,10 @@ pub(super) struct Observation {
 impl Observation {
     pub(super) fn synced(&self) -> bool {
         self.state == "synced"
+    }
+
+    fn is_far_from_synced(&self) -> bool {
+        self.seconds_left.is_some_and(|seconds| seconds > NEARLY_SYNCED_SECONDS)
     }
 }
 
@@ -102,7 +109,8 @@ fn watch(seen: &Weak<Mutex<Seen>>, http: SocketAddr, alike: usize, mut awaited: 
         [STATUS_INTERVAL, READY_INTERVAL].map(|time| time.mul_f64(slower));
     let mut asked_ms = 0;
     while let Some(seen) = seen.upgrade() {
-        let awaits_read = matches!(awaited, Awaited::Read(_));
+        let is_far = seen.lock().latest.as_ref().is_some_and(Observation::is_far_from_synced);
+        let awaits_read = matches!(awaited, Awaited::Read(_)) && !is_far;
         let ready = awaits_read && client.ready() == Some(true);
         if ready || now_ms() >= asked_ms + status_interval.as_millis() as u64 {
             asked_ms = now_ms();
