@@ -29,9 +29,12 @@ const QUORUM_TO_STAY: f64 = 0.5;
 const STRIDE_ROOTS: u32 = 4;
 
 /// It advances only to a root that has this share of the votes, since peers that lag would be left
-/// idle. Once it is half a window old it needs only [`QUORUM_TO_MOVE`], so that they cannot make
-/// the blocks expire.
+/// idle.
 const QUORUM_TO_ADVANCE: f64 = 0.95;
+
+/// Once it is this far behind, or half a window, it needs only [`QUORUM_TO_MOVE`]. Bad peers can always
+/// hold it back that far. Servers must then undo those roots, and the join ends by applying them.
+const MAX_LAG_ROOTS: u32 = 16;
 
 /// A root is young for the first of this many equal parts of the window.
 const YOUNG_PARTS: u32 = 4;
@@ -43,7 +46,7 @@ pub(super) struct PivotSelector {
     max_young_age: Duration,
     root_interval: Duration,
     stride: u64,
-    half_window: u64,
+    max_lag: u64,
     /// Whether anything that the choice rests on has changed.
     needs_review: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
@@ -80,12 +83,12 @@ impl PivotSelector {
     pub(super) fn new(network: &Network) -> Self {
         let max_young_age = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
         let stride = STRIDE_ROOTS.min(network.retained_roots.div_ceil(YOUNG_PARTS)).into();
-        let half_window = network.retained_roots.div_ceil(2).into();
+        let max_lag = MAX_LAG_ROOTS.min(network.retained_roots.div_ceil(2)).into();
         Self {
             max_young_age,
             root_interval: network.root_interval,
             stride,
-            half_window,
+            max_lag,
             needs_review: true,
             provisional: false,
         }
@@ -127,7 +130,7 @@ impl PivotSelector {
         };
         let best = most_votes(candidates[at..].iter());
         newest_with(QUORUM_TO_ADVANCE * best, stride)
-            .or_else(|| newest_with(QUORUM_TO_MOVE * best, self.half_window))
+            .or_else(|| newest_with(QUORUM_TO_MOVE * best, self.max_lag))
     }
 
     /// The roots that would be progress and that any of the `voters` holds, oldest first.
@@ -223,6 +226,17 @@ mod tests {
         assert_eq!([112, 111].map(|current| advance(current, 115)), [None, Some(115)]);
         assert_eq!([111, 109].map(|current| advance(current, 113)), [None, Some(113)]);
         assert_eq!([108, 107].map(|current| advance(current, 108)), [None, Some(115)]);
+    }
+
+    #[test]
+    fn in_a_long_window_peers_that_lag_hold_the_pivot_back_by_only_sixteen_roots() {
+        let network = Network::parse("id = 1\nroot_interval = '2s'\nretained_roots = 128").unwrap();
+        let candidate = |number, votes| Candidate { pivot: pivot(number), is_young: true, votes };
+        let advance = |newest| {
+            let candidates = [candidate(100, 51.0), candidate(newest, 34.0)];
+            PivotSelector::new(&network).advance(pivot(100), 4, &candidates)
+        };
+        assert_eq!([115, 116].map(advance), [None, Some(pivot(116))]);
     }
 
     #[test]
