@@ -130,6 +130,12 @@ impl NetworkHandle {
         self.hub.update(|manager, _| manager.set_needs_peers(needs_peers));
     }
 
+    /// Swaps each dialled peer for another server once it has delivered `quota_bytes`, which spreads a
+    /// download over more of them. It gives up fast peers, so lift it when they are needed.
+    pub fn set_peer_quota(&self, quota_bytes: Option<u64>) {
+        self.hub.note(|manager, _| manager.set_peer_quota(quota_bytes));
+    }
+
     /// Says that the node has begun to offer roots, whether or not it still needs peers.
     pub fn on_serving(&self) {
         self.hub.update(|manager, _| manager.on_serving());

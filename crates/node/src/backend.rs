@@ -34,6 +34,9 @@ pub trait Backend: Send + Sync {
         None
     }
 
+    /// Tells it how many bytes to take from one peer before it turns to another, if any will do.
+    fn set_peer_quota(&self, _quota_bytes: Option<u64>) {}
+
     /// Tells it that a read of its store failed, so that damage is repaired.
     fn read_failed(&self, _error: &larkspur_store::Error) {}
 }

@@ -35,11 +35,18 @@ pub(super) struct Draw {
     /// When the last redraw began, and how many subnets there were to draw from.
     redrawn_at: Duration,
     subnets: usize,
+    /// A peer that has delivered this many bytes has done its part.
+    quota_bytes: Option<u64>,
 }
 
 impl Draw {
     pub(super) fn new(secret: u64) -> Self {
-        Self { secret, drawn_at: Duration::ZERO, redrawn_at: Duration::ZERO, subnets: 0 }
+        let (drawn_at, redrawn_at) = Default::default();
+        Self { secret, drawn_at, redrawn_at, subnets: 0, quota_bytes: None }
+    }
+
+    pub(super) fn set_quota(&mut self, quota_bytes: Option<u64>) {
+        self.quota_bytes = quota_bytes;
     }
 
     /// The number that `holder` has drawn.
@@ -55,9 +62,10 @@ impl Draw {
         }
     }
 
-    /// Whether we dialled this peer when we knew far fewer servers.
+    /// Whether we dialled this peer when we knew far fewer servers, or it has delivered its quota.
     pub(super) fn is_provisional(self, connection: Connection) -> bool {
-        !connection.inbound && connection.since < self.redrawn_at
+        let has_met_quota = self.quota_bytes.is_some_and(|it| connection.delivered_bytes >= it);
+        !connection.inbound && (connection.since < self.redrawn_at || has_met_quota)
     }
 
     pub(super) fn is_swap_due(self, now: Duration, demand: Demand) -> bool {

@@ -265,6 +265,11 @@ impl PeerManager {
         }
     }
 
+    /// Sets the bytes after which a peer that we dialled is swapped, however fast it is.
+    pub fn set_peer_quota(&mut self, quota_bytes: Option<u64>) {
+        self.draw.set_quota(quota_bytes);
+    }
+
     /// Notes that we offer roots. That may come while we still need peers, as when the chain is late,
     /// and requests for those roots are then no unasked bytes.
     pub fn on_serving(&mut self) {

@@ -11,7 +11,7 @@
 //! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
 //!   exempt. That is all that speed earns, and a synced node takes no notice of it.
 //! - We dialled it before discovery had seen much of the network, and all such slots are drawn again.
-//!   Peers that share a subnet are left to the first rule.
+//!   So is that of a peer that has delivered its quota. Peers that share a subnet are left to the first rule.
 //! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
 //!   connected longest stay, since they were there before any attack.
 
@@ -190,7 +190,16 @@ impl PeerSlots {
         let has_excess = newcomer.holds_state && self.inbound() > self.demand.max_inbound();
         let is_excess =
             |slot: &PeerSlot| has_excess && slot.connection.inbound && !slot.is_protected;
-        (self.first(|slot| eligible(slot) && is_outranked(slot)))
+        let outranked = self.first(|slot| eligible(slot) && is_outranked(slot));
+        // When the chain has halted, every node finds all its peers useless. At a joiner's pace they would
+        // spend their processors on each other's handshakes.
+        if self.starving && self.demand.is_behind() {
+            let room = outranked.or_else(|| self.for_swap(newcomer, eligible));
+            if let Some(Room::Displace(slot) | Room::Swap(slot)) = room {
+                return self.is_redraw_due.then_some(Room::Swap(slot));
+            }
+        }
+        outranked
             .or_else(|| self.most_crowded(newcomer, eligible))
             .or_else(|| self.first(|slot| eligible(slot) && is_excess(slot)))
             .or_else(|| self.for_swap(newcomer, eligible))
@@ -235,7 +244,9 @@ impl PeerSlots {
         };
         let order = |slot: &&PeerSlot| {
             let Connection { inbound, since, .. } = slot.connection;
-            (inbound, slot.rank > Rank::Useless, !slot.is_provisional, slot.ticket, since)
+            // A redraw often begins again before it has ended, and those dialled first are everybody's.
+            let ticket = if slot.is_provisional { None } else { Some(slot.ticket) };
+            (inbound, slot.rank > Rank::Useless, ticket, since)
         };
         self.occupied.iter().filter(may_go).min_by_key(order).copied().map(Room::Swap)
     }

@@ -133,6 +133,10 @@ impl Backend for Node {
         (!network.validators.is_empty()).then_some(network)
     }
 
+    fn set_peer_quota(&self, quota_bytes: Option<u64>) {
+        self.net.set_peer_quota(quota_bytes);
+    }
+
     fn read_failed(&self, error: &larkspur_store::Error) {
         self.shared.store.read_failed(error);
     }

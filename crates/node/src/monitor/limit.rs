@@ -9,7 +9,7 @@ use std::{fmt, mem};
 use alloy_primitives::B256;
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, Status};
+use crate::{Peer, Reason, Status};
 
 /// How many samples are judged together. Fewer would mistake one large reply for a trend.
 const WINDOW: usize = 5;
@@ -26,6 +26,16 @@ const SHOWS_THROUGH: f64 = 0.3;
 
 /// That share is noisy, so the median of this many is taken.
 const SWINGS: usize = 15;
+
+/// A download that any peers could supply is spread over this many. If the fastest were kept, a tenth of
+/// the servers would send over a quarter of a crowd's bytes.
+const QUOTA_DIVISOR: u64 = 128;
+
+/// But each sends at least this much, since a swap loses about half a megabyte that was under way.
+const MIN_QUOTA_BYTES: u64 = 64 << 20;
+
+/// A peer that supplies more than this share of the rate may be hard to replace.
+const REPLACEABLE_SHARE: f64 = 0.125;
 
 /// What holds a join back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +136,17 @@ impl Gauge {
             Limit::Peers
         })
     }
+
+    /// How much of the download one peer should supply, unless we need the speed of those that we have.
+    pub(crate) fn peer_quota(&self) -> Option<u64> {
+        let Status { reason, progress, .. } = &self.last()?.status;
+        let received: f64 = self.rates.values().sum();
+        let are_replaceable = self.limit()? != Limit::Peers
+            && self.rates.values().all(|rate| *rate <= received * REPLACEABLE_SHARE);
+        let state_bytes = progress.stored_bytes + progress.remaining_bytes?;
+        (*reason == Reason::Downloading && are_replaceable)
+            .then_some((state_bytes / QUOTA_DIVISOR).max(MIN_QUOTA_BYTES))
+    }
 }
 
 fn peer_rates(before: &Sample, now: &Sample) -> HashMap<B256, f64> {
@@ -152,8 +173,16 @@ mod tests {
     use super::*;
     use crate::Reputation;
 
-    /// The limit after 20 s in which peers have sent `bytes(second)`, and `adjust` has had its way.
     fn limit(cap: Option<u64>, bytes: fn(u64) -> [u64; 2], adjust: fn(&mut Sample)) -> Limit {
+        gauge(cap, bytes, adjust).limit().unwrap()
+    }
+
+    /// A gauge after 20 s in which peers have sent `bytes(second)`, and `adjust` has had its way.
+    fn gauge<const PEERS: usize>(
+        cap: Option<u64>,
+        bytes: fn(u64) -> [u64; PEERS],
+        adjust: fn(&mut Sample),
+    ) -> Gauge {
         let mut gauge = Gauge::new(cap);
         for second in 0..20 {
             let peers = (0..).zip(bytes(second)).map(|(id, bytes)| Peer {
@@ -174,7 +203,7 @@ mod tests {
             adjust(&mut sample);
             gauge.observe(sample);
         }
-        gauge.limit().unwrap()
+        gauge
     }
 
     const STEADY: fn(u64) -> [u64; 2] = |second| [second * 100; 2];
@@ -194,5 +223,21 @@ mod tests {
         assert_eq!(limit(Some(200), STEADY, |_| {}), Limit::Cap);
         assert_eq!(limit(None, STEADY, |s| s.busy_seconds = s.seconds), Limit::Cpu);
         assert_eq!(limit(None, STEADY, |s| s.status.disk_wait_seconds = s.seconds), Limit::Disk);
+    }
+
+    #[test]
+    fn peers_have_a_quota_only_if_the_limit_is_ours_and_no_one_of_them_matters() {
+        fn downloading(sample: &mut Sample) {
+            sample.status.reason = Reason::Downloading;
+            sample.status.progress.remaining_bytes = Some(128 << 30);
+        }
+        fn busy(sample: &mut Sample) {
+            downloading(sample);
+            sample.busy_seconds = sample.seconds;
+        }
+        let (many, few) = (|second| [second * 100; 30], |second| [second * 100; 3]);
+        assert_eq!(gauge(None, many, busy).peer_quota(), Some(1 << 30));
+        assert_eq!(gauge(None, many, downloading).peer_quota(), None);
+        assert_eq!(gauge(None, few, busy).peer_quota(), None);
     }
 }

@@ -1,5 +1,6 @@
 //! Watches a node, to say how far it is, how long is left and what it is waiting for.
 //!
+//! It steers one thing: a download that its peers do not hold back is spread over more of them.
 //! A [`Report`] never waits for the disk: what needs the disk is done by a thread of its own.
 
 mod disk;
@@ -102,7 +103,8 @@ impl Monitor {
         let seconds = self.started.elapsed().as_secs_f64();
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
 
-        let Watch { forecast, gauge, history, .. } = &mut *self.watch.lock();
+        let mut watch = self.watch.lock();
+        let Watch { forecast, gauge, history, .. } = &mut *watch;
         if let Some(last) = gauge.last() {
             forecast.observe(&last.status, &status, seconds - last.seconds);
         }
@@ -113,6 +115,9 @@ impl Monitor {
             served: status.served_bytes,
         });
         gauge.observe(Sample { seconds, busy_seconds: cpu.as_secs_f64() / cores as f64, status });
+        let quota_bytes = gauge.peer_quota();
+        drop(watch);
+        self.node.set_peer_quota(quota_bytes);
     }
 
     fn visit_disk(&self, datadir: &DataDir, saved: &mut Pace) {

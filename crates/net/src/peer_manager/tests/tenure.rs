@@ -49,6 +49,54 @@ fn however_long_a_join_the_fastest_third_wins_only_half_of_the_slots_and_its_sha
 }
 
 #[test]
+fn the_first_peers_leave_first_however_often_the_redraw_begins_again() {
+    let mut world = joiner(50, 0);
+    world.run(2, |_| Some(Useful));
+    let mut never_left = world.connected();
+    for known in [150, 200, 260, 330, 420, 530, 670, 850] {
+        world.discover(0..known, true);
+        for _ in 0..2 {
+            world.run(1, |_| Some(Useful));
+            never_left = &never_left & &world.connected();
+        }
+    }
+    assert!(never_left.len() <= 2, "{never_left:?}");
+}
+
+#[test]
+fn a_fast_peer_is_kept_until_there_is_a_quota_and_swapped_once_it_has_met_that() {
+    let mut world = joiner(3000, 0);
+    world.run(70, |_| Some(Useful));
+    let fast: BTreeSet<_> = world.connected().into_iter().filter(|n| is_gang(*n)).collect();
+    world.manager.set_peer_quota(Some(1_000_000_000));
+    world.run(20, |_| Some(Useful));
+    assert!(world.connected().is_superset(&fast));
+
+    world.manager.set_peer_quota(Some(200_000_000));
+    // One that has been swapped may be drawn again.
+    let mut never_left = fast;
+    for _ in 0..30 {
+        world.run(1, |_| Some(Useful));
+        never_left = &never_left & &world.connected();
+    }
+    assert_eq!(never_left, BTreeSet::new());
+    assert_eq!(world.connected().len(), 50);
+}
+
+#[test]
+fn a_node_with_a_state_dials_a_few_times_a_second_while_a_large_network_has_nothing_new() {
+    let mut world = World::new(100, false);
+    world.address = |n| n << 8;
+    world.discover(0..1000, true);
+    world.manager.set_needs_peers(true);
+    world.run(5, |_| Some(Useless));
+    let at_first = world.dials.len();
+    world.run(20, |_| Some(Useless));
+    let dials = world.dials.len() - at_first;
+    assert!((40..=80).contains(&dials), "{dials}");
+}
+
+#[test]
 fn a_synced_node_whose_peers_are_all_of_a_gang_soon_has_others() {
     let mut world = World::new(50, false);
     world.address = |n| n << 8;
