@@ -32,6 +32,19 @@ in a block that had arrived before the fault.
 fresh, but a poor start for its clients. Now the pivot moves with every root during the last four, and a join that is still two behind
 fetches those blocks first, for a second at most.
 
+**A node that returns** heals for ten seconds at one pivot, and so ended ten blocks behind. Fetching those only then took 0.4 s, and made
+`returning.toml` 3% slower than at `1eaf856`. So the blocks after the pivot are fetched during the last heal pass, and
+a checkpoint saves them like any other block that waits. On four shared cores:
+
+| the blocks after the pivot are fetched | the join | from the end of the heal until synced |
+|---|--:|--:|
+| at `1eaf856` | 11.0 s | |
+| after the heal | 11.3, 11.6 and 11.9 s | 0.47 s |
+| once the pass has only storage left: the blocks then delay its last round trips | 11.3 s | 0.15 s |
+| throughout the pass: **chosen** | 11.0 s | 0.10 s |
+
+The price is that the file of waiting blocks is written again for each new one, up to 8 MiB.
+
 **What went wrong.** The first version gave each of the two waits a quarter of the window, whatever else was going on. On `home.toml`,
 where a request takes a quarter of the window, it gave up on blocks that were on their way, and healed 1.5 MB. A wait costs nothing while
 the download runs. So time now counts only once a heal is waiting, and the same join heals 0.2 MB.

@@ -216,9 +216,11 @@ impl Syncer {
     /// again, even one that the follower has given up.
     fn first_unapplied_block(&self, headers: &Headers) -> u64 {
         let after_base = self.held.base.map(|base| base.saturating_add(1));
+        let after_pivot =
+            self.snap.pivot().map_or(u64::MAX, |pivot| pivot.number.saturating_add(1));
         match after_base {
             Some(next) if next >= headers.oldest_number() => next,
-            _ => self.held.next_block.map_or(u64::MAX, |next| next.number),
+            _ => self.held.next_block.map_or(after_pivot, |next| next.number),
         }
     }
 
@@ -441,9 +443,17 @@ impl Syncer {
                 base.filter(|base| base.saturating_add(1) >= chain.headers().oldest_number());
             match (replayable, rolling) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
+                (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
                 (base, _) => self.fetcher.want_after(base, chain),
             }
         }
+    }
+
+    /// The number of the pivot, if a store that rolls forward has only healing left. The blocks after it
+    /// are needed next, and a heal seldom fills the link.
+    fn healing_pivot(&self) -> Option<u64> {
+        let pivot = self.snap.heal().pivot().filter(|_| self.roller.is_some())?;
+        Some(pivot.number)
     }
 
     /// Whether the download has been rolled forward to its pivot, and could be to a newer one.

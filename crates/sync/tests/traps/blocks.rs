@@ -224,6 +224,28 @@ fn a_crash_costs_no_block_that_came_after_a_replay_had_failed() {
 }
 
 #[test]
+fn a_node_that_returns_fetches_the_blocks_after_its_pivot_while_it_heals_and_saves_them() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    (0..130).for_each(|_| chain.change_every(50));
+    chain.offers_blocks = true;
+    let is_block = |exchange: &Exchange| matches!(exchange.request, Request::GetBlocks { .. });
+    let base = joiner.store().root();
+    joiner.run(&chain, |_| true, |joiner| joiner.store().root() != base);
+
+    chain.change_every(3);
+    chain.window = 130..=131;
+    joiner.answered.clear();
+    joiner.run(&chain, |it| is_block(it), |joiner| joiner.answered.iter().any(is_block));
+    joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+    assert!(joiner.store().head().is_none_or(|head| head.number == 0), "the heal has ended");
+
+    joiner.crash();
+    assert!(joiner.store().reader().saved_blocks().unwrap().ends_with(&chain.blocks[131]));
+    joiner.finish(&chain);
+}
+
+#[test]
 fn a_block_that_is_not_applied_is_refused_with_the_reason_and_is_not_passed_on() {
     let (mut joiner, chain) = left_behind();
     joiner.connect_quietly(5);
