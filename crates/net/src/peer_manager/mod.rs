@@ -387,6 +387,11 @@ impl PeerManager {
         let slots = self.slots(now);
         let mut room =
             if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
+        // We may have synced since we dialled it. The surplus is dropped at random, where refusing it
+        // would leave us the peers that answered first.
+        if !inbound && room.is_none() && !slots.is_full() {
+            room = Some(Room::Free);
+        }
         if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
             room = slots.for_first_turn(newcomer);
         }

@@ -162,7 +162,7 @@ impl PeerSlots {
         slots
     }
 
-    fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.occupied.len() + self.reserved.len() >= self.demand.max_peers
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use larkspur_wire::Host;
 use larkspur_wire::Reputation::{Useful, Useless};
 
-use super::world::{STEP, World, discovered};
+use super::world::{STEP, World, contact, discovered};
 use crate::peer_manager::Discovered;
 
 /// Every third node. Each is a hundred times as fast as any other.
@@ -36,6 +36,27 @@ fn a_node_that_has_synced_keeps_a_dozen_peers_whatever_their_speed_and_stops_loo
         world.run(23, |_| Some(Useful));
         assert_eq!((world.connected().len(), world.manager.wanted_nodes()), (12, 0));
         assert!(gang_peers(&world) < 12);
+        kept += gang_peers(&world);
+    }
+    assert!((60..100).contains(&kept), "a third is 80, not {kept}");
+}
+
+#[test]
+fn a_node_that_syncs_before_most_of_its_dials_are_answered_does_not_keep_those_that_answered_first()
+{
+    let mut kept = 0;
+    for seed in 0..20 {
+        let mut world = joiner(48, seed);
+        assert_eq!(world.manager.poll(world.now).len(), 48);
+        let answer = |world: &mut World, n: u32| {
+            world.arrive(n, n << 8, false).ok();
+            world.manager.dial_ended(world.now, contact(n).id());
+        };
+        (0..48).filter(|n| is_gang(*n)).for_each(|n| answer(&mut world, n));
+        world.manager.set_needs_peers(false);
+        (0..48).filter(|n| !is_gang(*n)).for_each(|n| answer(&mut world, n));
+        world.run(20, |_| Some(Useful));
+        assert_eq!(world.connected().len(), 12);
         kept += gang_peers(&world);
     }
     assert!((60..100).contains(&kept), "a third is 80, not {kept}");
