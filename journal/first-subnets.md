@@ -46,3 +46,11 @@ eight records and not up to 29. Ethereum clients do not know the request, so amo
 
 **Wrong guesses.** Querying the very first subnet that we know followed the gang, which tells us of all its members at once. Asking each node for the subnets near its own place
 drifted away from the first places. Now both are drawn from the first 96.
+
+## Left
+
+A gang can call on every honest node from each of its subnets. It then fills most of their lists of 1,024, and their answers reveal few honest nodes. With such lists in the
+model it got 29%, 45% and 83% of the dials among 2,000, 10,000 and 40,000 subnets (8 joiners each). The last takes 13,000 subnets and 350 million handshakes.
+
+Keeping half of each list for the nodes that we have queried was built and dropped. Only about 115 of those 512 are honest, hardly more than survive anyway, and with 150 the
+gang still got 67% among 40,000. The cure would be nodes that remember the whole network, as bootnodes could.
