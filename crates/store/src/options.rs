@@ -61,6 +61,18 @@ impl Options {
         self.page_bytes as u64 / 2
     }
 
+    /// The records and new leaves of the pages that are changed together: 384 KiB, so that they stay
+    /// in the processor's second cache.
+    pub(crate) fn chunk_bytes(&self) -> usize {
+        self.page_bytes * 12
+    }
+
+    /// The size of new leaves from which a write is spread over the cores: 3 MiB, which is more than
+    /// one reply has.
+    pub(crate) fn parallel_bytes(&self) -> usize {
+        self.page_bytes * 96
+    }
+
     /// The size from which a write of ranges bypasses the page cache. Several replies make one write
     /// only if they come faster than they are handled. Until then the cache is worth its cost, since
     /// blocks and healing read those pages again.

@@ -32,6 +32,7 @@ use std::time::{Duration, Instant};
 
 use larkspur_adversary::{SeededRng, spread};
 use parking_lot::Mutex;
+use rayon::ThreadPoolBuilder;
 
 use features::Feature;
 pub use heap::CountingAllocator;
@@ -98,7 +99,9 @@ fn simulate(setup: Setup, tracing: bool) -> Result<Passed, String> {
         let mut world = World::new(setup, tracing);
         world.run().map_err(|violation| format!("at {:.3?}: {violation}", world.now()))
     };
-    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+    // What a store spreads over the cores then runs on one thread, and in one order.
+    let pool = ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+    catch_unwind(AssertUnwindSafe(|| pool.install(run))).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         Err(format!("it panicked: {}", text.or(panic.downcast_ref().copied()).unwrap_or_default()))
     })

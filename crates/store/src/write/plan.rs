@@ -5,7 +5,7 @@ use larkspur_trie::Tree;
 use super::accounts::update_accounts;
 use super::changes::Changes;
 use super::locate::Target;
-use super::planner::{PARALLEL_BYTES, Planner, in_chunks};
+use super::planner::{Planner, in_chunks};
 use super::set::{StorageRoots, WriteSet};
 use super::top::rehash_top;
 use super::writer::Writer;
@@ -71,7 +71,7 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     let mut targets = Vec::new();
     // A larger write is made in parts.
     let bytes = set.edits.iter().map(|edit| edit.bytes() * 5 / 4 + EDIT_BYTES);
-    changes.records.reserve(bytes.sum::<usize>().min(2 * PARALLEL_BYTES));
+    changes.records.reserve(bytes.sum::<usize>().min(2 * planner.options.parallel_bytes()));
     let (edits, storage) = set.split();
     if set.roots != StorageRoots::Named {
         // Nearly each edit of a block has a page to itself.
@@ -88,7 +88,9 @@ fn plan_leaves(planner: &Planner<'_>, set: &WriteSet<'_>) -> Result<Changes> {
     if set.roots == StorageRoots::Named {
         planner.prefetch(&targets);
     }
-    in_chunks(&targets, &mut changes, |targets, out| update_accounts(planner, targets, out))?;
+    in_chunks(&targets, planner.options, &mut changes, |targets, out| {
+        update_accounts(planner, targets, out)
+    })?;
     Ok(changes)
 }
 
@@ -99,7 +101,7 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
     let mut unseen = planner.new_codes.clone();
     new.retain(|(hash, _)| unseen.remove(hash));
     let touched = Vec::from_iter(changes.debts.iter().map(|change| change.account));
-    in_chunks(&new, changes, |codes, out| {
+    in_chunks(&new, planner.options, changes, |codes, out| {
         for (hash, code) in codes {
             let start = out.records.len();
             out.add_code(*hash, code);

@@ -24,13 +24,6 @@ use crate::{Error, Options, Result};
 /// than it saves time on an ordinary block.
 const PARALLEL_PAGES: usize = 4096;
 
-/// It is also spread with this many bytes of new leaves, which is more than one reply has.
-pub(super) const PARALLEL_BYTES: usize = 3 << 20;
-
-/// The records and new leaves of the pages that are changed together. They should stay in the
-/// processor's second cache.
-const CHUNK_BYTES: usize = 384 << 10;
-
 /// The store as it is before a write, which a plan only reads.
 pub(super) struct Planner<'a> {
     pub options: &'a Options,
@@ -174,12 +167,13 @@ impl Work for &(B256, Bytes) {
 /// Has `work` add the changes for a few of `items` at a time to `out`.
 pub(super) fn in_chunks<T: Work>(
     items: &[T],
+    options: &Options,
     out: &mut Changes,
     work: impl Fn(&[T], &mut Changes) -> Result<()> + Sync,
 ) -> Result<()> {
-    let chunks = chunks(items);
+    let chunks = chunks(items, options.chunk_bytes());
     let new_bytes: usize = chunks.iter().map(|(_, new_bytes)| new_bytes).sum();
-    let is_large = items.len() >= PARALLEL_PAGES || new_bytes >= PARALLEL_BYTES;
+    let is_large = items.len() >= PARALLEL_PAGES || new_bytes >= options.parallel_bytes();
     // The storage of a chunk of accounts may be much larger than the other chunks of its write.
     let is_shared_out = rayon::current_thread_index().is_some();
     if !(is_large || is_shared_out) || chunks.len() <= 1 {
@@ -220,13 +214,13 @@ fn map_on_all_cores<T: Sync, R: Send + Sync>(items: &[T], map: impl Fn(&T) -> R 
 }
 
 /// Runs of items, each with the size of what it brings.
-fn chunks<T: Work>(mut items: &[T]) -> Vec<(&[T], usize)> {
+fn chunks<T: Work>(mut items: &[T], chunk_bytes: usize) -> Vec<(&[T], usize)> {
     let mut chunks = Vec::new();
     while !items.is_empty() {
         let mut len = 0;
         let mut old_bytes = 0;
         let mut new_bytes = 0;
-        while len < items.len() && old_bytes + new_bytes < CHUNK_BYTES {
+        while len < items.len() && old_bytes + new_bytes < chunk_bytes {
             let (old, new) = items[len].old_and_new_bytes();
             len += 1;
             old_bytes += old;
