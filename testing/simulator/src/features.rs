@@ -101,6 +101,8 @@ pub(crate) enum Feature {
     BusyBlocks,
     /// One tree grows with every block, so that its pages split again and again
     Growth,
+    /// Misdated headers turn up a few roots late, when their signers may have retired
+    LateStrays,
 }
 
 impl Setup {
@@ -221,6 +223,7 @@ impl Setup {
             Feature::Standstills => self.add_standstills(rng),
             Feature::BusyBlocks => self.shape.busy_changes = spread(16..128, rng),
             Feature::Growth => self.shape.growth_leaves = spread(4..64, rng),
+            Feature::LateStrays => self.signers.late_roots = spread(1..8, rng) as usize,
             Feature::Backups => self.add_faults(30, rng, |_| Kind::Backup),
             Feature::WrongClocks => self.add_faults(4, rng, |rng| {
                 Kind::WrongClock(i64::from(spread(100..60_000, rng)) * either(1, -1, rng))

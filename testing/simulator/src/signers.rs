@@ -22,6 +22,8 @@ pub(crate) struct Signers {
     /// Whether they sign headers with impossible times: stray ones, which bad peers pass on, and
     /// now and then a real handover.
     pub(crate) misdate: bool,
+    /// The stray ones are by the validators of up to this many roots ago.
+    pub(crate) late_roots: usize,
     /// The share of their headers that take the place of the one before.
     pub(crate) equivocations: f64,
 }
@@ -29,7 +31,7 @@ pub(crate) struct Signers {
 impl Signers {
     /// One validator who never changes. Signatures would otherwise take most of a run's time.
     pub(crate) const ONE: Self =
-        Self { count: 1, handovers: None, misdate: false, equivocations: 0.0 };
+        Self { count: 1, handovers: None, misdate: false, late_roots: 0, equivocations: 0.0 };
 
     pub(super) fn draw(rng: &mut SeededRng) -> Self {
         let mut signers = Self::ONE;
@@ -56,9 +58,9 @@ pub(crate) fn abuse_keys(
     time: &mut Timeline,
 ) -> Option<(Misbehaviour, TrustedHeader)> {
     let (now_ms, rng) = (time.now_ms(), time.rng());
-    let Signers { handovers, misdate, .. } = setup.signers;
+    let Signers { handovers, misdate, late_roots, .. } = setup.signers;
     if misdate && (handovers.is_none() || rng.random()) {
-        return Some(("headers with impossible times", misdated(chain, now_ms, rng)));
+        return Some(("headers with impossible times", misdated(chain, late_roots, now_ms, rng)));
     }
     // A node whose clock is slow is right to trust them for that much longer.
     let period_ms = (handovers?.1 + setup.clock_error()).as_millis() as u64;
@@ -68,13 +70,15 @@ pub(crate) fn abuse_keys(
     Some(("histories by retired validators", chain.validators().sign(header)))
 }
 
-/// A header by the validators in office, for any number from the newest on, that is dated far ahead.
-fn misdated(chain: &Chain, now_ms: u64, rng: &mut SeededRng) -> TrustedHeader {
+/// A header that is dated far ahead. It is by the signers of a recent one, for any number from that on.
+fn misdated(chain: &Chain, late_roots: usize, now_ms: u64, rng: &mut SeededRng) -> TrustedHeader {
+    let late_roots = if late_roots > 0 { rng.random_range(0..=late_roots) } else { 0 };
+    let real = &chain.headers[chain.headers.len().saturating_sub(late_roots + 1)];
     let header = Header {
-        number: chain.head().number + u64::from(spread(1..2_000, rng)) - 1,
+        number: real.number + u64::from(spread(1..2_000, rng)) - 1,
         timestamp_ms: far_ahead(now_ms, rng),
         root: rng.random::<[u8; 32]>().into(),
-        ..**chain.head()
+        ..**real
     };
     chain.validators().sign_in_epoch(header, false)
 }
