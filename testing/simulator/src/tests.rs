@@ -47,7 +47,9 @@ fn random_networks_keep_every_promise_and_converge() {
 #[test]
 fn networks_with_random_features_keep_every_promise_and_converge() {
     let seeds = if std::env::var_os("CI").is_some() { 0..1_000 } else { 0..400 };
-    let summary = sweep(seeds, None, |seed| simulate(Setup::draw(seed, &[]), false));
+    // These two would double its time, and are left to the next test.
+    let left_out = [Feature::BusyBlocks, Feature::Growth];
+    let summary = sweep(seeds, None, |seed| simulate(Setup::draw(seed, &left_out), false));
     assert_passed(&summary);
     for what in [
         "leaves passed off as hashes",
@@ -60,6 +62,13 @@ fn networks_with_random_features_keep_every_promise_and_converge() {
     ] {
         assert!(summary.tally.0.get(what) > Some(&0), "no run had any {what}");
     }
+}
+
+#[test]
+fn cheap_networks_with_any_features_keep_every_promise_and_converge() {
+    let count = if std::env::var_os("CI").is_some() { 1_000 } else { 400 };
+    let seeds = (1_000..).filter(|seed| Setup::draw(*seed, &[]).is_kept_for_its_cost()).take(count);
+    assert_passed(&sweep(seeds, None, |seed| simulate(Setup::draw(seed, &[]), false)));
 }
 
 #[test]
