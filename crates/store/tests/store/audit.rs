@@ -52,7 +52,8 @@ fn forge(disk: &SimFs, value: &[u8]) {
 #[test]
 fn a_wrong_account_slot_or_code_under_a_valid_checksum_fails_the_audit() {
     let sound = sound_store();
-    sound.open_store(options()).unwrap().audit(|_| {}).unwrap();
+    let audit = sound.open_store(options()).unwrap().audit(|_| {}).unwrap();
+    assert_eq!((audit.accounts, audit.slots), (3, 257));
     for value in [BALANCE, SMALL_TREE_SLOT, LARGE_TREE_SLOT, CODE] {
         let (disk, what) = (sound.copy(), String::from_utf8_lossy(value));
         forge(&disk, value);

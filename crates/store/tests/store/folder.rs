@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options, Store};
 use twox_hash::XxHash3_64;
 
@@ -132,4 +134,23 @@ fn syncing_and_dropping_the_cache_reach_the_kernel() {
     assert!(file.sync().is_err());
     assert!(file.drop_cache().is_err());
     assert!(OsFileSystem.sync_dir(&path).is_err());
+}
+
+#[test]
+fn a_store_of_another_network_is_refused_unless_any_will_do() {
+    let disk = SimFs::default();
+    let open = |network| disk.open_store(Options { network, ..options() }).map(|it| it.network());
+    assert_eq!(open(7), Ok(7));
+    assert_eq!(open(8), Err(Error::OtherNetwork { found: 7, expected: 8 }));
+    assert_eq!(open(0), Ok(7));
+}
+
+/// Even a mark with the same bytes would take the place of the one that the running node writes to.
+#[test]
+fn opening_a_store_that_is_in_use_writes_nothing() {
+    let disk = SimFs::default();
+    let _running = World::sized(0, 3, 0).import(&disk, options());
+    let changes = disk.changes();
+    Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap().close().unwrap();
+    assert_eq!(disk.changes(), changes);
 }

@@ -136,3 +136,14 @@ fn mending_gives_way_to_a_repair_once_it_has_dropped_eight_megabytes_in_all() {
     }
     assert!(matches!(outcomes[..], [Ok(1), Ok(1), Err(Error::Damaged(_))]), "{outcomes:?}");
 }
+
+#[test]
+fn the_records_on_either_side_of_a_bad_one_are_mended_with_it() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    let codes = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 10_000]));
+    store.write(&Proven::from_codes(codes.to_vec())).unwrap();
+    disk.make_unreadable(Path::new("/state/00000001.log"), 5_000..25_000);
+    assert!(store.reader().code(&keccak256(&codes[1])).is_err());
+    assert_eq!(store.mend().unwrap().lost_codes.len(), 3);
+}

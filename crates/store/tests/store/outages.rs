@@ -95,6 +95,19 @@ fn a_repair_that_would_drop_much_stops_and_goes_on_once_those_files_are_deleted(
 }
 
 #[test]
+fn a_repair_of_a_large_store_may_drop_a_sixteenth_of_it() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    for byte in 0..18 {
+        store.write(&Proven::from_codes(vec![Bytes::from(vec![byte; 9 << 20])])).unwrap();
+    }
+    store.close().unwrap();
+    disk.make_unreadable(Path::new("/state/00000002.log"), 1 << 20..2 << 20);
+    let repair = disk.repair_store(Options::default()).unwrap();
+    assert!(repair.has_read_all && repair.lost_bytes / (1 << 20) == 9, "{repair}");
+}
+
+#[test]
 fn the_loss_of_the_last_file_together_with_the_mark_is_not_silent() {
     let (mut world, disk) = (World::sized(0, 3, 0), SimFs::default());
     drop(world.import(&disk, options()));

@@ -1,11 +1,13 @@
 //! Blocks that change more than one write may.
 
+use alloy_primitives::B256;
 use larkspur_chain::Block;
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, Options};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed};
+use crate::layout::with_code;
 use crate::world::{self, World, options};
 
 fn small_writes() -> Options {
@@ -60,4 +62,13 @@ fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_repla
         is_between
     });
     assert!(has_pieces.filter(|is_between| *is_between).count() > 0);
+}
+
+#[test]
+fn a_block_in_pieces_reports_the_debts_of_every_piece() {
+    let (disk, _, _, [mut block]) = before_large_block();
+    block.accounts.insert(0, with_code(B256::ZERO, b"code that the block does not have"));
+    let mut store = disk.open_store(small_writes()).unwrap();
+    let written = store.roll_forward(&[block], Default::default()).unwrap();
+    assert!(written.debts.iter().any(|it| it.account == B256::ZERO && it.debt.is_some()));
 }

@@ -207,6 +207,21 @@ fn a_lost_delta_costs_its_own_changes_and_not_its_page() {
 }
 
 #[test]
+fn the_flat_size_after_a_repair_is_that_of_the_leaves_and_code_that_are_left() {
+    let codes = [1, 2].map(|byte| Bytes::from(vec![byte; 99]));
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    let accounts = vec![with_code(key(1), &codes[0]), with_code(key(2), &codes[1])];
+    commit_block(&mut store, Block { accounts, codes: codes.to_vec() });
+    commit(&mut store, [change(key(3), [key(0)], &[1]), change(key(4), (0..50).map(key), &[2])]);
+    let bytes = store.stored_bytes();
+    drop(store);
+    flip_in(&disk, &codes[0]);
+    disk.repair_store(options()).unwrap();
+    assert_eq!(disk.open_store(options()).unwrap().stored_bytes(), bytes - 99);
+}
+
+#[test]
 fn what_a_repair_dropped_is_not_counted_twice_once_it_is_fetched_again() {
     for loses_snapshot in [false, true] {
         let (world, disk) = (World::new(1), SimFs::default());

@@ -136,5 +136,35 @@ fn an_opening_says_how_many_bytes_of_a_torn_write_it_left_out() {
     let path = Path::new("/state/00000001.log");
     drop(disk.open_store(options()).unwrap());
     disk.replace(path, Some([disk.read(path), vec![7; 100]].concat()));
-    assert_eq!(disk.open_store(options()).unwrap().torn_bytes(), 100);
+    let mut store = disk.open_store(options()).unwrap();
+    assert_eq!(store.torn_bytes(), 100);
+
+    // The log goes on in the next file, and those bytes are never taken for damage.
+    store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
+    store.close().unwrap();
+    assert_eq!(disk.open_store(options()).unwrap().torn_bytes(), 0);
+}
+
+#[test]
+fn a_last_file_that_ends_with_a_commit_but_before_the_mark_is_reported() {
+    let disk = SimFs::default();
+    let path = Path::new("/state/00000001.log");
+    let mut store = disk.open_store(options()).unwrap();
+    let earlier = disk.read(path);
+    store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
+    store.close().unwrap();
+    disk.replace(path, Some(earlier));
+    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn what_a_heal_wrote_before_a_restart_counts_toward_giving_up_the_held_root() {
+    let options = Options { heal_bytes: 5_000, ..options() };
+    let disk = SimFs::default();
+    drop(World::sized(0, 3, 0).import(&disk, options.clone()));
+    for (byte, is_held) in [(1, true), (2, false)] {
+        let mut store = disk.open_store(options.clone()).unwrap();
+        store.write(&Proven::from_codes(vec![vec![byte; 3_000].into()])).unwrap();
+        assert_eq!(store.reader().latest().is_some(), is_held);
+    }
 }

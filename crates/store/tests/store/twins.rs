@@ -90,17 +90,24 @@ fn a_file_of_a_twin_is_not_replayed() {
     assert_noticed(live, read_all);
 }
 
-/// Our next write replaces its one page, so the root is right. Only the chain of commits shows that
-/// our code is missing.
+/// Our next write is too large for a delta and replaces its one page, so the root is right.
+/// Only the chain of commits shows that our code is missing.
 #[test]
 fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_replayed() {
-    let live = |mut store: Store, byte| {
-        let code = Bytes::from(vec![byte; 3_000]);
+    // Each opening writes a file of its own, and these are too small for a snapshot.
+    let open = |disk: &SimFs| disk.open_store(Options::default());
+    let ours = SimFs::default();
+    commit(&mut open(&ours).unwrap(), [change(key(0), [], &[])]);
+    let twin = ours.copy();
+    for (disk, byte) in [(&ours, 1), (&twin, 2)] {
+        let code = Bytes::from(vec![byte; 99]);
         let accounts = vec![with_code(key(1), &code)];
-        commit_block(&mut store, Block { accounts, codes: vec![code] });
-        commit(&mut store, [change(key(2), [], &[])]);
-    };
-    assert_noticed(live, read_all);
+        commit_block(&mut open(disk).unwrap(), Block { accounts, codes: vec![code] });
+    }
+    commit(&mut open(&ours).unwrap(), (2..20).map(|account| change(key(account), [], &[])));
+    let path = Path::new("/state/00000002.log");
+    ours.replace(path, Some(twin.read(path)));
+    assert!(matches!(open(&ours), Err(Error::Damaged(why)) if why.contains("another store")));
 }
 
 /// It has our hash and our base's, so it reads right. But replay goes by the place that it names.
