@@ -88,6 +88,11 @@ impl SnapshotSchedule {
         garbage_bytes > self.last.bytes + writer.options().file_bytes
     }
 
+    /// Whether the next snapshot lacks only its last step, which a clone is holding up.
+    pub(super) fn waits_for_clone(&self) -> bool {
+        self.draft.as_ref().is_some_and(SnapshotDraft::has_all_pages)
+    }
+
     /// Writes about `bytes` of the next snapshot.
     pub(super) fn step(&mut self, writer: &Writer, bytes: u64) -> Result<()> {
         self.step_as(writer, bytes, writer.meta(), writer.debts())
