@@ -348,12 +348,12 @@ The 29 claims above still apply. These promises had no check from outside, and n
 | Reads are refused while two headers for one number are fresh | Three nodes, of which one is shown the second header. They must then go on. |
 | Peers that hold back the ends of their replies do not stop a node | Two relays of six. Only the end of the join is demanded, not its time. |
 | A power cut during a direct append loses nothing that was claimed | A state of 110 MB. Eight cuts, each when the joiner is seen to have a file open with `O_DIRECT`. One of its three peers lies. |
-| No valid block stops a node, at the protocol's limits either | The deepest trees, the largest code, the most codes, blocks of nearly 8 MiB, and no account at all. Four blocks are applied in pieces, with a power cut in each. |
+| No valid block stops a node, at the protocol's limits either | The deepest trees, the largest code, the most codes, blocks of nearly 8 MiB, and no account at all. Four blocks are applied in pieces, with a power cut during or just after each. |
 
 The first four are new claims, which makes 33. Only the first has been seen to fail, by a forged event. The check now takes about five minutes and 3 GB.
 
 **Still not checked from outside:** discovery and who is kept as a peer; how much bad peers can slow a node; reorganisations under a root source; a heal too large to keep its root;
-a moment of read errors; a twin's files; SIGHUP; block filters; a network file without a trust period; and all of interop.md. The lab, the simulator or `make interop` has each.
+a moment of read errors; a twin's files; SIGHUP; block filters; a network file without a trust period; and all of interop.md.
 
 ### The runs
 
