@@ -146,4 +146,5 @@ A charge would also fall on every honest server that crashes in the middle of a 
 
 The crawl, its schedule and the peer manager were run as in `discovery/tests.rs`, but in larger networks. A third of the servers, each in its own subnet,
 answer with each other's records only. They became about 70% of a joiner's peers in networks of 10,000 and more. A joiner now
-[asks for nodes by subnet](first-subnets.md), and they get their third.
+[asks for nodes by subnet](first-subnets.md), and they get their third. That fix was attacked in turn, and [does not hold](first-subnets.md#left) in the largest
+networks against a gang that calls on every honest node first.

@@ -381,12 +381,14 @@ Reviewed against `bd1c435`, by someone who wrote neither version. Renamings and 
 | test | as strict? |
 |---|---|
 | `joiners_get_in_and_stay_although_idle_sybils…` | **Looser, restored,** together with the rule that it tests. Its joiners had been allowed to wait for a rotation. |
-| The simulator's bound on the disk | **Both.** It lost its factor of two, but every seed gained an allowance for the index. **Restored** for blocks that change little, and capped at the old factor for the others; 1,445 seeds pass. |
+| The simulator's bound on the disk | **Both.** It lost its factor of two, but every seed gained an allowance for the index. It is now capped at the old factor. For blocks that change little it was taken back, until a new seed showed that pages of 4 kB need part of it. **That part stays looser:** the index beyond half of the slack. |
 | The same, for a write that is larger than the slack | **Looser, tightened.** store.md names that exception. But any large file was excused, and now only one of the log is. |
-| The simulator's check of lost blocks | **Both.** Blocks behind a missing one and true blocks from bad peers now count. Those that were never verified, or that damage or a misdated header took, no longer do; promise 3 covers none of them. |
-| The simulator's backups | **Looser,** in one case: a node that is not synced, on a full disk, with its mark lost, cannot be backed up. It fails with an error. Left. |
+| The simulator's check of lost blocks | **Both.** Blocks behind a missing one and true blocks from bad peers now count. Those that were never verified, or that damage, a misdated header or a second header for their number took, no longer do. No stop caused those losses, but a stop in the same run can now hide behind them. |
+| The simulator's backups | **Looser,** in one case: a node on a full disk, with its mark lost, cannot be backed up. The command fails, and operating.md now says so. |
 | The simulator's I/O faults and few places; the store's fuzzer on unreadable files; the lab's lag, and its pace on one core | Stricter. The earlier loosenings are taken back. |
 | `the_last_sibling_of_a_branch…` | Stricter. By its author's account the old one had come to pass without the fix. |
 | The peer manager's inbound slots; `peers_that_do_not_read…` | Yes. A joiner admits fewer, so the second needs more slots for the same twenty peers. |
 | The tests of small tasks going to three peers, of their budget, and of the allowance for late answers | Gone with [what they tested](fewer-mechanisms.md#deleted). |
+| `a_file_of_a_twin_that_differs_only_in_its_code…` | Yes. It stages one case, and demands the reason too. |
+| The lab, on several machines, measures folders once a second and not four times | **Looser** there for a short peak. On one machine it is unchanged. |
 | The verifier's oracle | Stricter: it also checks which leaves lie under each subtree. |
