@@ -80,3 +80,50 @@ impl Equivocations {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const FRESHNESS: Freshness = Freshness(Duration::from_millis(10));
+
+    /// A header of number zero, which is made at this time.
+    fn header(timestamp_ms: u64) -> TrustedHeader {
+        let header = Header { timestamp_ms, ..Header::default() };
+        TrustedHeader::vouched(header, header.hash())
+    }
+
+    fn between(first_ms: u64, second_ms: u64) -> Equivocation {
+        Equivocation { first: header(first_ms), second: header(second_ms) }
+    }
+
+    #[test]
+    fn an_equivocation_of_two_fresh_headers_is_live_until_both_are_stale() {
+        for equivocation in [between(100, 105), between(105, 100)] {
+            let mut seen = Equivocations::default();
+            seen.add(&equivocation, FRESHNESS, 105);
+            assert_eq!(seen.live(FRESHNESS, 115), Some(&equivocation));
+            assert_eq!(seen.live(FRESHNESS, 116), None);
+        }
+    }
+
+    #[test]
+    fn an_equivocation_with_a_stale_header_is_counted_and_is_not_live() {
+        for equivocation in [between(50, 100), between(100, 50)] {
+            let mut seen = Equivocations::default();
+            seen.add(&equivocation, FRESHNESS, 100);
+            assert_eq!((seen.count(), seen.latest()), (1, Some(&equivocation)));
+            assert_eq!(seen.live(FRESHNESS, 100), None);
+        }
+    }
+
+    #[test]
+    fn an_equivocation_is_new_unless_both_of_its_headers_have_been_seen_in_one() {
+        let mut seen = Equivocations::default();
+        let are_new = [(1, 2), (2, 1), (1, 3), (2, 3)]
+            .map(|(first_ms, second_ms)| seen.add(&between(first_ms, second_ms), FRESHNESS, 0));
+        assert_eq!(are_new, [true, false, true, false]);
+    }
+}

@@ -141,3 +141,77 @@ impl ChainReader {
         self.snapshot.read().is_abandoned(header, unix_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use alloy_primitives::B256;
+    use larkspur_chain::{Header, Network, SecretKey, address_of};
+
+    use super::*;
+
+    fn key() -> SecretKey {
+        SecretKey::from_secret_bytes([1; 32]).unwrap()
+    }
+
+    fn network() -> Network {
+        let network = Network::parse("id = 0\nroot_interval = '1s'\nretained_roots = 8").unwrap();
+        Network { validators: vec![address_of(&key())], ..network }
+    }
+
+    fn signed(header: Header) -> TrustedHeader {
+        network().trust(SignedHeader::sign(header, &[key()])).unwrap()
+    }
+
+    /// Headers 0 to 5. All are fresh at time zero.
+    fn chain() -> Vec<TrustedHeader> {
+        let next = |parent: &Header| Some(parent.child(0, B256::ZERO, &[]));
+        std::iter::successors(Some(Header::default()), next).take(6).map(signed).collect()
+    }
+
+    fn reader(heard: &[TrustedHeader]) -> ChainReader {
+        let freshness = Freshness(Duration::from_secs(8));
+        let mut headers = Headers::new(8, freshness);
+        for header in heard {
+            headers.insert_signed(header.clone(), 0);
+        }
+        let validators = ValidatorHistory::new(Arc::new(network()));
+        let equivocations = Equivocations::default();
+        let snapshot = Snapshot { headers, validators, equivocations, unix_ms: 0 };
+        ChainReader::new(Blocks::default(), freshness, snapshot)
+    }
+
+    #[test]
+    fn a_held_header_is_an_ancestor_only_if_parent_hashes_lead_to_it() {
+        let chain = chain();
+        let pick = |numbers: &[usize]| Vec::from_iter(numbers.iter().map(|at| chain[*at].clone()));
+        let held = pick(&[0, 1, 3, 4, 5]);
+        assert_eq!(reader(&chain).ancestors(&chain[4], held.clone()), pick(&[0, 1, 3]));
+        // Nothing bridges the gap at header 2.
+        assert_eq!(reader(&[]).ancestors(&chain[4], held.clone()), pick(&[3]));
+        let other = [signed(Header { root: B256::repeat_byte(1), ..*chain[2] })];
+        assert_eq!(reader(&other).ancestors(&chain[4], held), pick(&[3]));
+        assert_eq!(reader(&chain).ancestors(&chain[3], other.into()), []);
+    }
+
+    #[test]
+    fn a_header_of_validators_whom_the_file_rules_out_is_abandoned_unless_it_is_below_the_head() {
+        let chain = chain();
+        let reader = reader(&chain[..4]);
+        assert!(chain.iter().all(|header| !reader.is_abandoned(header, 0)));
+        for (number, is_abandoned) in [(2, false), (3, true), (4, true)] {
+            let header = Header { number, epoch: 1, ..Header::default() };
+            let ruled_out = TrustedHeader::vouched(header, header.hash());
+            assert_eq!(reader.is_abandoned(&ruled_out, 0), is_abandoned, "{number}");
+        }
+    }
+
+    #[test]
+    fn a_known_header_is_not_checked_again_only_if_it_has_the_same_signatures() {
+        let chain = chain();
+        let reader = reader(&chain);
+        assert_eq!(reader.known_header(chain[1].signed()).as_ref(), Some(&chain[1]));
+        assert_eq!(reader.known_header(&SignedHeader::sign(*chain[1], &[])), None);
+    }
+}
