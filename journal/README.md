@@ -86,6 +86,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Hashing by the depths at which keys part](hashing-by-depth.md)
 - [Ten gigabits: one write for many replies, packed on all cores, past the page cache](ten-gigabits.md)
 - [A range goes straight into its records, and the writer does not wait to be helped](straight-into-records.md)
+- [On a fast link, half of a joiner's memory is the allocator's](a-joiners-memory.md)
 - [Pages in a log, under the top of the trie in memory](pages-in-a-log.md)
 - [Held roots are read by undoing, so that replaced records are garbage at once](held-roots-by-undo.md)
 - [A heal over a held root is provisional](provisional-heals.md)
@@ -108,6 +109,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md) (partly replaced)
+- [A leaf costs a server about 120 ns, and nothing small brings that to 80](serving-cost.md)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly replaced)
 - [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly replaced)
 - [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md) (partly replaced)
