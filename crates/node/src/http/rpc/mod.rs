@@ -43,6 +43,7 @@ pub(super) use self::source::StateSource;
 use super::listener::Caller;
 use super::site::Site;
 use crate::VERSION;
+use crate::allocator::release_spare_memory;
 
 /// Room for the largest block in hex, and a mebibyte for its header and the call around them.
 pub(super) const MAX_REQUEST_BYTES: u32 = 2 * MAX_BLOCK_BYTES as u32 + (1 << 20);
@@ -206,7 +207,14 @@ fn bind<Context: Send + Sync + ?Sized + 'static>(
                 let started = Instant::now();
                 let answer = match waits {
                     Waits::No => run(),
-                    Waits::Yes => spawn_blocking(run).await.unwrap_or(Err(Error::Interrupted)),
+                    Waits::Yes => {
+                        let run_and_release = move || {
+                            let answer = run();
+                            release_spare_memory();
+                            answer
+                        };
+                        spawn_blocking(run_and_release).await.unwrap_or(Err(Error::Interrupted))
+                    }
                 };
                 metrics.record(name, answer.as_ref().err(), started.elapsed());
                 answer.map_err(ErrorObjectOwned::from)
