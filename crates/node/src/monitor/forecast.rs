@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Phase, Progress, Status};
+use crate::{Phase, Progress, Reason, Status};
 
 /// The part of a join that is set aside for healing until healing itself can be measured.
 const HEAL_SHARE: f64 = 0.02;
@@ -220,6 +220,8 @@ impl Forecast {
                 Some(pass) => Some(pass.seconds_left()),
                 None => Some(self.pace.seconds * HEAL_SHARE).filter(|seconds| *seconds > 0.0),
             },
+            // That takes as long as reading the whole store, and the reason shows its progress.
+            Phase::Follow if matches!(status.reason, Reason::CheckingFiles { .. }) => None,
             // What remains is at most a window of blocks, which takes moments.
             Phase::Follow => Some(0.0),
         }
@@ -275,7 +277,7 @@ fn is_open(status: &Status) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Cell, Reason};
+    use crate::Cell;
 
     /// A join of 100 MB, observed once a second.
     #[derive(Default)]
@@ -385,6 +387,15 @@ mod tests {
         assert_eq!(join.forecast.seconds_left(&join.status), None);
         join.download(1, 1_000_000);
         join.assert_left(51.0);
+    }
+
+    #[test]
+    fn a_complete_node_that_is_checking_its_files_does_not_say_that_no_time_is_left() {
+        let mut join = Join::default();
+        join.run(1, Reason::CheckingFiles { percent: 4 }, |it| it.phase = Phase::Follow);
+        assert_eq!(join.forecast.seconds_left(&join.status), None);
+        join.run(1, Reason::CatchingUp, |_| {});
+        assert_eq!(join.forecast.seconds_left(&join.status), Some(0.0));
     }
 
     #[test]
