@@ -60,7 +60,7 @@ const THIN: Length =
 const RESTARTED: Length =
     Length { name: "restarted", retained_roots: 64, honest_have_blocks: false, ..LONG };
 
-/// What a following node does is the same for any size of state.
+/// A join that costs nearly nothing, and in which no peer can stand out.
 const FOLLOWING_ACCOUNTS: u32 = 300;
 
 /// A join may take this many times as long as it does without the gang, and this much more.
@@ -112,8 +112,15 @@ pub(super) struct NetworkShape {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Goal {
-    Join { length: Length, limit: Limit, roll_forward: RollForward },
-    Follow,
+    Join {
+        length: Length,
+        limit: Limit,
+        roll_forward: RollForward,
+    },
+    /// Following, after a join of so many accounts.
+    Follow {
+        accounts: u32,
+    },
 }
 
 /// Which links limit a join.
@@ -147,13 +154,16 @@ impl Course {
         }
         let (limit, roll_forward) = (Limit::Downlink, RollForward::Always);
         courses.push(course(Goal::Join { length: RESTARTED, limit, roll_forward }, Arc::default()));
-        courses.push(course(Goal::Follow, Arc::default()));
+        for accounts in [FOLLOWING_ACCOUNTS, SHORT.accounts] {
+            courses.push(course(Goal::Follow { accounts }, Arc::default()));
+        }
         courses
     }
 
     pub(super) fn name(&self) -> String {
         let Goal::Join { length, limit, roll_forward } = self.goal else {
-            return "follow".into();
+            let is_bare = self.goal == Goal::Follow { accounts: FOLLOWING_ACCOUNTS };
+            return if is_bare { "follow" } else { "tenure" }.into();
         };
         let rolling = if roll_forward == RollForward::Never { "heal" } else { "roll" };
         format!("{}-{limit:?}-{rolling}", length.name).to_lowercase()
@@ -172,7 +182,7 @@ impl Course {
         match self.goal {
             _ if self.network.gang * 2 > self.network.honest => self.network.limit,
             Goal::Join { .. } => self.baseline().mul_f64(ALLOWED_FACTOR) + ALLOWED_EXTRA,
-            Goal::Follow => ROOT_INTERVAL * ALLOWED_LAG_ROOTS,
+            Goal::Follow { .. } => ROOT_INTERVAL * ALLOWED_LAG_ROOTS,
         }
     }
 
@@ -186,7 +196,7 @@ impl Course {
     ) -> Result<Duration, Violation> {
         let chain = self.chain.get_or_init(|| self.record());
         let mut setup = self.setup(chain.first_bytes, strategy, seed);
-        if self.goal == Goal::Follow {
+        if matches!(self.goal, Goal::Follow { .. }) {
             setup.gang.wait_until_following();
         }
         let (start, chain) = (setup.joiners[0], chain.replay(&setup));
@@ -196,7 +206,7 @@ impl Course {
             world.step()?;
         }
         match self.goal {
-            Goal::Follow if world.now() < deadline => longest_lag(&mut world),
+            Goal::Follow { .. } if world.now() < deadline => longest_lag(&mut world),
             _ => Ok(world.now().min(deadline) - start),
         }
     }
@@ -262,7 +272,7 @@ impl Course {
     fn shape(&self) -> Shape {
         let accounts = match self.goal {
             Goal::Join { length, .. } => length.accounts * self.network.scale,
-            Goal::Follow => FOLLOWING_ACCOUNTS,
+            Goal::Follow { accounts } => accounts,
         };
         Shape {
             accounts,
