@@ -1,5 +1,7 @@
 //! Space comes back: replaced pages, destroyed storage, and code that nothing names.
 
+use std::collections::BTreeSet;
+
 use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
@@ -9,6 +11,7 @@ use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree};
 
 use crate::crashes::is_log;
+use crate::layout;
 use crate::world::{self, World, options};
 
 /// Lets every root that is held now expire, and all maintenance finish.
@@ -449,5 +452,34 @@ fn a_held_root_reads_its_own_slots_after_its_contract_is_destroyed_made_again_an
     }
     for state in states {
         state.assert_read_by(&store.reader().at(&state.root()).unwrap());
+    }
+}
+
+#[test]
+fn room_is_kept_for_blocks_as_large_as_the_recent_ones() {
+    let disk = SimFs::default();
+    let options = Options {
+        retained_roots: 1,
+        file_bytes: 16_000,
+        slack_bytes: 16_000,
+        ..Options::default()
+    };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    let tree = |account, byte| {
+        layout::change(layout::key(account), (0..400).map(layout::key), &[byte; 32])
+    };
+    // No write is larger than those that follow: one file with the whole state could not be moved.
+    for first in (0..100).step_by(5) {
+        layout::commit(&mut store, (first..first + 5).map(|account| tree(account, 1)));
+    }
+    let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
+    for round in 2..250 {
+        let accounts = BTreeSet::from_iter(
+            (0..6).map(|at| u64::from(layout::key(u64::from(round) * 6 + at)[0]) % 100),
+        );
+        let (_, moments) = disk.record(|| {
+            layout::commit(&mut store, accounts.iter().map(|account| tree(*account, round)))
+        });
+        assert!(moments.iter().all(|moment| moment.used_bytes() <= limit_bytes), "block {round}");
     }
 }

@@ -168,3 +168,16 @@ fn what_a_heal_wrote_before_a_restart_counts_toward_giving_up_the_held_root() {
         assert_eq!(store.reader().latest().is_some(), is_held);
     }
 }
+
+/// No later commit is there to show that one is missing.
+#[test]
+fn the_loss_of_the_last_file_with_a_write_is_reported_though_an_empty_one_follows_it() {
+    let disk = SimFs::default();
+    World::sized(0, 60, 200).import(&disk, options()).close().unwrap();
+    assert!(disk.files().contains(&"/state/index".into()));
+    let mut store = disk.open_store(options()).unwrap();
+    store.write(&Proven::from_codes(vec![vec![1; 3_000].into()])).unwrap();
+    store.close().unwrap();
+    disk.replace(&disk.files().into_iter().filter(|it| is_log(it)).nth_back(1).unwrap(), None);
+    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
+}
