@@ -53,8 +53,8 @@ struct State {
     /// What is charged for the queues, and for the batch that is being written.
     queued_bytes: usize,
     writing_bytes: usize,
-    /// Whoever was told that there is no room.
-    waiter: Option<Waker>,
+    /// All who were told that there is no room, each once. Blocks and state are served by different threads.
+    waiters: Vec<Waker>,
     closed: bool,
     final_bytes: Option<FinalBytes>,
 }
@@ -113,8 +113,8 @@ impl Outbox {
         // If the next answer is made while the last is written, a fast link is not idle in between.
         let writing_bytes = if has_spare_memory { 0 } else { state.writing_bytes };
         let has_room = state.queued_bytes + writing_bytes < ROOM_BYTES;
-        if !has_room {
-            state.waiter = Some(waker.clone());
+        if !has_room && state.waiters.iter().all(|waiter| waiter.data() != waker.data()) {
+            state.waiters.push(waker.clone());
         }
         has_room
     }
@@ -166,12 +166,11 @@ impl Outbox {
 }
 
 fn wake_if_drained(mut state: MutexGuard<'_, State>) {
-    if state.queued_bytes < ROOM_BYTES
-        && let Some(waiter) = state.waiter.take()
-    {
-        // It may take a lock under which `has_room` is called.
+    if state.queued_bytes < ROOM_BYTES {
+        let waiters = std::mem::take(&mut state.waiters);
+        // They may take a lock under which `has_room` is called.
         drop(state);
-        waiter.wake();
+        waiters.into_iter().for_each(Waker::wake);
     }
 }
 
@@ -185,6 +184,15 @@ mod tests {
     use super::*;
     use crate::limits::Budgets;
     use crate::rlpx::PONG;
+
+    #[derive(Default)]
+    struct Flag(AtomicBool);
+
+    impl Wake for Flag {
+        fn wake(self: Arc<Self>) {
+            self.0.store(true, Relaxed);
+        }
+    }
 
     fn outbox() -> Outbox {
         Outbox::new(Budgets::new(usize::MAX).open(Host::of([10, 0, 0, 1].into())))
@@ -213,13 +221,6 @@ mod tests {
 
     #[test]
     fn whoever_found_no_room_is_woken_as_the_last_reply_is_taken_and_when_it_is_written() {
-        #[derive(Default)]
-        struct Flag(AtomicBool);
-        impl Wake for Flag {
-            fn wake(self: Arc<Self>) {
-                self.0.store(true, Relaxed);
-            }
-        }
         let (outbox, woken) = (outbox(), Arc::<Flag>::default());
         let waker = Waker::from(woken.clone());
         (20..22).for_each(|id| outbox.push(Priority::Bulk, reply(id)));
@@ -231,6 +232,18 @@ mod tests {
         assert!(!outbox.has_room(false, &waker));
         outbox.written(charges);
         assert!(woken.0.load(Relaxed) && outbox.has_room(false, &waker));
+    }
+
+    #[test]
+    fn two_who_found_no_room_are_both_woken_and_asking_again_takes_no_memory() {
+        let (outbox, flags) = (outbox(), [(); 2].map(|()| Arc::<Flag>::default()));
+        outbox.push(Priority::Bulk, reply(20));
+        for flag in flags.iter().cycle().take(10) {
+            assert!(!outbox.has_room(true, &Waker::from(flag.clone())));
+        }
+        assert!(flags.iter().all(|flag| Arc::strong_count(flag) == 2));
+        next_ids(&outbox);
+        assert!(flags.iter().all(|flag| flag.0.load(Relaxed)));
     }
 
     #[test]
