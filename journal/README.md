@@ -95,6 +95,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [One bound on the data folder, which the cleaner enforces](a-bound-on-the-disk.md)
 - [Each special case of the store was switched off and measured](fewer-mechanisms-in-the-store.md)
 - [From 76 ms a root to 44: where a change's time went](cost-of-a-change.md)
+- [Following: the allocator keeps its memory between roots, and the rest is flat](following-what-is-left.md)
 - [Following for less: one buffer, fewer wake-ups, and prefetching late](following-for-less.md) (partly replaced)
 - [Pages are cut by size, and hashes are kept apart from them](pages-cut-by-size.md) (replaced)
 - [Pages stay at 8 KB, and small subtrees at 128 leaves](page-size.md) (replaced)

@@ -96,3 +96,20 @@ Answers from a quarter of the way on, four a second. A miss is one that is off b
 | five of 50 joiners on 18 servers (half of `crowd.toml`) | -45% to +70% | 9 of 523 |
 
 The price is that a range is shown often: for about half of the answers in a join of under a minute, and three quarters in a crowd.
+
+## Measured again
+
+`scripts/bench` now counts the misses too, as `estimate_misses`. One run each, on four shared cores:
+
+| | error of the one figure | misses |
+|---|---|--:|
+| `giant.toml` | -23% to +2% | 0 of 249 |
+| `churn.toml`; `gang.toml` | -1% to +9% | 0 of 1,085 |
+| `returning.toml` | -15% to +2% | 0 of 85 |
+| `standard:restart --scale 0.1`, killed three times | -28% to +1% | 0 of 68 |
+| eleven of 33 joiners on 13 servers (a third of `crowd.toml`), by a script of the same rule | -45% to +70% | 4 of 515 |
+
+The four misses were one joiner's last seconds, in which it finished about a second before the start of its range.
+
+A complete node said "0s left" for as long as it checked its files after an unclean stop, which takes 37 s at production's size. It now gives no estimate there,
+and its reason has the share that is done.
