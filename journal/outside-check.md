@@ -392,3 +392,13 @@ Reviewed against `bd1c435`, by someone who wrote neither version. Renamings and 
 | `a_file_of_a_twin_that_differs_only_in_its_code…` | Yes. It stages one case, and demands the reason too. |
 | The lab, on several machines, measures folders once a second and not four times | **Looser** there for a short peak. On one machine it is unchanged. |
 | The verifier's oracle | Stricter: it also checks which leaves lie under each subtree. |
+
+A second reader, who had written none of them either, went over the changes since `461cd64`, those to this check included.
+
+| test | as strict? |
+|---|---|
+| `a_crowd_stays_neither…`, in discovery | **Looser, restored.** Its joiners had been given 30 s in place of 20. With 20 it passed 40 times of 40. |
+| The simulator's bound on memory | **Looser, tightened.** It had wrongly left heals out, and then allowed for one at all times. Now it does so only during a heal. |
+| The simulator's excuse for blocks that went with the mark | **Looser, tightened.** The end of the log must now have been lost too. |
+| This check's 2 s, after a power cut | **Slightly looser.** It misses a loss that is smaller than what recent blocks removed: at most 4.5 kB in six crashes, where a write has 420 kB. |
+| This check's story of the deleted sibling | Yes. But such blocks no longer reach that defect, so the store's own test is what guards against it. |

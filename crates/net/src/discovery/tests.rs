@@ -127,8 +127,8 @@ impl Network {
         std::iter::once(own).chain(listed).collect()
     }
 
-    /// The peers that a joiner has after thirty seconds. Two of its six bootnodes are bad.
-    fn join(&self) -> Vec<IpAddr> {
+    /// The peers that a joiner has after so many `seconds`. Two of its six bootnodes are bad.
+    fn join(&self, seconds: u64) -> Vec<IpAddr> {
         let (local, bootnodes) = (NodeId::random(), &self.servers[..6]);
         let mut manager = PeerManager::new(local.raw().into(), SLOTS, true, None, rand::random());
         let order = manager.order();
@@ -139,7 +139,8 @@ impl Network {
         let mut advertised = advertised.iter().cycle();
         let mut heard: Vec<_> = bootnodes.iter().map(|node| Node::clone(node)).collect();
         let mut dialled = Vec::new();
-        for now in (0..120).map(|tick| SEARCHING_TICK * tick) {
+        let ticks = (0..).map(|tick| SEARCHING_TICK * tick);
+        for now in ticks.take_while(|now| now.as_secs() < seconds) {
             for node in heard.drain(..) {
                 manager.on_discovered(now, node.discovered().unwrap());
                 crawl.insert(node.queryable().unwrap());
@@ -169,7 +170,7 @@ impl Network {
 
     /// The gang's share of the peers of so many `joiners`.
     fn bad_share(&self, joiners: usize) -> f64 {
-        let peers = (0..joiners).flat_map(|_| self.join());
+        let peers = (0..joiners).flat_map(|_| self.join(30));
         peers.filter(|ip| is_bad(*ip)).count() as f64 / (joiners * SLOTS) as f64
     }
 }
@@ -177,7 +178,7 @@ impl Network {
 #[test]
 fn a_crowd_stays_neither_with_the_servers_that_are_listed_first_nor_with_a_clique() {
     let network = Network::new(400, Trick::None);
-    let peers: Vec<_> = (0..24).flat_map(|_| network.join()).collect();
+    let peers: Vec<_> = (0..24).flat_map(|_| network.join(20)).collect();
 
     let mut joiners = HashMap::<_, usize>::new();
     peers.iter().filter(|ip| !is_bad(**ip)).for_each(|ip| *joiners.entry(ip).or_default() += 1);

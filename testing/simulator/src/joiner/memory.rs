@@ -28,6 +28,8 @@ pub(super) struct Weights {
     pub(super) engine: usize,
     pub(super) store: usize,
     pub(super) network: usize,
+    /// Whether the store may have been keeping what it takes to undo a heal.
+    pub(super) is_healing: bool,
 }
 
 pub(super) fn is_within_bound(weights: Weights, setup: &Setup, chain: &Chain) -> Verdict {
@@ -40,8 +42,9 @@ pub(super) fn is_within_bound(weights: Weights, setup: &Setup, chain: &Chain) ->
     // Pages are at least half full on the whole. Keys in a clump have a branch for each shared nibble.
     let depth = 1 + (64.0 * setup.shape.clustered) as usize;
     let index_bytes = flat_bytes * 2 / setup.store.page_bytes * depth * BRANCH_BYTES;
+    let heal_bytes = if weights.is_healing { setup.store.heal_bytes } else { 0 };
     // The limits are passed by at most one write, which may replace all of the state.
-    let undo_bytes = setup.store.history_bytes + setup.store.heal_bytes + flat_bytes;
+    let undo_bytes = setup.store.history_bytes + heal_bytes + flat_bytes;
     let undone_bytes = (index_bytes * setup.store.retained_roots as usize).min(UNDONE_BYTES);
     let store = undo_bytes + headers_bytes + index_bytes + undone_bytes;
 

@@ -344,7 +344,8 @@ impl Joiner {
             }
         }
         // Without the mark, damage to the end of the log is taken for a torn write.
-        if is_opened && had_rot && process.store().is_some_and(Store::has_lost_mark) {
+        let has_lost_tail = |store: &Store| store.has_lost_mark() && store.torn_bytes() > 0;
+        if is_opened && had_rot && process.store().is_some_and(has_lost_tail) {
             self.refetch.on_data_destroyed();
         }
         if is_opened { self.check(env, |watch, it, env| watch.on_opened(it, env)) } else { Ok(()) }

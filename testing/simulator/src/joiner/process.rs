@@ -95,12 +95,13 @@ impl Process {
 
     /// Ends it.
     pub(super) fn weigh(self) -> Weights {
+        let is_healing = self.store().is_none_or(|store| store.head().is_none());
         let Self { engine, supervisor, trust, network, access, inbox, pool, opening, .. } = self;
         // Messages that wait for the engine have a budget of their own.
         drop(inbox);
         let network = network.weigh();
         let engine = weigh((engine, trust, pool, opening));
-        Weights { engine, store: weigh((supervisor, access)), network }
+        Weights { engine, store: weigh((supervisor, access)), network, is_healing }
     }
 
     pub(super) fn engine(&self) -> &Engine {
