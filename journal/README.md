@@ -126,6 +126,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Two costs of serving that only small machines showed](cold-disks-and-old-roots.md) (replaced)
 - [Blocks do not wait behind ranges](blocks-before-ranges.md)
 - [A crowd is spread by dialling the nearest nodes first](spreading-a-crowd.md) (replaced)
+- [A crowd is spread by drawing its peers again, and by a quota for each](spreading-a-download.md)
 
 ### Running a node
 

@@ -26,6 +26,15 @@
 | `direct`, two cores | `460b1f0` | 322 | 347 | 1.035 | 61.1% |  |  |
 | `forty` | `460b1f0` | 299 | 306 | 0.941 | 99.1% | 16% |  |
 | `forty-healing` | `460b1f0` | 346 | 374 | 1.149 | 99.5% | 18% |  |
+| eight peers to a core, 20 machines | `461cd64`, with the quota | 317 | 388 | 1.193 | 98.2% | 19% | The slowest had a full core, and 20% of steal. |
+| the same, 16 machines | `f14885d`, with that and `2cd0519` | 303 | 313 | 0.961 | 93.0% | 19% | One slow machine had 44% timely, and the others 97.5% or more. Not audited. |
+| `direct`, one core | `5538146`, with `5ec953b` and the quota | 315 | 326 | 0.970 | 86.3% | | |
+| `large`, one core, 170 machines | `376bb10` | 454 | 534 | 1.640 | 32.8% | 36% | Every serving core was full. |
+| `forty` | `376bb10` | 297 | 308 | 0.946 | 100% | 14% | |
+| `forty` | `376bb10` | 297 | 299 | 0.920 | 99.6% | 14% | |
+| `forty` | `376bb10` | 297 | 306 | 0.939 | 100% | 14% | |
+| `forty-healing` | `376bb10` | 331 | 353 | 1.086 | 100% | 14% | |
+| `outages`, one core | `56929b8` | | | | 27.6% | 44% | Stopped after 400 s, with no join ended. No promise broken; at most 64 MB fetched again. |
 
 ## What came of them
 
@@ -53,13 +62,32 @@ changes there; it was not run again. On `forty` the share went back to 99.2%, wh
 dials all the time, a joiner's network thread took 13% of the core, against 4 to 8% on forty machines; rounds and handshakes led its profile. A round is now followed by a pause of a hundred times what it took, within 20 to 250 ms. The large run could not be repeated, so
 the gain is not measured.
 
-## Left as it is
+## Eight to a core, a second time
 
-- **The crowd is not spread**, and the larger the network the less: the busiest tenth sent 17% among 92 peers, 24% among 184, and 55% among 1,312. Dialling only part of the slots until discovery
-  has made a few lookups is the thing to try.
-- **With these bad peers the pivot rarely advances.** It waits for 95% of the votes, or half a window. The slowest joiners of `most` used two pivots, and held over 500 MB.
-- **The slowest joiner is out of processor**, and no one function is to blame: hashing and checking take 26% of the core, the writer 25%, and the network and the engine 11 to 17%. The largest single item outside
-  keccak is 2.5% in one hash table of the writer, probably the look-up of each contract's code.
+Following had become cheaper, and on 16 and 20 machines eight peers nearly fitted one core. **The wrong guess was that this would hold on 170.** There the median machine lost 16% to
+steal and not 10, and the few percent that had been spare were gone. We chose one core because the same machine time then pays for more machines. It left none for a second try with two.
+
+**Bad peers held the pivot back by half a window.** It waits for 95% of the votes, and these peers never let it have them. The slowest joiner on 20 machines used four pivots, and spent its last 17 s
+applying blocks. Now it waits for at most 16 roots. In virtual time (`larkspur-lab ideal`, with the peers of `forty`) a join behind 12 Mbit/s at `--scale 0.03` went from 0.998 to 0.970. One from uplinks of 1 Mbit/s
+at `--scale 0.05`, where a peer that is left idle costs most, went from 1.212 to 1.218. In `forty` the slower joiners now use 20 to 30 pivots.
+
+**The lab asks less.** It polled `/ready` fifty times a second all through a join, and now does so only near the end. With the node's HTTP thread that took 4% of a joiner's core, and takes 2.
+
+**A root's time is spent applying it.** By the request logs of 16 machines, half of the nodes had been sent a block 144 ms after it was signed. The median node had applied it after 1.17 s, since all eight of a machine do so at once.
+
+| tried, and dropped | |
+|---|---|
+| A time slice of 100 ms for the store's writer, of 0.3 ms for the threads that pass blocks on, and both; by turns in one run. | The median root took 1.22, 1.20 and 1.19 s, against 1.22. |
+| Every write of over 128 KiB of ranges past the page cache, whose new pages took 6 to 11% of a joiner's core. | Three joiners each way took the same processor time, relative to their verifying: 1% less. The writer saved what the appending threads and later reads cost. |
+| Bad peers that work out each block before its header comes, so as not to compete with honest nodes. | Not measured. It would make the test easier, and not the node better. |
+
+## Still open
+
+- **An overloaded network stays overloaded.** After the faults of `outages` on one core, 101 of 123 honest peers were still catching up, mostly with 70 to 96 peers each. One that follows has 20 to 30.
+  The network thread, the engine, the relay and the tunnel took about 30% of the core, the writers a quarter, and serving under 1%, on the three machines that were sampled. A node that has its next block and only waits for its own writer gains nothing from more peers,
+  so not dialling then is the thing to try. It was not built, since dialling when behind is also [the way out of an eclipse](../docs/design/bound.md#who-is-kept-as-a-peer). Whether the
+  shorter wait for the pivot hurts when so many servers lag is not known either.
+- **Eight peers on two cores** have not been run with this code, so [the spreading of a crowd](spreading-a-download.md) has not been seen in a large network that had time to spare.
 
 ## The runs of the first engine
 

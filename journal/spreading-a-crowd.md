@@ -1,6 +1,7 @@
 # A crowd is spread by dialling the nearest nodes first
 
-**Status: replaced.** Nodes are now dialled [in random order, and swapped now and then](tenure-and-waste.md#who-is-kept). The allowance
+**Status: replaced.** Nodes are now dialled [in random order, and swapped now and then](tenure-and-waste.md#who-is-kept), and
+[a crowd draws its peers again](spreading-a-download.md). The allowance
 for late replies in the last section [is gone too](fewer-mechanisms.md#deleted).
 
 **Problem.** Every joiner hears first of the same few dozen nodes, those in the bootnodes' tables, and it

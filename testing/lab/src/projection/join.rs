@@ -12,9 +12,9 @@ const PACKED_AWAY_BYTES: f64 = 5.1;
 /// How long one core takes for a byte of ranges, with its network and its disk.
 const RANGE_SECONDS: f64 = 24.7e-9;
 /// How long a byte of healing takes. More cores get no credit: that was not measured at this size.
-const HEAL_SECONDS: f64 = 1120e-9;
+const HEAL_SECONDS: f64 = 850e-9;
 /// What a heal receives for a changed leaf, for each level of the tree that it shares with no other.
-const LEVEL_BYTES: f64 = 115.0;
+const LEVEL_BYTES: f64 = 82.0;
 /// The size of a changed leaf in a block, and how long it takes to apply.
 const CHANGE_BYTES: f64 = 79.0;
 const CHANGE_SECONDS: f64 = 85e-6;
