@@ -110,7 +110,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Ranges leave out what the receiver can derive, and code is compressed](sending-less.md)
 - [Two lark/1 nodes leave RLPx's frames for AES-GCM](frames-gcm.md)
 - [Serving is shared by cost, and a cost is more than bytes](serving-fairly.md) (partly replaced)
-- [A leaf costs a server about 120 ns, and nothing small brings that to 80](serving-cost.md)
+- [A leaf costs a server 120 to 150 ns, and nothing small brings that to 80](serving-cost.md)
 - [Who is connected is one ranking, and one rule for giving way](peers-roster.md) (partly replaced)
 - [A newcomer displaces a peer of the most crowded subnet](slots-by-subnet.md) (partly replaced)
 - [Rank earns no tenure, and each peer has an allowance for waste](tenure-and-waste.md) (partly replaced)

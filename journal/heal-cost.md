@@ -1,7 +1,7 @@
 # What a heal of 63 roots costs, and what is left
 
 **Status: partly replaced.** The first part is about healing node by node on RocksDB, which gave way to [diffs](healing-by-diffs.md)
-and [pages in a log](pages-in-a-log.md). The last section is of those.
+and [pages in a log](pages-in-a-log.md). The last section is of those; [later figures](serving-cost.md#the-heal-in-make-bench-geth) are elsewhere.
 
 **Problem.** The first `make bench-geth` healed 63 roots (172,000 changed leaves, 75 MB of nodes) in
 7 s on 12 to 14 CPU seconds, as much as the whole join. Twenty times faster than geth is about 2 s.

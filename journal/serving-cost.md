@@ -1,4 +1,4 @@
-# A leaf costs a server about 120 ns, and nothing small brings that to 80
+# A leaf costs a server 120 to 150 ns, and nothing small brings that to 80
 
 **Status: stands.** The aim is missed.
 
@@ -41,7 +41,14 @@ But it sends a tenth more bytes, so it could only be a second encoding, chosen w
 a second decoder of what strangers send, and a way to send a delta and the changes since an old root. At 120 ns one core fills a link of
 2.9 Gbit/s, and a whole join of 1.5 billion leaves costs all its servers together three minutes of one core. We do not think that is worth a second format.
 
-## The heal in that benchmark
+## One server showed a defect that fifty had hidden
+
+To measure one server we had it fill a joiner's link alone, and half of those joins took 10 to 14 s where the rest took 7.6. We blamed the disk, and then the lab's relay.
+But every socket was empty. A peer's outbox remembered one thread that waited for room, and the threads that serve state overwrote the one that serves blocks. So a
+request for a block was not answered until another came, from anyone. The joiner took its only peer to be late, and sent it one request at a time. The outbox now
+remembers all who wait, and eight joins took 7.5 to 8.6 s.
+
+## The heal in `make bench-geth`
 
 A fast download goes past the page cache, so the heal after it read each page from the device, one at a time in each job. A job now asks for all
 of its pages first. And a subtree is sketched leaf by leaf up to 15 leaves, where it was 16: a full branch of the index is then known to have more, and no page is read to count them.
