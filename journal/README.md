@@ -149,6 +149,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The promises, checked from outside](outside-check.md)
 - [A review of the store, the engine and the driver](review-of-the-core.md) (replaced)
 - [The tests of the promises were made to fail](planted-bugs.md)
+- [Mutants of the verifier, header trust, the store's recovery and readiness](mutants.md)
 - [The store, crashed at every call and harmed in every record](crashing-the-store.md) (partly replaced)
 - [No block, and no moment of read errors, may cost a store](one-fault-on-every-node.md)
 - [A bad page is mended where it is, and files are checked in the order of the disk](mending.md)
