@@ -357,15 +357,17 @@ a moment of read errors; a twin's files; SIGHUP; block filters; a network file w
 
 ### The runs
 
-On 24 cores of a shared machine, at a load of about 100. Each run draws new random faults.
+On 24 cores of a shared machine, at a load of 50 to 130. Each run draws new random faults.
 
 | at | calls recorded | faults | result |
 |---|--:|--:|---|
 | `461cd64` | 253,177 | 618 | All 29 claims held. |
 | `5538146` | 373,632 | 677 | 31 of 33. Both failures were the check's own, as below. |
 | with those two mended | 302,318 | 661 | 32 of 33. The new block of 131,072 codes changed no account, so two blocks had one root, and the judge took it for expired a block early. That block now changes one. |
+| `ca179bd` | | | No verdict. Other work filled the machine's own disk, and the record could not be written. |
+| **`d9a7d37`, after the last fixes** | 314,302 | 622 | **All 33 held,** with 242 power cuts, 85 kills and 196 altered messages. The oldest data lost in a crash was 822 ms old. |
 
-No read, root or answer to a peer was wrong in any of them.
+No read, root or answer to a peer was wrong in any that was judged.
 
 - **A write seemed to have waited 3.0 s to be durable.** The check infers that from `stored_bytes`, which had been 1,223,773 for that long and was 1,219,747 after the power cut.
   But blocks that roll a download forward can shrink the store, and a range that follows at once hides that from `/status`. The record cannot prove that this happened. So a build that logs each write was
@@ -400,5 +402,5 @@ A second reader, who had written none of them either, went over the changes sinc
 | `a_crowd_stays_neither…`, in discovery | **Looser, restored.** Its joiners had been given 30 s in place of 20. With 20 it passed 40 times of 40. |
 | The simulator's bound on memory | **Looser, tightened.** It had wrongly left heals out, and then allowed for one at all times. Now it does so only during a heal. |
 | The simulator's excuse for blocks that went with the mark | **Looser, tightened.** The end of the log must now have been lost too. |
-| This check's 2 s, after a power cut | **Slightly looser.** It misses a loss that is smaller than what recent blocks removed: at most 4.5 kB in six crashes, where a write has 420 kB. |
+| This check's 2 s, after a power cut | **Slightly looser.** It misses a loss that is smaller than what recent blocks removed: at most 25 kB in twelve crashes, where a write has 420 kB. |
 | This check's story of the deleted sibling | Yes. But such blocks no longer reach that defect, so the store's own test is what guards against it. |
