@@ -143,6 +143,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [What our checks missed, round by round](what-the-checks-missed.md)
 - [The simulator: small, awkward states, and checks that were made to fail](simulator.md) (partly replaced)
 - [Each seed draws its own features, and the simulator runs the node's own policy](swarm.md) (partly replaced)
+- [Cheap seeds, and what the sweep finds when a fix is taken out](trusting-the-sweep.md)
 - [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)

@@ -1,7 +1,8 @@
 # Each seed draws its own features, and the simulator runs the node's own policy
 
 **Status: partly replaced.** The design stands. The first two "Wrong guesses" loosened checks after seeds had failed. Both checks have
-been restored, and the node fixed: see [what our checks missed](what-the-checks-missed.md#checks-that-were-loosened).
+been restored, and the node fixed: see [what our checks missed](what-the-checks-missed.md#checks-that-were-loosened). The budgets now run in the simulator too, and
+[the fixes were taken out again](trusting-the-sweep.md) with fewer misses.
 
 **Problem.** The simulator passed 200,000 seeds on code that one valid block could crash. Every serious defect that a review
 then found lay between two features that no seed had together (a root source set the validators to one; handovers excluded wrong

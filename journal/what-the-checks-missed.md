@@ -49,6 +49,7 @@ The rebuilt simulator and the store's fuzzer found seven new defects by themselv
 | A block that waited for an earlier one [was not durable in time](waiting-blocks.md). | the simulator | It was seen, and then exempted from the check. | Such blocks are saved, and the exemption is gone. |
 
 We also took the second round's fixes out again, one at a time. [Five were not found](swarm.md#each-fix-was-taken-out-again) in the minutes that each was given.
+[A second attempt](trusting-the-sweep.md) found those, and showed two more holes: no simulated write was cut into chunks, and one regression test could no longer fail.
 
 ## Checks that were loosened
 

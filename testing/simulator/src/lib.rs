@@ -49,7 +49,7 @@ pub struct Args {
     #[arg(long)]
     jobs: Option<usize>,
     /// Skip seeds by chance, the more often the longer they would take. About a fifth are left, and each
-    /// of those takes a fifth of the usual time.
+    /// of those takes about an eighth of the usual time.
     #[arg(long)]
     favour_cheap: bool,
     /// Run only the seeds that draw all of these features.
