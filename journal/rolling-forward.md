@@ -41,7 +41,7 @@ a checkpoint saves them like any other block that waits. On four shared cores:
 | at `1eaf856` | 11.0 s | |
 | after the heal | 11.3, 11.6 and 11.9 s | 0.47 s |
 | once the pass has only storage left: the blocks then delay its last round trips | 11.3 s | 0.15 s |
-| throughout the pass: **chosen** | 11.0 s | 0.10 s |
+| throughout the pass: **chosen** | 11.0 s; 10.9 and 10.7 s at commit `209071c` | 0.10 s |
 
 The price is that the file of waiting blocks is written again for each new one, up to 8 MiB.
 
