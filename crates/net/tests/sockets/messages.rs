@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, PING, PONG};
 use larkspur_net::{Config, Error, NetworkHandle, random_key};
-use larkspur_wire::{Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, eth};
+use larkspur_wire::{Floor, Gossip, MAX_MESSAGE_BYTES, Protocol, Raw, Reputation, eth};
 
 use crate::support::{Client, Node, config, pair, reply, until};
 
@@ -61,6 +61,21 @@ fn an_eth_peer_gets_our_latest_status_first_and_empty_answers() {
     client.send_raw(&message(5, &[0xc2, 9, 0xc0]));
     assert_eq!(client.raw(), message(6, &[0xc2, 9, 0xc0]));
     node.connected();
+}
+
+#[test]
+fn eth_messages_draw_on_the_allowance_too() {
+    let node = Node::start(Config { eth: Some(ETH), unasked: Some(Floor::LEAST), ..config() });
+    let _useful = Client::in_subnet(1, &node);
+    node.network.report_peer(node.connected().0, Reputation::Useful);
+    let mut client = Client::connect(&node, &random_key(), &[Protocol::Eth, Protocol::Snap]);
+    client.raw();
+    client.send_raw(&ETH.encode(72));
+    node.connected();
+
+    let payload = vec![0; Floor::LEAST.burst_bytes + 1].into();
+    client.send_raw(&Raw { protocol: Protocol::Eth, code: 2, payload });
+    assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
 }
 
 #[test]
