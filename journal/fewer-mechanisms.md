@@ -26,7 +26,6 @@ so smaller figures are noise. These joins have infinitely fast processors, so th
 | A good reply only halves a peer's failures. | Noise. |
 | Nothing waits for a task that no idle peer could take. | No change. [The rule on common blocks](#two-finds-that-were-left) covers the gang that it was for. |
 | A gap of up to 1.25 requests is taken whole; rank is by a quarter of a request. | Noise. |
-| A subnet that has had no slot lately takes an idle peer's at once. | Not timed again. It [let joiners past](slots-by-subnet.md) 300 subnets of sybils that asked for nothing, and one request in 30 s defeated it. Joiners now wait for a rotation there too. |
 | Gossip costs 25 times as much of the processor's budget as a request. | Not timed. The allowance has limited the size of gossip since. |
 
 ## Kept
@@ -40,6 +39,7 @@ so smaller figures are noise. These joins have infinitely fast processors, so th
 | Duplicates wait while our link is full. | A join of 4.5 s takes 5.7 s. With one average in place of its two, 5.0 s. |
 | Requests shrink toward the end. | A join of 6.3 s takes 8.6 s. |
 | A request goes out 100 ms before the last is due. | A returning node is 10% slower. |
+| A subnet that has had no slot lately takes an idle peer's at once. | It was deleted, and put back: joiners then [lose the race](slots-by-subnet.md) against 300 subnets of sybils that ask for nothing. |
 | A peer is late by its own speed, and a task by the reference peer's. | With one timer, noise, also with peers of very different speeds. But fast peers could then make slow honest ones count as useless, and so win their slots. |
 | The pivot advances only with 95% of the votes. | Up to 4% slower. |
 | A retry is cut to the usual size; nothing waits for a task after three rounds. | Noise here. Each limits a gang that a search once found, or a bad majority. |
@@ -54,12 +54,32 @@ where the ban is waived. A request has three timers: the deadline, its peer's ow
 | commit `1eaf856` | 7,862; 94 | 8,882; 156 | 16,744; 250 |
 | commit `bd1c435`, before this | 9,383; 125 | 9,341; 152 | 18,724; 277 |
 | commit `567ecdf`, after it | 9,455; 109 | 9,444; 151 | 18,899; 260 |
+| commit `376bb10`, after [a second pass](#a-second-pass) | 9,689; 107 | 10,158; 141 | 19,847; 248 |
 
 The constants are counted by `git grep -E 'const [A-Z_0-9]+: ([ui][0-9]+|usize|f64|Duration)'`. The deletions took about 300 lines, and other work added more
-meanwhile. **The aim, to be below the first row, was missed.**
+meanwhile. The constants are now just below the first row. **The lines are not: they have grown by a fifth.**
 
 **Wrong guess.** We expected the two rules for proofs on slow links to be one too many, and the timers to be harmless. The first pair add up, and it was a timer that cost most:
 on a shared slow link every reply is late, so it had ranges fetched twice. Three other rules existed only to excuse honest peers for that.
+
+## A second pass
+
+Other work had brought the constants back up to 275. These went, and were judged by the tests and [the attacks](../docs/results/attacks.md), not one by one.
+
+| deleted | |
+|---|---|
+| A synced node keeps its surplus peers for 10 s. | It applied only while slots were free. |
+| A least time between rounds of dialling. | The pause is already a hundred times the last round's cost. |
+| An overdrawn peer is still asked for blocks. | It could answer each request after its timeout with junk, for ever. |
+| Discovery prefers recent nodes, and asks for thin buckets. | [A clique absorbed it.](first-subnets.md) |
+| A separate size of a frame for the allowance. | A message is charged what it takes in memory. |
+
+The rest were merged. There is one back-off for dials, host names and dial-backs; one size for tables of nodes, and one for tables of addresses; one limit for
+sockets without a slot, and one for what an unproven sender may send. A slow dial, a short connection and a starving node's least stay share one time, and so do
+an inbound peer's turn and any peer's least stay. One size of a small reply serves three rules.
+
+Sending a late block to two peers at most would have saved two more. It was built and dropped: against the gangs that withhold blocks, a follower waited 0.6 to 1.0 s
+in place of 0.3 to 0.8 (`larkspur-lab replay --course follow`, one seed).
 
 ## Replies far larger than was asked for
 

@@ -1,8 +1,7 @@
 # A newcomer displaces a peer of the most crowded subnet
 
 **Status: partly replaced.** Displacing from the most crowded subnet stands. Swapping the slowest peers, and a subnet's memory of its
-bad servers, gave way to [random swaps](tenure-and-waste.md#who-is-kept). The first turn for a new subnet ("More subnets than slots")
-[was removed](fewer-mechanisms.md#deleted).
+bad servers, gave way to [random swaps](tenure-and-waste.md#who-is-kept).
 
 **Problem.** Three addresses held all 138 inbound slots of a server, and none of five joiners got in until they left. And
 220 identities on one address, answering rightly at 1 kB a second, held all 150 slots of a joiner, which had 7% of the state
