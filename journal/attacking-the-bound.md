@@ -127,8 +127,9 @@ On real sockets, with the relays of `testing/outside/`: a state of 9 MB, `--down
 | hold back the last byte of each answer, and let go together every 3 s | 55.3, 55.8 |
 | dial in, send 90 kB of a message, hang up, and dial again | **82.1, 84.6** |
 
-Held-back answers stay within a quarter plus 3 s. The unfinished messages do not, since no allowance is charged for them. That is **left**, and [stated](../docs/design/bound.md#what-it-does-not-cover).
-A charge would also fall on every honest server that crashes in the middle of a reply. And it would stop nobody: on a real link, bytes that are sent to the listening port have used the link before any rule can see them.
+Held-back answers stay within a quarter plus 3 s. The unfinished messages do not, since no allowance was charged for them.
+We first left that, because a charge would also fall on an honest server that crashes in the middle of a reply. But the attack needs to dial us. So now a peer that dialled us and hangs up
+is charged for the part that it sent, and its address waits as for any other junk. A test on sockets shows the wait; **the join above was not timed again.** A plain flood of the port [remains](../docs/design/bound.md#what-it-does-not-cover).
 
 ### What held in the second attack
 

@@ -77,6 +77,11 @@ async fn run(hub: Arc<Hub>, established: Established) {
     if matches!(end, ConnectionError::Breach(_)) {
         hub.report_peer(peer, Reputation::Liar);
     }
+    // Whoever dials us can hang up just before the end of a message, and dial again. A peer that we
+    // dialled is spared, since we set the pace of that, and an honest server may crash during a reply.
+    if handle.info.inbound && matches!(end, ConnectionError::Socket(_)) {
+        hub.note(|manager, now| manager.on_unasked(now, peer, reader.unfinished_bytes())).ok();
+    }
     let has_lied = handle.has_lied.load(Ordering::SeqCst);
     if has_lied || matches!(end, ConnectionError::Overdrawn) {
         handle.budget.charge_offence();

@@ -69,7 +69,7 @@ fn split(hub: &Arc<Hub>, host: Host, stream: TcpStream) -> io::Result<(Source, S
     let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     let ((read, write), traffic) = (stream.into_split(), Arc::<Traffic>::default());
     let half = BufReader::with_capacity(READ_BUFFER_BYTES, read);
-    let source = Source { half, hub: hub.clone(), traffic: traffic.clone() };
+    let source = Source { half, hub: hub.clone(), traffic: traffic.clone(), unfinished_bytes: 0 };
     Ok((source, Sink { half: write, hub: hub.clone(), host, traffic }))
 }
 
@@ -92,6 +92,7 @@ impl Reader {
         let mut memory = budget.charge_memory(self.opener.wants());
         traffic.pause_for(budget.memory_within_limit()).await;
         let body = self.source.read(self.opener.wants()).await?;
+        self.source.unfinished_bytes = 0;
         // Decompressing allocates before it is charged. Waiting again means that the limit is passed
         // by at most one message for each thread, however many bodies end at once.
         traffic.pause_for(budget.memory_within_limit()).await;
@@ -108,6 +109,11 @@ impl Reader {
     pub(super) async fn drain(self) -> io::Result<u64> {
         let mut rest = self.source.half.take(MAX_DRAINED_BYTES);
         tokio::io::copy_buf(&mut rest, &mut tokio::io::sink()).await
+    }
+
+    /// How much has arrived of a frame that is not complete.
+    pub(super) fn unfinished_bytes(&self) -> usize {
+        self.source.unfinished_bytes
     }
 
     pub(super) fn budget(&self) -> Arc<PeerBudget> {
@@ -150,6 +156,8 @@ struct Source {
     half: BufReader<OwnedReadHalf>,
     hub: Arc<Hub>,
     traffic: Arc<Traffic>,
+    /// What has been read since the end of the last frame.
+    unfinished_bytes: usize,
 }
 
 impl Source {
@@ -161,6 +169,7 @@ impl Source {
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
+            self.unfinished_bytes += read;
             self.traffic.count_received(read);
             self.traffic.pause_for(self.hub.download.pay(read)).await;
         }

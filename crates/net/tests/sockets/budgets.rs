@@ -2,7 +2,7 @@
 //! loopback subnets, which only Linux has without setting them up.
 
 use std::io::{Read, Write};
-use std::net::IpAddr;
+use std::net::{IpAddr, Shutdown};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -131,6 +131,23 @@ fn junk_and_requests_to_a_node_that_has_nothing_cost_the_slot_and_the_next_hands
         again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
         assert!(again.read(&mut [0]).is_err());
     }
+}
+
+#[test]
+fn hanging_up_just_before_the_end_of_a_message_costs_the_next_handshake_too() {
+    let (node, _useful) = node_with_allowance(config());
+    let junk: Vec<u8> = (0..90_000).map(|_| rand::random()).collect();
+    let (mut client, mut sealed) = (Client::in_subnet(2, &node), Vec::new());
+    node.connected();
+    client.sealer.seal(UNUSED_ID, &junk, &mut sealed);
+    client.stream.write_all(&sealed[..sealed.len() - 1]).unwrap();
+    client.stream.shutdown(Shutdown::Write).unwrap();
+    node.disconnected();
+
+    let mut again = socket_from([127, 0, 2, 1], &node);
+    again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
+    again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    assert!(again.read(&mut [0]).is_err());
 }
 
 #[test]
