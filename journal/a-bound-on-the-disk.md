@@ -123,3 +123,9 @@ to free gigabytes, to spare a large store an excess of a percent or two for a fe
 
 The last made the store take 937 ms a block in place of 510. Neither reaches the setting, and either would apply to every join as well, so they are left to an operator who wants them.
 Working out a block in pieces would close this. It was [built later](attacking-the-bound.md#a-small-block-that-rewrites-every-page), for blocks that are far worse. At the default setting, blocks of 95,000 changes peaked at 733 MB.
+
+## `aged.toml` again
+
+At commit `461cd64`, on a Xeon whose other work slowed the chain to 29,781 roots, it passed: 121 backups, 38 power cuts, 343,762 reads checked, and a largest folder of 128 MiB and 1.31 times the flat size.
+No honest peer had over 209 MB of memory. A run at `2062ea2` ended after 33 minutes, when other work filled the machine's disk. Until then nothing was wrong, and the untouched server had had
+at most 200 MB in the first twenty minutes and 198 after them. It has not been run whole since blocks are applied in pieces.
