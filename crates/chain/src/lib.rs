@@ -16,4 +16,4 @@ pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};
 pub use network::{Epoch, EthChain, Genesis, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;
 pub use trust::{TrustedHeader, Untrusted};
-pub use validators::{Distrust, Equivocation, ValidatorHistory};
+pub use validators::{Distrust, Equivocation, ValidatorHistory, Verdict};

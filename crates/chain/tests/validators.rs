@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur_chain::{
-    Distrust, Equivocation, Header, Network, SecretKey, SignedHeader, Untrusted, ValidatorHistory,
-    address_of,
+    Distrust, Equivocation, Header, Network, SecretKey, SignedHeader, TrustedHeader, Untrusted,
+    ValidatorHistory, Verdict, address_of,
 };
 
 /// The trust period. In these tests header `n` is made at time `n`, and one key is a whole set.
@@ -234,4 +234,58 @@ fn a_file_that_names_other_validators_for_the_oldest_recorded_epoch_overrules_th
     let history = restored(&history(network(), &chain()), other);
     assert_eq!(history.newest_epoch(), 0);
     assert!(history.verify(chain()[0].clone(), 60).is_err());
+}
+
+/// `signed` as a store gives it back, whoever has signed it.
+fn on_disk(signed: &SignedHeader, signer: u8) -> TrustedHeader {
+    let Header { epoch: number, handover, .. } = signed.header;
+    let epoch = Some(larkspur_chain::Epoch { number, handover, timestamp_ms: 0 });
+    let file = Network { validators: vec![address_of(&key(signer))], epoch, ..network() };
+    file.trust(signed.clone()).unwrap()
+}
+
+#[test]
+fn a_header_on_disk_is_vouched_for_once_the_handovers_before_it_are_known() {
+    let chain = chain();
+    let head = on_disk(&chain[2], 3);
+    let verdicts = [0, 1, 2].map(|known| history(network(), &chain[..known]).verdict(&head));
+    assert_eq!(verdicts, [Verdict::Unknown, Verdict::Unknown, Verdict::Vouched]);
+    assert_eq!(history(network(), &chain).verdict(&on_disk(&chain[0], 1)), Verdict::Vouched);
+    assert_eq!(history(network().without_validators(), &[]).verdict(&head), Verdict::Unknown);
+}
+
+#[test]
+fn a_header_on_disk_is_contradicted_by_other_keys_another_handover_or_the_end_of_its_epoch() {
+    let known = history(network(), &chain());
+    let other_handover = header(Header::default(), 10, 1, Some(9));
+    for (signed, signer) in [
+        (header(Header::default(), 5, 9, None), 9),
+        (header(Header::default(), 11, 1, None), 1),
+        (header(other_handover.header, 11, 2, None), 2),
+        (other_handover, 1),
+    ] {
+        assert_eq!(known.verdict(&on_disk(&signed, signer)), Verdict::Contradicted);
+    }
+    let other_network = history(Network { id: 1, ..network() }, &[]);
+    assert_eq!(other_network.verdict(&on_disk(&chain()[0], 1)), Verdict::Contradicted);
+}
+
+#[test]
+fn a_restarted_network_vouches_for_no_earlier_header_but_the_one_that_it_goes_on_from() {
+    let [before, last, after] = [4, 5, 6].map(|number| header(Header::default(), number, 1, None));
+    let restarted = history(network().restarted(&last.header, network().validators, 60), &[]);
+    let verdicts = [before, last, after].map(|signed| restarted.verdict(&on_disk(&signed, 1)));
+    assert_eq!(verdicts, [Verdict::Unknown, Verdict::Vouched, Verdict::Unknown]);
+}
+
+#[test]
+fn the_unsigned_first_header_is_vouched_for_if_the_genesis_names_its_root() {
+    let genesis = larkspur_chain::Genesis::new(0, 0, B256::repeat_byte(1));
+    let history = history(Network { genesis: Some(genesis), ..network() }, &[]);
+    let verdicts = [1, 2].map(|byte| {
+        let root = B256::repeat_byte(byte);
+        let header = Header { genesis: genesis.hash, root, ..Header::default() };
+        history.verdict(&TrustedHeader::vouched(header, header.hash()))
+    });
+    assert_eq!(verdicts, [Verdict::Vouched, Verdict::Unknown]);
 }

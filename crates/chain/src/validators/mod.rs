@@ -9,12 +9,15 @@
 //! Validators' clocks can be wrong, and anybody can replay what they once signed. So a header's time
 //! counts only if it is not in the future, and never takes back what is already known.
 
+mod verdict;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::{Address, B256};
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 
+pub use self::verdict::Verdict;
 use crate::{Epoch, Header, Network, SignedHeader, TrustedHeader, Untrusted};
 
 /// Two headers that the same validators signed, and that cannot both be in one chain.

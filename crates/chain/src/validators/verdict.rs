@@ -1,0 +1,55 @@
+//! What the network file, and the handovers since, say of the header that is on a node's own disk.
+//!
+//! That header was trusted once, but perhaps under another file. The clock and the trust period play
+//! no part here: being old contradicts nothing.
+
+use super::{ValidatorHistory, is_past};
+use crate::{Genesis, TrustedHeader};
+
+/// Whether a header on our disk belongs to the chain that the network file names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The file names it, or validators who descend from the file have signed it.
+    Vouched,
+    /// It cannot be in that chain.
+    Contradicted,
+    /// Nothing that is known so far decides it.
+    Unknown,
+}
+
+impl ValidatorHistory {
+    /// Judges a header that is on our disk. Its signatures are checked again, which takes up to a
+    /// few milliseconds.
+    pub fn verdict(&self, header: &TrustedHeader) -> Verdict {
+        if self.network.validators.is_empty() || header.is_from_root_source() {
+            return Verdict::Unknown;
+        }
+        if self.network.check_chain(header).is_err() {
+            return Verdict::Contradicted;
+        }
+        let file = self.network.epoch();
+        if header.signed().header.hash() == file.handover {
+            return Verdict::Vouched;
+        }
+        if header.epoch < file.number {
+            return Verdict::Unknown;
+        }
+        if !header.is_signed() {
+            let genesis = Genesis::new(header.network, header.timestamp_ms, header.root);
+            let is_first = header.number == 0 && genesis.hash == header.genesis;
+            return if is_first { Verdict::Vouched } else { Verdict::Unknown };
+        }
+        let Some((handover, validators)) = self.known.validators(header.epoch) else {
+            return Verdict::Unknown;
+        };
+        let is_past_the_end =
+            self.known.end_of(header.epoch).is_some_and(|end| is_past(end, header));
+        if handover != header.handover
+            || is_past_the_end
+            || TrustedHeader::verify(header.signed().clone(), validators).is_err()
+        {
+            return Verdict::Contradicted;
+        }
+        Verdict::Vouched
+    }
+}
