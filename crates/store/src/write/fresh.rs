@@ -138,7 +138,8 @@ impl<'a> FreshPages<'a> {
 }
 
 /// The contracts among the accounts `at` these indexes of the one edit of `target`. Nothing, if the
-/// store has slots for any key there, or if a contract comes with other storage than all of its own.
+/// store has slots or an orphan for any key there, or if a contract comes with other storage than all
+/// of its own.
 fn find_contracts<'a>(
     planner: &Planner<'_>,
     target: &Target<'a>,
@@ -148,6 +149,11 @@ fn find_contracts<'a>(
     let leaves = target.edits[0].leaves;
     let next_tree = planner.index.trees(Tree::Storage(span.first)).next();
     if next_tree.is_some_and(|(tree, _)| tree <= Tree::Storage(span.last)) {
+        return None;
+    }
+    // An orphan may have lost its pages too, and must still be taken off the list.
+    let next_orphan = planner.orphans.partition_point(|account| *account < span.first);
+    if planner.orphans.get(next_orphan).is_some_and(|account| *account <= span.last) {
         return None;
     }
     let mut edits = target.storage.iter().peekable();

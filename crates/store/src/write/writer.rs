@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use alloy_primitives::map::B256Set;
-use larkspur_trie::{Path, Tree};
+use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 
 use super::changes::{Changes, HeldCopy, PageChange};
 use super::flat::flat_bytes_of_pages;
@@ -259,7 +259,17 @@ impl Writer {
     }
 
     /// Adds the deletion of all orphaned storage to `changes`, and updates `meta` to match.
+    ///
+    /// This comes after the test of completeness, so it must not be able to make that untrue. If an
+    /// account names one of those trees, the list is wrong, and a repair has to make it again.
     pub(crate) fn drop_orphans(&self, meta: &mut Meta, changes: &mut Changes) -> Result<()> {
+        let view = self.view();
+        let mut cursor = view.cursor();
+        for key in &meta.orphans {
+            if cursor.account(key)?.is_some_and(|account| account.storage_root != EMPTY_ROOT) {
+                return Err(Error::Damaged(format!("account {key} names slots that are orphaned")));
+            }
+        }
         let index = self.shared.index.read();
         let mut pages = Vec::new();
         for tree in meta.orphans.drain(..).map(Tree::Storage) {
@@ -288,5 +298,32 @@ impl Writer {
         self.shared.log.remove(number)?;
         self.space.remove(number);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use alloy_primitives::{B256, U256};
+    use larkspur_trie::EMPTY_CODE;
+
+    use super::*;
+    use crate::files::Folder;
+    use crate::{OsFileSystem, Store, recovery};
+
+    #[test]
+    fn storage_that_an_account_names_is_never_dropped_as_an_orphans() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut store = Store::open(dir.path(), Options::default()).unwrap();
+        let mut import = store.import();
+        import.slot(B256::ZERO, B256::ZERO, &[1]).unwrap();
+        import.account(B256::ZERO, 0, U256::ZERO, EMPTY_CODE).unwrap();
+        import.finish().unwrap();
+        store.close().unwrap();
+
+        let folder = Folder::new(Arc::new(OsFileSystem), dir.path());
+        let writer = recovery::open(&folder, Options::default()).unwrap().writer;
+        let mut meta = Meta { orphans: vec![B256::ZERO], ..writer.meta().clone() };
+        let dropped = writer.drop_orphans(&mut meta, &mut Changes::default());
+        assert!(matches!(dropped, Err(Error::Damaged(_))), "{dropped:?}");
     }
 }

@@ -79,6 +79,14 @@ impl Contents {
         self.unsynced.push((offset, bytes.into()));
     }
 
+    pub(crate) fn flip_bit(&mut self, offset: usize) {
+        for bytes in [&mut self.bytes, &mut self.synced] {
+            if let Some(byte) = Arc::make_mut(bytes).get_mut(offset) {
+                *byte ^= 1;
+            }
+        }
+    }
+
     pub(crate) fn sync(&mut self) {
         for (offset, bytes) in self.unsynced.drain(..) {
             overwrite(Arc::make_mut(&mut self.synced), offset, &bytes);

@@ -198,6 +198,11 @@ impl SimFs {
         self.with_file(path, |contents| contents.unreadable = bytes);
     }
 
+    /// Flips a bit in place, so that whoever has the file open, or a link to it, meets that.
+    pub fn flip_bit(&self, path: &Path, offset: usize) {
+        self.with_file(path, |contents| contents.flip_bit(offset));
+    }
+
     /// Durably gives a name a file of its own with these bytes, or removes it.
     pub fn replace(&self, path: &Path, bytes: Option<Vec<u8>>) {
         let disk = &mut self.0.lock().disk;

@@ -59,22 +59,42 @@ impl StoreFile {
         Self { header: std::array::from_fn(|word| u64::from_le_bytes(words[word])), records }
     }
 
+    /// The records of a file that may be torn or damaged, up to the first length that is wrong.
+    /// Those that fail their checksum are left out.
+    pub fn sound_records(disk: &SimFs, path: &Path) -> Vec<Record> {
+        let (bytes, mut records, mut start) = (disk.read(path), Vec::new(), HEADER_BYTES);
+        let Some(salt) = bytes.as_chunks().0.get(2).copied() else { return records };
+        while let Some(len) = bytes.get(start..).and_then(|rest| rest.first_chunk()) {
+            let at = start..start + u32::from_le_bytes(*len) as usize;
+            let Some(payload) = bytes.get(at.start + FRAME_BYTES..at.end) else { break };
+            start = at.end;
+            let frame = frame(u64::from_le_bytes(salt), path, at.start, payload);
+            if bytes[at.clone()].starts_with(&frame) {
+                records.push(Record { payload: payload.to_vec(), at });
+            }
+        }
+        records
+    }
+
     /// Puts it at `path`, with valid checksums.
     pub fn write(&self, disk: &SimFs, path: &Path) {
-        let number: u64 = path.file_stem().and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0);
         let mut bytes = self.header.map(u64::to_le_bytes).concat();
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         for Record { payload, .. } in &self.records {
-            let seed = self.header[2] ^ (number << 32 | bytes.len() as u64);
-            let len = ((FRAME_BYTES + payload.len()) as u32).to_le_bytes();
-            bytes.extend(len);
-            let check = XxHash3_64::oneshot_with_seed(seed, &len);
-            bytes.extend((check as u32).to_le_bytes());
-            bytes.extend((XxHash3_64::oneshot(payload) ^ check).to_le_bytes());
+            bytes.extend(frame(self.header[2], path, bytes.len(), payload));
             bytes.extend(payload);
         }
         disk.replace(path, Some(bytes));
     }
+}
+
+/// What comes before `payload` in a record at `offset` of the file at `path`.
+fn frame(salt: u64, path: &Path, offset: usize, payload: &[u8]) -> Vec<u8> {
+    let number: u64 = path.file_stem().and_then(|it| it.to_str()?.parse().ok()).unwrap_or(0);
+    let len = ((FRAME_BYTES + payload.len()) as u32).to_le_bytes();
+    let check = XxHash3_64::oneshot_with_seed(salt ^ (number << 32 | offset as u64), &len);
+    let checksum = XxHash3_64::oneshot(payload) ^ check;
+    [&len[..], &(check as u32).to_le_bytes(), &checksum.to_le_bytes()].concat()
 }
 
 impl Record {

@@ -92,7 +92,7 @@ impl Life {
         }
     }
 
-    fn files(&self) -> Vec<PathBuf> {
+    pub(super) fn files(&self) -> Vec<PathBuf> {
         let is_ours = |path: &PathBuf| path.starts_with(SimFs::STORE) && !path.ends_with("reserve");
         self.disk.files().into_iter().filter(is_ours).collect()
     }

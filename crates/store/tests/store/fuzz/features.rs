@@ -91,6 +91,8 @@ pub(super) struct Features {
     pub keep_view: Chance,
     pub scrub: Chance,
     pub restart: Chance,
+    /// Harm to the files while the store is open. Only [`Features::draw_with_rot`] has it.
+    pub rot: Option<Chance>,
 
     // At each opening.
     pub power_cut: Chance,
@@ -138,6 +140,7 @@ impl Features {
             backup: Chance::draw(rng, RARE),
             keep_view: Chance::draw(rng, ANY),
             restart: Chance(pick(rng, &[0.0, 0.02, 0.05, 0.2])),
+            rot: None,
             power_cut: Chance::draw(rng, OFTEN),
             failing_call: Chance::draw(rng, ANY),
             read_outage: Chance::draw(rng, ANY),
@@ -153,6 +156,14 @@ impl Features {
             features.options.write_bytes = features.options.page_bytes * pick(rng, &[1, 10]);
         }
         features
+    }
+
+    /// The same for a store whose files rot while it is open, and which mends that.
+    pub(super) fn draw_with_rot(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(3);
+        let rot = Some(Chance(pick(rng, &[0.02, 0.1, 0.2])));
+        Self { rot, mend: Chance(1.0), ..Self::draw(seed) }
     }
 }
 

@@ -32,8 +32,7 @@ pub(super) struct Life {
     pub backup: Option<String>,
 }
 
-pub(super) fn live(seed: u64) {
-    let features = Features::draw(seed);
+pub(super) fn live(seed: u64, features: Features) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     rng.set_stream(2);
     let mut life = Life {
@@ -146,8 +145,14 @@ impl Life {
         let lost_bytes = store.mend()?.lost_bytes;
         assert!(self.is_harmed || (lost_bytes == 0 && store.root() == root), "it lost sound data");
         self.is_replayable = was_replayable && lost_bytes == 0;
-        if !is_faulty && store.reader().scrub(|| true).is_ok() {
+        if is_faulty {
+            return Ok(());
+        }
+        if store.reader().scrub(|| true).is_ok() {
             world::assert_consistent(store);
+        } else if self.features.rot.is_some() && self.rng.random() {
+            // As in the check after an unclean stop, one mending follows another with no heal between.
+            return self.mend(store, is_faulty);
         }
         Ok(())
     }

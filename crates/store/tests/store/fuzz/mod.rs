@@ -14,6 +14,7 @@ mod checks;
 mod faults;
 mod features;
 mod life;
+mod rot;
 mod state;
 mod steps;
 
@@ -22,6 +23,8 @@ use std::panic::catch_unwind;
 use std::time::Instant;
 
 use parking_lot::Mutex;
+
+use self::features::Features;
 
 /// As many as take about half a minute of one core.
 const USUAL_SEEDS: Range<u64> = 0..60;
@@ -34,13 +37,22 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn whatever_features_are_combined_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw);
+}
+
+#[test]
+fn whatever_rots_while_the_store_is_open_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_with_rot);
+}
+
+fn run_seeds(draw: fn(u64) -> Features) {
     let (left, failed, start) = (Mutex::new(seeds()), Mutex::new(None), Instant::now());
     let next = || left.lock().next().filter(|_| failed.lock().is_none());
     std::thread::scope(|scope| {
         for _ in 0..rayon::current_num_threads() {
             scope.spawn(|| {
                 while let Some(seed) = next() {
-                    if catch_unwind(|| life::live(seed)).is_err() {
+                    if catch_unwind(|| life::live(seed, draw(seed))).is_err() {
                         failed.lock().get_or_insert((seed, start.elapsed()));
                     }
                 }
@@ -48,6 +60,6 @@ fn whatever_features_are_combined_every_held_root_reads_as_the_model_does() {
         }
     });
     if let Some((seed, time)) = failed.into_inner() {
-        panic!("seed {seed} failed after {time:.1?}, with {:?}", features::Features::draw(seed));
+        panic!("seed {seed} failed after {time:.1?}, with {:?}", draw(seed));
     }
 }

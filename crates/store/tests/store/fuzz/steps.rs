@@ -42,6 +42,9 @@ impl<'a> Session<'a> {
         while self.life.steps_left > 0 {
             self.life.steps_left -= 1;
             before_step();
+            if self.life.rot(self.store) && self.life.rng.random() {
+                self.store.reader().scrub(|| true)?;
+            }
             self.keep_or_check_view()?;
             if self.life.features.backup.hits(&mut self.life.rng) {
                 self.back_up_during_a_step()?;
