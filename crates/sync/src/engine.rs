@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::chain::{Announcer, Chain, ChainReader, Handovers, Offer};
+use crate::chain::{Announcer, Chain, ChainReader, Freshness, Handovers, Offer};
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
@@ -15,7 +15,7 @@ use crate::peers::{Connection, Peers};
 use crate::phase::{Context, Submissions, Syncer};
 use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
-use crate::task::Task;
+use crate::task::{Assignment, Task};
 
 /// A complete node looks for more peers when its newest header is this many root intervals old, or
 /// when it has waited as long for its next block.
@@ -281,7 +281,27 @@ impl Engine {
         if verdict.bytes() > 0 {
             self.recorder.on_served(now);
         }
+        self.learn_holdings(&reply, &verdict);
         self.accept(&reply, verdict);
+    }
+
+    /// Notes what a reply shows of the roots that its peer holds. Code is asked for without a root.
+    fn learn_holdings(&mut self, reply: &Reply, verdict: &Verdict) {
+        let Assignment { task, pivot, .. } = reply.assignment();
+        let Some(peer) = self.peers.get_mut(reply.peer()) else { return };
+        match (verdict, task) {
+            (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
+            (Verdict::Refusal, _) => {
+                let waited_ms = (self.clock.now() - reply.asked_at()).as_millis() as u64;
+                let asked_ms = self.clock.unix_ms().saturating_sub(waited_ms);
+                let header = self.chain.headers().get(pivot.number);
+                let freshness = Freshness(self.config.max_age());
+                let was_fresh = header.is_some_and(|header| freshness.admits(header, asked_ms));
+                peer.on_root_refused(pivot.number, was_fresh);
+            }
+            (Verdict::Proven(_) | Verdict::Healed(_), _) => peer.on_root_served(pivot.number),
+            _ => {}
+        }
     }
 
     /// Passes on what a reply has proven.

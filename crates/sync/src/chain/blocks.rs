@@ -70,6 +70,13 @@ impl Blocks {
             .filter(|first| first <= numbers.end())
     }
 
+    /// The header that `child` names as its parent, if its block is here.
+    pub(super) fn parent_of(&self, child: &TrustedHeader) -> Option<TrustedHeader> {
+        let blocks = self.0.read();
+        let (header, _) = blocks.get(&child.number.checked_sub(1)?)?;
+        (header.hash() == child.parent).then(|| header.clone())
+    }
+
     pub(crate) fn contains(&self, number: u64) -> bool {
         self.0.read().contains_key(&number)
     }

@@ -97,10 +97,15 @@ impl Headers {
             || (is_stale_beside_fresh_head && is_same == Some(false))
     }
 
-    /// Takes in a signed header. The first for a number stays, unless only the second is fresh.
+    /// Takes in a signed header. The first for a number stays, unless only the second is fresh, or
+    /// the chain has gone on from the second.
     pub(super) fn insert_signed(&mut self, header: TrustedHeader, unix_ms: u64) {
         let is_fresh = |header: &Header| self.freshness.admits(header, unix_ms);
-        if self.get(header.number).is_none_or(|known| is_fresh(&header) && !is_fresh(known)) {
+        let child = header.number.checked_add(1).and_then(|number| self.get(number));
+        let is_parent = child.is_some_and(|child| child.parent == header.hash());
+        if is_parent
+            || self.get(header.number).is_none_or(|known| is_fresh(&header) && !is_fresh(known))
+        {
             self.insert(header);
         }
     }

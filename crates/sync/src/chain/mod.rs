@@ -253,7 +253,12 @@ impl Chain {
             if source == Source::News {
                 self.known.headers.drop_impossible(&header, unix_ms);
             }
+            let parent = self.blocks.parent_of(&header);
             self.known.headers.insert_signed(header, unix_ms);
+            // The parent may have come second of two headers for its number.
+            if let Some(parent) = parent {
+                self.known.headers.insert_signed(parent, unix_ms);
+            }
             self.blocks.retain(|header| !self.is_abandoned(header));
         }
         self.reader.publish(self.known.clone());

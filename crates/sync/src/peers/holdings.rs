@@ -10,11 +10,21 @@ pub(crate) struct Holdings {
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
     state_bytes: Option<u64>,
+    /// By how many roots a peer that cannot announce them is taken to be behind us.
+    lag: u64,
+    /// The newest root that it has served.
+    served: Option<u64>,
+    /// The last root that it refused, unless it has served that since.
+    refused: Option<u64>,
 }
 
 impl Holdings {
     pub(crate) fn roots(&self) -> Option<RangeInclusive<u64>> {
-        self.roots.clone()
+        let (oldest, newest) = self.roots.clone()?.into_inner();
+        match self.lag {
+            0 => Some(oldest..=newest),
+            lag => Some(oldest..=newest.saturating_sub(lag).max(oldest)),
+        }
     }
 
     pub(crate) fn blocks(&self) -> Option<RangeInclusive<u64>> {
@@ -44,7 +54,7 @@ impl Holdings {
     }
 
     pub(crate) fn newest_root(&self) -> Option<u64> {
-        self.roots.as_ref().map(|roots| *roots.end())
+        self.roots().map(|roots| *roots.end())
     }
 
     pub(crate) fn newest_block(&self) -> Option<u64> {
@@ -69,13 +79,45 @@ impl Holdings {
         self.roots = Some(refused_before.clamp(oldest, newest)..=newest);
     }
 
-    /// Notes that such a peer refused root `number`, which shows where its window ends.
-    pub(super) fn refused(&mut self, number: u64) {
-        if let Some(roots) = &mut self.roots
-            && number < *roots.end()
-        {
-            *roots = (number + 1).max(*roots.start())..=*roots.end();
+    /// Takes in what such a peer's refusal of root `number` shows. That does not say whether the root
+    /// is too old or too new. So one that `was_fresh` is taken to be on its way, unless the peer has
+    /// been as far before. Otherwise its window is taken to begin after that root.
+    pub(super) fn revise_assumption(&mut self, number: u64, was_fresh: bool) {
+        let Some((oldest, newest)) = self.roots.clone().map(RangeInclusive::into_inner) else {
+            return;
+        };
+        if !self.has_served_from(number) {
+            if was_fresh {
+                self.lag = self.lag.max(newest.saturating_sub(number));
+                return;
+            }
+            self.lag = 0;
         }
+        if number < newest {
+            self.roots = Some((number + 1).max(oldest)..=newest);
+        }
+    }
+
+    pub(super) fn on_refused(&mut self, number: u64) {
+        self.refused = Some(number);
+    }
+
+    pub(super) fn on_served(&mut self, number: u64) {
+        let was_refused = self.refused.take_if(|refused| *refused == number).is_some();
+        // It had a new root at the first try, so it may have caught up.
+        if !was_refused && !self.has_served_from(number) {
+            self.lag = self.lag.saturating_sub(1);
+        }
+        self.served = self.served.max(Some(number));
+    }
+
+    /// Whether it has served root `number`, or a later one.
+    pub(super) fn has_served_from(&self, number: u64) -> bool {
+        self.served >= Some(number)
+    }
+
+    pub(super) fn refused(&self) -> Option<u64> {
+        self.refused
     }
 }
 
@@ -83,15 +125,32 @@ impl Holdings {
 mod tests {
     use super::*;
 
+    fn assumed(window: RangeInclusive<u64>) -> Holdings {
+        let mut holdings = Holdings::default();
+        holdings.assume(window);
+        holdings
+    }
+
     #[test]
     fn a_peer_that_cannot_announce_is_not_asked_again_for_a_root_that_it_refused() {
-        let mut holdings = Holdings::default();
-        holdings.assume(10..=20);
-        holdings.refused(14);
+        let mut holdings = assumed(10..=20);
+        holdings.revise_assumption(14, false);
         holdings.assume(11..=21);
         assert_eq!(holdings.roots(), Some(15..=21));
         // It may just not have the newest root yet.
-        holdings.refused(21);
+        holdings.revise_assumption(21, true);
         assert_eq!(holdings.roots(), Some(15..=21));
+    }
+
+    #[test]
+    fn a_fresh_root_that_it_refuses_is_too_old_only_if_it_has_served_one_as_new() {
+        let mut holdings = assumed(10..=20);
+        holdings.revise_assumption(18, true);
+        holdings.assume(11..=21);
+        assert_eq!(holdings.roots(), Some(11..=19));
+        holdings.on_served(19);
+        assert_eq!(holdings.roots(), Some(11..=20));
+        holdings.revise_assumption(18, true);
+        assert_eq!(holdings.roots(), Some(19..=20));
     }
 }

@@ -114,10 +114,34 @@ impl Peer {
         }
     }
 
-    /// Notes that it refused root `number`.
-    pub(crate) fn on_root_refused(&mut self, number: u64) {
+    /// Notes that it refused root `number`, and whether that `was_fresh` when it was asked.
+    pub(crate) fn on_root_refused(&mut self, number: u64, was_fresh: bool) {
+        self.holdings.on_refused(number);
         if !self.connection.lark {
-            self.holdings.refused(number);
+            self.holdings.revise_assumption(number, was_fresh);
+        }
+    }
+
+    pub(crate) fn on_root_served(&mut self, number: u64) {
+        self.holdings.on_served(number);
+    }
+
+    /// A root that it announces and keeps refusing, although it has later ones. It may hold another root
+    /// for that number, if the validators have signed two. One refusal may be a passing trouble.
+    pub(crate) fn denied_root(&self, now: Duration) -> Option<u64> {
+        let refused = self.holdings.refused()?;
+        let is_passed = Some(refused) < self.holdings.newest_root();
+        (self.connection.lark && is_passed && !self.is_credible(now)).then_some(refused)
+    }
+
+    /// Whether it seems to be keeping up with the chain, and not to have got to root `number` yet.
+    /// Roots are fresh from `oldest_fresh` on, if any is.
+    pub(crate) fn is_approaching(&self, number: u64, oldest_fresh: Option<u64>) -> bool {
+        let Some(roots) = self.holdings.roots() else { return false };
+        if self.connection.lark {
+            oldest_fresh.is_some_and(|oldest| (oldest..number).contains(roots.end()))
+        } else {
+            *roots.start() <= number && !self.holdings.has_served_from(number)
         }
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Follower {
     /// Whether the newest root has been reached since the last heal. From then on each block is
     /// applied by itself, so that every root is held.
     caught_up: bool,
+    /// When a peer last sent state that verified.
+    served_at: Option<Duration>,
 }
 
 impl Follower {
@@ -50,6 +52,7 @@ impl Follower {
             least_lag: None,
             bad_block_after: None,
             caught_up: false,
+            served_at: None,
         }
     }
 
@@ -113,6 +116,24 @@ impl Follower {
         Some((run.into_iter().map(|(_, block)| block).collect(), last))
     }
 
+    /// Notes that a peer has sent state that verified.
+    pub(super) fn on_served(&mut self, now: Duration) {
+        self.served_at = Some(now);
+    }
+
+    /// Whether the blocks that are here may end a heal toward root number `pivot`. While peers serve
+    /// that heal, they must get at least as far. Otherwise one old block for each new root would
+    /// have it start again for ever.
+    pub(super) fn may_end_heal(&self, pivot: u64, blocks: &Blocks, now: Duration) -> bool {
+        let is_served = self.served_at.is_some_and(|at| now < at + self.patience());
+        let base = self.base.as_ref().map_or(0, |base| base.number);
+        !is_served || (base..pivot).all(|before| blocks.contains(before + 1))
+    }
+
+    fn patience(&self) -> Duration {
+        SHORT_PATIENCE + self.root_interval * PATIENCE_ROOTS
+    }
+
     /// Whether a complete store should give up waiting for the next block.
     pub(super) fn must_heal(&mut self, chain: &Chain, peers: &Peers, now: Duration) -> bool {
         let Some(head) = &self.base else {
@@ -150,7 +171,7 @@ impl Follower {
             || self.bad_block_after == Some(head.number)
             || next < headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)
-            || waited.max(not_gaining_for) > SHORT_PATIENCE + self.root_interval * PATIENCE_ROOTS
+            || waited.max(not_gaining_for) > self.patience()
     }
 
     /// Notes that the store has become complete at a newer root.

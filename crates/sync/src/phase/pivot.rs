@@ -7,12 +7,15 @@
 //! Peers vote by what they announce, with one vote for each subnet whatever its speed. A third of
 //! them can neither move the pivot nor keep it. Even a majority cannot choose a root that is about
 //! to expire, while anyone offers a young one.
+//!
+//! A majority that keeps the node from finishing loses its say: over leaving a pivot once it has cut
+//! a heal pass short, and over which is next once a heal has ended far behind.
 
 use std::time::Duration;
 
-use larkspur_chain::Network;
+use larkspur_chain::{Network, TrustedHeader};
 
-use crate::chain::Headers;
+use crate::chain::{Freshness, Headers};
 use crate::peers::{Peer, Peers};
 use crate::task::Pivot;
 
@@ -39,11 +42,15 @@ const MAX_LAG_ROOTS: u32 = 16;
 /// A root is young for the first of this many equal parts of the window.
 const YOUNG_PARTS: u32 = 4;
 
+/// Honest peers are taken to be at most this many roots behind the newest that anyone holds.
+const USUAL_LAG_ROOTS: u64 = 1;
+
 /// The choice of the pivot.
 #[derive(Debug)]
 pub(super) struct PivotSelector {
     /// The greatest age of a young root.
     max_young_age: Duration,
+    freshness: Freshness,
     root_interval: Duration,
     stride: u64,
     max_lag: u64,
@@ -51,6 +58,8 @@ pub(super) struct PivotSelector {
     needs_review: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
     provisional: bool,
+    /// The last [`PivotInputs::rolled_to`], and since when that has been known, in Unix time.
+    rolled_to: Option<(u64, u64)>,
 }
 
 /// All that a choice of the pivot depends on.
@@ -59,6 +68,10 @@ pub(super) struct PivotInputs<'a> {
     pub pivot: Option<Pivot>,
     /// The lowest number that would be progress.
     pub lowest: u64,
+    /// The number of the last block that has been applied to a partial download, or zero.
+    pub rolled_to: u64,
+    /// Where the store was last complete, if it has been healed or joined since it was opened.
+    pub healed_from: Option<&'a TrustedHeader>,
     /// How many heal passes have been cut short by a move.
     pub passes_lost: u32,
     /// Whether blocks would make up for a move.
@@ -80,17 +93,19 @@ struct Candidate {
 }
 
 impl PivotSelector {
-    pub(super) fn new(network: &Network) -> Self {
+    pub(super) fn new(network: &Network, freshness: Freshness) -> Self {
         let max_young_age = network.root_interval * network.retained_roots.div_ceil(YOUNG_PARTS);
         let stride = STRIDE_ROOTS.min(network.retained_roots.div_ceil(YOUNG_PARTS)).into();
         let max_lag = MAX_LAG_ROOTS.min(network.retained_roots.div_ceil(2)).into();
         Self {
             max_young_age,
+            freshness,
             root_interval: network.root_interval,
             stride,
             max_lag,
             needs_review: true,
             provisional: false,
+            rolled_to: None,
         }
     }
 
@@ -104,21 +119,60 @@ impl PivotSelector {
         if !std::mem::take(&mut self.needs_review) && inputs.pivot.is_some() {
             return inputs.pivot;
         }
+        let floor = self.floor(inputs);
         // Peers that are not credible get a vote only if no credible peer offers anything.
-        let mut candidates = self.count_votes(inputs, |peer| peer.is_credible(inputs.now));
+        let mut candidates = self.count_votes(inputs, floor, |peer| peer.is_credible(inputs.now));
         if candidates.is_empty() {
-            candidates = self.count_votes(inputs, |_| true);
+            candidates = self.count_votes(inputs, floor, |_| true);
         }
 
         let stride_seconds = self.root_interval.as_secs_f64() * self.stride as f64;
         let stride = if inputs.seconds_left < stride_seconds { 1 } else { self.stride };
+        if self.is_awaited(inputs) {
+            return inputs.pivot;
+        }
         if inputs.may_advance
             && let Some(current) = inputs.pivot
             && let Some(newer) = self.advance(current, stride, &candidates)
         {
             return Some(newer);
         }
-        self.choose(inputs.pivot, inputs.passes_lost, &candidates)
+        let half_fresh = Freshness(self.freshness.0 / 2);
+        let is_behind = inputs.healed_from.is_some_and(|it| !half_fresh.admits(it, inputs.unix_ms));
+        let chosen = self.choose(inputs.pivot, inputs.passes_lost, is_behind, &candidates);
+        chosen.filter(|pivot| pivot.number >= floor)
+    }
+
+    /// The least number for a pivot, so that no block that has been applied is fetched again.
+    ///
+    /// Fresh roots below it still get votes, and if one wins, its voters are waited for. Otherwise a
+    /// peer that is ahead could keep the floor out of their reach. There is no floor once the chain has
+    /// gone back below it, as a restarted network does, nor under a root source, which has no blocks.
+    fn floor(&mut self, inputs: PivotInputs<'_>) -> u64 {
+        let known = self.rolled_to.filter(|(number, _)| *number == inputs.rolled_to);
+        let (number, since_ms) = known.unwrap_or((inputs.rolled_to, inputs.unix_ms));
+        self.rolled_to = Some((number, since_ms));
+        let Some(head) = inputs.headers.newest().filter(|head| head.is_signed()) else { return 0 };
+        let has_gone_back = head.number < number && head.timestamp_ms >= since_ms;
+        if has_gone_back { 0 } else { number }
+    }
+
+    /// Whether the pivot stays whatever the votes, because a pass has been lost and some peer is about to
+    /// get it. A majority could otherwise always leave a root before an honest peer has it.
+    fn is_awaited(&self, inputs: PivotInputs<'_>) -> bool {
+        let PivotInputs { headers, peers, unix_ms, .. } = inputs;
+        let Some(pivot) = inputs.pivot.filter(|_| inputs.passes_lost > 0) else { return false };
+        let header = headers.get(pivot.number).filter(|header| Pivot::of(header) == pivot);
+        let oldest_fresh = headers.window().find(|it| self.freshness.admits(it, unix_ms));
+        let oldest_fresh = oldest_fresh.map(|header| header.number);
+        !inputs.may_advance
+            && pivot.number >= inputs.lowest
+            && header.is_some_and(|header| self.is_young(header, unix_ms))
+            && peers.all().any(|peer| peer.is_approaching(pivot.number, oldest_fresh))
+    }
+
+    fn is_young(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms)) <= self.max_young_age
     }
 
     /// The newer root to move to from a pivot that is still held, if it is time.
@@ -137,28 +191,38 @@ impl PivotSelector {
     fn count_votes(
         &self,
         inputs: PivotInputs<'_>,
+        floor: u64,
         voters: impl Fn(&Peer) -> bool,
     ) -> Vec<Candidate> {
-        let PivotInputs { lowest, headers, peers, unix_ms, .. } = inputs;
-        let ballots: Vec<_> = (peers.all().filter(|peer| voters(peer)))
-            .filter_map(|peer| Some((peer.holdings().roots()?, peers.weight(peer))))
-            .collect();
-        let candidates = headers.window().filter(|header| header.number >= lowest).map(|header| {
-            let holders = ballots.iter().filter(|(roots, _)| roots.contains(&header.number));
+        let PivotInputs { lowest, headers, peers, now, unix_ms, .. } = inputs;
+        let ballot = |peer: &Peer| {
+            Some((peer.holdings().roots()?, peer.denied_root(now), peers.weight(peer)))
+        };
+        let ballots: Vec<_> = peers.all().filter(|peer| voters(peer)).filter_map(ballot).collect();
+        let stands = |header: &&TrustedHeader| {
+            header.number >= lowest
+                && (header.number >= floor || self.freshness.admits(header, unix_ms))
+        };
+        let candidates = headers.window().filter(stands).map(|header| {
+            let holders = ballots.iter().filter(|(roots, denied, _)| {
+                roots.contains(&header.number) && *denied != Some(header.number)
+            });
             Candidate {
                 pivot: Pivot::of(header),
-                is_young: Duration::from_millis(unix_ms.saturating_sub(header.timestamp_ms))
-                    <= self.max_young_age,
-                votes: holders.map(|(_, weight)| weight).sum(),
+                is_young: self.is_young(header, unix_ms),
+                votes: holders.map(|(_, _, weight)| weight).sum(),
             }
         });
         candidates.filter(|candidate| candidate.votes > 0.0).collect()
     }
 
+    /// The `current` pivot if it stays, or else a new one. If the last heal `is_behind` by half of what
+    /// is fresh, that is one of the newest roots on offer.
     fn choose(
         &mut self,
         current: Option<Pivot>,
         passes_lost: u32,
+        is_behind: bool,
         candidates: &[Candidate],
     ) -> Option<Pivot> {
         let any_young = candidates.iter().any(|candidate| candidate.is_young);
@@ -171,7 +235,10 @@ impl PivotSelector {
             }
         }
         self.provisional = !any_young;
-        let mut eligible = candidates.iter().filter(|candidate| candidate.is_young || !any_young);
+        let newest = candidates.last()?.pivot.number;
+        let oldest = if is_behind { newest.saturating_sub(USUAL_LAG_ROOTS) } else { 0 };
+        let mut eligible =
+            candidates.iter().filter(|it| (it.is_young || !any_young) && it.pivot.number >= oldest);
         let needed = QUORUM_TO_MOVE * most_votes(eligible.clone());
         eligible.rfind(|candidate| candidate.votes >= needed).map(|candidate| candidate.pivot)
     }
@@ -187,6 +254,8 @@ mod tests {
 
     use super::*;
 
+    const FRESHNESS: Freshness = Freshness(Duration::from_secs(8));
+
     /// The next pivot's number, when groups of so many peers hold these roots of the 16 up to 115.
     /// The last four are young.
     fn choice(
@@ -195,7 +264,7 @@ mod tests {
         passes_lost: u32,
         groups: &[(u32, RangeInclusive<u64>)],
     ) -> Option<u64> {
-        let chosen = selector.choose(current.map(pivot), passes_lost, &candidates(groups));
+        let chosen = selector.choose(current.map(pivot), passes_lost, false, &candidates(groups));
         chosen.map(|pivot| pivot.number)
     }
 
@@ -214,7 +283,7 @@ mod tests {
 
     fn selector() -> PivotSelector {
         let network = Network::parse("id = 1\nroot_interval = '1s'\nretained_roots = 16");
-        PivotSelector::new(&network.unwrap())
+        PivotSelector::new(&network.unwrap(), FRESHNESS)
     }
 
     #[test]
@@ -234,7 +303,7 @@ mod tests {
         let candidate = |number, votes| Candidate { pivot: pivot(number), is_young: true, votes };
         let advance = |newest| {
             let candidates = [candidate(100, 51.0), candidate(newest, 34.0)];
-            PivotSelector::new(&network).advance(pivot(100), 4, &candidates)
+            PivotSelector::new(&network, FRESHNESS).advance(pivot(100), 4, &candidates)
         };
         assert_eq!([115, 116].map(advance), [None, Some(pivot(116))]);
     }

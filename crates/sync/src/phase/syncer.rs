@@ -103,7 +103,7 @@ impl Syncer {
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
-            pivot: PivotSelector::new(&config.network),
+            pivot: PivotSelector::new(&config.network, Freshness(config.max_age())),
             roller: rolls
                 .then(|| Roller::resume(&config.network, held.next_block.map(|it| it.number))),
             last_roll_write: 0,
@@ -252,6 +252,7 @@ impl Syncer {
         proven: Proven,
         now: Duration,
     ) -> bool {
+        self.follower.on_served(now);
         // Leaves from before the base would undo blocks that are never replayed again.
         let is_before_base =
             self.follower.base().is_some_and(|base| assignment.pivot.number < base.number);
@@ -275,6 +276,9 @@ impl Syncer {
         from: PeerId,
         now: Duration,
     ) -> BTreeSet<PeerId> {
+        if !reply.proven.is_empty() {
+            self.follower.on_served(now);
+        }
         if self.snap.unwritten_bytes() == 0 {
             self.healed_since = Some(now);
         }
@@ -342,7 +346,7 @@ impl Syncer {
     fn on_complete(&mut self, header: TrustedHeader, now: Duration) {
         self.backlog.end_write(true);
         assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
-        self.snap.on_complete(header.root);
+        self.snap.on_complete(header.root, self.held.stored_bytes);
         if matches!(self.mode, Mode::Committing { from: None }) {
             self.declared_at = Some(now);
         }
@@ -385,7 +389,11 @@ impl Syncer {
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
         let root = self.snap.settled_root(&self.backlog)?;
         let mut headers = chain.headers().with_root(root).into_iter().chain(self.follower.base());
-        headers.find(|header| header.root == root && header.number >= lowest).cloned()
+        let header = headers.find(|header| header.root == root && header.number >= lowest)?;
+        // A heal's first writes may change nothing. To declare the base again would only end that heal.
+        let is_leaving = self.follower.base() == Some(header)
+            && self.snap.pivot().is_some_and(|pivot| pivot != Pivot::of(header));
+        if is_leaving { None } else { Some(header.clone()) }
     }
 
     /// The blocks to apply to the base, from a validator or from peers, and the header of the last.
@@ -396,7 +404,9 @@ impl Syncer {
             let next = base.map_or(0, |base| base.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
         };
-        self.submissions.next(base, chain, is_coming, now).or(fetched)
+        let submitted = self.submissions.next(base, chain, is_coming, now);
+        let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
+        submitted.or(fetched.filter(|_| self.snap.pivot().is_none_or(may_end)))
     }
 
     /// Ends the heal pass, and applies the blocks after the base over what it has written.
@@ -417,6 +427,8 @@ impl Syncer {
         let pivot = self.pivot.select(PivotInputs {
             pivot: self.snap.pivot(),
             lowest,
+            rolled_to: self.roller.as_ref().map_or(0, Roller::applied_to),
+            healed_from: self.follower.base().filter(|_| self.declared_at.is_some()),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),

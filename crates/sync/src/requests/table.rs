@@ -57,6 +57,11 @@ impl Reply {
         &self.request.assignment
     }
 
+    /// When its request was sent.
+    pub(crate) fn asked_at(&self) -> Duration {
+        self.request.sent
+    }
+
     pub(crate) fn sent_bytes(&self) -> usize {
         self.sent_bytes
     }

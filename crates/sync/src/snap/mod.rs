@@ -272,8 +272,9 @@ impl SnapSync {
     }
 
     /// Notes that the store is complete at `root`.
-    pub(crate) fn on_complete(&mut self, root: B256) {
+    pub(crate) fn on_complete(&mut self, root: B256, stored_bytes: Option<u64>) {
         self.root = root;
+        self.stored_bytes = stored_bytes.unwrap_or(self.stored_bytes);
         self.passes_lost = 0;
         self.heal.forget();
         self.doubt = Doubt::default();
@@ -292,7 +293,7 @@ impl SnapSync {
         self.pivot = pivot;
         self.has_unconfirmed = true;
         self.has_stale = self.stored_bytes > 0;
-        if self.heal.pivot().is_some() {
+        if self.heal.scope().is_some() {
             self.passes_lost = self.passes_lost.saturating_add(1);
         }
         self.heal.stop(&mut self.debts).map(|healed| self.write_healed(healed, backlog))

@@ -28,6 +28,8 @@ pub(crate) struct Roller {
     patience: Duration,
     /// The first block that the stored leaves may lack, once there has been a pivot.
     next_block: Option<u64>,
+    /// The number of the last block that has been applied, or zero. After a restart, the last that may have been.
+    applied_to: u64,
     /// In step 2, when that began or last applied a block.
     progress_at: Option<Duration>,
     heal_waits_since: Option<Duration>,
@@ -75,6 +77,7 @@ impl Roller {
         Self {
             patience: network.root_interval * network.retained_roots / 2,
             next_block,
+            applied_to: next_block.map_or(0, |next| next.saturating_sub(1)),
             progress_at: None,
             heal_waits_since: None,
             began_at: None,
@@ -85,9 +88,19 @@ impl Roller {
     /// Forgets how far it had come, once the store is complete.
     pub(crate) fn reset(&mut self) {
         self.next_block = None;
+        self.applied_to = 0;
+        self.end_roll();
+    }
+
+    fn end_roll(&mut self) {
         self.progress_at = None;
         self.heal_waits_since = None;
         self.began_at = None;
+    }
+
+    /// A pivot before this number would have blocks fetched again.
+    pub(crate) fn applied_to(&self) -> u64 {
+        self.applied_to
     }
 
     /// Whether all blocks up to number `pivot` have been applied or given up on.
@@ -149,6 +162,7 @@ impl Roller {
         let run = blocks.run(first, (end - first) as usize, MERGED_BYTES);
         let next_block = first + run.len() as u64;
         self.next_block = Some(next_block);
+        self.applied_to = next_block - 1;
         self.progress_at = Some(now);
         Roll::Apply { blocks: run.into_iter().map(|(_, block)| block).collect(), next_block }
     }
@@ -157,7 +171,8 @@ impl Roller {
         if let Some(began_at) = self.began_at {
             self.last_time = now - began_at;
         }
-        self.reset();
+        self.end_roll();
+        self.applied_to = self.applied_to.min(end - 1);
         self.next_block = Some(end);
         Roll::Done
     }

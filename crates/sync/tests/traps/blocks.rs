@@ -305,3 +305,15 @@ fn a_submitted_block_displaces_a_head_whose_time_is_impossible() {
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
 }
+
+#[test]
+fn the_size_that_is_reported_follows_the_blocks() {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    let before = joiner.store().stored_bytes();
+    chain.change(|state| drop(state.remove(&crate::chain::GIANT)));
+    joiner.finish(&chain);
+    assert!(joiner.store().stored_bytes() < before);
+    assert_eq!(joiner.engine.report().progress.stored_bytes, joiner.store().stored_bytes());
+}

@@ -229,3 +229,20 @@ fn the_missing_first_part_of_a_storage_tree_is_not_fetched_with_all_the_rest() {
         assert!(!joiner.answered.iter().any(has_no_end));
     }
 }
+
+/// The new account turns the leaf of an old one into a branch, so the first write of a heal by trie
+/// nodes only empties spans that were empty.
+#[test]
+fn a_heal_whose_first_write_changes_nothing_goes_on() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::synced(&chain, encoding);
+        chain.change(|state| {
+            let splits =
+                |key: &_| state.keys().any(|old| larkspur_trie::shared_nibbles(old, key) == 4);
+            let key = (1_000..).map(hashed).find(splits).unwrap();
+            state.insert(key, Contents::default());
+        });
+        joiner.finish(&chain);
+    }
+}
