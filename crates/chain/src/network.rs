@@ -82,6 +82,9 @@ pub struct Epoch {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EthChain {
+    /// The id that its peers know it by. If left out, it is the root source's, or else the chain id.
+    #[serde(default)]
+    pub network_id: Option<u64>,
     /// The hash of block 0.
     pub genesis: B256,
     /// The checksum of the genesis and the forks that have passed (EIP-2124).

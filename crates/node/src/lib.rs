@@ -13,6 +13,7 @@ mod quantity;
 mod reason;
 mod rpc_client;
 mod settings;
+mod source_client;
 mod status;
 pub mod supervisor;
 pub mod units;

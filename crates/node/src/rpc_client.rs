@@ -1,12 +1,12 @@
 //! Calls to a JSON-RPC endpoint over HTTP or HTTPS: a root source, or a running node.
 //!
 //! A server's certificate is checked against the system's trusted roots, or against those that
-//! `SSL_CERT_FILE` names. No error message contains the URL, which may hold an API key.
+//! `SSL_CERT_FILE` names.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error as _};
 use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::Uri;
@@ -15,18 +15,31 @@ use ureq::tls::{RootCerts, TlsConfig};
 /// A header takes milliseconds to look up, so an endpoint that needs this long is down.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A node passes on answers of up to 17 MiB, and the endpoint may write them with more spaces.
+const MAX_REPLY_BYTES: u64 = 20 << 20;
+
 /// Why a call has no result. Each message continues a sentence whose subject is the endpoint.
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
-    /// The connection failed or timed out, or the reply was not JSON.
+    /// The connection failed or timed out.
     #[error("does not answer: {0}")]
     Unreachable(ureq::Error),
-    /// The endpoint answered this method with this error message.
-    #[error("refuses {0}: {1}")]
-    Refused(&'static str, String),
-    /// The result of this method has another shape than expected.
+    /// The endpoint answered with an error.
+    #[error("refuses {method}: {message}")]
+    Refused {
+        /// What was called.
+        method: &'static str,
+        /// The error's code, if it has one.
+        code: Option<i64>,
+        /// Its message, or else the whole error.
+        message: String,
+    },
+    /// The reply to this method is not JSON, has no result, or has one of another shape than expected.
     #[error("answers {0} in an unexpected way: {1}")]
     Malformed(&'static str, serde_json::Error),
+    /// The reply to this method was not read to its end.
+    #[error("answers {0} with more than {MAX_REPLY_BYTES} bytes")]
+    TooLarge(&'static str),
 }
 
 /// A blocking client of one endpoint. Clones share their connections.
@@ -58,6 +71,10 @@ impl RpcClient {
         Self { agent: config.build().into(), url }
     }
 
+    pub(crate) fn host(&self) -> &str {
+        self.url.host().unwrap_or_default()
+    }
+
     /// Calls `method`, and returns its result.
     pub fn call<T: DeserializeOwned>(
         &self,
@@ -66,14 +83,23 @@ impl RpcClient {
     ) -> Result<T, CallError> {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
         let response = self.agent.post(&self.url).send_json(call);
-        let reply: Value = response
-            .and_then(|mut response| response.body_mut().read_json())
-            .map_err(CallError::Unreachable)?;
-        match reply["error"]["message"].as_str() {
-            Some(message) => Err(CallError::Refused(method, message.into())),
-            None => {
-                T::deserialize(&reply["result"]).map_err(|why| CallError::Malformed(method, why))
-            }
+        let body = response
+            .and_then(|mut it| it.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec())
+            .map_err(|error| match error {
+                ureq::Error::BodyExceedsLimit(_) => CallError::TooLarge(method),
+                error => CallError::Unreachable(error),
+            })?;
+        let malformed = |why| CallError::Malformed(method, why);
+        let mut reply: Value = serde_json::from_slice(&body).map_err(malformed)?;
+        let error = &reply["error"];
+        if !error.is_null() {
+            let message = error["message"].as_str().map_or_else(|| error.to_string(), Into::into);
+            return Err(CallError::Refused { method, code: error["code"].as_i64(), message });
         }
+        // A missing result is not `null`, which would say that what was asked for does not exist.
+        let Some(result) = reply.get_mut("result") else {
+            return Err(malformed(serde_json::Error::missing_field("result")));
+        };
+        T::deserialize(result.take()).map_err(malformed)
     }
 }

@@ -3,11 +3,14 @@
 //! Each field is at once a flag, an environment variable, a key of the configuration file and an
 //! entry in the command reference, so none of those can drift from the others.
 
+use std::ffi::OsStr;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::{ArgAction, Parser, value_parser};
+use clap::builder::TypedValueParser;
+use clap::error::ErrorKind;
+use clap::{Arg, ArgAction, Command, Parser, value_parser};
 use larkspur_net::NodeUrl;
 use larkspur_sync::RollForward;
 use serde::Deserialize;
@@ -38,7 +41,7 @@ pub struct Settings {
 
     /// One Ethereum JSON-RPC endpoint, http or https, to trust for roots in place of signed headers
     // Appending keeps a second value, which the command line can then refuse.
-    #[arg(long, value_name = "URL", value_parser = parse_url, action = ArgAction::Append)]
+    #[arg(long, value_name = "URL", value_parser = SecretUrl, action = ArgAction::Append)]
     pub root_source: Option<Uri>,
 
     /// The most peers to keep, those that join from us included
@@ -97,10 +100,20 @@ const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 /// Below this, the queues could not hold one full reply from each of 50 peers.
 const MIN_MEMORY_BYTES: u64 = 256 << 20;
 
-fn parse_url(text: &str) -> Result<Uri, &'static str> {
-    let url = text.parse::<Uri>().ok();
-    url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")))
-        .ok_or("expected a URL such as http://127.0.0.1:8545 or https://rpc.example.org")
+/// Reads a URL that may hold a key. clap's own complaint would quote it.
+#[derive(Clone)]
+struct SecretUrl;
+
+impl TypedValueParser for SecretUrl {
+    type Value = Uri;
+
+    fn parse_ref(&self, _: &Command, _: Option<&Arg>, text: &OsStr) -> Result<Uri, clap::Error> {
+        const RULE: &str = "--root-source must be a URL such as http://127.0.0.1:8545 or \
+                            https://rpc.example.org\n";
+        let url = text.to_str().and_then(|text| text.parse::<Uri>().ok());
+        url.filter(|url| matches!(url.scheme_str(), Some("http" | "https")))
+            .ok_or_else(|| clap::Error::raw(ErrorKind::ValueValidation, RULE))
+    }
 }
 
 fn parse_roll_forward(text: &str) -> Result<RollForward, serde::de::value::Error> {

@@ -320,6 +320,12 @@ fn a_malformed_call_is_told_what_is_wrong() {
             json!([USER, { "blockNumber": "0x1", "blockHash": B256::ZERO }]),
             "block",
         ),
+        ("eth_getBalance", json!([USER, { "blockHash": "0x2" }]), "block"),
+        ("eth_getBalance", json!([USER, { "blockHash": "latest" }]), "block"),
+        ("eth_getBlockByHash", json!([null, false]), "64 hex digits"),
+        ("eth_getBlockByHash", json!(["0x01", false]), "64 hex digits"),
+        ("eth_getBlockByHash", json!(["latest", false]), "64 hex digits"),
+        ("eth_getBlockByHash", json!([]), "64 hex digits"),
         ("eth_getStorageAt", json!([CONTRACT, format!("0x{:065}", 1)]), "slot"),
         ("eth_getProof", json!([CONTRACT, vec!["0x1"; 1_025]]), "at most 1024"),
         ("eth_getTransactionReceipt", json!(["0x12"]), "64 hex digits"),
@@ -483,6 +489,26 @@ fn a_block_filter_gives_each_head_once_and_loses_none_while_the_node_is_syncing(
     assert_eq!(node.result("eth_uninstallFilter", id.clone()), true);
     assert_eq!(node.result("eth_uninstallFilter", id.clone()), false);
     node.fails("eth_getFilterChanges", id, -32000, "filter not found");
+}
+
+#[test]
+fn a_filter_that_is_installed_while_the_node_is_syncing_gives_every_head_from_then_on() {
+    let mut node = Served::new();
+    *node.node.reason.lock() = Reason::CatchingUp;
+    let id = json!([node.result("eth_newBlockFilter", json!([]))]);
+    let heads = [(); 2].map(|()| common::advance(&mut node.store).0.hash());
+    *node.node.reason.lock() = Reason::Following;
+    assert_eq!(node.result("eth_getFilterChanges", id), json!(heads));
+}
+
+#[test]
+fn a_websocket_whose_call_is_not_answered_in_time_is_closed() {
+    let node = Served::new();
+    let WebSocket(mut socket) = node.websocket();
+    socket.get_ref().set_read_timeout(Some(Duration::from_secs(120))).unwrap();
+    let _stalled_disk = node.node.disk.lock();
+    socket.send(Message::text(json!([call("eth_getBalance", json!([USER]))]).to_string())).unwrap();
+    wait_until_closed(socket.get_ref());
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
@@ -93,10 +94,16 @@ impl Backend for Node {
     }
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
-        self.shared
-            .store
-            .synced(Now::unix_ms())
-            .ok_or_else(|| readiness::not_synced(&self.shared, &self.net))
+        // This comes first, so that a link which ends meanwhile is seen by the second test.
+        let is_linking_head = self.shared.is_linking_head.load(SeqCst);
+        match self.shared.store.synced(Now::unix_ms()) {
+            None => Err(readiness::not_synced(&self.shared, &self.net)),
+            Some(_) if is_linking_head => {
+                let trouble = self.shared.source_trouble.lock().clone();
+                Err(trouble.map_or(Reason::CatchingUp, Reason::RootSource))
+            }
+            Some(synced) => Ok(synced),
+        }
     }
 
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader> {

@@ -8,7 +8,7 @@ use larkspur_sync::Config;
 use larkspur_wire::Floor;
 use secp256k1::SecretKey;
 
-use super::root_source;
+use super::eth_status;
 use crate::supervisor::Folder;
 use crate::{DataDir, Settings};
 
@@ -91,7 +91,7 @@ pub(super) fn net(network: &Network, settings: &Settings, key: SecretKey) -> lar
         max_unrequested_bytes: larkspur_serve::MAX_REQUEST_BYTES,
         max_gossip_bytes: if speaks_eth { MAX_ETH_GOSSIP_BYTES } else { MAX_GOSSIP_BYTES },
         unasked: Some(if speaks_eth { ETH_GOSSIP } else { Floor::LEAST }),
-        eth: network.eth.map(|chain| root_source::eth_status(network.id, &chain)),
+        eth: network.eth.map(|chain| eth_status::of(&chain, network.id)),
         // go-ethereum drops a peer whose eth Status is missing or wrong, and then refuses its
         // address for 30 s. The root source tells us what the Status should be.
         hold_dials: settings.root_source.is_some(),

@@ -13,6 +13,7 @@ mod abort_on_panic;
 mod calls;
 mod clock;
 mod config;
+mod eth_status;
 mod inbox;
 mod known_peers;
 mod offenders;

@@ -5,25 +5,30 @@
 //! reorganisation is just another root to heal to. Nothing is taken from another chain.
 //!
 //! The engine treats every header that it cannot link to the head as abandoned. So when the head has
-//! moved by more than one block, the blocks between are fetched and passed on first.
+//! moved by more than one block, the blocks between are fetched and passed on first. Meanwhile nobody
+//! knows whether the chain has left our root, and so nothing is read.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 use std::{io, thread};
 
-use alloy_primitives::{B256, FixedBytes, U64};
-use larkspur_chain::{EthChain, Header, Network, TrustedHeader};
+use alloy_primitives::{B256, U64};
+use crossbeam_channel::{RecvTimeoutError, bounded};
+use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_net::NetworkHandle as Net;
-use larkspur_sync::Event;
-use larkspur_wire::eth;
+use larkspur_sync::{Event, TICK};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tracing::{info, warn};
 use ureq::http::Uri;
 
+use super::eth_status;
+use super::inbox::Input;
 use super::shared::Shared;
-use crate::{CallError, RpcClient};
+use crate::RpcClient;
+use crate::source_client::{SourceClient, SourceError};
 
 /// A new root is then noticed within a tenth of the time that it has until the next.
 const POLLS_PER_INTERVAL: u32 = 10;
@@ -31,38 +36,29 @@ const POLLS_PER_INTERVAL: u32 = 10;
 /// Keeps a very short root interval from flooding the endpoint.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Why the source gave no head. The texts leave out its URL, which may hold a secret.
-#[derive(Debug, thiserror::Error)]
-enum Failure {
-    #[error("it {0}")]
-    Call(#[from] CallError),
-    #[error("it is on chain {theirs}, and the network file is for chain {ours}")]
-    OtherChain { theirs: u64, ours: u64 },
-}
+/// Skipped blocks that are asked for at once. One at a time, a source that takes a root interval to
+/// answer would never be caught up with.
+const BLOCKS_AT_ONCE: usize = 16;
 
-/// Watches the source at `url` until the node stops. Nobody waits for this thread, because a call
+/// Watches the source at `url` until the node stops. Nobody waits for its threads, because a call
 /// may hang for longer than a stop may take.
 pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) -> io::Result<()> {
     let interval = (network.root_interval / POLLS_PER_INTERVAL).max(MIN_POLL_INTERVAL);
-    let endpoint = Endpoint::new(url, network);
-    let (root_interval, window) = (network.root_interval, network.retained_roots as usize);
+    let source = SourceClient::new(RpcClient::new(url), network.id);
+    let new_heads = eth_status::keep_current(source.clone(), network.eth, net)?;
+    let mut watcher = Watcher {
+        source,
+        shared: shared.clone(),
+        told: VecDeque::new(),
+        window: network.retained_roots as usize,
+        is_on_other_chain: false,
+    };
     let watch = move || {
-        let mut told = VecDeque::new();
         while !shared.is_stopping() {
-            let news = endpoint.head_other_than(told.back().map(TrustedHeader::hash));
-            note_trouble(&shared, news.as_ref().err());
-            if let Ok(Some(header)) = news {
-                for header in endpoint.branch(header, &told, Instant::now() + root_interval) {
-                    told.retain(|earlier| earlier.number < header.number);
-                    told.push_back(header.clone());
-                    shared.tell(Event::Header(header));
-                }
-                told.drain(..told.len().saturating_sub(window));
-                // An endpoint without `eth_config` leaves the network file's table in force.
-                if let Ok(chain) = endpoint.eth_chain() {
-                    net.set_eth(eth_status(endpoint.network, &chain));
-                }
-                net.start_dialling();
+            let has_moved = watcher.poll();
+            note_trouble(&shared, has_moved.as_ref().err());
+            if matches!(has_moved, Ok(true)) {
+                new_heads.try_send(()).ok();
             }
             thread::sleep(interval);
         }
@@ -71,28 +67,110 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
     Ok(())
 }
 
-/// The Status that the eth handshake sends. A node has no Ethereum block to give, so unless it is
-/// told otherwise it announces the genesis as its newest.
-pub(super) fn eth_status(network: u64, chain: &EthChain) -> eth::Status {
-    let EthChain { genesis, fork_hash, fork_next, latest } = *chain;
-    let (latest, latest_hash) = latest.unwrap_or((0, genesis));
-    let (fork_hash, earliest) = (fork_hash.0, latest);
-    eth::Status { network, genesis, fork_hash, fork_next, earliest, latest, latest_hash }
-}
-
-fn note_trouble(shared: &Shared, failure: Option<&Failure>) {
-    let trouble = failure.map(Failure::to_string);
+fn note_trouble(shared: &Shared, failure: Option<&SourceError>) {
+    let trouble = failure.map(|failure| format!("it {failure}"));
     let before = std::mem::replace(&mut *shared.source_trouble.lock(), trouble);
     match (before, failure) {
-        (None, Some(failure)) => warn!("the root source cannot be used: {failure}"),
+        (None, Some(failure)) => warn!("the root source cannot be used: it {failure}"),
         (Some(_), None) => info!("the root source can be used again"),
         _ => {}
     }
 }
 
-struct Endpoint {
-    client: RpcClient,
-    network: u64,
+struct Watcher {
+    source: SourceClient,
+    shared: Arc<Shared>,
+    /// The headers that the engine has been given, oldest first. The last is its head.
+    told: VecDeque<TrustedHeader>,
+    window: usize,
+    is_on_other_chain: bool,
+}
+
+impl Watcher {
+    /// Passes on the source's head if that has moved, and returns whether it has.
+    fn poll(&mut self) -> Result<bool, SourceError> {
+        // Each of another chain's heads would stop the reads for a moment.
+        if self.is_on_other_chain {
+            self.source.check_chain()?;
+            self.is_on_other_chain = false;
+        }
+        let head = header(&self.source, "eth_getBlockByNumber", json!("latest"))?;
+        let last = self.told.back().map(TrustedHeader::hash);
+        if last == Some(head.hash()) {
+            self.shared.is_linking_head.store(false, SeqCst);
+            return Ok(false);
+        }
+        let is_next = last == Some(head.parent);
+        let was_linking = self.shared.is_linking_head.fetch_or(!is_next, SeqCst);
+
+        let (checked, branch) = thread::scope(|scope| {
+            let checked = scope.spawn(|| self.source.check_chain());
+            let branch = self.branch(head);
+            (checked.join().expect("a call does not panic"), branch)
+        });
+        if let Err(SourceError::OtherChain { .. }) = checked {
+            self.is_on_other_chain = true;
+            self.shared.is_linking_head.store(was_linking, SeqCst);
+        }
+        checked?;
+        self.tell(branch);
+        self.shared.is_linking_head.store(false, SeqCst);
+        Ok(true)
+    }
+
+    /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
+    /// at the edge of the window, and at a block that the source does not give.
+    fn branch(&self, head: TrustedHeader) -> Vec<TrustedHeader> {
+        let (Some(oldest), Some(newest)) = (self.told.front(), self.told.back()) else {
+            return vec![head];
+        };
+        let lowest = oldest.number.max(head.number.saturating_sub(self.window as u64 - 1));
+        let is_told = |hash| self.told.iter().any(|header| header.hash() == hash);
+        let (mut branch, mut fetched) = (vec![head], Vec::<TrustedHeader>::new());
+        while let Some(child) = branch.last()
+            && child.number > lowest
+            && !is_told(child.parent)
+        {
+            let is_parent =
+                |it: &&TrustedHeader| it.hash() == child.parent && it.number < child.number;
+            if !fetched.iter().any(|it| is_parent(&it)) {
+                fetched = self.fetch_before(child, lowest.max(newest.number.saturating_add(1)));
+            }
+            let Some(parent) = fetched.iter().find(is_parent) else { break };
+            branch.push(parent.clone());
+        }
+        branch.reverse();
+        branch
+    }
+
+    /// The parent of `child`, and some blocks before it from number `first` on, as far as the source
+    /// gives them. Those are asked for by number, and so may be of another branch.
+    fn fetch_before(&self, child: &TrustedHeader, first: u64) -> Vec<TrustedHeader> {
+        let numbers = (first..child.number - 1).rev().take(BLOCKS_AT_ONCE - 1);
+        let mut calls = vec![("eth_getBlockByHash", json!(child.parent))];
+        calls.extend(numbers.map(|number| ("eth_getBlockByNumber", json!(U64::from(number)))));
+        thread::scope(|scope| {
+            let start = |(method, block)| scope.spawn(move || header(&self.source, method, block));
+            let threads: Vec<_> = calls.into_iter().map(start).collect();
+            threads.into_iter().filter_map(|thread| thread.join().ok()?.ok()).collect()
+        })
+    }
+
+    /// Gives `branch` to the engine, and returns once reads go by it.
+    fn tell(&mut self, branch: Vec<TrustedHeader>) {
+        for header in branch {
+            self.told.retain(|earlier| earlier.number < header.number);
+            self.told.push_back(header.clone());
+            self.shared.tell(Event::Header(header));
+        }
+        self.told.drain(..self.told.len().saturating_sub(self.window));
+
+        let (marker, handled) = bounded(0);
+        self.shared.inbox.send(Input::Marker(marker));
+        while handled.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout)
+            && !self.shared.is_stopping()
+        {}
+    }
 }
 
 #[derive(Deserialize)]
@@ -105,83 +183,22 @@ struct Block {
     timestamp: U64,
 }
 
-/// The answer to `eth_config` (EIP-7910).
-#[derive(Deserialize)]
-struct Forks {
-    current: Fork,
-    next: Option<Fork>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Fork {
-    fork_id: FixedBytes<4>,
-    activation_time: u64,
-}
-
-impl Endpoint {
-    fn new(url: Uri, network: &Network) -> Self {
-        Self { client: RpcClient::new(url), network: network.id }
-    }
-
-    fn head_other_than(&self, known: Option<B256>) -> Result<Option<TrustedHeader>, Failure> {
-        let head = self.header("eth_getBlockByNumber", json!("latest"))?;
-        if Some(head.hash()) == known {
-            return Ok(None);
-        }
-        // Asked each time, because what stands behind a URL can change without a failed call.
-        let theirs = self.client.call::<U64>("eth_chainId", json!([]))?.to();
-        if theirs != self.network {
-            return Err(Failure::OtherChain { theirs, ours: self.network });
-        }
-        Ok(Some(head))
-    }
-
-    /// `head` and its ancestors back to a header in `told`, which the engine already has, oldest
-    /// first. If they cannot all be fetched by `deadline` the oldest are left out, which costs only
-    /// a new pivot.
-    fn branch(
-        &self,
-        head: TrustedHeader,
-        told: &VecDeque<TrustedHeader>,
-        deadline: Instant,
-    ) -> Vec<TrustedHeader> {
-        let parent = |child: &TrustedHeader| {
-            let is_linked = told.iter().any(|header| header.hash() == child.parent);
-            if is_linked || told.front()?.number >= child.number || Instant::now() > deadline {
-                return None;
-            }
-            let parent = self.header("eth_getBlockByHash", json!(child.parent)).ok()?;
-            Some(parent).filter(|it| it.hash() == child.parent && it.number < child.number)
-        };
-        let mut branch: Vec<_> = std::iter::successors(Some(head), parent).collect();
-        branch.reverse();
-        branch
-    }
-
-    fn eth_chain(&self) -> Result<EthChain, Failure> {
-        let forks: Forks = self.client.call("eth_config", json!([]))?;
-        Ok(EthChain {
-            genesis: self.header("eth_getBlockByNumber", json!("0x0"))?.hash(),
-            fork_hash: forks.current.fork_id,
-            fork_next: forks.next.map_or(0, |fork| fork.activation_time),
-            latest: None,
-        })
-    }
-
-    /// The header of a block, with all of the source's answer.
-    fn header(&self, method: &'static str, block: Value) -> Result<TrustedHeader, CallError> {
-        let json: Value = self.client.call(method, json!([block, false]))?;
-        let block = Block::deserialize(&json).map_err(|why| CallError::Malformed(method, why))?;
-        let header = Header {
-            network: self.network,
-            number: block.number.to(),
-            parent: block.parent_hash,
-            timestamp_ms: block.timestamp.to::<u64>().saturating_mul(1_000),
-            root: block.state_root,
-            ..Header::default()
-        };
-        let json = json.to_string().into_bytes().into();
-        Ok(TrustedHeader::vouched_with(header, block.hash, Some(json)))
-    }
+/// The header of a block, with all of the source's answer. The caller checks the source's chain.
+fn header(
+    source: &SourceClient,
+    method: &'static str,
+    block: Value,
+) -> Result<TrustedHeader, SourceError> {
+    let json: Value = source.call_unchecked(method, json!([block, false]))?;
+    let block = Block::deserialize(&json).map_err(|_| SourceError::Malformed(method))?;
+    let header = Header {
+        network: source.chain_id,
+        number: block.number.to(),
+        parent: block.parent_hash,
+        timestamp_ms: block.timestamp.to::<u64>().saturating_mul(1_000),
+        root: block.state_root,
+        ..Header::default()
+    };
+    let json = json.to_string().into_bytes().into();
+    Ok(TrustedHeader::vouched_with(header, block.hash, Some(json)))
 }

@@ -31,6 +31,9 @@ pub(super) struct Shared {
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
+    /// Whether the root source has given a head that may not descend from the engine's, and that the
+    /// engine has yet to take in. Nothing is read meanwhile.
+    pub is_linking_head: AtomicBool,
     started: Instant,
     stopping: AtomicBool,
 }
@@ -58,6 +61,7 @@ impl Shared {
             clock: Mutex::new(ClockCheck::new(network.root_interval)),
             offenders: Mutex::default(),
             source_trouble: Mutex::default(),
+            is_linking_head: AtomicBool::new(false),
             started: Instant::now(),
             stopping: AtomicBool::new(false),
         }

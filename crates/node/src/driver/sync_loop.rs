@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use alloy_rlp::Encodable;
+use crossbeam_channel::Sender;
 use larkspur_net::{NetworkHandle, PeerId};
 use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -27,10 +28,12 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine) {
     let mut was_idle = false;
     while !shared.is_stopping() {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
-        let events = batch.map(|input| to_event(input, &mut sync_loop.store));
+        let mut markers = Vec::new();
+        let events = batch.filter_map(|input| to_event(input, &mut sync_loop.store, &mut markers));
         for action in sync_loop.engine.step(shared.now(), events) {
             sync_loop.act(action);
         }
+        drop(markers);
         let is_idle = sync_loop.engine.next_step_in() > TICK;
         let became_idle = is_idle && !was_idle;
         was_idle = is_idle;
@@ -51,17 +54,25 @@ struct SyncLoop<'a> {
     store: Option<StoreChannels>,
 }
 
-/// The engine's event for `input`. Notes on the way whether the store is open.
-fn to_event(input: Input, store: &mut Option<StoreChannels>) -> Event {
+/// The engine's event for `input`. Notes on the way whether the store is open, and keeps markers.
+fn to_event(
+    input: Input,
+    store: &mut Option<StoreChannels>,
+    markers: &mut Vec<Sender<()>>,
+) -> Option<Event> {
     match input {
         Input::Event(Event::Closed) => {
             *store = None;
-            Event::Closed
+            Some(Event::Closed)
         }
-        Input::Event(event) => event,
+        Input::Event(event) => Some(event),
         Input::Opened(resume, opened) => {
             *store = Some(opened);
-            Event::Opened(resume)
+            Some(Event::Opened(resume))
+        }
+        Input::Marker(marker) => {
+            markers.push(marker);
+            None
         }
     }
 }

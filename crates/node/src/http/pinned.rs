@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::metrics;
 use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
-use crate::{RpcClient, VERSION};
+use crate::VERSION;
+use crate::source_client::SourceClient;
 
 const NOT_A_NODE: &str = "pinned: this is a backup that is read at one root, and not a node\n";
 
@@ -90,11 +91,15 @@ impl StateSource for Pinned {
         Ok((self.header.clone(), self.state.clone()))
     }
 
+    fn ancestors(&self, _: &TrustedHeader) -> Vec<TrustedHeader> {
+        Vec::new()
+    }
+
     fn reader(&self) -> Result<Reader, Error> {
         Ok(self.reader.clone())
     }
 
-    fn root_source(&self) -> Option<&RpcClient> {
+    fn root_source(&self) -> Option<SourceClient> {
         None
     }
 

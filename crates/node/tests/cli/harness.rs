@@ -126,6 +126,11 @@ impl Running {
         self.wait_until(reason, |status| status["reason_code"] == reason)
     }
 
+    /// All that it has logged so far.
+    pub(crate) fn log(&self) -> String {
+        self.logged.lock().clone()
+    }
+
     pub(crate) fn wait_for_log(&self, words: &str) {
         self.wait_until(words, |_| self.logged.lock().contains(words));
     }

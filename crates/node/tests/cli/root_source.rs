@@ -1,60 +1,15 @@
 //! A root source whose head jumps, and one beside a network file that lists validators.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{B256, U64};
-use axum::routing::post;
-use axum::{Json, Router};
-use larkspur_sync::Now;
-use parking_lot::Mutex;
-use serde_json::{Value, json};
-use tokio::runtime::Runtime;
+use alloy_primitives::B256;
+use serde_json::json;
 
 use crate::handovers::write_edited;
 use crate::harness::Place;
+use crate::source::Source;
 use crate::validating::{KEPT, network, set_balance};
 use crate::{RUN, common};
-
-/// An endpoint that has some blocks, of which the last is its head.
-struct Source {
-    blocks: Arc<Mutex<Vec<Value>>>,
-    url: String,
-    _runtime: Runtime,
-}
-
-impl Source {
-    fn start() -> Self {
-        let (runtime, blocks) = (Runtime::new().unwrap(), Arc::<Mutex<Vec<Value>>>::default());
-        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
-        let (url, known) = (format!("http://{}", listener.local_addr().unwrap()), blocks.clone());
-        let answer = async move |Json(call): Json<Value>| {
-            let (blocks, wanted) = (known.lock(), &call["params"][0]);
-            let result = match call["method"].as_str().unwrap() {
-                "eth_chainId" => json!("0x7"),
-                "eth_getBlockByNumber" => json!(blocks.last()),
-                _ => json!(blocks.iter().find(|block| block["hash"] == *wanted)),
-            };
-            Json(json!({ "jsonrpc": "2.0", "id": call["id"], "result": result }))
-        };
-        runtime.spawn(axum::serve(listener, Router::new().route("/", post(answer))).into_future());
-        Self { blocks, url, _runtime: runtime }
-    }
-
-    /// Adds blocks all at once. Each has a name such as 0xa2, whose last digit is its number, the name
-    /// of its parent, and a root.
-    fn add(&self, blocks: &[(u8, u8, B256)]) {
-        self.blocks.lock().extend(blocks.iter().map(|(name, parent, root)| {
-            json!({
-                "number": U64::from(name & 0xf),
-                "hash": B256::repeat_byte(*name),
-                "parentHash": B256::repeat_byte(*parent),
-                "stateRoot": root,
-                "timestamp": U64::from(Now::unix_ms() / 1_000),
-            })
-        }));
-    }
-}
 
 #[test]
 fn reads_go_on_over_skipped_blocks_of_one_branch_and_never_come_from_an_abandoned_one() {

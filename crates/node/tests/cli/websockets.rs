@@ -1,4 +1,4 @@
-//! What WebSockets can cost a node.
+//! What WebSockets and large requests can cost a node.
 
 use std::net::TcpStream;
 
@@ -81,4 +81,27 @@ fn with_less_memory_a_message_must_be_smaller() {
     let mut socket = connect(&node);
     assert!(ask(&mut socket, &proofs(900)).is_ok());
     assert!(ask(&mut socket, &proofs(1_000)).is_err());
+}
+
+#[test]
+fn a_request_takes_a_few_times_its_size_however_it_is_nested() {
+    let place = Place::new();
+    let node = start_with_the_least_memory(&place);
+    let nested =
+        format!("[{}0]", format!("{}0{},", "[".repeat(100), "]".repeat(100)).repeat(80_000));
+    for (request, code) in [
+        (format!(r#"{{"jsonrpc":"2.0","id":{nested},"method":"eth_chainId"}}"#), -32600),
+        (format!(r#"{{"id":{nested},"id":1}}"#), -32600),
+        (format!(r#"{{"id":{nested},"#), -32700),
+        (format!(r#"[{{"id":{nested}}}]"#), -32600),
+        (format!(r#"[["2.0",{nested}]]"#), -32600),
+        (format!("[{}0]", "0,".repeat(8 << 20)), -32010),
+    ] {
+        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+        let post = agent.post(format!("http://{}/", node.http)).content_type("application/json");
+        let answer: Value = post.send(&request).unwrap().body_mut().read_json().unwrap();
+        let peak_mib = node.peak_memory_mib();
+        assert!(peak_mib < 256, "{peak_mib} MiB for {}", &request[..30]);
+        assert_eq!(answer["error"]["code"], code, "{}", &request[..30]);
+    }
 }

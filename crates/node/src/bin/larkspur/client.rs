@@ -90,7 +90,7 @@ impl Client {
     pub(crate) fn call(&self, method: &'static str, params: Value) -> Result<Value> {
         let url = format!("http://{}/", self.0).parse()?;
         RpcClient::with_timeout(url, TIMEOUT).call(method, params).map_err(|error| match error {
-            CallError::Refused(_, message) => anyhow!("the node at {} says: {message}", self.0),
+            CallError::Refused { message, .. } => anyhow!("the node at {} says: {message}", self.0),
             error => anyhow!(error).context(self.no_answer()),
         })
     }

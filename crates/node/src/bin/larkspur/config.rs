@@ -116,6 +116,9 @@ fn layer(command: Command, flags: &BTreeMap<String, Arg>, values: &Values) -> Co
         };
         let flag = lenient(flag).env(variable(name)).hide_env_values(true);
         match values.get(name) {
+            Some(values) if name == "root-source" => {
+                flag.default_values(values).hide_default_value(true)
+            }
             Some(values) => flag.required(false).default_values(values),
             None => flag,
         }
@@ -124,7 +127,7 @@ fn layer(command: Command, flags: &BTreeMap<String, Arg>, values: &Values) -> Co
 
 fn read(path: &Path, flags: &BTreeMap<String, Arg>) -> Result<Values, String> {
     let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
-    let table: Table = text.parse().map_err(|error| format!("{error}"))?;
+    let table: Table = text.parse().map_err(|error| syntax_error(&text, &error))?;
     let entry = |(key, value): (String, Value)| {
         let name = key.replace('_', "-");
         let Some(flag) = flags.get(&name) else {
@@ -135,6 +138,12 @@ fn read(path: &Path, flags: &BTreeMap<String, Arg>) -> Result<Values, String> {
         Ok((name, values))
     };
     table.into_iter().map(entry).collect()
+}
+
+/// Says where the error is without quoting the line, which may have the root source's key.
+fn syntax_error(text: &str, error: &toml::de::Error) -> String {
+    let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+    format!("line {}: {}", before.filter(|byte| *byte == b'\n').count() + 1, error.message())
 }
 
 /// A value from the file as it would be written after its flag.
@@ -167,6 +176,7 @@ fn check(flag: &Arg, value: &str) -> Result<(), String> {
             flag.get_value_parser().possible_values().into_iter().flatten().collect();
         let allowed: Vec<_> = allowed.iter().map(|value| value.get_name()).collect();
         match error.source() {
+            _ if flag.get_id() == "root_source" => error.to_string().replace("error: ", ""),
             Some(why) => format!("invalid value '{value}': {why}"),
             None if allowed.is_empty() => format!("invalid value '{value}'"),
             None => format!("invalid value '{value}': expected one of {}", allowed.join(", ")),

@@ -31,7 +31,7 @@ use tracing::warn;
 
 use self::socket::{Socket, Tracker};
 use self::table::{MAX_CONNECTIONS, State, Table};
-use self::turns::Turns;
+use self::turns::{Turn, Turns};
 
 /// hyper's buffer for one connection, and so the largest head of a request. Browsers and proxies
 /// allow less.
@@ -41,12 +41,17 @@ const MAX_HEAD_BYTES: usize = 32 << 10;
 /// descriptors.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Calls to the root source have turns of their own, fewer by this factor: an answer of the source's
+/// takes many times its size until it has been written out.
+const SOURCE_TURNS_DIVISOR: usize = 2;
+
 /// What all connections share.
 pub(super) struct Listener {
     router: Router,
     max_body_bytes: u32,
     max_buffered_bytes: usize,
     turns: Arc<Turns>,
+    source_turns: Arc<Turns>,
 }
 
 /// The client of a request, given to the router as an extension. Through it a WebSocket's calls
@@ -60,12 +65,26 @@ pub(super) struct Caller {
     pub max_message_bytes: usize,
     tracker: Tracker,
     turns: Arc<Turns>,
+    source_turns: Arc<Turns>,
+    /// The turn of the request that is being answered.
+    turn: Arc<Mutex<Option<Turn>>>,
 }
 
 impl Caller {
-    /// Waits for this client's turn to be answered, which lasts until the result is dropped.
-    pub(super) async fn take_turn(&self) -> impl Sized + use<> {
-        self.turns.take(self.client).await
+    /// Waits for this client's turn to be answered. It lasts until [`Self::end_turn`], or until all
+    /// clones of this are gone.
+    pub(super) async fn take_turn(&self) {
+        let turn = self.turns.take(self.client).await;
+        *self.turn.lock() = Some(turn);
+    }
+
+    pub(super) fn end_turn(&self) {
+        *self.turn.lock() = None;
+    }
+
+    /// Waits for this client's turn to ask the root source.
+    pub(super) async fn take_source_turn(&self) -> Turn {
+        self.source_turns.take(self.client).await
     }
 
     /// Reports that the answer which is being built has grown.
@@ -90,6 +109,7 @@ impl Listener {
             max_body_bytes,
             max_buffered_bytes,
             turns: Arc::new(Turns::new(max_buffered_bytes)),
+            source_turns: Arc::new(Turns::new(max_buffered_bytes / SOURCE_TURNS_DIVISOR)),
         }
     }
 
@@ -144,28 +164,34 @@ impl Listener {
         request: Request<Incoming>,
     ) -> Response {
         let (mut head, body) = request.into_parts();
-        head.extensions.insert(Caller {
+        let caller = Caller {
             client,
             max_message_bytes: self.max_buffered_bytes / MAX_CONNECTIONS,
             tracker: tracker.clone(),
             turns: self.turns.clone(),
-        });
+            source_turns: self.source_turns.clone(),
+            turn: Arc::default(),
+        };
+        head.extensions.insert(caller.clone());
         let body = match self.read_body(tracker, body).await {
             Ok(body) => body,
             Err(refusal) => return refusal,
         };
         // Only JSON-RPC can wait for the disk. Health checks must not queue behind it.
         tracker.set(State::Queued, body.len());
-        let turn = match head.method {
-            Method::POST => Some(self.turns.take(client).await),
-            _ => None,
-        };
+        if head.method == Method::POST {
+            caller.take_turn().await;
+        }
         tracker.set(State::Answering, body.len());
+        let is_post = head.method == Method::POST;
         let answer = self.router.clone().oneshot(Request::from_parts(head, Body::from(body)));
         // Work on the disk goes on when its client hangs up, so the turn must not end then.
         let task = tokio::spawn(async move {
-            let _turn = turn;
-            answer.await
+            let response = answer.await;
+            if is_post {
+                caller.end_turn();
+            }
+            response
         });
         task.await.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR).into_response()
     }

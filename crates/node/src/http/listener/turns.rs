@@ -11,6 +11,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// threads that read the disk busy several times over.
 const BYTES_PER_TURN: usize = 2 << 20;
 
+/// A turn lasts until this is dropped.
+pub(in crate::http) type Turn = [OwnedSemaphorePermit; 2];
+
 pub(super) struct Turns {
     all: Arc<Semaphore>,
     /// One client always leaves half of the turns to others.
@@ -29,9 +32,9 @@ impl Turns {
         }
     }
 
-    /// Waits for a turn, which lasts until the result is dropped. A client's surplus requests wait
-    /// in a queue of its own, so they are not ahead of anyone else's.
-    pub(super) async fn take(&self, client: Host) -> [OwnedSemaphorePermit; 2] {
+    /// Waits for a turn. A client's surplus requests wait in a
+    /// queue of its own, so they are not ahead of anyone else's.
+    pub(super) async fn take(&self, client: Host) -> Turn {
         let own = self.semaphore_of(client).acquire_owned().await;
         let shared = self.all.clone().acquire_owned().await;
         [own, shared].map(|permit| permit.expect("the semaphores are never closed"))

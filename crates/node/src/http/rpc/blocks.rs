@@ -11,10 +11,11 @@ use larkspur_trie::EMPTY_ROOT;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
+use super::answer::Answer;
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
-use crate::RpcClient;
+use crate::source_client::{SourceClient, SourceError};
 
 /// Nothing is executed here, but a fork takes this as the limit for its own calls. It is mainnet's.
 const GAS_LIMIT: u64 = 60_000_000;
@@ -32,37 +33,48 @@ pub(super) fn number(source: &dyn StateSource, _: &mut Params) -> Result<Value, 
     Ok(json!(U64::from(source.open(BlockId::Latest)?.0.number)))
 }
 
+pub(super) fn by_number(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
+    block(source, params.block()?, params)
+}
+
+pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
+    block(source, BlockId::Hash(params.hash()?), params)
+}
+
 /// A block, or `null` for a number that has not come yet and for a hash that is not known.
-pub(super) fn block(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    let (id, full_transactions) = (params.block()?, params.flag("the second parameter")?);
+fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<Answer, Error> {
+    let full_transactions = params.flag("the second parameter")?;
     let header = match (source.open(id), id, source.root_source()) {
         (Err(Error::NotHeld { newest, .. }), BlockId::Number(number), _) if number > newest => {
-            return Ok(Value::Null);
+            return Ok(Value::Null.into());
         }
         (Err(Error::NotHeld { oldest, .. }), _, Some(root_source)) => {
-            return from_root_source(root_source, id, full_transactions, oldest);
+            let ask = move || from_root_source(&root_source, id, full_transactions, oldest);
+            return Ok(Answer::PassedOn(Box::new(ask)));
         }
-        (Err(Error::NotHeld { .. }), BlockId::Hash(_), None) => return Ok(Value::Null),
+        (Err(Error::NotHeld { .. }), BlockId::Hash(_), None) => return Ok(Value::Null.into()),
         (opened, ..) => opened?.0,
     };
     let mut block = block_json(&header)?;
-    if let Some(Value::Array(hashes)) = block.get_mut("transactions")
-        && full_transactions
-        && !hashes.is_empty()
-    {
-        *hashes = transactions(source, &header)?;
+    if full_transactions && !transaction_hashes(&block).is_empty() {
+        if let Some(root_source) = source.root_source() {
+            let ask = move || with_transactions(&root_source, header.hash(), block);
+            return Ok(Answer::PassedOn(Box::new(ask)));
+        }
+        // Hardhat asks for them before it forks, and gives up on an error.
+        block.insert("transactions".into(), json!([]));
     }
-    Ok(block.into())
+    Ok(Value::from(block).into())
 }
 
 /// A block that is not held. A receipt that was passed on can name any block of the chain, and null
 /// would say that there is no such block.
 fn from_root_source(
-    root_source: &RpcClient,
+    root_source: &SourceClient,
     id: BlockId,
     full_transactions: bool,
     oldest_held: u64,
-) -> Result<Value, Error> {
+) -> Result<Value, SourceError> {
     let (method, name) = match id {
         BlockId::Latest => ("eth_getBlockByNumber", json!("latest")),
         BlockId::Safe => ("eth_getBlockByNumber", json!("safe")),
@@ -71,9 +83,12 @@ fn from_root_source(
         BlockId::Hash(hash) => ("eth_getBlockByHash", json!(hash)),
     };
     let block: Value = root_source.call(method, json!([name, full_transactions]))?;
+    if block.is_null() {
+        return Ok(block);
+    }
+    let number = U64::deserialize(&block["number"]).map_err(|_| SourceError::Malformed(method))?;
     // Any newer block that is not held has not come yet, or is on a branch that the chain has left.
-    let is_older = U64::deserialize(&block["number"]).is_ok_and(|it| it < U64::from(oldest_held));
-    if matches!(id, BlockId::Hash(_)) && !is_older {
+    if matches!(id, BlockId::Hash(_)) && number >= U64::from(oldest_held) {
         return Ok(Value::Null);
     }
     Ok(block)
@@ -87,15 +102,28 @@ pub(super) fn header_json(header: &TrustedHeader) -> Result<Value, Error> {
 }
 
 /// Only the hashes of a block's transactions are stored, so the root source is asked for the rest.
-/// Without one the list is empty: Hardhat asks for it before it forks, and gives up on an error.
-fn transactions(source: &dyn StateSource, header: &TrustedHeader) -> Result<Vec<Value>, Error> {
+fn with_transactions(
+    root_source: &SourceClient,
+    hash: B256,
+    mut block: Map<String, Value>,
+) -> Result<Value, SourceError> {
     #[derive(Deserialize)]
     struct Body {
         transactions: Vec<Value>,
     }
-    let Some(root_source) = source.root_source() else { return Ok(Vec::new()) };
-    let body: Body = root_source.call("eth_getBlockByHash", json!([header.hash(), true]))?;
-    Ok(body.transactions)
+    let body: Body = root_source.call("eth_getBlockByHash", json!([hash, true]))?;
+    block.insert("transactions".into(), body.transactions.into());
+    Ok(block.into())
+}
+
+/// Whether the block of `header` has the transaction `hash`.
+pub(super) fn lists(header: &TrustedHeader, hash: B256) -> Result<bool, Error> {
+    let is_it = |listed: &Value| B256::deserialize(listed).is_ok_and(|listed| listed == hash);
+    Ok(transaction_hashes(&block_json(header)?).iter().any(is_it))
+}
+
+fn transaction_hashes(block: &Map<String, Value>) -> &[Value] {
+    block.get("transactions").and_then(Value::as_array).map_or(&[], Vec::as_slice)
 }
 
 fn block_json(header: &TrustedHeader) -> Result<Map<String, Value>, Error> {

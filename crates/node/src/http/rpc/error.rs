@@ -1,9 +1,12 @@
 //! Why a call has no answer. A read that fails says so: it never yields a default value.
 
 use jsonrpsee::types::ErrorObjectOwned;
-use jsonrpsee::types::error::{INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE};
+use jsonrpsee::types::error::{
+    INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE, OVERSIZED_RESPONSE_CODE,
+};
 
-use crate::{CallError, Reason};
+use crate::Reason;
+use crate::source_client::SourceError;
 
 #[derive(Debug, thiserror::Error)]
 pub(in crate::http) enum Error {
@@ -21,7 +24,9 @@ pub(in crate::http) enum Error {
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
     #[error("this comes from the root source, which {0}")]
-    RootSource(#[from] CallError),
+    RootSource(#[from] SourceError),
+    #[error("block {0} has this transaction, but a pinned state keeps only its hash")]
+    NoTransactions(u64),
     #[error("the call was interrupted")]
     Interrupted,
     #[error(
@@ -41,7 +46,7 @@ impl Error {
         match self {
             Self::Params(_) | Self::NoFilter => "bad_params",
             Self::Syncing(_) => "syncing",
-            Self::NotHeld { .. } => "not_held",
+            Self::NotHeld { .. } | Self::NoTransactions(_) => "not_held",
             Self::Refused(_) => "refused",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
             Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
@@ -55,7 +60,8 @@ impl From<Error> for ErrorObjectOwned {
         let code = match error {
             Error::Params(_) => INVALID_PARAMS_CODE,
             Error::NoFilter => -32000,
-            Error::NotHeld { .. } => -32001,
+            Error::NotHeld { .. } | Error::NoTransactions(_) => -32001,
+            Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
             Error::Syncing(_) => -32002,
             Error::Refused(_) => -32003,
             Error::Store(_) | Error::RootSource(_) | Error::Interrupted => INTERNAL_ERROR_CODE,

@@ -14,33 +14,40 @@ use super::blocks::header_json;
 use super::error::Error;
 use super::params::{BlockId, Params};
 use super::source::StateSource;
+use crate::source_client::SourceError;
 
 /// What go-ethereum allows in one `eth_feeHistory`.
 const MAX_BLOCKS: usize = 1_024;
 const MAX_PERCENTILES: usize = 100;
 
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "camelCase")]
+/// A field that the root source left out or gave as null, as for a chain without EIP-1559, counts as
+/// zero.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Fees {
     number: U64,
-    base_fee_per_gas: U256,
-    gas_used: U64,
-    gas_limit: U64,
+    base_fee_per_gas: Option<U256>,
+    gas_used: Option<U256>,
+    gas_limit: Option<U256>,
 }
 
 impl Fees {
-    /// A field that the root source left out, as for a chain without EIP-1559, counts as zero.
     fn of(header: &TrustedHeader) -> Result<Self, Error> {
-        Ok(Self::deserialize(header_json(header)?).unwrap_or_default())
+        let fees = Self::deserialize(header_json(header)?);
+        Ok(fees.map_err(|_| SourceError::Malformed("eth_getBlockByNumber"))?)
+    }
+
+    fn base_fee(&self) -> U256 {
+        self.base_fee_per_gas.unwrap_or_default()
     }
 
     fn gas_used_ratio(&self) -> f64 {
-        f64::from(self.gas_used) / f64::from(self.gas_limit).max(1.0)
+        self.gas_used.map_or(0.0, f64::from) / self.gas_limit.map_or(0.0, f64::from).max(1.0)
     }
 }
 
 pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Value, Error> {
-    Ok(json!(Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee_per_gas))
+    Ok(json!(Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee()))
 }
 
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
@@ -53,7 +60,7 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<V
     let headers = headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS));
     let mut blocks = headers.map(|header| Fees::of(&header)).collect::<Result<Vec<_>, _>>()?;
     blocks.reverse();
-    let base_fees = blocks.iter().chain(blocks.last()).map(|block| block.base_fee_per_gas);
+    let base_fees = blocks.iter().chain(blocks.last()).map(Fees::base_fee);
     Ok(json!({
         "oldestBlock": blocks.first().map_or(U64::ZERO, |block| block.number),
         "baseFeePerGas": base_fees.collect::<Vec<_>>(),

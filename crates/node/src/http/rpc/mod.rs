@@ -1,6 +1,7 @@
 //! Ethereum's JSON-RPC: which methods there are, how a call is run, and the bounds on it.
 
 mod admin;
+mod answer;
 mod blocks;
 mod error;
 mod fees;
@@ -10,6 +11,7 @@ mod metrics;
 mod node;
 mod params;
 mod reads;
+mod screen;
 mod source;
 mod transactions;
 mod websocket;
@@ -18,12 +20,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use alloy_primitives::U64;
-use axum::Extension;
-use axum::body::Body;
+use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, post};
+use axum::{Extension, Json};
 use jsonrpsee::server::{BatchRequestConfig, Server, ServerConfig, TowerService, stop_channel};
 use jsonrpsee::types::{ErrorObjectOwned, Params as RawParams};
 use jsonrpsee::{Extensions, Methods, RpcModule};
@@ -34,11 +36,13 @@ use tokio::task::spawn_blocking;
 use tower::ServiceExt;
 use tower::layer::util::Identity;
 
+use self::answer::{Answer, Question};
 pub(super) use self::error::Error;
 use self::filters::Filters;
 pub(super) use self::metrics::RpcMetrics;
 pub(super) use self::params::BlockId;
 use self::params::Params;
+use self::screen::screen;
 pub(super) use self::source::StateSource;
 use super::listener::Caller;
 use super::site::Site;
@@ -55,7 +59,7 @@ const MAX_RESPONSE_BYTES: u32 = MAX_REQUEST_BYTES;
 /// What go-ethereum allows, and so the most that clients send.
 const MAX_BATCH_CALLS: u32 = 1_000;
 
-/// Whether a method may wait, for the disk or the root source. If so it runs on the blocking pool.
+/// Whether a method may wait for the disk. If so it runs on the blocking pool.
 #[derive(Clone, Copy)]
 enum Waits {
     No,
@@ -63,10 +67,11 @@ enum Waits {
 }
 
 /// A method's name, and how it is answered from a `Context`.
-type Method<Context> = (&'static str, Waits, fn(&Context, &mut Params) -> Result<Value, Error>);
+type Method<Context, T = Value> =
+    (&'static str, Waits, fn(&Context, &mut Params) -> Result<T, Error>);
 
 /// The methods that need only a state.
-const STATE_METHODS: [Method<dyn StateSource>; 25] = [
+const STATE_METHODS: [Method<dyn StateSource>; 21] = [
     ("eth_getAccount", Waits::Yes, reads::trie_account),
     ("eth_getAccountInfo", Waits::Yes, reads::account_info),
     ("eth_getBalance", Waits::Yes, reads::balance),
@@ -74,14 +79,10 @@ const STATE_METHODS: [Method<dyn StateSource>; 25] = [
     ("eth_getProof", Waits::Yes, reads::proof),
     ("eth_getStorageAt", Waits::Yes, reads::storage),
     ("eth_getTransactionCount", Waits::Yes, reads::nonce),
-    ("eth_getBlockByHash", Waits::Yes, blocks::block),
-    ("eth_getBlockByNumber", Waits::Yes, blocks::block),
     ("eth_blockNumber", Waits::No, blocks::number),
     ("eth_gasPrice", Waits::No, fees::gas_price),
     ("eth_feeHistory", Waits::Yes, fees::history),
     ("eth_maxPriorityFeePerGas", Waits::No, |_, _| Ok(json!(U64::ZERO))),
-    ("eth_getTransactionByHash", Waits::Yes, transactions::by_hash),
-    ("eth_getTransactionReceipt", Waits::Yes, transactions::receipt),
     ("eth_accounts", Waits::No, |_, _| Ok(json!([]))),
     ("eth_chainId", Waits::No, |source, _| Ok(json!(U64::from(source.network())))),
     ("net_version", Waits::No, |source, _| Ok(json!(source.network().to_string()))),
@@ -93,6 +94,14 @@ const STATE_METHODS: [Method<dyn StateSource>; 25] = [
     // A WebSocket answers these two itself, so they get here only over HTTP or in a batch.
     ("eth_subscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
     ("eth_unsubscribe", Waits::No, |_, _| Err(Error::NeedsWebSocket)),
+];
+
+/// The methods that may be passed on to the root source.
+const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 4] = [
+    ("eth_getBlockByHash", Waits::Yes, blocks::by_hash),
+    ("eth_getBlockByNumber", Waits::Yes, blocks::by_number),
+    ("eth_getTransactionByHash", Waits::Yes, transactions::by_hash),
+    ("eth_getTransactionReceipt", Waits::Yes, transactions::receipt),
 ];
 
 /// The methods of block filters.
@@ -131,10 +140,10 @@ impl Rpc {
 
     /// The methods of a pinned state, which has no node behind it.
     pub(super) fn of_pinned(source: Arc<dyn StateSource>, metrics: RpcMetrics) -> Self {
-        let refusal = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
+        let not_a_node = |(name, ..): Method<Site>| -> Method<dyn StateSource> {
             (name, Waits::No, |_, _| Err(Error::NotANode))
         };
-        let methods = bind(NODE_METHODS.map(refusal), &source, &source, &metrics);
+        let methods = bind(NODE_METHODS.map(not_a_node), &source, &source, &metrics);
         Self::new(source, methods, metrics)
     }
 
@@ -143,6 +152,7 @@ impl Rpc {
         let filters = Arc::new(Filters::new(source.clone()));
         for more in [
             bind(STATE_METHODS, &source, &source, &metrics),
+            bind(CHAIN_METHODS, &source, &source, &metrics),
             bind(FILTER_METHODS, &filters, &source, &metrics),
         ] {
             methods.merge(more).expect("the names are distinct");
@@ -181,17 +191,27 @@ impl Rpc {
 
     /// Answers a POST that holds one call or a batch.
     async fn answer(self, request: Request) -> Response {
-        match self.service.oneshot(request).await {
+        let (head, body) = request.into_parts();
+        let body = to_bytes(body, usize::MAX).await.unwrap_or_default();
+        if let Err(error) = screen(&body) {
+            return Json(refusal(&error)).into_response();
+        }
+        match self.service.oneshot(Request::from_parts(head, Body::from(body))).await {
             Ok(response) => response.map(Body::new),
             Err(error) => (StatusCode::BAD_REQUEST, error.to_string()).into_response(),
         }
     }
 }
 
+/// The reply to a request whose calls are not told apart.
+fn refusal(error: &ErrorObjectOwned) -> Value {
+    json!({ "jsonrpc": "2.0", "id": null, "error": error })
+}
+
 /// Makes each method of `table` callable with `context`, and has its calls measured. `source` is
 /// told of reads that fail.
-fn bind<Context: Send + Sync + ?Sized + 'static>(
-    table: impl IntoIterator<Item = Method<Context>>,
+fn bind<Context: Send + Sync + ?Sized + 'static, T: Into<Answer> + 'static>(
+    table: impl IntoIterator<Item = Method<Context, T>>,
     context: &Arc<Context>,
     source: &Arc<dyn StateSource>,
     metrics: &RpcMetrics,
@@ -202,10 +222,13 @@ fn bind<Context: Send + Sync + ?Sized + 'static>(
         let handler = move |params: RawParams<'static>, _, extensions: Extensions| {
             let (context, source, metrics) = (context.clone(), source.clone(), metrics.clone());
             let caller = extensions.get::<Caller>().expect("the listener adds it").clone();
-            let run = move || run(method, &context, &*source, &caller, &params);
+            let run = {
+                let caller = caller.clone();
+                move || run(method, &context, &*source, &caller, &params)
+            };
             async move {
                 let started = Instant::now();
-                let answer = match waits {
+                let outcome = match waits {
                     Waits::No => run(),
                     Waits::Yes => {
                         let run_and_release = move || {
@@ -216,6 +239,7 @@ fn bind<Context: Send + Sync + ?Sized + 'static>(
                         spawn_blocking(run_and_release).await.unwrap_or(Err(Error::Interrupted))
                     }
                 };
+                let answer = finish(outcome, &caller).await;
                 metrics.record(name, answer.as_ref().err(), started.elapsed());
                 answer.map_err(ErrorObjectOwned::from)
             }
@@ -225,15 +249,20 @@ fn bind<Context: Send + Sync + ?Sized + 'static>(
     module.into()
 }
 
-/// Runs one call. Its result counts against the listener's budget at once, because a batch's answer
-/// grows for as long as its calls take. If that closes the connection, the rest are not run.
-fn run<Context: ?Sized>(
-    method: fn(&Context, &mut Params) -> Result<Value, Error>,
+/// An [`Answer`] whose value, if it has one, has been written out.
+enum Outcome {
+    Text(Box<RawValue>),
+    PassedOn(Question),
+}
+
+/// Runs one call, as far as it needs no root source.
+fn run<Context: ?Sized, T: Into<Answer>>(
+    method: fn(&Context, &mut Params) -> Result<T, Error>,
     context: &Context,
     source: &dyn StateSource,
     caller: &Caller,
     params: &RawParams,
-) -> Result<Box<RawValue>, Error> {
+) -> Result<Outcome, Error> {
     if !caller.is_connected() {
         return Err(Error::Interrupted);
     }
@@ -241,7 +270,25 @@ fn run<Context: ?Sized>(
     if let Err(Error::Store(error)) = &answer {
         source.read_failed(error);
     }
-    let text = to_raw_value(&answer?).expect("a Value is always JSON");
+    Ok(match answer?.into() {
+        Answer::Known(value) => Outcome::Text(write_out(&value, caller)),
+        Answer::PassedOn(question) => Outcome::PassedOn(question),
+    })
+}
+
+async fn finish(outcome: Result<Outcome, Error>, caller: &Caller) -> Result<Box<RawValue>, Error> {
+    match outcome? {
+        Outcome::Text(text) => Ok(text),
+        Outcome::PassedOn(question) => {
+            Ok(write_out(&answer::pass_on(question, caller).await?, caller))
+        }
+    }
+}
+
+/// A result counts against the listener's budget at once, because a batch's answer grows for as long
+/// as its calls take. If that closes the connection, the rest are not run.
+fn write_out(value: &Value, caller: &Caller) -> Box<RawValue> {
+    let text = to_raw_value(value).expect("a Value is always JSON");
     caller.add_unsent(text.get().len());
-    Ok(text)
+    text
 }

@@ -123,7 +123,7 @@ impl<'a> Params<'a> {
 }
 
 /// The items of a JSON list, unless there are more than `most`. `null` is an empty list.
-fn list(json: &str, most: usize) -> Option<Vec<&RawValue>> {
+pub(super) fn list(json: &str, most: usize) -> Option<Vec<&RawValue>> {
     struct AtMost(usize);
     impl<'de> Visitor<'de> for AtMost {
         type Value = Vec<&'de RawValue>;
@@ -160,19 +160,27 @@ fn slot(json: &str) -> Option<StorageSlot> {
 
 /// A tag, a number, a hash, or one of EIP-1898's objects.
 fn block(value: &Value) -> Option<BlockId> {
-    let text = match (value.get("blockNumber"), value.get("blockHash")) {
-        (None, None) if value.is_null() => "latest",
-        (None, None) => value.as_str()?,
-        (Some(inner), None) | (None, Some(inner)) => inner.as_str()?,
-        (Some(_), Some(_)) => return None,
-    };
-    match text {
+    match (value.get("blockNumber"), value.get("blockHash")) {
+        (None, None) if value.is_null() => Some(BlockId::Latest),
+        (None, None) => block_by_hash(value).or_else(|| block_by_number(value)),
+        (Some(number), None) => block_by_number(number),
+        (None, Some(hash)) => block_by_hash(hash),
+        (Some(_), Some(_)) => None,
+    }
+}
+
+fn block_by_hash(value: &Value) -> Option<BlockId> {
+    let digits = digits(value.as_str()?).filter(|digits| digits.len() == 64)?;
+    digits.parse().ok().map(BlockId::Hash)
+}
+
+fn block_by_number(value: &Value) -> Option<BlockId> {
+    match value.as_str()? {
         "latest" | "pending" => Some(BlockId::Latest),
         "safe" => Some(BlockId::Safe),
         "finalized" => Some(BlockId::Finalized),
         "earliest" => Some(BlockId::Number(0)),
-        _ if text.len() == 66 => digits(text)?.parse().ok().map(BlockId::Hash),
-        _ => u64::from_str_radix(digits(text)?, 16).ok().map(BlockId::Number),
+        text => u64::from_str_radix(digits(text)?, 16).ok().map(BlockId::Number),
     }
 }
 

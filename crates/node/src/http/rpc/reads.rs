@@ -21,13 +21,12 @@ pub(super) fn nonce(source: &dyn StateSource, params: &mut Params) -> Result<Val
 }
 
 pub(super) fn code(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    Ok(json!(code_of(source, &account(source, params)?)?))
+    Ok(json!(account_with_code(source, params)?.1))
 }
 
 /// What Foundry asks first, to save two calls for each account.
 pub(super) fn account_info(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
-    let account = account(source, params)?;
-    let code = code_of(source, &account)?;
+    let (account, code) = account_with_code(source, params)?;
     Ok(json!({ "balance": account.balance, "nonce": U64::from(account.nonce), "code": code }))
 }
 
@@ -86,12 +85,21 @@ fn account(source: &dyn StateSource, params: &mut Params) -> Result<Account, Err
     Ok(source.open(block)?.1.account(&keccak256(address))?.unwrap_or_default())
 }
 
-fn code_of(source: &dyn StateSource, account: &Account) -> Result<Bytes, Error> {
+/// The same, and its code. Code is kept only while a view names it, so the view outlives its lookup.
+fn account_with_code(
+    source: &dyn StateSource,
+    params: &mut Params,
+) -> Result<(Account, Bytes), Error> {
+    let (address, block) = (params.address()?, params.block()?);
+    let (_, view) = source.open(block)?;
+    let account = view.account(&keccak256(address))?.unwrap_or_default();
     let hash = account.code_hash;
     if hash == EMPTY_CODE {
-        return Ok(Bytes::new());
+        return Ok((account, Bytes::new()));
     }
-    Ok(source.reader()?.code(&hash)?.ok_or_else(|| Damaged(format!("code {hash} is missing")))?)
+    let code = source.reader()?.code(&hash)?;
+    drop(view);
+    Ok((account, code.ok_or_else(|| Damaged(format!("code {hash} is missing")))?))
 }
 
 fn slot_key(slot: StorageSlot) -> B256 {

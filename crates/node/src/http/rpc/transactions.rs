@@ -1,20 +1,23 @@
 //! Lookups of transactions and receipts, of which a node has none.
 //!
 //! To a wallet, null means that its transaction has not been mined. So under a root source, whose
-//! chain has transactions, the source is asked. Otherwise null is true, and is needed: a fork passes
-//! these calls on until it has mined a transaction itself, and fails on an error.
+//! chain has transactions, the source is asked. Otherwise null is needed: a fork passes these calls on
+//! until it has mined a transaction itself, and fails on an error. But a pinned block of such a chain
+//! lists transactions, and those are not denied.
 
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
+use super::answer::Answer;
+use super::blocks;
 use super::error::Error;
-use super::params::Params;
+use super::params::{BlockId, Params};
 use super::source::StateSource;
 
-pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+pub(super) fn by_hash(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     look_up("eth_getTransactionByHash", source, params)
 }
 
-pub(super) fn receipt(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+pub(super) fn receipt(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     look_up("eth_getTransactionReceipt", source, params)
 }
 
@@ -22,10 +25,19 @@ fn look_up(
     method: &'static str,
     source: &dyn StateSource,
     params: &mut Params,
-) -> Result<Value, Error> {
+) -> Result<Answer, Error> {
     let hash = params.hash()?;
-    match source.root_source() {
-        Some(root_source) => Ok(root_source.call(method, json!([hash]))?),
-        None => Ok(Value::Null),
+    if let Some(root_source) = source.root_source() {
+        let ask = move || {
+            let found: Option<Map<String, Value>> = root_source.call(method, json!([hash]))?;
+            Ok(found.into())
+        };
+        return Ok(Answer::PassedOn(Box::new(ask)));
     }
+    if let Ok((header, _)) = source.open(BlockId::Latest)
+        && blocks::lists(&header, hash)?
+    {
+        return Err(Error::NoTransactions(header.number));
+    }
+    Ok(Value::Null.into())
 }

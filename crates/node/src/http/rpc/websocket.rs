@@ -28,11 +28,13 @@ use tokio_tungstenite::tungstenite::protocol::frame::FrameHeader;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::{Control, Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{Message, Role, WebSocketConfig};
 
-use super::Rpc;
 use super::blocks::header_json;
 use super::error::Error;
 use super::heads::HeadCursor;
 use super::params::Params;
+use super::screen::screen;
+use super::{Rpc, refusal};
+use crate::http::CALL_TIMEOUT;
 use crate::http::listener::Caller;
 
 /// What every connection sets aside for reading: room for any one ordinary call.
@@ -125,15 +127,21 @@ impl Connection {
 
     /// Every message but a subscription's is answered as the same POST would be.
     async fn answer(&mut self, message: Bytes) -> Option<()> {
+        if let Err(error) = screen(&message) {
+            return self.send(TEXT, refusal(&error).to_string().as_bytes()).await;
+        }
         if let Some(reply) = self.manage_subscriptions(&message) {
             return self.send(TEXT, reply.to_string().as_bytes()).await;
         }
         let post = Request::post("/")
             .header(header::CONTENT_TYPE, "application/json")
             .extension(self.caller.clone());
-        let turn = self.caller.take_turn().await;
-        let response = self.rpc.clone().answer(post.body(Body::from(message)).ok()?).await;
-        drop(turn);
+        self.caller.take_turn().await;
+        let answer = self.rpc.clone().answer(post.body(Body::from(message)).ok()?);
+        let response = time::timeout(CALL_TIMEOUT, answer).await;
+        self.caller.end_turn();
+        // An error would have no id, and so the client would wait on. It sees a closed connection.
+        let response = response.ok()?;
         match axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()? {
             // A call without an id gets no answer.
             reply if reply.is_empty() || reply == "null" => {

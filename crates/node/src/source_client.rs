@@ -1,0 +1,84 @@
+//! Calls to the root source.
+//!
+//! Its URL may hold a key, which its refusals may quote in any form. So no error here repeats a
+//! word of what the source sent, nor any part of the URL.
+
+use alloy_primitives::U64;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::{CallError, RpcClient};
+
+/// Why the source gave nothing. Each message continues a sentence whose subject is the source.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SourceError {
+    #[error("does not answer: {0}")]
+    Unreachable(String),
+    #[error("refuses {0}{code}", code = .1.map(|it| format!(" with error {it}")).unwrap_or_default())]
+    Refused(&'static str, Option<i64>),
+    #[error("answers {0} in an unexpected way")]
+    Malformed(&'static str),
+    #[error("answers {0} with more than a node passes on")]
+    TooLarge(&'static str),
+    #[error("is on chain {theirs}, and the network file is for chain {ours}")]
+    OtherChain { theirs: u64, ours: u64 },
+}
+
+/// A blocking client of the root source. Clones share their connections.
+#[derive(Clone)]
+pub(crate) struct SourceClient {
+    client: RpcClient,
+    /// The chain that the source must be on.
+    pub chain_id: u64,
+}
+
+impl SourceClient {
+    pub(crate) fn new(client: RpcClient, chain_id: u64) -> Self {
+        Self { client, chain_id }
+    }
+
+    /// The result of `method`, if the source is still on our chain after it has answered.
+    pub(crate) fn call<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, SourceError> {
+        let result = self.call_unchecked(method, params)?;
+        self.check_chain()?;
+        Ok(result)
+    }
+
+    /// The result of `method`, from whichever chain the source is on.
+    pub(crate) fn call_unchecked<T: DeserializeOwned>(
+        &self,
+        method: &'static str,
+        params: Value,
+    ) -> Result<T, SourceError> {
+        self.client.call(method, params).map_err(|error| match error {
+            CallError::Unreachable(why) => SourceError::Unreachable(self.describe(&why)),
+            CallError::Refused { method, code, .. } => SourceError::Refused(method, code),
+            CallError::Malformed(method, _) => SourceError::Malformed(method),
+            CallError::TooLarge(method) => SourceError::TooLarge(method),
+        })
+    }
+
+    /// This is asked anew each time, because what stands behind a URL can change without a failed
+    /// call.
+    pub(crate) fn check_chain(&self) -> Result<(), SourceError> {
+        let theirs = self.call_unchecked::<U64>("eth_chainId", json!([]))?.saturating_to();
+        if theirs != self.chain_id {
+            return Err(SourceError::OtherChain { theirs, ours: self.chain_id });
+        }
+        Ok(())
+    }
+
+    fn describe(&self, error: &ureq::Error) -> String {
+        use ureq::Error::{ConnectionFailed, HostNotFound, Io, Rustls, StatusCode, Timeout, Tls};
+        match error {
+            StatusCode(_) | Timeout(_) | HostNotFound | ConnectionFailed => error.to_string(),
+            // A complaint about a certificate names the host.
+            Io(_) | Tls(_) | Rustls(_) => error.to_string().replace(self.client.host(), "its host"),
+            _ => "its reply is not HTTP, or redirects to where we do not follow".to_owned(),
+        }
+    }
+}

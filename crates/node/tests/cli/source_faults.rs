@@ -1,0 +1,305 @@
+//! A root source that is slow, refuses, skips blocks or is on another chain.
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::net::TcpStream;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::thread;
+use std::time::Duration;
+
+use alloy_primitives::{B256, U64};
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+
+use crate::RUN;
+use crate::common::{self, USER};
+use crate::harness::{Place, Running};
+use crate::source::{Source, block};
+
+const TRANSACTION: B256 = B256::repeat_byte(0x77);
+const NETWORK: &str = "id = 7\nroot_interval = '1s'\nretained_roots = 32\n";
+
+/// A node that is synced at its source's block A1.
+struct Sourced {
+    node: Running,
+    source: Source,
+    place: Place,
+    /// The only state that the node can reach.
+    root: B256,
+}
+
+impl Sourced {
+    fn start() -> Self {
+        let (place, source) = (Place::new(), Source::start());
+        place.write("network.toml", NETWORK);
+        let root = common::genesis(&place.path("data/state")).root();
+        source.add(&[(0xa1, 0xa0, root)]);
+        let flags = format!("--root-source {}/v3/SECRET --fresh-intervals 1000", source.url);
+        let node = place.start(&format!("{RUN} {flags}"));
+        node.wait_for_block(1);
+        Self { node, source, place, root }
+    }
+
+    /// Adds one block, and waits until it is the node's latest.
+    fn reach(&self, name: u8, parent: u8) {
+        self.reach_block(block((name, parent, self.root)));
+    }
+
+    fn reach_block(&self, block: Value) {
+        let hash = block["hash"].clone();
+        self.source.blocks.lock().push(block);
+        let latest = || self.node.call("eth_getBlockByNumber", json!(["latest"]));
+        self.node.wait_until("the block", |_| latest()["result"]["hash"] == hash);
+    }
+
+    fn balance_at(&self, block: impl serde::Serialize) -> Value {
+        self.node.call("eth_getBalance", json!([USER, block]))
+    }
+
+    fn receipt(&self) -> Value {
+        self.node.call("eth_getTransactionReceipt", json!([TRANSACTION]))
+    }
+
+    /// Makes the source leave calls of `method` unanswered. Returns how many of them are waiting,
+    /// and what ends the wait when it is dropped.
+    fn hold(&self, method: &'static str) -> (Arc<AtomicUsize>, crossbeam_channel::Sender<()>) {
+        let (count, (release, released)) =
+            (Arc::<AtomicUsize>::default(), crossbeam_channel::bounded(0));
+        let waiting = count.clone();
+        self.source.set_fault(move |called, _| {
+            if called == method {
+                waiting.fetch_add(1, SeqCst);
+                released.recv().ok();
+            }
+            None
+        });
+        (count, release)
+    }
+}
+
+#[test]
+fn nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked() {
+    for slow_call in ["eth_getBlockByHash", "eth_chainId"] {
+        let it = Sourced::start();
+        it.reach(0xa2, 0xa1);
+        let (waiting, release) = it.hold(slow_call);
+        let elsewhere = B256::repeat_byte(1);
+        it.source.add(&[(0xb2, 0xa1, elsewhere), (0xb3, 0xb2, elsewhere)]);
+        it.node.wait_until("the call", |_| waiting.load(SeqCst) > 0);
+        assert_eq!(it.balance_at("0x2")["error"]["code"], -32002, "during {slow_call}");
+        assert_eq!(it.node.get("/ready"), 503);
+        drop(release);
+        it.reach(0xb4, 0xb3);
+    }
+}
+
+#[test]
+fn reads_go_on_while_the_child_of_the_head_is_being_checked() {
+    let it = Sourced::start();
+    let (waiting, _release) = it.hold("eth_chainId");
+    it.source.add(&[(0xa2, 0xa1, it.root)]);
+    it.node.wait_until("the call", |_| waiting.load(SeqCst) > 0);
+    assert_eq!(it.balance_at("latest")["result"], "0x64");
+}
+
+#[test]
+fn nothing_is_passed_on_from_a_source_on_another_chain_and_reads_go_on() {
+    let it = Sourced::start();
+    let foreign = block((0xf9, 0xf8, it.root));
+    it.source.set_fault(move |method, _| {
+        let result = if method == "eth_chainId" { json!("0x8") } else { foreign.clone() };
+        Some(json!({ "result": result }))
+    });
+    let finalized = it.node.call("eth_getBlockByNumber", json!(["finalized"]));
+    for answer in [it.receipt(), finalized] {
+        assert!(answer["error"].to_string().contains("on chain 8"), "{answer}");
+    }
+    it.node.wait_for_log("it is on chain 8");
+    assert_eq!(it.balance_at("latest")["result"], "0x64");
+}
+
+#[test]
+fn a_refusal_of_any_shape_is_never_passed_on_as_not_mined() {
+    let it = Sourced::start();
+    assert_eq!(it.receipt().get("result"), Some(&Value::Null));
+    for reply in [
+        json!({ "error": "rate limited" }),
+        json!({ "error": { "code": -32005 }, "result": null }),
+        json!({ "code": 429 }),
+        json!({ "result": "rate limited" }),
+        json!([]),
+    ] {
+        it.source.reply_to("eth_getTransactionReceipt", reply.clone());
+        assert_eq!(it.receipt()["error"]["code"], -32603, "{reply}");
+        it.source.reply_to("eth_getBlockByHash", reply.clone());
+        let block = it.node.call("eth_getBlockByHash", json!([B256::ZERO]));
+        assert_eq!(block["error"]["code"], -32603, "{reply}");
+    }
+}
+
+#[test]
+fn a_key_that_the_source_quotes_goes_no_further() {
+    let it = Sourced::start();
+    for reply in [
+        json!({ "error": { "code": -32005, "message": "SECRET is over its quota" } }),
+        json!({ "result": "SECRET is over its quota" }),
+    ] {
+        it.source.set_fault(move |_, _| Some(reply.clone()));
+        it.node.wait_for_log("the root source cannot be used");
+        let block = it.node.call("eth_getBlockByNumber", json!(["finalized"]));
+        let said = format!("{} {block} {} {}", it.receipt(), it.node.status(), it.node.log());
+        assert!(said.contains("-32005") && !said.contains("SECRET"), "{said}");
+    }
+}
+
+#[test]
+fn a_url_that_is_refused_is_not_printed() {
+    let place = Place::new();
+    place.write("scheme.toml", "root-source = 'wss://a.test/SECRET'");
+    place.write("syntax.toml", "root-source = https://a.test/SECRET");
+    place.write("right.toml", "root-source = 'https://a.test/SECRET'");
+    for flags in [
+        "--root-source wss://a.test/SECRET",
+        "LARKSPUR_ROOT_SOURCE=wss://a.test/SECRET",
+        "--config scheme.toml",
+        "--config syntax.toml",
+        "--config right.toml --help",
+    ] {
+        let output = place.command(&format!("{RUN} {flags}")).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(!said.is_empty() && !said.contains("SECRET"), "{flags}: {said}");
+    }
+}
+
+#[test]
+fn calls_that_wait_for_the_source_keep_no_read_waiting() {
+    let it = Sourced::start();
+    let (waiting, _release) = it.hold("eth_getTransactionReceipt");
+    let body = json!({
+        "jsonrpc": "2.0", "id": 1, "method": "eth_getTransactionReceipt", "params": [TRANSACTION],
+    });
+    let head = "POST / HTTP/1.0\r\nhost: localhost\r\ncontent-type: application/json";
+    let send = |_| {
+        let mut stream = TcpStream::connect(it.node.http).unwrap();
+        write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.to_string().len())
+            .unwrap();
+        stream
+    };
+    let _clients: Vec<_> = (0..100).map(send).collect();
+    it.node.wait_until("the calls", |_| waiting.load(SeqCst) >= 16);
+    assert_eq!(it.balance_at("latest")["result"], "0x64");
+    // The calls give up sixteen at a time. The read has not waited for all that were sent before it.
+    assert!(waiting.load(SeqCst) <= 64, "it waited for {waiting:?} calls to the source");
+}
+
+#[test]
+fn an_answer_of_the_source_is_passed_on_up_to_the_limit_of_any_answer() {
+    let it = Sourced::start();
+    let reply = |mib: usize| json!({ "result": { "input": "a".repeat(mib << 20) } });
+    it.source.reply_to("eth_getTransactionReceipt", reply(16));
+    assert_eq!(it.receipt()["result"]["input"].as_str().map(str::len), Some(16 << 20));
+    it.source.reply_to("eth_getTransactionReceipt", reply(21));
+    assert_eq!(it.receipt()["error"]["code"], -32008);
+}
+
+#[test]
+fn skipped_blocks_are_linked_however_long_that_takes_and_are_asked_for_together() {
+    let it = Sourced::start();
+    let asked = Arc::<Mutex<BTreeSet<String>>>::default();
+    let seen = asked.clone();
+    it.source.set_fault(move |method, params| {
+        if method.starts_with("eth_getBlock") && params[0] != "latest" {
+            seen.lock().insert(params[0].to_string());
+            // Longer than a root interval.
+            thread::sleep(Duration::from_millis(1_100));
+        }
+        None
+    });
+    let elsewhere = B256::repeat_byte(1);
+    it.source.add(&Vec::from_iter((0xa2..=0xa9).map(|name| (name, name - 1, elsewhere))));
+    it.node.wait_until("A9", |status| status["head"] == 9);
+    it.node.wait_for_block(1);
+    assert!((2..8).all(|number| asked.lock().contains(&json!(U64::from(number)).to_string())));
+}
+
+#[test]
+fn a_source_that_is_slow_to_give_its_forks_delays_no_head() {
+    let it = Sourced::start();
+    let (waiting, _release) = it.hold("eth_config");
+    for name in 0xa2..=0xa9 {
+        it.reach(name, name - 1);
+    }
+    assert!(waiting.load(SeqCst) < 7, "each head waited for a call to give up");
+}
+
+#[test]
+fn the_eth_handshake_has_the_network_id_of_the_source_or_of_the_file() {
+    let (place, source) = (Place::new(), Source::start());
+    source.add(&[(0xa0, 0, B256::ZERO)]);
+    source.set_fault(|method, _| match method {
+        "net_version" => Some(json!({ "result": "4242" })),
+        "eth_config" => Some(
+            json!({ "result": { "current": { "forkId": "0x01020304", "activationTime": 0 } } }),
+        ),
+        _ => None,
+    });
+    let eth = format!("[eth]\ngenesis = '{}'\nfork_hash = '0x01020304'", B256::repeat_byte(0xa0));
+    place.write("network.toml", NETWORK);
+    place.write("same.toml", &format!("{NETWORK}{eth}\nnetwork_id = 4242"));
+    place.write("other.toml", &format!("{NETWORK}{eth}"));
+
+    let other = place.start(&format!("{RUN} --datadir other --network other.toml"));
+    let line = format!("{RUN} --root-source {}", source.url);
+    let node = place.start(&format!("{line} --peer {}", other.enode()));
+    let has_peer = |status: &Value| status["peers"] != json!([]);
+    let status = node.wait_until("a handshake", |status| {
+        has_peer(status) || status["reason_code"] == "unsuitable_peers"
+    });
+    assert!(!has_peer(&status), "it took a peer of network 7");
+    drop(node);
+
+    let same = place.start(&format!("{RUN} --datadir same --network same.toml"));
+    place.start(&format!("{line} --peer {}", same.enode())).wait_until("the peer", has_peer);
+}
+
+#[test]
+fn a_base_fee_of_null_is_zero_and_leaves_the_other_fields_as_they_are() {
+    let it = Sourced::start();
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    (a2["baseFeePerGas"], a2["gasUsed"], a2["gasLimit"]) =
+        (Value::Null, json!("0x1"), json!("0x2"));
+    it.reach_block(a2);
+    let fees = it.node.call("eth_feeHistory", json!(["0x1", "latest"]))["result"].take();
+    assert_eq!([&fees["oldestBlock"], &fees["gasUsedRatio"]], [&json!("0x2"), &json!([0.5])]);
+}
+
+#[test]
+fn a_filter_gives_every_readable_head_of_the_new_branch() {
+    let it = Sourced::start();
+    it.reach(0xa2, 0xa1);
+    let filter = json!([it.node.call("eth_newBlockFilter", json!([]))["result"]]);
+    it.reach(0xb2, 0xa1);
+    it.reach(0xb3, 0xb2);
+    let heads = it.node.call("eth_getFilterChanges", filter)["result"].take();
+    assert_eq!(heads, json!([0xb2, 0xb3].map(B256::repeat_byte)));
+}
+
+/// A pinned backup whose block lists [`TRANSACTION`].
+fn pinned_with_a_transaction() -> (Sourced, Running) {
+    let it = Sourced::start();
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    a2["transactions"] = json!([TRANSACTION]);
+    it.reach_block(a2);
+    it.place.output("backup --datadir data --to backup");
+    let pinned = it.place.pin(&format!("pin backup --root {} --http 127.0.0.1:0", it.root));
+    (it, pinned)
+}
+
+#[test]
+fn a_pinned_block_does_not_deny_a_transaction_that_it_lists() {
+    let (_it, pinned) = pinned_with_a_transaction();
+    for method in ["eth_getTransactionReceipt", "eth_getTransactionByHash"] {
+        assert_eq!(pinned.call(method, json!([TRANSACTION]))["error"]["code"], -32001);
+    }
+}
