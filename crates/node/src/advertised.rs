@@ -14,7 +14,7 @@ pub struct Advertised {
 
 impl Advertised {
     /// Looks it up. Of a name's addresses, one in the family that we `listen` on is preferred.
-    pub(crate) fn resolve(&self, listen: SocketAddr) -> io::Result<SocketAddr> {
+    pub fn resolve(&self, listen: SocketAddr) -> io::Result<SocketAddr> {
         let prefers_ipv6 = listen.is_ipv6() && !listen.ip().is_unspecified();
         let found = (self.host.as_str(), self.port).to_socket_addrs();
         let found = found.map_err(|why| io::Error::other(format!("{}: {why}", self.host)))?;

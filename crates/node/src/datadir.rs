@@ -1,16 +1,28 @@
-//! The data folder: what lies where, and the node's identity.
+//! The data folder: what lies where, who may use it, and the node's identity.
 //!
 //! The key is written whole or not at all, is readable by its owner only, and is never replaced.
+//! The folder may have an operator's files in it too, and none of those is removed or written to.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use larkspur_store::{FileSystem, Options, Store};
+use larkspur_store::{
+    FileSystem, Lock, Options, OsFileSystem, Store, is_store_file, is_store_folder,
+};
 use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
 use tracing::warn;
+
+use crate::supervisor::MARKERS;
+
+/// Ends the name of whatever is not finished yet. What a crash has left under such a name is removed
+/// unseen, so it must be one that no operator would choose.
+const DRAFT_SUFFIX: &str = ".larkspur-draft";
+
+/// What comes before the address in the name of the file by which a running node is found.
+pub const ADDRESS_PREFIX: &str = "http@";
 
 /// Why a data folder cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +33,15 @@ pub enum DataDirError {
     /// The key file holds something else.
     #[error("{0} is not a key of 64 hex digits; restore it, or delete it to get a new identity")]
     BadKey(PathBuf),
+    /// Another process has the folder.
+    #[error("{0} is locked: another node or command is using it")]
+    Locked(PathBuf),
+    /// Something has a name that a node needs.
+    #[error("{0} was not made by Larkspur, which needs that name; move it, or use another folder")]
+    InTheWay(PathBuf),
+    /// The store's folder cannot be looked at, or is of the first format.
+    #[error("cannot use {0}: {1}")]
+    Store(PathBuf, larkspur_store::Error),
 }
 
 /// The folder in which a node keeps all that it has.
@@ -44,6 +65,15 @@ impl DataDir {
         self.0.join("state")
     }
 
+    /// Where a store is until it is complete. Only the holder of the [lock](Self::lock) may use it.
+    pub fn state_draft(&self) -> PathBuf {
+        draft_of(&self.state())
+    }
+
+    fn key_file(&self) -> PathBuf {
+        self.0.join("node.key")
+    }
+
     /// Where the speed of a join is noted, so that its estimate survives a restart.
     pub(crate) fn pace(&self) -> PathBuf {
         self.0.join("pace.json")
@@ -59,16 +89,64 @@ impl DataDir {
         self.0.join("validators.rlp")
     }
 
+    /// Makes the folder if it is missing, and keeps every other node and every command that writes
+    /// out of it. Fails if it has something else under a name that a node would write to.
+    pub fn lock(&self) -> Result<Lock, DataDirError> {
+        self.make()?;
+        self.take_lock(false)
+    }
+
+    /// Keeps nodes out of the folder, and shares it with others who do the same.
+    pub fn lock_shared(&self) -> Result<Lock, DataDirError> {
+        self.take_lock(true)
+    }
+
+    fn take_lock(&self, shared: bool) -> Result<Lock, DataDirError> {
+        match OsFileSystem.lock(&self.0, shared) {
+            Ok(Some(lock)) => Ok(lock),
+            Ok(None) => Err(DataDirError::Locked(self.0.clone())),
+            // Some network file systems cannot lock a folder. No store opens there, but a backup
+            // can be kept there.
+            Err(_) if File::open(&self.0).is_ok() => Ok(Box::new(())),
+            Err(error) => Err(DataDirError::Io(self.0.clone(), error)),
+        }
+    }
+
+    /// Makes this a data folder, unless it is one.
+    fn make(&self) -> Result<(), DataDirError> {
+        let (state, has_key) = (self.state(), self.key_file().exists());
+        // Beside a key, files with a store's names are a store however little is left of them.
+        if state.exists() && !(has_key && self.has_only_store_files()) {
+            let is_store = is_store_folder(&state);
+            if !is_store.map_err(|error| DataDirError::Store(state.clone(), error))? {
+                return Err(DataDirError::InTheWay(state));
+            }
+        }
+        let was_used = has_key
+            || names_in(&state).iter().any(|name| is_store_file(name))
+            || names_in(&self.0).iter().any(|name| name.starts_with(ADDRESS_PREFIX));
+        if was_used {
+            return Ok(());
+        }
+        if let Some(file) = [self.peers(), self.pace()].into_iter().find(|file| file.exists()) {
+            return Err(DataDirError::InTheWay(file));
+        }
+        make_folder_durably(&self.0).map_err(|error| DataDirError::Io(self.0.clone(), error))
+    }
+
     /// Removes the store if it is not in use and nothing was ever put in it, as after a start with the
     /// wrong network file. Returns whether it did.
     pub(crate) fn discard_empty_state(&self) -> bool {
+        if !self.has_only_store_files() {
+            return false;
+        }
         let options = Options { read_only: true, ..Options::default() };
         let Ok(store) = Store::open(self.state(), options) else { return false };
         if store.base().is_some() || store.root() != EMPTY_ROOT || store.stored_bytes() > 0 {
             return false;
         }
-        // The open store keeps a node out meanwhile. Moving it first leaves no half store in a crash.
-        let discarded = self.0.join("state.discarded");
+        // Moving it first leaves no half store in a crash.
+        let discarded = self.state_draft();
         fs::remove_dir_all(&discarded).ok();
         if fs::rename(self.state(), &discarded).is_err() {
             return false;
@@ -76,6 +154,17 @@ impl DataDir {
         fs::remove_dir_all(discarded).ok();
         fs::remove_file(self.peers()).ok();
         true
+    }
+
+    /// Whether the store's folder and all that is in it are a node's work. A symbolic link is not.
+    fn has_only_store_files(&self) -> bool {
+        let is_ours = |entry: fs::DirEntry| {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            entry.file_type().is_ok_and(|kind| kind.is_file())
+                && (is_store_file(&name) || MARKERS.contains(&name.as_str()))
+        };
+        let Ok(mut entries) = fs::read_dir(self.state()) else { return false };
+        !self.state().is_symlink() && entries.all(|entry| entry.is_ok_and(is_ours))
     }
 
     /// The room on its disk, if the system says.
@@ -86,41 +175,84 @@ impl DataDir {
 
     /// Reads the node's key. The folder and the key are made if they are missing.
     pub fn key(&self) -> Result<SecretKey, DataDirError> {
-        let path = self.0.join("node.key");
+        if let Some(key) = self.read_key()? {
+            return Ok(key);
+        }
+        self.make()?;
+        self.make_key().map_err(|error| DataDirError::Io(self.key_file(), error))
+    }
+
+    /// Reads the node's key, if it has one.
+    pub(crate) fn read_key(&self) -> Result<Option<SecretKey>, DataDirError> {
+        let path = self.key_file();
         let failed = |error| DataDirError::Io(path.clone(), error);
         let text = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => self.make_key(&path),
-            read => read,
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(failed)?,
         };
-        let Ok(key) = String::from_utf8_lossy(&text.map_err(failed)?).trim().parse() else {
+        let Ok(key) = String::from_utf8_lossy(&text).trim().parse() else {
             return Err(DataDirError::BadKey(path));
         };
         if fs::metadata(&path).map_err(failed)?.permissions().mode() & 0o077 != 0 {
             warn!("other users had access to {}, and now have none", path.display());
             fs::set_permissions(&path, Permissions::from_mode(0o600)).map_err(failed)?;
         }
-        Ok(key)
+        Ok(Some(key))
     }
 
-    fn make_key(&self, path: &Path) -> io::Result<Vec<u8>> {
-        fs::create_dir_all(&self.0)?;
-        let text = larkspur_net::random_key().display_secret().to_string();
+    fn make_key(&self) -> io::Result<SecretKey> {
+        let key = larkspur_net::random_key();
         // A temporary file is created readable by its owner only.
         let mut file = tempfile::NamedTempFile::new_in(&self.0)?;
-        file.write_all(text.as_bytes())?;
+        write!(file, "{}", key.display_secret())?;
         file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        // The folder may have just been made, so its entry in its parent is synced too.
-        for folder in [self.0.clone(), self.0.join("..")] {
-            File::open(folder)?.sync_all()?;
-        }
-        Ok(text.into_bytes())
+        file.persist_noclobber(self.key_file())?;
+        sync_name(&self.key_file())?;
+        Ok(key)
     }
 }
 
+fn names_in(dir: &Path) -> Vec<String> {
+    OsFileSystem.list(dir).unwrap_or_default()
+}
+
+fn draft_of(path: &Path) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(DRAFT_SUFFIX);
+    name.into()
+}
+
+/// Makes a folder, and the whole way to it durable. Those above it are synced whether or not they
+/// are new, since a process that was killed may have just made them.
+fn make_folder_durably(dir: &Path) -> io::Result<()> {
+    fs::create_dir_all(dir)?;
+    let (mut path, mut below) = (dir.to_owned(), dir.metadata()?);
+    loop {
+        path.push("..");
+        let folder = match File::open(&path) {
+            // We did not make a folder that we may not read.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => return Ok(()),
+            folder => folder?,
+        };
+        let above = folder.metadata()?;
+        let was_top = above.dev() != below.dev() || above.ino() == below.ino();
+        if was_top {
+            return Ok(());
+        }
+        folder.sync_all()?;
+        below = above;
+    }
+}
+
+/// Makes the name of the file at `path` durable, which syncing the file does not.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    OsFileSystem.sync_dir(&path.with_file_name("."))
+}
+
 /// Gives the file at `path` new contents. After a power cut it has either those or its old ones.
-pub fn replace_durably(fs: &dyn FileSystem, path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_extension("new");
+/// Nobody else may be doing the same.
+pub(crate) fn replace_durably(fs: &dyn FileSystem, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = draft_of(path);
     // A crash may have left one.
     fs.remove(&draft).ok();
     let file = fs.create(&draft)?;

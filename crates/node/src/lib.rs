@@ -20,7 +20,7 @@ pub mod units;
 
 pub use advertised::Advertised;
 pub use backend::Backend;
-pub use datadir::{DataDir, DataDirError, replace_durably};
+pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};
 pub use reason::Reason;

@@ -6,9 +6,14 @@ use std::fmt;
 use alloy_primitives::U256;
 use serde::de::{self, Deserialize, Deserializer, Visitor};
 
+const QUANTITY: &str = "a whole number, or a string in decimal or with 0x";
+
 /// A balance or a nonce: a JSON integer, or a string in decimal or in hex with `0x`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Quantity(pub U256);
+
+/// A balance in a dump that names its root. Dumps are in decimal, and the root shows a wrong guess.
+pub(crate) struct DumpedBalance(pub U256);
 
 /// A storage slot or its value. Genesis files and dumps write these in hex without `0x`, so a
 /// string of several digits must have the prefix.
@@ -24,10 +29,15 @@ impl Quantity {
 
 impl<'de> Deserialize<'de> for Quantity {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
-        let expected = "a whole number, or a string in decimal or with 0x";
         // 64 digits are a word in hex that has lost its prefix, far more likely than a balance.
         let is_decimal = |text: &str| text == "0" || !(text.starts_with('0') || text.len() == 64);
-        json.deserialize_any(Number { expected, is_decimal }).map(Self)
+        json.deserialize_any(Number { expected: QUANTITY, is_decimal }).map(Self)
+    }
+}
+
+impl<'de> Deserialize<'de> for DumpedBalance {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        json.deserialize_any(Number { expected: QUANTITY, is_decimal: |_| true }).map(Self)
     }
 }
 

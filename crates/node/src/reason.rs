@@ -33,13 +33,11 @@ pub enum Reason {
         /// The age of the newest trusted root by our clock.
         age: Option<Duration>,
     },
-    /// New roots keep arriving, and even the promptest had a timestamp far from our clock.
-    ClockOff {
-        /// How far.
-        by: Duration,
-        /// Whether our clock is the later one.
-        ahead: bool,
-    },
+    /// New roots keep arriving, and even the promptest was this late by our clock. A clock that is
+    /// ahead and a steady delay look just the same, so neither is blamed.
+    LateRoots(Duration),
+    /// The newest root is dated this far in the future, which no delay can explain.
+    ClockBehind(Duration),
     /// The newest validators that the node knows of have not been trusted for this long.
     TrustExpired(Duration),
     /// The validators have handed over, and the network file has no trust period.
@@ -85,8 +83,8 @@ impl Reason {
             Self::DroppedByPeers(_) => "dropped_by_peers",
             Self::UnsuitablePeers(_) => "unsuitable_peers",
             Self::HeadersRejected(_) => "headers_rejected",
-            Self::NoFreshRoot { .. } => "no_fresh_root",
-            Self::ClockOff { .. } => "clock_off",
+            Self::NoFreshRoot { .. } | Self::LateRoots(_) => "no_fresh_root",
+            Self::ClockBehind(_) => "clock_off",
             Self::TrustExpired(_) | Self::NoTrustPeriod => "trust_expired",
             Self::Equivocation(_) => "equivocation",
             Self::UnknownValidators(_) => "unknown_validators",
@@ -147,7 +145,11 @@ impl Reason {
                 "Check that the network is making roots, that the network file is the right one, \
                  and that this machine's clock is right."
             }
-            Self::ClockOff { .. } => "Set this machine's clock: timedatectl set-ntp true.",
+            Self::LateRoots(_) => {
+                "Check this machine's clock: timedatectl set-ntp true. If that is right, this \
+                 machine, its link or its peers are overloaded."
+            }
+            Self::ClockBehind(_) => "Set this machine's clock: timedatectl set-ntp true.",
             Self::TrustExpired(_) | Self::NoTrustPeriod => {
                 "Replace the network file with a current one from someone whom you trust; the node \
                  takes it by itself. Any synced node writes one: larkspur network current."
@@ -209,9 +211,14 @@ impl fmt::Display for Reason {
             Self::NoFreshRoot { age: Some(age) } => {
                 write!(f, "no fresh root: the newest is {} old", units::time(*age))
             }
-            Self::ClockOff { by, ahead } => {
-                let side = if *ahead { "ahead of" } else { "behind" };
-                write!(f, "the clock is about {} {side} the network's", units::time(*by))
+            Self::LateRoots(by) => write!(
+                f,
+                "no fresh root: all come about {} late, or the clock is that far ahead of the \
+                 network's",
+                units::time(*by)
+            ),
+            Self::ClockBehind(by) => {
+                write!(f, "the clock is about {} behind the network's", units::time(*by))
             }
             Self::TrustExpired(ago) => {
                 write!(

@@ -112,3 +112,39 @@ fn a_wrong_file_is_refused_with_what_is_wrong() {
         assert!(error.contains(complaint), "{text:.200}: {error}");
     }
 }
+
+#[test]
+fn a_balance_of_any_length_is_exported_and_loaded_again() {
+    let alloc = (1..=77).map(|digits| {
+        let balance = U256::from(10).pow(U256::from(digits));
+        format!(r#""{}": {{"balance": "{balance:#x}"}}"#, Address::repeat_byte(digits))
+    });
+    let genesis = format!(r#"{{"alloc": {{{}}}}}"#, Vec::from_iter(alloc).join(","));
+    let dir = tempfile::tempdir().unwrap();
+    let datadir = DataDir::from(dir.path());
+    let root = dump::load(genesis.as_bytes(), &datadir, &network(), 0).unwrap().root;
+    let mut exported = Vec::new();
+    dump::export(&Store::open_to_read(datadir.state()).unwrap().reader(), &mut exported).unwrap();
+    assert_eq!(root_of(str::from_utf8(&exported).unwrap()).unwrap(), root);
+
+    // A genesis has no root that would show a wrong guess.
+    let ambiguous = format!(r#"{{"alloc": {{"{ONE}": {{"balance": "{}"}}}}}}"#, "1".repeat(64));
+    assert!(root_of(&ambiguous).unwrap_err().to_string().contains("decimal or hex"));
+}
+
+#[test]
+fn fields_are_read_in_any_case_of_letters_as_go_ethereum_does() {
+    let mut text = genesis();
+    for (small, other) in [("nonce", "Nonce"), ("code", "CODE"), ("storage", "Storage")] {
+        text = text.replace(small, other);
+    }
+    assert_eq!(root_of(&text).unwrap(), expected_root());
+    let other_chain = root_of(r#"{"Config": {"ChainID": 6}, "Alloc": {}}"#);
+    assert!(matches!(other_chain, Err(Error::OtherChain { stated: 6, .. })));
+}
+
+#[test]
+fn an_account_that_is_listed_under_one_address_and_names_another_is_refused() {
+    let text = format!(r#"{{"alloc": {{"{ONE}": {{"balance": "1", "address": "{TWO}"}}}}}}"#);
+    assert!(root_of(&text).unwrap_err().to_string().contains("not the one that it is under"));
+}

@@ -41,7 +41,7 @@ mod write;
 
 pub use debts::{Debt, DebtChange};
 pub use error::{Error, Result};
-pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem};
+pub use files::{FORMAT, File, FileSystem, Lock, OsFileSystem, is_store_file, is_store_folder};
 pub use gaps::Gaps;
 pub use import::Import;
 pub use maintenance::DiskUse;

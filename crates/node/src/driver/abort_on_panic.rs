@@ -1,42 +1,84 @@
 //! A node is never left half alive.
 //!
-//! If one thread died, the node would still answer `/status` and never sync again. It is better to
-//! crash: the service manager restarts the node, and it recovers.
+//! If one thread or task died, the node would still answer `/status` and never sync again. It is
+//! better to crash: the service manager restarts the node, and it recovers.
 
-/// Ends the process if the thread that holds it panics.
-pub(super) struct AbortOnPanic;
+use std::sync::Once;
+use std::time::Duration;
+use std::{panic, process, thread};
 
-impl Drop for AbortOnPanic {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            std::process::abort();
-        }
-    }
+/// How long the panic's message may wait for a standard error that nobody reads.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Has every panic end the process, also one that a runtime would catch.
+pub(super) fn install() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(|| {
+        let print_message = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            // Without another thread the message is still worth the risk: it may say why there is none.
+            let _timer = thread::Builder::new().spawn(|| {
+                thread::sleep(MESSAGE_TIMEOUT);
+                process::abort();
+            });
+            print_message(panic);
+            process::abort();
+        }));
+    });
 }
 
 #[cfg(test)]
 mod tests {
     use std::os::unix::process::ExitStatusExt;
-    use std::process::Command;
-    use std::{env, thread};
+    use std::process::{Command, Stdio};
+    use std::{env, io};
 
+    use larkspur_chain::Network;
     use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 
-    use super::*;
+    use crate::Settings;
+    use crate::driver::Node;
+
+    /// Runs the test `name` again in a process that has a node, and there calls `fail`. Nobody reads
+    /// that process's standard error.
+    fn assert_aborts(name: &str, fail: fn()) {
+        const FOLDER: &str = "ABORT_TEST_FOLDER";
+        if let Some(folder) = env::var_os(FOLDER) {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            let network = Network::parse("id = 7\nroot_interval = '2s'\nretained_roots = 8");
+            let listen = "127.0.0.1:0".parse().unwrap();
+            let settings = Settings { listen, ..Settings::default() };
+            let _node = Node::start(network.unwrap(), folder.into(), settings).unwrap();
+            return fail();
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let (_unread, log) = io::pipe().unwrap();
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args([name, "--nocapture"]).env(FOLDER, folder.path());
+        let status = child.stdout(Stdio::null()).stderr(log).status().unwrap();
+        assert_eq!(status.signal(), Some(Signal::ABORT.as_raw()));
+    }
 
     #[test]
-    fn a_panic_in_a_guarded_thread_ends_the_process() {
-        const IS_CHILD: &str = "ABORT_TEST_CHILD";
-        if env::var_os(IS_CHILD).is_some() {
-            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-            let fail = || {
-                let _abort = AbortOnPanic;
-                panic!("a bug");
-            };
-            return drop(thread::spawn(fail).join());
-        }
-        let mut child = Command::new(env::current_exe().unwrap());
-        let output = child.arg("in_a_guarded_thread").env(IS_CHILD, "").output();
-        assert_eq!(output.unwrap().status.signal(), Some(Signal::ABORT.as_raw()));
+    fn a_panic_in_any_thread_ends_the_process() {
+        assert_aborts("a_panic_in_any_thread", || {
+            std::thread::spawn(|| panic!("a bug")).join().ok();
+        });
+    }
+
+    #[test]
+    fn a_panic_in_a_task_such_as_the_networks_ends_the_process() {
+        assert_aborts("a_panic_in_a_task", || {
+            let runtime = tokio::runtime::Builder::new_multi_thread().build().unwrap();
+            runtime.block_on(runtime.spawn(async { panic!("a bug") })).ok();
+        });
+    }
+
+    #[test]
+    fn a_panic_whose_message_cannot_be_written_ends_the_process() {
+        assert_aborts("a_panic_whose_message", || {
+            // This is more than a pipe holds.
+            std::thread::spawn(|| panic!("{}", "a bug ".repeat(1 << 20))).join().ok();
+        });
     }
 }

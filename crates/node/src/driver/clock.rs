@@ -1,10 +1,10 @@
-//! Whether this machine's clock runs ahead of the network's, judged from when headers arrive.
+//! Whether this machine's clock may be ahead of the network's, judged from when headers arrive.
 //!
 //! A header that looks old may have been delayed, by a pause of this process, a flood or a slow
 //! peer. Delay only ever makes a header later, so the header that was least late is the best
-//! evidence of the clock. The clock is blamed only if even that one was late, and if new headers
+//! evidence of the clock. The clock is suspected only if even that one was late, and if new headers
 //! have kept arriving for some time without improving on it, which rules out a queue of delayed
-//! ones.
+//! ones. It is never more than a suspicion: headers that are all delayed alike look the same.
 
 use std::time::Duration;
 

@@ -21,11 +21,13 @@ mod readiness;
 mod root_source;
 mod server;
 mod shared;
+mod stopwatch;
 mod store_writer;
 mod sync_loop;
 mod validators;
 
 use std::io;
+use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
@@ -36,7 +38,6 @@ use larkspur_sync::{Engine, Freshness};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
-use self::abort_on_panic::AbortOnPanic;
 use self::server::Server;
 use self::shared::Shared;
 use crate::supervisor::{Supervisor, Trust};
@@ -85,22 +86,38 @@ pub struct Node {
 }
 
 impl Node {
-    /// Opens the data folder, joins `network`, and from then on keeps up with it.
+    /// Finds what would keep a node from starting, as far as that is possible without its data folder.
+    pub fn check(network: &Network, settings: &Settings) -> Result<(), StartError> {
+        let has_validators = !network.validators.is_empty() && settings.root_source.is_none();
+        if has_validators && network.genesis.is_none() {
+            return Err(StartError::NoGenesis);
+        }
+        let addr = settings.listen;
+        // Port 0 is never taken. The sockets are bound for good once the store is open.
+        if addr.port() != 0 {
+            let bound = TcpListener::bind(addr).and_then(|_| UdpSocket::bind(addr));
+            bound.map_err(|source| larkspur_net::Error::Listen { addr, source })?;
+        }
+        Ok(())
+    }
+
+    /// Opens the data folder, joins `network`, and from then on keeps up with it. The caller should
+    /// hold the folder's [lock](DataDir::lock). From now on a panic on any thread ends the process.
     pub fn start(
         network: Network,
         datadir: DataDir,
         settings: Settings,
     ) -> Result<Self, StartError> {
+        abort_on_panic::install();
+        Self::check(&network, &settings)?;
         let has_root_source = settings.root_source.is_some();
         let (trust, history) =
             Trust::open(Arc::new(OsFileSystem), datadir.validators(), network, has_root_source);
         let network = trust.network().clone();
-        if !network.validators.is_empty() && network.genesis.is_none() {
-            return Err(StartError::NoGenesis);
-        }
         let advertise = settings.advertise.as_ref().map(|host| host.resolve(settings.listen));
         let advertise = advertise.transpose().map_err(StartError::Advertise)?;
-        let key = datadir.key()?;
+        // A missing key is made only once the store has been accepted.
+        let key = datadir.read_key()?;
         let log = settings.request_log.as_ref().map(RequestLog::open).transpose();
         let log = log.map_err(StartError::RequestLog)?;
         let config = config::engine(&network, &settings);
@@ -119,6 +136,7 @@ impl Node {
             return Err(StartError::OtherGenesis(datadir.state()));
         }
 
+        let key = key.map_or_else(|| datadir.key(), Ok)?;
         let server = Arc::new(Server::new(shared.clone(), log));
         let needs_peers = supervisor.store().is_none_or(|store| store.head().is_none());
         let config = larkspur_net::Config {
@@ -162,10 +180,7 @@ impl Node {
         run: impl FnOnce(Arc<Shared>, larkspur_net::NetworkHandle) + Send + 'static,
     ) -> io::Result<()> {
         let (shared, net) = (self.shared.clone(), self.net.clone());
-        let thread = thread::Builder::new().name(name.into()).spawn(move || {
-            let _abort = AbortOnPanic;
-            run(shared, net);
-        })?;
+        let thread = thread::Builder::new().name(name.into()).spawn(move || run(shared, net))?;
         self.threads.lock().push(thread);
         Ok(())
     }

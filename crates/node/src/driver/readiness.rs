@@ -1,6 +1,7 @@
 //! Why a node is not synced. The first cause that applies is given, in this order: the disk, trust,
 //! the clock, peers, the head, and the sync itself.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use larkspur_chain::{Distrust, Header, Untrusted};
@@ -70,16 +71,16 @@ fn trust_trouble(shared: &Shared) -> Option<Reason> {
     })
 }
 
-/// Whether it is our clock that keeps `head` from being fresh.
+/// Whether it is, or may be, our clock that keeps `head` from being fresh.
 fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
     let now = shared.now();
     // Delay cannot explain a header from the future, so our clock is behind.
     if let Some(early_ms) = head.timestamp_ms.checked_sub(now.unix_ms) {
-        return Some(Reason::ClockOff { by: Duration::from_millis(early_ms), ahead: false });
+        return Some(Reason::ClockBehind(Duration::from_millis(early_ms)));
     }
     // A smaller error is ordinary latency, and explains too little of the head's age.
     let by = shared.clock.lock().ahead_by(now).filter(|by| *by > shared.freshness.0 / 2)?;
-    Some(Reason::ClockOff { by, ahead: true })
+    Some(Reason::LateRoots(by))
 }
 
 /// Why there are no peers, judged by the commonest way in which the latest connections ended.
@@ -108,6 +109,7 @@ fn disk_trouble(shared: &Shared) -> Option<Reason> {
         Some(Error::Damaged(_)) => Some(Reason::Repairing),
         Some(error) => Some(Reason::DiskFailed(error.to_string())),
         None if !shared.store.is_open() => Some(Reason::Starting),
+        None if !shared.has_reported_store.load(SeqCst) => Some(Reason::Starting),
         None if is_stalled(shared) => Some(Reason::DiskStalled),
         None => None,
     }
@@ -116,6 +118,5 @@ fn disk_trouble(shared: &Shared) -> Option<Reason> {
 fn is_stalled(shared: &Shared) -> bool {
     // Once caught up, a write is of one block.
     let limit = if shared.store.is_ready() { STALLED_CHECKPOINT } else { STALLED_WRITE };
-    shared.checkpointing_since.lock().is_some_and(|since| since.elapsed() > STALLED_CHECKPOINT)
-        || shared.writing_since.lock().is_some_and(|since| since.elapsed() > limit)
+    shared.checkpointing.elapsed() > STALLED_CHECKPOINT || shared.writing.elapsed() > limit
 }

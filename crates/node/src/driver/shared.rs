@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use super::clock::ClockCheck;
 use super::inbox::{Inbox, Input};
 use super::offenders::Offenders;
+use super::stopwatch::Stopwatch;
 use crate::Settings;
 use crate::supervisor::Access;
 
@@ -21,9 +22,11 @@ pub(super) struct Shared {
     /// Whether there are validators or a root source.
     pub trusts_anyone: bool,
     pub store: Arc<Access>,
-    /// When the write and the checkpoint that are under way began.
-    pub writing_since: Mutex<Option<Instant>>,
-    pub checkpointing_since: Mutex<Option<Instant>>,
+    /// The write and the checkpoint that are under way.
+    pub writing: Stopwatch,
+    pub checkpointing: Stopwatch,
+    /// Whether the engine's reports tell of the store yet. Until then their figures are all zero.
+    pub has_reported_store: AtomicBool,
     /// The engine's last report.
     pub report: Mutex<Report>,
     pub reported_at: Mutex<Instant>,
@@ -54,8 +57,9 @@ impl Shared {
             freshness,
             trusts_anyone: !network.validators.is_empty() || settings.root_source.is_some(),
             store: Arc::new(store),
-            writing_since: Mutex::default(),
-            checkpointing_since: Mutex::default(),
+            writing: Stopwatch::default(),
+            checkpointing: Stopwatch::default(),
+            has_reported_store: AtomicBool::new(false),
             report: Mutex::default(),
             reported_at: Mutex::new(Instant::now()),
             clock: Mutex::new(ClockCheck::new(network.root_interval)),

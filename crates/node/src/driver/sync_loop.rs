@@ -1,5 +1,7 @@
 //! The engine's thread: events in, actions out. It never waits for anything but its next input.
 
+use std::mem;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Instant;
 
 use alloy_rlp::Encodable;
@@ -79,10 +81,15 @@ fn to_event(
 
 impl SyncLoop<'_> {
     fn report(&mut self) {
-        *self.shared.reported_at.lock() = Instant::now();
+        let step = mem::replace(&mut *self.shared.reported_at.lock(), Instant::now()).elapsed();
+        self.shared.writing.advance(step);
+        self.shared.checkpointing.advance(step);
         let report = self.engine.report();
         self.net.report_delivered(report.peers.iter().map(|it| (it.id, it.delivered_bytes)));
         *self.shared.report.lock() = report;
+        if self.store.is_some() {
+            self.shared.has_reported_store.store(true, SeqCst);
+        }
         if let Some(head) = self.engine.head() {
             self.net.report_head(head.number, head.signed().length());
             self.shared.clock.lock().observe(self.shared.now(), head.timestamp_ms);

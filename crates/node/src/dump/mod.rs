@@ -7,7 +7,7 @@ mod read;
 mod sort;
 mod write;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, Read};
 use std::path::Path;
 
@@ -19,7 +19,7 @@ use larkspur_trie::Account;
 use self::read::{Claims, Item};
 use self::sort::{RUN_RECORDS, Sorter};
 pub use self::write::export;
-use crate::DataDir;
+use crate::{DataDir, DataDirError, sync_name};
 
 /// Why a state could not be loaded or written out.
 #[derive(Debug, thiserror::Error)]
@@ -59,8 +59,11 @@ pub enum Error {
     )]
     OtherGenesis,
     /// The data folder is taken.
-    #[error("the data folder already has a state, or is being given one")]
+    #[error("the data folder already has a state, or other files in its folder `state`")]
     Occupied,
+    /// The data folder cannot be used.
+    #[error(transparent)]
+    DataDir(#[from] DataDirError),
     /// There is nothing to export.
     #[error("the store holds no complete root yet")]
     NoRoot,
@@ -82,20 +85,19 @@ pub fn load(
     network: &Network,
     timestamp_ms: u64,
 ) -> Result<TrustedHeader, Error> {
-    fs::create_dir_all(datadir.path())?;
-    let folder = File::open(datadir.path())?;
-    if folder.try_lock().is_err() || (datadir.state().exists() && !datadir.discard_empty_state()) {
+    let _lock = datadir.lock()?;
+    if datadir.state().exists() && !datadir.discard_empty_state() {
         return Err(Error::Occupied);
     }
     // A load that was killed may have left this behind.
-    let draft = datadir.path().join("state.loading");
+    let draft = datadir.state_draft();
     fs::remove_dir_all(&draft).ok();
     let header = Header { network: network.id, timestamp_ms, ..Header::default() };
     let header = build(input, &draft, header, network.genesis).inspect_err(|_| {
         fs::remove_dir_all(&draft).ok();
     })?;
     fs::rename(&draft, datadir.state())?;
-    folder.sync_all()?;
+    sync_name(&datadir.state())?;
     Ok(header)
 }
 

@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, Visitor};
 
 use super::Error;
-use crate::quantity::Quantity;
+use crate::quantity::{DumpedBalance, Quantity};
 
 /// A part of the state. Keys are hashed.
 pub(super) enum Item {
@@ -63,8 +63,7 @@ impl File<'_> {
     }
 }
 
-#[derive(Deserialize)]
-#[serde(field_identifier, rename_all = "camelCase")]
+/// The name of a field. go-ethereum reads these in any case of letters.
 enum Field {
     Alloc,
     Accounts,
@@ -79,14 +78,54 @@ enum Field {
     CodeHash,
     Storage,
     HashedStorage,
-    #[serde(other)]
+    ChainId,
     Other,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Config {
-    chain_id: Option<u64>,
+impl<'de> Deserialize<'de> for Field {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        // Going through capitals also folds the long s, as Go does.
+        Ok(match String::deserialize(json)?.to_uppercase().to_lowercase().as_str() {
+            "alloc" => Self::Alloc,
+            "accounts" => Self::Accounts,
+            "config" => Self::Config,
+            "next" => Self::Next,
+            "root" => Self::Root,
+            "address" => Self::Address,
+            "key" => Self::Key,
+            "nonce" => Self::Nonce,
+            "balance" => Self::Balance,
+            "code" => Self::Code,
+            "codehash" => Self::CodeHash,
+            "storage" => Self::Storage,
+            "hashedstorage" => Self::HashedStorage,
+            "chainid" => Self::ChainId,
+            _ => Self::Other,
+        })
+    }
+}
+
+/// A genesis's settings, of which only the chain id is read.
+struct Config;
+
+impl<'de> Visitor<'de> for Config {
+    type Value = Option<u64>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a chain's settings")
+    }
+
+    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Option<u64>, M::Error> {
+        let mut chain_id = None;
+        while let Some(field) = map.next_key()? {
+            if let Field::ChainId = field {
+                chain_id = map.next_value()?;
+            } else {
+                map.next_value::<IgnoredAny>()?;
+            }
+        }
+        Ok(chain_id)
+    }
 }
 
 /// An account, or at the top of the file also a genesis or the head of a dump.
@@ -115,15 +154,23 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
         while let Some(field) = map.next_key()? {
             match field {
                 Field::Alloc | Field::Accounts if name.is_none() && !draft.has_slots => {
+                    file.claims.root = root.or(file.claims.root);
                     map.next_value_seed(Map(Accounts(file)))?;
                     has_list = true;
                 }
-                Field::Config => file.claims.chain_id = map.next_value::<Config>()?.chain_id,
+                Field::Config => file.claims.chain_id = map.next_value_seed(Map(Config))?,
                 Field::Next => return Err(de::Error::custom("this is only one page of a dump")),
                 Field::Root => root = Some(map.next_value()?),
-                Field::Address => draft.address = map.next_value()?,
+                Field::Address => {
+                    draft.address = agreed(draft.address, map.next_value()?).ok_or_else(|| {
+                        de::Error::custom("an account's `address` is not the one that it is under")
+                    })?;
+                }
                 Field::Key => draft.key = map.next_value()?,
                 Field::Nonce => draft.nonce = Some(map.next_value()?),
+                Field::Balance if file.claims.root.is_some() => {
+                    draft.balance = Some(Quantity(map.next_value::<DumpedBalance>()?.0));
+                }
                 Field::Balance => draft.balance = map.next_value()?,
                 Field::Code => draft.code = map.next_value()?,
                 Field::CodeHash => draft.code_hash = map.next_value()?,
@@ -184,8 +231,8 @@ impl Draft {
     }
 }
 
-/// Whichever hash is known, or `None` if both are and they differ.
-fn agreed(stated: Option<B256>, computed: Option<B256>) -> Option<Option<B256>> {
+/// Whichever is known, or `None` if both are and they differ.
+fn agreed<T: Copy + Eq>(stated: Option<T>, computed: Option<T>) -> Option<Option<T>> {
     match (stated, computed) {
         (Some(stated), Some(computed)) if stated != computed => None,
         _ => Some(stated.or(computed)),

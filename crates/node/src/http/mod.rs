@@ -132,9 +132,14 @@ impl Server {
     }
 
     /// Leaves new connections to another server on the same port, and ends its own in a moment.
-    pub async fn drain(self) {
+    pub fn drain(self) {
         self.accepting.abort();
-        tokio::time::sleep(DRAIN_TIME).await;
+        let end = move || {
+            std::thread::sleep(DRAIN_TIME);
+            drop(self);
+        };
+        // Without a thread they end at once.
+        std::thread::Builder::new().name("http-drain".into()).spawn(end).ok();
     }
 
     /// Where it listens.

@@ -14,6 +14,9 @@ const RUNNING: &str = "RUNNING";
 /// A file that is there for a moment, while a full disk is tested for room.
 const PROBE: &str = "PROBE";
 
+/// The files that a node adds to its store's own.
+pub(crate) const MARKERS: [&str; 2] = [RUNNING, PROBE];
+
 /// Where a store is, and how it is opened.
 pub struct Folder {
     /// The file system that it is on.

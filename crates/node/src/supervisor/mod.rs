@@ -31,6 +31,7 @@ use tracing::warn;
 
 pub use self::access::Access;
 pub use self::folder::Folder;
+pub(crate) use self::folder::MARKERS;
 pub use self::trust::{Trust, read as read_validators};
 
 /// How often a disk that has failed is tried again.

@@ -74,6 +74,7 @@ fn a_port_in_use_is_named() {
     let [tcp, udp] = taken.map(|addr| addr.unwrap().to_string());
     for (flag, addr) in [("--http", &tcp), ("--listen", &tcp), ("--listen", &udp)] {
         place.refuses(&format!("{RUN} {flag} {addr}"), 1, &[addr, "in use"]);
+        assert!(!place.path("data").exists());
     }
 }
 
@@ -94,6 +95,7 @@ fn a_data_folder_of_another_network_is_refused_and_still_serves_its_own() {
     drop(crate::common::genesis(&place.path("data/state")));
     place.write("other.toml", "id = 8\nroot_interval = '2s'\nretained_roots = 8\n");
     place.refuses(&format!("{RUN} --network other.toml"), 1, &["network 7"]);
+    assert!(!place.path("data/node.key").exists());
     place.start(RUN).wait_for("no_peers");
 }
 

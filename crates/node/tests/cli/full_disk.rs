@@ -1,7 +1,7 @@
 //! The commands on a disk that has no room.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::symlink;
 use std::process::{Child, Command, Stdio};
 
@@ -53,6 +53,23 @@ fn status_finds_a_node_that_started_on_a_full_disk() {
 }
 
 #[test]
+fn a_node_whose_store_is_closed_for_lack_of_room_keeps_its_folder_to_itself() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    place.output("key enode --datadir disk/data --at localhost:1");
+    fill_disk(&place);
+    let line = format!("{RUN} --datadir disk/data");
+    let node = place.start(&line);
+    node.wait_for("disk_full");
+    // A second node that got in would never end by itself.
+    let mut second = place.command(&line).stderr(Stdio::piped()).spawn().unwrap();
+    let first_line = BufReader::new(second.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    second.kill().and_then(|()| second.wait()).unwrap();
+    assert!(first_line.contains("disk/data is locked"), "{first_line}");
+    assert!(place.output("status --datadir disk/data").contains(&node.enode()));
+}
+
+#[test]
 fn a_backup_that_fails_or_is_killed_can_be_made_again() {
     let place = Place::new();
     let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
@@ -64,15 +81,13 @@ fn a_backup_that_fails_or_is_killed_can_be_made_again() {
 
     // Removing it would free nothing while a process that another test is starting has it open.
     File::create(place.path("disk/filler")).unwrap();
-    fs::create_dir_all(place.path("disk/copy/state.partial")).unwrap();
-    place.write("disk/copy/state.partial/MARK", "what a killed backup left");
+    fs::create_dir_all(place.path("disk/copy/state.larkspur-draft")).unwrap();
+    place.write("disk/copy/state.larkspur-draft/MARK", "what a killed backup left");
     place.output(backup);
     place.output("verify --datadir disk/copy");
-    assert!(!place.path("disk/copy/state.partial").exists());
+    assert!(!place.path("disk/copy/state.larkspur-draft").exists());
 }
 
 fn skip() {
-    // Straight to the terminal, since a passing test's output is hidden.
-    let note = b"SKIPPED, as it needs a mount namespace: a command on a full disk\n";
-    io::Write::write_all(&mut io::stderr(), note).unwrap();
+    crate::harness::skip("a mount namespace: a command on a full disk");
 }

@@ -1,7 +1,8 @@
 //! What operators expect of a client: layered settings, status, backups, verifying, a clean stop.
 
 use std::fs::{self, Permissions};
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader};
+use std::net::Shutdown;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
@@ -13,10 +14,10 @@ use serde_json::json;
 
 use crate::RUN;
 use crate::common::{self, USER};
-use crate::harness::Place;
+use crate::harness::{Place, blocked_stream};
 
 /// A place whose folder `data` is whole at block 0, and the block after that.
-fn seeded() -> (Place, SignedHeader, Bytes) {
+pub(crate) fn seeded() -> (Place, SignedHeader, Bytes) {
     let place = Place::new();
     common::genesis(&place.path("data/state"));
     let (header, block) = common::advance(&mut common::genesis(&place.path("validator")));
@@ -34,6 +35,55 @@ fn a_flag_wins_over_the_environment_and_that_over_the_file() {
     let all = "run LARKSPUR_CONFIG=settings.toml LARKSPUR_HTTP=127.0.0.3:0 --http 127.0.0.4:0";
     assert_eq!(ip(all), "127.0.0.4");
     assert!(place.output("db stats --config settings.toml").contains("no root yet"));
+}
+
+#[test]
+fn of_a_data_folder_and_an_address_the_one_from_the_higher_source_names_the_node() {
+    let place = Place::new();
+    let (first, second) = (place.start(RUN), place.start(&format!("{RUN} --datadir second")));
+    let http = first.http;
+    place.write("settings.toml", &format!("datadir = 'data'\nhttp = '{http}'"));
+    for (line, node) in [
+        ("--config settings.toml".to_owned(), &first),
+        ("--config settings.toml --datadir second".to_owned(), &second),
+        ("--config settings.toml LARKSPUR_DATADIR=second".to_owned(), &second),
+        (format!("LARKSPUR_HTTP={http} --datadir second"), &second),
+        (format!("LARKSPUR_DATADIR=second --http {http}"), &first),
+    ] {
+        assert!(place.output(&format!("status {line}")).contains(&node.enode()), "{line}");
+    }
+}
+
+#[test]
+fn an_export_whose_reader_has_gone_fails() {
+    let (place, ..) = seeded();
+    let (reader, output) = UnixStream::pair().unwrap();
+    reader.shutdown(Shutdown::Both).unwrap();
+    let status = place.command("export --datadir data").stdout(OwnedFd::from(output)).status();
+    assert_eq!(status.unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_standard_error_that_cannot_be_written_changes_no_exit_status() {
+    let (place, ..) = seeded();
+    place.write("changes.json", "[]");
+    for (line, code) in [("status --datadir data", 1), ("block changes.json --datadir data", 0)] {
+        let full = fs::File::create("/dev/full").unwrap();
+        let output = place.command(line).stderr(full).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{line}");
+    }
+}
+
+#[test]
+fn sign_signs_with_every_key_that_it_is_given() {
+    let (place, ..) = seeded();
+    place.write("changes.json", "[]");
+    place.write("none.json", &place.output("block changes.json --datadir data"));
+    place.output("key new a.key");
+    place.output("key new b.key");
+    place.write("one.json", &place.output("sign none.json --key a.key"));
+    let in_turn = place.output("sign one.json --key b.key");
+    assert_eq!(place.output("sign none.json --key a.key --key b.key"), in_turn);
 }
 
 #[test]
@@ -169,12 +219,8 @@ fn a_command_that_reads_a_running_node_makes_nothing_in_its_folder_that_a_kill_c
     node.submit(&header, &block);
     node.wait_for("following");
     // The export cannot end, since its output is full and nobody reads it.
-    let (_unread, output) = UnixStream::pair().unwrap();
-    output.set_nonblocking(true).unwrap();
-    while (&output).write(&[0; 1024]).is_ok() {}
-    output.set_nonblocking(false).unwrap();
-    let mut export =
-        place.command("export --datadir data").stdout(OwnedFd::from(output)).spawn().unwrap();
+    let (_unread, output) = blocked_stream();
+    let mut export = place.command("export --datadir data").stdout(output).spawn().unwrap();
     let has_log_open = |_: &_| {
         let open = fs::read_dir(format!("/proc/{}/fd", export.id())).unwrap().flatten();
         let mut open = open.flat_map(|fd| fs::read_link(fd.path()));

@@ -1,8 +1,10 @@
 //! Runs the real binary in a temporary folder.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -95,6 +97,21 @@ impl Place {
         Running { child, logged, http: http.expect("the node ended before it served") }
     }
 
+    /// Starts a node in the folder `data` with `command`, whose log is not read, and waits until it
+    /// can be found there.
+    pub(crate) fn start_unheard(&self, mut command: Command) -> Running {
+        let child = command.spawn().unwrap();
+        let mut node = Running { child, logged: Arc::default(), http: ([0; 4], 0).into() };
+        wait_until("it can be found", || {
+            let status = self.command("status --datadir data").output().unwrap().status;
+            status.success()
+        });
+        let names = fs::read_dir(self.path("data")).unwrap().map(|it| it.unwrap().file_name());
+        let mut found = names.flat_map(|name| name.to_str()?.strip_prefix("http@")?.parse().ok());
+        node.http = found.next().unwrap();
+        node
+    }
+
     /// Runs `larkspur pin` with `line`, and waits until it says where it serves HTTP.
     pub(crate) fn pin(&self, line: &str) -> Running {
         let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
@@ -102,6 +119,23 @@ impl Place {
         let http = lines.find_map(|line| address_in(&line)).expect("it ended before it served");
         Running { child, logged: Arc::default(), http }
     }
+}
+
+pub(crate) fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "never saw: {what}");
+        thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// A stream to which nothing more can be written until its other end, the first, is read.
+pub(crate) fn blocked_stream() -> (UnixStream, OwnedFd) {
+    let (unread, stream) = UnixStream::pair().unwrap();
+    stream.set_nonblocking(true).unwrap();
+    while (&stream).write(&[b'\n'; 1024]).is_ok() {}
+    stream.set_nonblocking(false).unwrap();
+    (unread, stream.into())
 }
 
 fn address_in(line: &str) -> Option<SocketAddr> {
@@ -192,8 +226,14 @@ impl Running {
     }
 
     /// Sends SIGTERM, on which it must exit with success.
-    pub(crate) fn stop(mut self) {
+    pub(crate) fn stop(self) {
         self.signal(Signal::TERM);
+        self.wait_for_exit();
+    }
+
+    /// It must exit with success.
+    pub(crate) fn wait_for_exit(mut self) {
+        wait_until("it has ended", || self.child.try_wait().unwrap().is_some());
         assert!(self.child.wait().unwrap().success());
     }
 }
@@ -218,4 +258,10 @@ pub(crate) fn files(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
             Err(_) => files(&path),
         })
         .collect()
+}
+
+/// Says that a test is left out, and what it `needs`.
+pub(crate) fn skip(needs: &str) {
+    // Straight to the terminal, since a passing test's output is hidden.
+    std::io::stderr().write_all(format!("SKIPPED, as it needs {needs}\n").as_bytes()).unwrap();
 }

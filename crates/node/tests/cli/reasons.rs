@@ -154,8 +154,11 @@ impl Chain {
 }
 
 #[test]
-fn a_clock_that_is_wrong_in_either_direction_is_the_reason() {
-    for (offset_ms, words) in [(-600_000, "ahead of"), (630_000, "behind")] {
+fn roots_from_the_future_blame_the_clock_and_roots_that_are_all_late_only_suspect_it() {
+    for (offset_ms, code, words) in [
+        (-600_000, "no_fresh_root", "late, or the clock is that far ahead of"),
+        (630_000, "clock_off", "behind"),
+    ] {
         // The first node is lenient enough to take these blocks, and passes them on.
         let mut chain = Chain::with("--fresh-intervals 10000");
         let node =
@@ -164,7 +167,11 @@ fn a_clock_that_is_wrong_in_either_direction_is_the_reason() {
             chain.step(offset_ms);
             node.status()
         });
-        let status = statuses.find(|status| status["reason_code"] == "clock_off").expect(words);
+        let status = statuses.find(|status| {
+            status["reason_code"] == "clock_off" || status["reason"].to_string().contains("clock")
+        });
+        let status = status.expect(words);
+        assert_eq!(status["reason_code"], code);
         assert!(status["reason"].as_str().unwrap().contains(words), "{}", status["reason"]);
     }
 }
@@ -195,5 +202,17 @@ fn roots_that_come_late_after_a_pause_do_not_blame_the_clock() {
     for _ in 0..8 {
         let status = chain.step(-(FRESH_FOR.as_millis() as i64));
         assert!(status["state"] == "syncing" && status["reason_code"] != "clock_off", "{status}");
+        assert!(!status["reason"].to_string().contains("clock"), "{status}");
+    }
+}
+
+#[test]
+fn a_node_says_that_it_is_starting_until_it_knows_how_much_it_has_stored() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    for _ in 0..5 {
+        let node = place.start(RUN);
+        let status = node.wait_until("it has started", |it| it["reason_code"] != "starting");
+        assert_ne!(status["stored_bytes"], 0, "{status}");
     }
 }

@@ -36,6 +36,27 @@ pub(crate) enum Name {
     Probe,
 }
 
+impl Name {
+    /// The opposite of [`Folder::path`].
+    pub(super) fn parse(name: &str) -> Option<Self> {
+        Some(match name {
+            "index" => Self::Snapshot,
+            "index.draft" => Self::SnapshotDraft,
+            "mark" => Self::Mark,
+            "mark.draft" => Self::MarkDraft,
+            "reserve" => Self::Reserve,
+            "blocks" => Self::Blocks,
+            "blocks.draft" => Self::BlocksDraft,
+            "probe" => Self::Probe,
+            _ => Self::Log(log_number(name)?),
+        })
+    }
+}
+
+fn log_number(name: &str) -> Option<u32> {
+    name.strip_suffix(".log").filter(|number| number.len() >= 8)?.parse().ok()
+}
+
 /// A folder on some file system.
 #[derive(Clone)]
 pub(crate) struct Folder {
@@ -91,9 +112,7 @@ impl Folder {
         if names.iter().any(|name| FIRST_FORMAT_FILES.contains(&name.as_str())) {
             return Err(Error::OtherFormat { found: 1, expected: FORMAT });
         }
-        let number =
-            |name: &String| name.strip_suffix(".log").filter(|it| it.len() >= 8)?.parse().ok();
-        let mut numbers: Vec<u32> = names.iter().filter_map(number).collect();
+        let mut numbers: Vec<u32> = names.iter().filter_map(|name| log_number(name)).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -1,4 +1,4 @@
-//! Reading a store that another process is writing, without its help.
+//! Reading a store that another process is writing, or may begin to, without its help.
 //!
 //! No record is ever overwritten, and a file is removed or replaced only after the mark has passed
 //! the records that take its place. So the files that are there while the mark stands still, cut
@@ -30,6 +30,21 @@ pub(crate) struct Frozen {
 }
 
 impl Frozen {
+    /// Takes the whole of a store that nobody is writing, whatever has become of its mark. A writer
+    /// is kept out only while the files are being opened: it never adds to those of an earlier one.
+    pub(crate) fn capture_closed(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
+        let folder = Folder::new(fs.clone(), dir);
+        let _lock = folder.lock(true)?;
+        let logs = folder.log_numbers()?.into_iter().map(Name::Log);
+        let mut files = BTreeMap::new();
+        for name in logs.chain([Name::Mark, Name::Snapshot]) {
+            if let Some(file) = folder.open(name)? {
+                files.insert(folder.path(name), file);
+            }
+        }
+        Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) })
+    }
+
     pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
         let folder = Folder::new(fs.clone(), dir);
         let mut logs = BTreeMap::new();
@@ -109,7 +124,9 @@ impl FileSystem for Frozen {
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        if path.parent() != Some(&self.dir) {
+        // Only the size of the reserve is ever asked for, and holding it open would keep its room.
+        let name = path.file_name().and_then(|name| Name::parse(name.to_str()?));
+        if path.parent() != Some(&self.dir) || name == Some(Name::Reserve) {
             return self.fs.open(path);
         }
         self.files.get(path).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())

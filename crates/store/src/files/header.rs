@@ -13,7 +13,7 @@ use crate::{Error, Result};
 /// The format of the files. It goes up with every change to them that an older version would misread.
 pub const FORMAT: u64 = 7;
 
-const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
+pub(super) const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 
 /// Six words: the magic, the format, the salt, the network, the position and a checksum. Later
 /// formats must keep the first two and the last, so that any version can report a format that it cannot read.

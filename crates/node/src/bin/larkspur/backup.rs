@@ -2,12 +2,11 @@
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
-use std::fs::{self, TryLockError};
-use std::io;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use larkspur::DataDir;
+use larkspur::{DataDir, sync_name};
 use larkspur_store::Store;
 
 use crate::store::Source;
@@ -27,7 +26,6 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
     let head = args.source.with(|store| {
         let is_new = !args.to.exists();
-        fs::create_dir_all(&args.to).with_context(|| format!("cannot make {name}"))?;
         let copied = copy(store, &args.source.datadir(), &DataDir::from(&args.to));
         if copied.is_err() && is_new {
             fs::remove_dir(&args.to).ok();
@@ -49,27 +47,34 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 /// The store is written under a temporary name, and renamed last. So a backup that failed or was
 /// killed is never mistaken for a complete one, and does not block the next.
 fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
-    let folder = fs::File::open(to.path())?;
-    // Only this refusal matters: some network file systems cannot lock a folder at all.
-    let is_taken = matches!(folder.try_lock(), Err(TryLockError::WouldBlock));
-    ensure!(!is_taken, "another backup is being made there");
-    let partial = to.state().with_extension("partial");
-    if partial.exists() {
-        fs::remove_dir_all(&partial)?;
-    }
-    let write = || -> Result<()> {
-        store.reader().clone_to(&partial)?;
-        copy_validators(from, to)?;
-        fs::rename(&partial, to.state())?;
-        Ok(folder.sync_all()?)
+    let _lock = to.lock()?;
+    ensure!(!to.state().exists(), "it has just been given a store");
+    let (draft, validators) = (to.state_draft(), to.validators());
+    // Beside a draft, the file is what a backup that was killed has left.
+    let is_taken = validators.exists() && !draft.exists();
+    ensure!(!is_taken, "it has a node's {}; name a new folder with --to", validators.display());
+    let clean_up = || {
+        fs::remove_file(&validators).ok();
+        fs::remove_dir_all(&draft).ok();
     };
-    write().inspect_err(|_| _ = fs::remove_dir_all(&partial))
+    clean_up();
+    let write = || -> Result<()> {
+        store.reader().clone_to(&draft)?;
+        copy_validators(from, to)?;
+        Ok(fs::rename(&draft, to.state())?)
+    };
+    write().inspect_err(|_| clean_up())?;
+    Ok(sync_name(&to.state())?)
 }
 
 /// With the handovers, a node that starts from the backup does not need a current network file.
 fn copy_validators(from: &DataDir, to: &DataDir) -> io::Result<()> {
     match fs::copy(from.validators(), to.validators()) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        copied => copied.and_then(|_| fs::File::open(to.validators())?.sync_all()),
+        Err(error) => Err(error),
+        Ok(_) => {
+            fs::File::open(to.validators())?.sync_all()?;
+            sync_name(&to.validators())
+        }
     }
 }

@@ -76,7 +76,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
         None => parent.child(now_ms, root, &block),
     };
     let signed = SignedHeader::sign_handover(header, args.next_validators, &keys);
-    eprintln!("made block {} with root {root}; signatures: {}", header.number, keys.len());
+    note!("made block {} with root {root}; signatures: {}", header.number, keys.len());
     BlockFile::print(&signed, block)
 }
 

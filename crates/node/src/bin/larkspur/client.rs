@@ -12,23 +12,24 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::{ArgMatches, Command, FromArgMatches};
 use larkspur::http::PinnedStatus;
-use larkspur::{CallError, Report, RpcClient, units};
+use larkspur::{ADDRESS_PREFIX, CallError, Report, RpcClient, units};
 use serde_json::Value;
 use ureq::Agent;
 
 /// Where a node serves HTTP unless it is told otherwise. It is go-ethereum's port.
 pub(crate) const DEFAULT_HTTP: &str = "127.0.0.1:8545";
 
-/// What comes before the address in that file's name.
-const ADDRESS_PREFIX: &str = "http@";
-
 /// Longer than the node lets any call run.
 const TIMEOUT: Duration = Duration::from_secs(35);
 
-/// Which running node a command is for.
+/// Which running node a command is for. Of its two flags, the one from the higher source counts: the
+/// command line, then the environment, then the file.
+pub(crate) struct Target(TargetFlags);
+
 #[derive(clap::Args)]
-pub(crate) struct Target {
+struct TargetFlags {
     /// The node's data folder, in which its address is found
     #[arg(long, value_name = "DIR")]
     datadir: Option<PathBuf>,
@@ -38,9 +39,34 @@ pub(crate) struct Target {
     http: Option<SocketAddr>,
 }
 
+impl FromArgMatches for Target {
+    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
+        let mut flags = TargetFlags::from_arg_matches(matches)?;
+        if matches.value_source("datadir") > matches.value_source("http") {
+            flags.http = None;
+        }
+        Ok(Self(flags))
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
+        *self = Self::from_arg_matches(matches)?;
+        Ok(())
+    }
+}
+
+impl clap::Args for Target {
+    fn augment_args(command: Command) -> Command {
+        TargetFlags::augment_args(command)
+    }
+
+    fn augment_args_for_update(command: Command) -> Command {
+        TargetFlags::augment_args_for_update(command)
+    }
+}
+
 impl Target {
     pub(crate) fn client(&self) -> Result<Client> {
-        match (self.http, &self.datadir) {
+        match (self.0.http, &self.0.datadir) {
             (Some(addr), _) => Ok(Client(addr)),
             (None, Some(datadir)) => Client::of_folder(datadir),
             (None, None) => Ok(Client(DEFAULT_HTTP.parse()?)),

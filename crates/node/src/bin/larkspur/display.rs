@@ -1,6 +1,6 @@
 //! How a running node shows its progress: bars on a terminal, and otherwise lines in the log.
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
 use console::{Term, truncate_str};
@@ -10,6 +10,8 @@ use tracing::{info, warn};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::screen::{Bars, Screen};
 
 /// Between lines while syncing: often enough to see it move.
 const SYNCING_INTERVAL: Duration = Duration::from_secs(3);
@@ -39,7 +41,8 @@ pub(crate) struct Logging {
 
 /// Standard error, shared by the log and the bars.
 pub(crate) struct Display {
-    bar: ProgressBar,
+    screen: Screen,
+    has_bars: bool,
     json: bool,
     /// When the last line was logged, and the reason in it.
     logged: Option<(Instant, String)>,
@@ -50,7 +53,7 @@ pub(crate) struct Display {
 
 impl Display {
     /// Takes over standard error, and sends the log there.
-    pub(crate) fn start(logging: &Logging) -> Self {
+    pub(crate) fn start(logging: &Logging) -> io::Result<Self> {
         let level: LevelFilter = logging.log_level.parse().expect("the flag allows only levels");
         let terminal = io::stderr().is_terminal() && !logging.log_json;
         let bar =
@@ -62,32 +65,39 @@ impl Display {
             .with_target("discv5", LevelFilter::OFF)
             .with_target("rustls_platform_verifier", LevelFilter::OFF)
             .with_target("larkspur", level);
-        let above = bar.clone();
+        let has_bars = !bar.is_hidden();
+        let screen = Screen::start(bar)?;
+        let writer = screen.clone();
         let log = tracing_subscriber::fmt::layer()
             .with_target(false)
             .log_internal_errors(false)
-            .with_writer(move || Above(above.clone()));
+            .with_writer(move || writer.clone());
         let subscriber = tracing_subscriber::registry().with(filter);
         if logging.log_json {
             subscriber.with(log.json().flatten_event(true)).init();
         } else {
             subscriber.with(log.with_ansi(terminal)).init();
         }
-        Self {
-            bar,
+        Ok(Self {
+            screen,
+            has_bars,
             json: logging.log_json,
             logged: None,
             troubles: (None, 0),
             warned_at: Instant::now(),
-        }
+        })
     }
 
     pub(crate) fn show(&mut self, report: &Report) {
-        self.bar.set_prefix(fit(&report.headline()));
-        self.bar.set_message(fit(&details(report)));
-        self.bar.set_position((report.progress * STEPS) as u64);
+        if self.has_bars {
+            self.screen.draw(Bars {
+                headline: fit(&report.headline()),
+                details: fit(&details(report)),
+                position: (report.progress * STEPS) as u64,
+            });
+        }
 
-        let moving = report.state == State::Syncing && self.bar.is_hidden();
+        let moving = report.state == State::Syncing && !self.has_bars;
         let interval = if moving { SYNCING_INTERVAL } else { QUIET_INTERVAL };
         let reason_changed =
             self.logged.as_ref().is_none_or(|(_, reason)| *reason != report.reason_code);
@@ -137,7 +147,7 @@ impl Display {
 
 impl Drop for Display {
     fn drop(&mut self) {
-        self.bar.finish_and_clear();
+        self.screen.close();
     }
 }
 
@@ -186,17 +196,4 @@ fn details(report: &Report) -> String {
         add(format!("heal pass {}", progress.heal_passes), progress.heal_share, pending);
     }
     text
-}
-
-/// Writes the log's lines above the bars.
-struct Above(ProgressBar);
-
-impl Write for Above {
-    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.0.suspend(|| io::stderr().write_all(line)).map(|()| line.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

@@ -62,7 +62,7 @@ fn add_genesis(path: &Path, header: &Header) -> Result<()> {
         .with_context(|| {
             format!("the state is loaded, but you must add this to {name}:\n{table}")
         })?;
-    eprintln!("added the genesis to {name}; give that file to every node");
+    note!("added the genesis to {name}; give that file to every node");
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use larkspur::DataDir;
+use larkspur::{DataDir, sync_name};
 use larkspur_chain::{SecretKey, address_of};
 use larkspur_net::NodeUrl;
 
@@ -50,10 +50,7 @@ pub(crate) fn read(path: &Path) -> Result<SecretKey> {
     // A pipe has no permissions that matter.
     if fs::metadata(path).is_ok_and(|file| file.is_file() && file.permissions().mode() & 0o044 != 0)
     {
-        eprintln!(
-            "warning: other users can read the key in {0}; run chmod 600 {0}",
-            path.display()
-        );
+        note!("warning: other users can read the key in {0}; run chmod 600 {0}", path.display());
     }
     text.trim().trim_start_matches("0x").parse().with_context(context)
 }
@@ -68,6 +65,8 @@ fn create(path: &Path) -> Result<SecretKey> {
     };
     writeln!(file, "{}", key.display_secret())
         .and_then(|()| file.sync_all())
+        .and_then(|()| sync_name(path))
+        .inspect_err(|_| _ = fs::remove_file(path))
         .with_context(|| format!("cannot write {name}"))?;
     Ok(key)
 }

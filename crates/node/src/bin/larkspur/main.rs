@@ -2,6 +2,14 @@
 //!
 //! The exit status is 0 for success, 2 for a wrong flag, value or key, and 1 for any other failure.
 
+/// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that fails.
+macro_rules! note {
+    ($($text:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stderr(), $($text)*).ok();
+    }};
+}
+
 mod backup;
 mod block;
 mod client;
@@ -16,7 +24,9 @@ mod pin;
 mod reference;
 mod reload;
 mod run;
+mod screen;
 mod sign;
+mod signals;
 mod status;
 mod store;
 mod submit;
@@ -137,7 +147,7 @@ fn main() -> ExitCode {
         Command::Manual { dir } => reference::write_manual(&dir),
     };
     if let Err(error) = outcome {
-        eprintln!("error: {error:#}");
+        note!("error: {error:#}");
         return ExitCode::FAILURE;
     }
     ExitCode::SUCCESS

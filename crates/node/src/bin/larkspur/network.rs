@@ -1,6 +1,8 @@
 //! Network files: reading one, and `larkspur network`, which writes them.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -8,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use alloy_primitives::Address;
 use anyhow::{Context, Result, ensure};
 use larkspur::supervisor::read_validators;
-use larkspur::{replace_durably, units};
+use larkspur::{sync_name, units};
 use larkspur_chain::{Network, TrustedHeader};
 use larkspur_net::NodeUrl;
 use larkspur_store::OsFileSystem;
@@ -66,9 +68,20 @@ impl Output {
         // Replace the target of a symbolic link, not the link. Never replace a device.
         let file = path.canonicalize().unwrap_or_else(|_| path.clone());
         ensure!(!file.exists() || file.is_file(), "{} is not a file", path.display());
-        replace_durably(&OsFileSystem, &file, text.as_bytes())
-            .with_context(|| format!("cannot write {}", path.display()))
+        replace(&file, text).with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// The draft gets a name that nothing has, since the folder is the operator's.
+fn replace(path: &Path, text: &str) -> io::Result<()> {
+    // The umask applies to these, as it does to any new file.
+    let permissions = Permissions::from_mode(0o666);
+    let mut draft =
+        tempfile::Builder::new().permissions(permissions).tempfile_in(path.with_file_name("."))?;
+    draft.write_all(text.as_bytes())?;
+    draft.as_file().sync_all()?;
+    draft.persist(path)?;
+    sync_name(path)
 }
 
 #[derive(clap::Args)]
@@ -134,7 +147,7 @@ fn current(Current { node, output }: &Current) -> Result<()> {
     if let Some(period) = network.trust_period {
         let end = Duration::from_millis(network.epoch().timestamp_ms).checked_add(period);
         let left = end.unwrap_or(Duration::MAX).saturating_sub(UNIX_EPOCH.elapsed()?);
-        eprintln!("a node can start from this file for the next {}", units::time(left));
+        note!("a node can start from this file for the next {}", units::time(left));
     }
     output.write(text)
 }
@@ -151,13 +164,13 @@ fn restart(Restart { network, source, mut validators, output }: Restart) -> Resu
     let text = network.to_toml();
     parse(&text)?;
     output.write(&text)?;
-    eprintln!(
+    note!(
         "the network goes on from block {} ({}), with root {}; any later block is given up",
         last.number,
         last.hash(),
         last.root
     );
-    eprintln!("epoch {} has these validators: {:?}", network.epoch().number, network.validators);
+    note!("epoch {} has these validators: {:?}", network.epoch().number, network.validators);
     Ok(())
 }
 

@@ -4,7 +4,6 @@
 //! process. So nothing remains trusted only because the old file said so. HTTP is answered
 //! throughout.
 
-use std::io::{self, IsTerminal};
 use std::net::{SocketAddr, TcpListener};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
@@ -18,17 +17,12 @@ use larkspur::http::{AllowList, Probes, Server, Site};
 use larkspur::{Backend, DataDir, Monitor, RpcClient, Settings, units};
 use larkspur_chain::Network;
 use larkspur_store::Error;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::{task, time};
 use tracing::{info, warn};
 
 use crate::client::{AddressFile, DEFAULT_HTTP};
 use crate::display::{Display, Logging};
 use crate::reload::NetworkFile;
-
-/// Service managers are promised a stop within 5 s. The store survives being cut off at any
-/// point, so a disk that does not finish in time costs one checkpoint and nothing else.
-const STOP_TIMEOUT: Duration = Duration::from_secs(4);
+use crate::signals::Signals;
 
 /// Often enough for the bars to look alive.
 const REDRAW_INTERVAL: Duration = Duration::from_millis(250);
@@ -39,8 +33,10 @@ const SYNCED_REDRAW_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a node that is stuck looks at its network file.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Reads that were under way keep a closed store locked for a moment, and no longer than a call lasts.
-/// The port can be in use for a moment too.
+/// How often a node that could not be started is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A command that reads the store locks it while it opens the files, which takes far less than this.
 const UNLOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The bounds on the threads that verify replies, and on those that pack pages. Each thread has a
@@ -84,100 +80,53 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let threads = cores.min(most.clamp(*WORKERS.start(), *WORKERS.end()) as usize);
     let workers = rayon::ThreadPoolBuilder::new().num_threads(threads);
     workers.thread_name(|_| "store-worker".into()).build_global()?;
-    // It only waits for signals: the node and its HTTP interface have threads of their own.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(run(args));
-    runtime.shutdown_background();
-    outcome
-}
-
-async fn run(args: Args) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut hangup = signal(SignalKind::hangup())?;
-    let had_terminal = io::stderr().is_terminal();
+    let mut signals = Signals::start()?;
 
     // What can be found wrong without touching the data folder comes first.
-    let mut network = crate::network::read(&args.network)?;
+    let Args { mut settings, access, .. } = args;
+    let network = crate::network::read(&args.network)?;
     let listener = listen(args.http, "--http")?;
     let probes = Probes::new(crate::COMMIT);
     let probe_server = match args.metrics {
         Some(addr) => Some(Server::start_probes(listen(addr, "--metrics")?, &probes)?),
         None => None,
     };
+    Node::check(&network, &settings)?;
+    // The name is looked up only this once, so that taking a new network file does not depend on it.
+    if let Some(host) = &settings.advertise {
+        let addr = host.resolve(settings.listen).map_err(StartError::Advertise)?;
+        settings.advertise = Some(addr.into());
+    }
 
-    let mut display = Display::start(&args.logging);
-    let Args { settings, access, .. } = args;
-    let mut launcher =
-        Launcher { datadir: args.datadir.into(), settings, access, listener, probes };
-    let node = launcher.start_node(&network)?;
+    // The store's own lock goes whenever that is closed, as it is on a full disk.
+    let datadir = DataDir::from(args.datadir);
+    let _lock = datadir.lock()?;
+    let mut display = Display::start(&args.logging)?;
+    let mut launcher = Launcher { datadir, settings, access, listener, probes };
+    let node = launcher.start_first_node(&network)?;
     let address_file = AddressFile::write(launcher.datadir.path(), launcher.listener.local_addr()?)
         .inspect_err(|error| warn!("commands will need --http to find this node: {error}"));
-    let mut running = launcher.serve(node, network.id)?;
+    let mut running = launcher.serve(node, network)?;
     if let Some(server) = &probe_server {
         info!("probes and metrics: http://{}/metrics", server.addr());
     }
-
     for name in crate::config::unknown_variables() {
         warn!("the variable {name} is not a setting, and is ignored");
     }
 
     let mut file = NetworkFile::new(args.network);
-    let [mut redraw, mut poll] = [REDRAW_INTERVAL, POLL_INTERVAL].map(|period| {
-        let mut interval = time::interval(period);
-        interval.set_missed_tick_behavior(time::MissedTickBehavior::Skip);
-        interval
-    });
-    loop {
-        let new_network = tokio::select! {
-            _ = redraw.tick() => {
-                let report = running.monitor.report();
-                display.show(&report);
-                if report.status.synced() {
-                    redraw.reset_after(SYNCED_REDRAW_INTERVAL);
-                }
-                continue;
-            }
-            _ = poll.tick() => running.node.readable().err().and_then(|reason| file.poll(&reason, &network)),
-            _ = hangup.recv() => {
-                // The signal also comes when the terminal is closed, and nobody could stop us then.
-                if had_terminal && !io::stderr().is_terminal() {
-                    break;
-                }
-                file.on_request(&network)
-            }
-            _ = terminate.recv() => break,
-            _ = interrupt.recv() => break,
-        };
-        let Some(new_network) = new_network else { continue };
+    while let Some(network) = running.watch(&mut display, &mut file, &mut signals) {
         info!("taking the new network file");
         launcher.probes.detach();
-        // A stalled disk can block the stop indefinitely, and a signal must still end the process.
-        tokio::select! {
-            stopped = stop(&running.node) => stopped?,
-            _ = terminate.recv() => return Ok(()),
-            _ = interrupt.recv() => return Ok(()),
-        }
-        let node = match launcher.restart_node(&new_network) {
-            Ok(node) => {
-                network = new_network;
-                node
-            }
-            Err(error) => {
-                warn!("{:#}; the node keeps the network file that it had", anyhow!(error));
-                launcher.restart_node(&network)?
-            }
+        running.node.stop();
+        let Some((node, network)) = launcher.restart(network, &running.network, &signals) else {
+            break;
         };
-        let old = mem::replace(&mut running, launcher.serve(node, network.id)?);
-        tokio::spawn(old.server.drain());
+        mem::replace(&mut running, launcher.serve(node, network)?).server.drain();
     }
-    drop((display, running.server, probe_server, address_file, launcher));
-    match time::timeout(STOP_TIMEOUT, stop(&running.node)).await {
-        Ok(_) => info!("stopped"),
-        Err(_) => {
-            warn!("stopped without waiting for the disk; the next start will check the files")
-        }
-    }
+    drop((running.server, probe_server, address_file, launcher));
+    running.node.stop();
+    info!("stopped");
     Ok(())
 }
 
@@ -192,9 +141,39 @@ struct Launcher {
 
 /// A node, with what watches and serves it.
 struct Running {
+    network: Network,
     node: Arc<Node>,
     monitor: Arc<Monitor>,
     server: Server,
+}
+
+impl Running {
+    /// Shows its progress until there is a new network file, which is returned, or it is to stop.
+    fn watch(
+        &self,
+        display: &mut Display,
+        file: &mut NetworkFile,
+        signals: &mut Signals,
+    ) -> Option<Network> {
+        let mut polled_at = Instant::now();
+        while !signals.is_stopping() {
+            let report = self.monitor.report();
+            display.show(&report);
+            let mut network = None;
+            if signals.take_reload() {
+                network = file.on_request(&self.network);
+            } else if polled_at.elapsed() >= POLL_INTERVAL {
+                polled_at = Instant::now();
+                network = file.poll(&report.status.reason, &self.network);
+            }
+            if network.is_some() {
+                return network;
+            }
+            let is_synced = report.status.synced();
+            thread::park_timeout(if is_synced { SYNCED_REDRAW_INTERVAL } else { REDRAW_INTERVAL });
+        }
+        None
+    }
 }
 
 impl Launcher {
@@ -202,20 +181,47 @@ impl Launcher {
         Node::start(network.clone(), self.datadir.clone(), self.settings.clone())
     }
 
-    fn restart_node(&self, network: &Network) -> Result<Node, StartError> {
+    fn start_first_node(&self, network: &Network) -> Result<Node, StartError> {
         let deadline = Instant::now() + UNLOCK_TIMEOUT;
         loop {
             match self.start_node(network) {
-                Err(
-                    StartError::Store(_, Error::Locked)
-                    | StartError::Network(larkspur_net::Error::Listen { .. }),
-                ) if Instant::now() < deadline => thread::sleep(REDRAW_INTERVAL),
+                Err(StartError::Store(_, Error::Locked)) if Instant::now() < deadline => {
+                    thread::sleep(RETRY_INTERVAL);
+                }
                 started => return started,
             }
         }
     }
 
-    fn serve(&mut self, node: Node, network: u64) -> Result<Running> {
+    /// Starts a node under the `new` file, or else under the `old` one. It gives up only when the
+    /// process is to stop: what keeps both from starting is the machine's trouble, and may pass.
+    fn restart(&self, new: Network, old: &Network, signals: &Signals) -> Option<(Node, Network)> {
+        let mut logged = String::new();
+        while !signals.is_stopping() {
+            let error = match self.start_node(&new) {
+                Ok(node) => return Some((node, new)),
+                Err(error) => error,
+            };
+            // Reads that were under way keep the store locked for a moment, and the port may be in
+            // use for one. Neither says anything about the file.
+            let is_locked = matches!(error, StartError::Store(_, Error::Locked));
+            let is_busy = is_locked
+                || matches!(error, StartError::Network(larkspur_net::Error::Listen { .. }));
+            let why = format!("{:#}", anyhow!(error));
+            if !is_busy && let Ok(node) = self.start_node(old) {
+                warn!("{why}; the node keeps the network file that it had");
+                return Some((node, old.clone()));
+            }
+            if !is_locked && why != logged {
+                warn!("{why}; the node keeps trying to start again");
+                logged = why;
+            }
+            thread::park_timeout(RETRY_INTERVAL);
+        }
+        None
+    }
+
+    fn serve(&mut self, node: Node, network: Network) -> Result<Running> {
         let (status, node) = (node.status(), Arc::new(node));
         // If the system chose the port, the next node must have the one that peers know.
         self.settings.listen = status.listen.unwrap_or(self.settings.listen);
@@ -223,23 +229,18 @@ impl Launcher {
         let site = Site {
             node: node.clone(),
             monitor: monitor.clone(),
-            network,
+            network: network.id,
             memory_bytes: self.settings.memory_bytes,
             root_source: self.settings.root_source.clone().map(RpcClient::new),
         };
         let server =
             Server::start(self.listener.try_clone()?, self.access.clone(), site, &self.probes)?;
         let (version, commit) = (status.version, crate::COMMIT);
-        info!("{version} (commit {commit}) on network {network} as {}", status.enode);
+        info!("{version} (commit {commit}) on network {} as {}", network.id, status.enode);
         info!("node record: {}", status.enr);
         info!("status and JSON-RPC: http://{}/", server.addr());
-        Ok(Running { node, monitor, server })
+        Ok(Running { network, node, monitor, server })
     }
-}
-
-fn stop(node: &Arc<Node>) -> task::JoinHandle<()> {
-    let node = node.clone();
-    task::spawn_blocking(move || node.stop())
 }
 
 fn listen(addr: SocketAddr, flag: &str) -> Result<TcpListener> {

@@ -1,4 +1,4 @@
-//! `larkspur sign`: adds one validator's signature to a block file, or to a header alone.
+//! `larkspur sign`: adds validators' signatures to a block file, or to a header alone.
 
 use std::path::PathBuf;
 
@@ -15,22 +15,23 @@ pub(crate) struct Args {
     #[arg(value_name = "BLOCK")]
     input: String,
 
-    /// A file with the validator's key, as 64 hex digits
-    #[arg(long, value_name = "FILE")]
-    key: PathBuf,
+    /// A file with the validator's key, as 64 hex digits; may be repeated
+    #[arg(long = "key", value_name = "FILE", required = true)]
+    keys: Vec<PathBuf>,
 }
 
 pub(crate) fn main(args: &Args) -> Result<()> {
-    let key = crate::key::read(&args.key)?;
+    let keys = args.keys.iter().map(|path| crate::key::read(path)).collect::<Result<Vec<_>>>()?;
     if args.input.starts_with("0x") {
         let header = decode(&hex::decode(&args.input).context("the header is not in hex")?)?;
-        return crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(sign(header, key)))));
+        let signed = keys.into_iter().fold(header, sign);
+        return crate::print(format!("{}\n", Bytes::from(alloy_rlp::encode(signed))));
     }
     let BlockFile { header, block } = read_json(args.input.as_ref())?;
     let signed = decode(&header)?;
     let is_its_block = signed.header == signed.header.with_block(&block);
     ensure!(is_its_block, "the block is not the one that the header names");
-    BlockFile::print(&sign(signed, key), block)
+    BlockFile::print(&keys.into_iter().fold(signed, sign), block)
 }
 
 fn sign(mut signed: SignedHeader, key: SecretKey) -> SignedHeader {
@@ -39,7 +40,7 @@ fn sign(mut signed: SignedHeader, key: SecretKey) -> SignedHeader {
     let ours = SignedHeader::sign(header, &[key]).signatures;
     signed.signatures.retain(|signature| !ours.contains(signature));
     signed.signatures.extend(ours);
-    eprintln!(
+    note!(
         "signed header {} of network {} (genesis {}), with root {}, as {}",
         header.number,
         header.network,
@@ -48,7 +49,7 @@ fn sign(mut signed: SignedHeader, key: SecretKey) -> SignedHeader {
         address_of(&key)
     );
     if header.is_handover() {
-        eprintln!("it hands over to these validators: {:?}", signed.next_validators);
+        note!("it hands over to these validators: {:?}", signed.next_validators);
     }
     signed
 }

@@ -48,7 +48,7 @@ fn wait(node: &Target) -> Result<Answer> {
             Err(error) => (error.to_string(), format!("{error:#}")),
         };
         if cause != last_cause {
-            eprintln!("waiting: {words}");
+            note!("waiting: {words}");
             last_cause = cause;
         }
         thread::sleep(POLL_INTERVAL);

@@ -1,6 +1,7 @@
 //! Opens a node's store for a command that looks at it, whether or not the node is running.
 //!
-//! Nothing is written to the node's folder, so a command that is killed leaves nothing there.
+//! Nothing is written to the node's folder, so a command that is killed leaves nothing there. No
+//! lock is held, so a command that takes hours keeps no node from starting.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -8,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use larkspur::DataDir;
-use larkspur_store::{Error, Options, Store};
+use larkspur_store::Store;
 use rustix::process::geteuid;
 
 /// Which node's store.
@@ -32,10 +33,6 @@ impl Source {
         // A backup made by another user could not be opened by the node.
         ensure!(owner == geteuid().as_raw(), "run this as the owner of {name}, user {owner}");
 
-        let store = match Store::open(&state, Options { read_only: true, ..Options::default() }) {
-            Err(Error::Locked) => Store::open_while_in_use(&state),
-            opened => opened,
-        };
-        look(&store.with_context(|| format!("cannot open {name}"))?)
+        look(&Store::open_to_read(&state).with_context(|| format!("cannot open {name}"))?)
     }
 }
