@@ -11,6 +11,7 @@ Going through every removal, rename and creation found more: folders named `stat
 `state.partial` were deleted; so was a symbolic link named `state`; `run` took an operator's `state/20240101.log` or
 `state/blocks` for its own, and wrote over `peers.txt` and `pace.json`; and `backup` wrote over a `validators.rlp` in its
 target.
+On a full disk, `init` left half a `[genesis]` table in the network file.
 
 ## Cause
 
@@ -23,6 +24,7 @@ might choose.
 or `pace.json` in a folder that no node has used. An empty store is discarded only if it is a real folder with nothing but a
 node's files in it. All drafts end in `.larkspur-draft`, and that of `--to` has a new random name. A backup refuses a target
 that has a node's `validators.rlp`.
+`init` takes back a table that it could not write whole.
 
 Removing an empty store's files one by one was rejected: a crash in between leaves a damaged store of another network, which
 nothing would discard.
@@ -34,4 +36,5 @@ The operator must remove it.
 
 ## Test
 
-`crates/node/tests/cli/own_files.rs`, all but its last test.
+`crates/node/tests/cli/own_files.rs`, all but its last test, and
+`a_network_file_that_has_no_room_for_its_genesis_is_left_as_it_was`.

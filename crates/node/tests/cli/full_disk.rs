@@ -5,6 +5,8 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::os::unix::fs::symlink;
 use std::process::{Child, Command, Stdio};
 
+use larkspur_chain::Network;
+
 use crate::harness::Place;
 use crate::{RUN, common};
 
@@ -67,6 +69,21 @@ fn a_node_whose_store_is_closed_for_lack_of_room_keeps_its_folder_to_itself() {
     second.kill().and_then(|()| second.wait()).unwrap();
     assert!(first_line.contains("disk/data is locked"), "{first_line}");
     assert!(place.output("status --datadir disk/data").contains(&node.enode()));
+}
+
+#[test]
+fn a_network_file_that_has_no_room_for_its_genesis_is_left_as_it_was() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    // Its last page has room for the start of the table.
+    let text = Network { genesis: None, ..common::network() }.to_toml();
+    let text = format!("{text:#<0$}\n", rustix::param::page_size() - 20);
+    place.write("disk/network.toml", &text);
+    place.write("genesis.json", r#"{ "alloc": {} }"#);
+    fill_disk(&place);
+    let init = "init --network disk/network.toml --datadir data genesis.json";
+    place.refuses(init, 1, &["you must add this"]);
+    assert!(fs::read_to_string(place.path("disk/network.toml")).unwrap() == text);
 }
 
 #[test]

@@ -57,13 +57,19 @@ pub(crate) fn main(args: &Args) -> Result<()> {
 fn add_genesis(path: &Path, header: &Header) -> Result<()> {
     let (name, Header { genesis, timestamp_ms, .. }) = (path.display(), header);
     let table = format!("\n[genesis]\nhash = \"{genesis}\"\ntimestamp_ms = {timestamp_ms}\n");
-    let file = File::options().append(true).open(path);
-    file.and_then(|mut file| file.write_all(table.as_bytes()).and_then(|()| file.sync_all()))
-        .with_context(|| {
-            format!("the state is loaded, but you must add this to {name}:\n{table}")
-        })?;
+    append(path, &table).with_context(|| {
+        format!("the state is loaded, but you must add this to {name}:\n{table}")
+    })?;
     note!("added the genesis to {name}; give that file to every node");
     Ok(())
+}
+
+/// Adds all of `text` to the file, or none.
+fn append(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::options().append(true).open(path)?;
+    let len = file.metadata()?.len();
+    file.write_all(text.as_bytes()).inspect_err(|_| _ = file.set_len(len))?;
+    file.sync_all()
 }
 
 fn open(path: &Path, bar: &ProgressBar) -> io::Result<Box<dyn Read>> {
