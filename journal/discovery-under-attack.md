@@ -1,6 +1,7 @@
 # Discovery trusts an address by who named it, and is paced from outside
 
-**Status: stands.**
+**Status: partly overturned.** Pacing the `discv5` crate from outside bounded neither [memory](bug-discovery-memory.md) nor
+[processor time](bug-costly-discovery-packets.md), and the node now speaks the protocol itself. The rules for addresses and subnets stand.
 
 ## Records that aim us at someone else
 

@@ -3,10 +3,14 @@
 use std::net::SocketAddr;
 
 use alloy_primitives::{B256, B512, keccak256};
+use enr::EnrPublicKey;
 use secp256k1::{PublicKey, SecretKey};
 
 /// The hash of a node's public key.
 pub type NodeId = B256;
+
+/// A node's signed record (EIP-778).
+pub type Enr = enr::Enr<enr::CombinedKey>;
 
 /// The id of the node with this key.
 pub fn node_id(key: &PublicKey) -> NodeId {
@@ -31,6 +35,11 @@ pub(crate) fn key_to_bytes(key: &PublicKey) -> B512 {
 
 pub(crate) fn key_from_bytes(bytes: B512) -> Result<PublicKey, secp256k1::Error> {
     PublicKey::from_slice(&[&[UNCOMPRESSED], bytes.as_slice()].concat())
+}
+
+/// `None` unless it is a key of secp256k1.
+pub(crate) fn key_of_record(record: &Enr) -> Option<PublicKey> {
+    PublicKey::from_slice(&record.public_key().encode()).ok()
 }
 
 /// All that is needed to dial a node. It is written and parsed as an enode URL.

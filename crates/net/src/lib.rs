@@ -5,7 +5,7 @@
 //! - [`rlpx`] turns messages into bytes and back, without I/O;
 //! - `connection` drives that over one socket, and `handle` is the part of it that other threads see;
 //! - [`limits`] charges each connection for the memory, processor time and bandwidth that it takes;
-//! - `discovery` finds nodes by discv5;
+//! - [`discv5`] is the protocol by which nodes find each other, without I/O, and `discovery` drives it;
 //! - `peer_manager` decides whom to dial, admit and drop, without I/O or a clock;
 //! - `listener` and `dialler` start connections, and `hub` holds what all these tasks share.
 //!
@@ -21,6 +21,7 @@ mod config;
 mod connection;
 mod dialler;
 mod discovery;
+pub mod discv5;
 mod event;
 mod handle;
 mod hub;
@@ -36,9 +37,8 @@ pub mod rlpx;
 pub use close_reasons::CloseReason;
 pub use config::{Config, Error};
 pub use discovery::record;
-pub use discv5::Enr;
 pub use event::{Event, PeerInfo};
-pub use identity::{Contact, NodeId, node_id, random_key};
+pub use identity::{Contact, Enr, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};
 pub use limits::Permit;
 pub use network::NetworkHandle;

@@ -4,14 +4,13 @@ use std::fmt;
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use discv5::Enr;
 use secp256k1::PublicKey;
 use tokio::net::lookup_host;
 use tracing::warn;
 
 use crate::backoff::Backoff;
 use crate::config::Error;
-use crate::identity::{Contact, key_from_bytes, key_to_bytes};
+use crate::identity::{Contact, Enr, key_from_bytes, key_to_bytes};
 
 /// A signed record, `enr:...`, or an enode URL, `enode://KEY@HOST:PORT`.
 #[derive(Clone, Debug)]

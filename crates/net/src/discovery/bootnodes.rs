@@ -1,16 +1,16 @@
 //! The nodes from which discovery starts.
 //!
 //! A record can be queried at once. An enode URL gives only a key and a host, so we look the host
-//! up and open a session with it, and the node sends its record in the course of that.
+//! up and ask the node there for its record.
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 
-use discv5::{Discv5, IpMode, NodeContact};
-use enr::{CombinedPublicKey, NodeId};
+use enr::NodeId;
 use tokio::sync::mpsc;
 
-use super::record::{Node, Source};
+use super::record::{Families, Node, Source};
+use crate::discv5::Target;
 use crate::identity::{Contact, node_id};
 use crate::node_url::{Enode, NodeUrl};
 use crate::peer_manager::Discovered;
@@ -26,16 +26,10 @@ impl Located {
         NodeId::new(&self.contact.id())
     }
 
-    /// Any request opens a session. This is the only one that needs no record.
-    pub(super) fn open_session(&self, discv5: &Discv5) {
-        let key = enr::k256::ecdsa::VerifyingKey::from_sec1_bytes(&self.contact.key.serialize());
+    /// Where to ask for its record, if it takes part in discovery.
+    pub(super) fn target(&self) -> Option<Target> {
         let addr = SocketAddr::new(self.contact.addr.ip(), self.discovery_port);
-        if let Ok(key) = key
-            && self.discovery_port != 0
-        {
-            let contact = NodeContact::new(CombinedPublicKey::from(key), addr, None);
-            tokio::spawn(discv5.talk_req(contact, b"lark".into(), Vec::new()));
-        }
+        (self.discovery_port != 0).then_some(Target { key: self.contact.key, addr, sequence: 0 })
     }
 }
 
@@ -47,7 +41,7 @@ pub(super) struct Bootnodes {
 }
 
 impl Bootnodes {
-    pub(super) fn new(urls: Vec<NodeUrl>, families: IpMode) -> Self {
+    pub(super) fn new(urls: Vec<NodeUrl>, families: Families) -> Self {
         let mut bootnodes = Self { records: Vec::new(), enodes: Vec::new(), moves: HashMap::new() };
         for url in urls {
             match url {

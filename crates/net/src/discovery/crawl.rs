@@ -22,10 +22,10 @@ use enr::NodeId;
 use larkspur_wire::Host;
 use rand::seq::IteratorRandom;
 
-use super::REQUEST_TIMEOUT;
 use super::record::Queryable;
 use super::sample::Sample;
 use crate::census::{Census, MAX_NODES};
+use crate::discv5::REQUEST_TIMEOUT;
 use crate::order::{FIRST_FEW, SubnetOrder};
 
 /// A node is forgotten when it has failed to answer this many times in a row.
@@ -116,10 +116,12 @@ impl Crawl {
     pub(super) fn insert(&mut self, node: Queryable) -> bool {
         let id = node.id();
         if let Some(entry) = self.entries.get_mut(&id) {
-            if node.relay().is_none() {
+            let is_direct = node.relay().is_none();
+            if is_direct {
                 entry.sponsor = node.host();
             }
-            if node.sequence() > entry.node.sequence() {
+            // The same record may have been proved at its address in the other family.
+            if (node.sequence(), is_direct) > (entry.node.sequence(), false) {
                 entry.node = node;
             }
             return false;
@@ -166,6 +168,7 @@ impl Crawl {
         // Requests that were under way together are one failure: one lost handshake fails them all.
         if entry.last_failure.is_none_or(|last| now >= last + REQUEST_TIMEOUT) {
             (entry.failures, entry.last_failure) = (entry.failures + 1, Some(now));
+            entry.node.switch_family();
         }
         let is_dead = entry.failures >= MAX_FAILURES;
         if is_dead && !entry.is_bootnode {
@@ -321,7 +324,8 @@ pub(super) fn distance(a: &NodeId, b: &NodeId) -> U256 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::discovery::record::tests::node_at;
+    use crate::discovery::record::tests::{node_at, signed};
+    use crate::discovery::record::{Families, Node, Source};
 
     #[test]
     fn a_flood_of_records_neither_grows_the_list_nor_keeps_us_from_the_bootnode() {
@@ -343,6 +347,17 @@ mod tests {
         crawl.insert(node.clone());
         assert!((0..10).all(|_| !crawl.on_timeout(Duration::ZERO, node.id())));
         assert!((1..MAX_FAILURES).any(|n| crawl.on_timeout(n * REQUEST_TIMEOUT, node.id())));
+    }
+
+    #[test]
+    fn a_bootnode_that_does_not_answer_in_one_family_is_queried_in_the_other() {
+        let record = signed(&["192.0.2.1:7", "[2001:db8::1]:7"], None);
+        let node = Node::new(record, Source::Operator, Families::Both).queryable().unwrap();
+        let mut crawl = Crawl::new(NodeId::random(), SubnetOrder(0), [node.id()].into());
+        crawl.insert(node.clone());
+        let first = crawl.random_query().unwrap().node.addr();
+        crawl.on_timeout(Duration::ZERO, node.id());
+        assert_ne!(crawl.random_query().unwrap().node.addr().is_ipv4(), first.is_ipv4());
     }
 
     #[test]

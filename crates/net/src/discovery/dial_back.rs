@@ -3,90 +3,90 @@
 //! We connect only to the IP address that the request came from, so it cannot be aimed at anyone
 //! else. docs/design/lark-1.md has the format.
 
-use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use discv5::{Discv5, NodeContact, TalkRequest};
-use enr::NodeId;
 use larkspur_wire::Subnet;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 
-use super::record::Queryable;
 use crate::bind;
-use crate::census::MAX_NODES;
+use crate::discv5::{Asker, Request, Response};
 use crate::identity::{Contact, random_key};
 use crate::rlpx::{self, Initiator, PREFIX_BYTES};
 
-const PROTOCOL: &[u8] = b"lark-dial-back";
+pub(super) const PROTOCOL: &[u8] = b"lark-dial-back";
 
 /// Two round trips, and short enough for the answer to arrive before the request times out.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Attempts that run at once. A subnet has one at a time.
+/// Attempts that run at once.
 const MAX_ATTEMPTS: usize = 16;
 
-/// Asks `witness` to connect to `us`. The result says whether it could, or is `None` if it did not try.
-pub(super) fn request(
-    discv5: &Discv5,
-    witness: &Queryable,
-    us: Contact,
-) -> impl Future<Output = Option<bool>> + use<> {
-    let record = witness.record();
-    let witness = NodeContact::new(record.public_key(), witness.addr(), Some(record.clone()));
-    let response = discv5.talk_req(witness, PROTOCOL.into(), us.to_string().into());
-    async { alloy_rlp::decode_exact(response.await.ok()?).ok() }
+/// Once so many run, a subnet has one at a time. Neighbours that start together also ask together, and
+/// would otherwise shut each other out at every try.
+const FEW_ATTEMPTS: usize = 4;
+
+/// Asks another node to connect to `us`.
+pub(super) fn request(us: Contact) -> Request {
+    Request::Talk { protocol: PROTOCOL.into(), body: us.to_string().into() }
+}
+
+/// Whether the other node could connect, or `None` if it did not try.
+pub(super) fn decode_response(body: &[u8]) -> Option<bool> {
+    alloy_rlp::decode_exact(body).ok()
 }
 
 /// Answers the requests of others.
 pub(super) struct Responder {
     listen: SocketAddr,
-    /// Where each node has proved to be. A request says only who sent it.
-    sessions: HashMap<NodeId, IpAddr>,
-    attempts: HashMap<Subnet, JoinHandle<()>>,
+    attempts: JoinSet<(Asker, bool)>,
+    /// The asker's, for each attempt.
+    subnets: Vec<Subnet>,
 }
 
 impl Responder {
     pub(super) fn new(listen: SocketAddr) -> Self {
-        Self { listen, sessions: HashMap::new(), attempts: HashMap::new() }
+        Self { listen, attempts: JoinSet::new(), subnets: Vec::new() }
     }
 
-    pub(super) fn on_session(&mut self, id: NodeId, ip: IpAddr) {
-        if self.sessions.len() >= MAX_NODES
-            && let Some(&any) = self.sessions.keys().nth(rand::random_range(..MAX_NODES))
-        {
-            self.sessions.remove(&any);
+    /// Says whether it will try. If not, the request is still to be answered.
+    pub(super) fn try_start(&mut self, asker: &Asker, body: &[u8]) -> bool {
+        let sender = asker.remote.addr.ip();
+        let Some(contact) = parse(asker, body) else { return false };
+        let subnet = Subnet::of(sender);
+        let limit = if self.subnets.contains(&subnet) { FEW_ATTEMPTS } else { MAX_ATTEMPTS };
+        if self.attempts.len() >= limit {
+            return false;
         }
-        self.sessions.insert(id, ip);
-    }
-
-    /// A request that is dropped gets an empty response, which means that we did not try.
-    pub(super) fn on_request(&mut self, request: TalkRequest) {
-        let Some(&sender) = self.sessions.get(request.node_id()) else { return };
-        let Some(contact) = parse(&request) else { return };
-        self.attempts.retain(|_, attempt| !attempt.is_finished());
-        if self.attempts.len() >= MAX_ATTEMPTS || self.attempts.contains_key(&Subnet::of(sender)) {
-            return;
-        }
-        let listen = self.listen;
-        let attempt = tokio::spawn(async move {
+        self.subnets.push(subnet);
+        let (listen, asker) = (self.listen, asker.clone());
+        self.attempts.spawn(async move {
             let connected = contact.addr.ip() == sender
                 && matches!(
                     tokio::time::timeout(TIMEOUT, shake_hands(listen, contact)).await,
                     Ok(Ok(()))
                 );
-            // It fails only if discovery has restarted meanwhile.
-            request.respond(alloy_rlp::encode(connected)).ok();
+            (asker, connected)
         });
-        self.attempts.insert(Subnet::of(sender), attempt);
+        true
+    }
+
+    /// Waits for an attempt to end, if there is any.
+    pub(super) async fn next_response(&mut self) -> Option<(Asker, Response)> {
+        let (asker, connected) = self.attempts.join_next().await?.ok()?;
+        let subnet = Subnet::of(asker.remote.addr.ip());
+        if let Some(index) = self.subnets.iter().position(|it| *it == subnet) {
+            self.subnets.swap_remove(index);
+        }
+        Some((asker, Response::Talk(alloy_rlp::encode(connected).into())))
     }
 }
 
-fn parse(request: &TalkRequest) -> Option<Contact> {
-    let contact: Contact = str::from_utf8(request.body()).ok()?.parse().ok()?;
-    (request.protocol() == PROTOCOL && contact.id() == request.node_id().raw()).then_some(contact)
+fn parse(asker: &Asker, body: &[u8]) -> Option<Contact> {
+    let contact: Contact = str::from_utf8(body).ok()?.parse().ok()?;
+    (contact.id() == asker.remote.id.raw()).then_some(contact)
 }
 
 /// An open port is not enough: behind one NAT, it may lead to another node.

@@ -1,23 +1,17 @@
-//! Keeps a flood of UDP packets from taking our memory, or shutting others out of discovery.
+//! Keeps a flood of UDP packets from taking our processor, or shutting others out of discovery.
 //!
-//! The `discv5` crate reads the socket by itself, and remembers a challenge of about a kilobyte for
-//! every packet from a stranger. Its own rate limiter exempts any address that it has challenged. So
-//! we limit it from outside, in two steps:
-//!
-//! 1. Its tasks are polled only so often, and one poll moves a bounded number of packets. That bounds
-//!    memory whoever sends, and leaves the surplus waiting in the kernel.
+//! 1. Each packet that we did not ask for is charged the time that it took. When the budget is spent
+//!    we stop reading, whoever sends, and leave the surplus waiting in the kernel.
 //! 2. If packets keep waiting there, we look whose they are, and have the kernel drop those of the
 //!    heaviest senders for a while. That makes room for everyone else's.
 
 use std::collections::HashMap;
-use std::future::poll_fn;
 use std::net::IpAddr;
-use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::ready;
 use std::time::Duration;
 
 use larkspur_wire::{Host, Subnet};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::net::UdpSocket;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -25,12 +19,15 @@ use tracing::warn;
 
 use super::socket_filter::{self, Prefix};
 
-/// On average a task is polled at most this often. The crate's queues hold 30 packets, so that is
-/// some 10,000 packets a second, several times what a core can do handshakes for.
-const POLL_INTERVAL: Duration = Duration::from_millis(3);
+/// Such packets have one part in this many of a core.
+const CORE_DIVISOR: u32 = 4;
 
-/// This many polls may come without a pause, so ordinary traffic is never delayed.
-const BURST_POLLS: u32 = 300;
+/// So much work may come without a pause: the handshakes and first queries of a crowd of joiners.
+const BURST: Duration = Duration::from_secs(1);
+
+/// What a packet costs before we can measure it, in waking up and in the kernel. It also keeps the
+/// cheapest packets to some 10,000 a second.
+const PACKET_COST: Duration = Duration::from_micros(20);
 
 /// Senders are judged by which of them is first in the kernel's queue, this often and this many times.
 /// The two seconds that it takes are longer than the backlog of a crowd that starts at once.
@@ -47,45 +44,43 @@ const BLOCK_TIME: Duration = Duration::from_secs(60);
 /// Keeps the kernel's filter within the memory that a socket's options may take.
 const MAX_BLOCKED: usize = 128;
 
-/// Runs the tasks of the `discv5` crate, at a limited pace.
-#[derive(Clone)]
-pub(super) struct PacedExecutor {
-    /// Signalled whenever a task has to wait.
+/// The budget for packets that we did not ask for.
+pub(super) struct Pace {
+    /// When the work so far would have ended, had it been done at the pace that is allowed.
+    paid_until: Instant,
+    /// Signalled whenever the budget is spent.
     overload: watch::Sender<()>,
 }
 
-impl PacedExecutor {
+impl Pace {
     /// Also starts to guard `sockets`.
     pub(super) fn start<'a>(sockets: impl Iterator<Item = &'a Arc<UdpSocket>>) -> Self {
         let overload = watch::Sender::new(());
         for socket in sockets {
             tokio::spawn(block_heavy_senders(socket.clone(), overload.subscribe()));
         }
-        Self { overload }
+        Self { paid_until: Instant::now(), overload }
+    }
+
+    /// Charges one packet, which took so much `work`.
+    pub(super) fn charge(&mut self, work: Duration) {
+        self.paid_until = self.paid_until.max(Instant::now()) + (work + PACKET_COST) * CORE_DIVISOR;
+    }
+
+    /// Returns when the next packet may be read.
+    pub(super) async fn wait(&self) {
+        let excess = (self.paid_until - Instant::now()).saturating_sub(BURST * CORE_DIVISOR);
+        if !excess.is_zero() {
+            self.overload.send_replace(());
+            sleep(excess).await;
+        }
     }
 }
 
-impl discv5::Executor for PacedExecutor {
-    fn spawn(&self, mut task: Pin<Box<dyn Future<Output = ()> + Send>>) {
-        let overload = self.overload.clone();
-        tokio::spawn(async move {
-            // When the polls so far would have ended if they had come at the average pace.
-            let mut paid_until = Instant::now();
-            let mut pause = pin!(sleep_until(paid_until));
-            let poll = poll_fn(|cx| {
-                let now = Instant::now();
-                let excess = (paid_until - now).saturating_sub(BURST_POLLS * POLL_INTERVAL);
-                if !excess.is_zero() {
-                    overload.send_replace(());
-                    pause.as_mut().reset(now + excess);
-                    ready!(pause.as_mut().poll(cx));
-                }
-                paid_until = paid_until.max(now) + POLL_INTERVAL;
-                task.as_mut().poll(cx)
-            });
-            poll.await;
-        });
-    }
+/// The processor time that this thread has had. The time of day would charge a packet for all else that
+/// a busy machine did meanwhile.
+pub(super) fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 async fn block_heavy_senders(socket: Arc<UdpSocket>, mut overload: watch::Receiver<()>) {
@@ -148,6 +143,24 @@ mod tests {
     fn blocked(senders: impl Iterator<Item = [u8; 4]>) -> Vec<String> {
         let senders: Vec<_> = senders.map(IpAddr::from).collect();
         heavy_senders(&senders).iter().map(Prefix::to_string).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn packets_get_a_quarter_of_a_core_however_long_each_takes() {
+        for work in [100, 5_000, 50_000].map(Duration::from_micros) {
+            let mut pace = Pace::start(std::iter::empty());
+            let (overload, began) = (pace.overload.subscribe(), Instant::now());
+            let mut worked = Duration::ZERO;
+            while began.elapsed() < Duration::from_secs(20) {
+                pace.wait().await;
+                tokio::time::advance(work).await;
+                pace.charge(work);
+                worked += work + PACKET_COST;
+            }
+            // A quarter of twenty seconds, and the burst.
+            assert!((5.9..=6.1).contains(&worked.as_secs_f64()), "{worked:?} for {work:?} each");
+            assert!(overload.has_changed().unwrap());
+        }
     }
 
     #[test]

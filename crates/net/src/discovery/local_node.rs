@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
-use discv5::Enr;
 use larkspur_wire::Host;
 use tracing::info;
 
@@ -11,6 +10,7 @@ use super::own_address::OwnAddress;
 use super::reachability::Reachability;
 use super::record::{Content, ForkId, Queryable};
 use super::scope::{Scope, may_relay};
+use crate::Enr;
 use crate::hub::Hub;
 use crate::identity::Contact;
 

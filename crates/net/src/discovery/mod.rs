@@ -1,6 +1,6 @@
 //! Finds other nodes by discv5, tells the peer manager of each, and keeps our own record.
 //!
-//! The `discv5` crate speaks the protocol. `service` drives it, and the other files decide:
+//! [`crate::discv5`] speaks the protocol. `service` drives it over `sockets`, and the other files decide:
 //!
 //! | about others | |
 //! |---|---|
@@ -9,6 +9,7 @@
 //! | `sample` | asking for nodes by subnet, and answering |
 //! | `record`, `scope` | which addresses in a record we may use |
 //! | `table` | whom we list to those who ask us |
+//! | `lost` | whom we keep trying after they have stopped answering |
 //! | `flood`, `socket_filter` | whose packets we read |
 //!
 //! | about us | |
@@ -22,6 +23,7 @@ mod crawl;
 mod dial_back;
 mod flood;
 mod local_node;
+mod lost;
 mod own_address;
 mod reachability;
 mod record;
@@ -30,34 +32,28 @@ mod schedule;
 mod scope;
 mod service;
 mod socket_filter;
+mod sockets;
 mod table;
 #[cfg(test)]
 mod tests;
 mod votes;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use discv5::{ConfigBuilder, Discv5, IpMode, ListenConfig};
 use parking_lot::Mutex;
-use tracing::error;
 
 use self::bootnodes::Bootnodes;
-use self::flood::PacedExecutor;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
 pub use self::record::record;
-use self::record::{Node, Source};
+use self::record::{Families, Node, Source};
 use self::service::Service;
+use self::sockets::Sockets;
 use self::table::Table;
 use crate::bind::UdpSockets;
 use crate::config::Error;
 use crate::hub::Hub;
 use crate::node_url::NodeUrl;
-
-/// How long a request, and a handshake, may take. In a crowd the bootnodes have the fullest uplinks
-/// of all, with round trips of over a second, and they are all that a joiner has.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A handle to running discovery.
 #[derive(Clone)]
@@ -82,17 +78,10 @@ impl Discovery {
         }
 
         let local = LocalNode::new(hub, address);
-        let (record, key) = (local.snapshot().record.clone(), record::signing_key(&config.key));
-        let discv5 =
-            Discv5::new(record, key, settings(sockets)).expect("this key signed the record");
-        let table = Table::new(&discv5, recommend_only);
-        let service = Service::new(hub.clone(), discv5, local, bootnodes, table);
+        let table = Table::new(local.snapshot().record.node_id(), recommend_only);
+        let service = Service::new(hub.clone(), families, local, bootnodes, table);
         let discovery = Self { local: service.published() };
-        tokio::spawn(async {
-            if let Err(error) = service.run().await {
-                error!(?error, "discovery has stopped");
-            }
-        });
+        tokio::spawn(service.run(Sockets::new(sockets)));
         Ok(discovery)
     }
 
@@ -101,16 +90,15 @@ impl Discovery {
     }
 }
 
-/// Closes the socket of a family in which this machine has no address. The `discv5` crate would
-/// otherwise use IPv6 for every node that has it, with or without a route.
-fn choose_families(sockets: &mut UdpSockets, address: &OwnAddress) -> IpMode {
+/// Closes the socket of a family in which this machine has no address.
+fn choose_families(sockets: &mut UdpSockets, address: &OwnAddress) -> Families {
     if let ([only], Some(_), Some(_)) = (address.endpoints(), &sockets.ipv4, &sockets.ipv6) {
         *(if only.udp.is_ipv4() { &mut sockets.ipv6 } else { &mut sockets.ipv4 }) = None;
     }
     match (&sockets.ipv4, &sockets.ipv6) {
-        (_, None) => IpMode::Ip4,
-        (None, _) => IpMode::Ip6,
-        _ => IpMode::DualStack,
+        (_, None) => Families::Ipv4,
+        (None, _) => Families::Ipv6,
+        _ => Families::Both,
     }
 }
 
@@ -118,7 +106,7 @@ fn parse_all(texts: &[String]) -> Result<Vec<NodeUrl>, Error> {
     texts.iter().map(|text| text.parse()).collect()
 }
 
-fn keep_static_peer(hub: &Arc<Hub>, url: NodeUrl, families: IpMode) -> Result<(), Error> {
+fn keep_static_peer(hub: &Arc<Hub>, url: NodeUrl, families: Families) -> Result<(), Error> {
     let (listen, hub) = (hub.config.listen, hub.clone());
     let add = move |contact| hub.update(|manager, _| manager.add_static(contact));
     match url {
@@ -133,18 +121,4 @@ fn keep_static_peer(hub: &Arc<Hub>, url: NodeUrl, families: IpMode) -> Result<()
         },
     }
     Ok(())
-}
-
-fn settings(sockets: UdpSockets) -> discv5::Config {
-    let (ipv4, ipv6) = (sockets.ipv4.map(Arc::new), sockets.ipv6.map(Arc::new));
-    let executor = PacedExecutor::start(ipv4.iter().chain(&ipv6));
-    ConfigBuilder::new(ListenConfig::FromSockets { ipv4, ipv6 })
-        .executor(Box::new(executor))
-        .max_nodes_response(table::RECORDS_PER_ANSWER)
-        // The crate's own ping moves a node to the end of its bucket, so the nodes that we list take turns.
-        .ping_interval(table::PING_INTERVAL)
-        .request_timeout(REQUEST_TIMEOUT)
-        // `own_address` does this.
-        .disable_enr_update()
-        .build()
 }

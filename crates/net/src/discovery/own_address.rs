@@ -3,7 +3,8 @@
 //! If the operator has named one, that is final. Otherwise we start with the address of our own
 //! network interface, which is right unless we are behind NAT, and then follow what other nodes say
 //! that they see. One report is enough to follow, so one bootnode is enough; and reports keep
-//! coming, so a wrong one lasts only until it is outvoted.
+//! coming, so a wrong one lasts only until it is outvoted. An interface with a public address is seldom
+//! behind NAT, so it has a vote of its own, and one report does not move it.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
@@ -35,10 +36,18 @@ impl OwnAddress {
     pub(super) fn new(addr: SocketAddr, bootnodes: &[IpAddr]) -> Self {
         let is_known = !addr.ip().is_unspecified();
         let ips = if is_known { vec![addr.ip()] } else { guess(addr.is_ipv6(), bootnodes) };
+        Self::starting_at(ips, addr.port(), is_known)
+    }
+
+    fn starting_at(ips: Vec<IpAddr>, port: u16, is_known: bool) -> Self {
+        let mut reports = Votes::new();
+        for &ip in ips.iter().filter(|ip| Scope::of(**ip) == Scope::Public) {
+            reports.cast(Duration::ZERO, Host::of(ip), (ip, port).into());
+        }
         Self {
-            endpoints: ips.into_iter().map(|ip| Endpoint::at((ip, addr.port()).into())).collect(),
-            tcp_port: addr.port(),
-            reports: (!is_known).then(Votes::new),
+            endpoints: ips.into_iter().map(|ip| Endpoint::at((ip, port).into())).collect(),
+            tcp_port: port,
+            reports: (!is_known).then_some(reports),
             next_change: Duration::ZERO,
         }
     }
@@ -147,6 +156,26 @@ mod tests {
         assert_eq!(report(own, 1, "192.0.2.66:66"), "192.0.2.66:66 192.0.2.66:7");
         assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.66:66 192.0.2.66:7");
         assert_eq!(report(own, 3, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7");
+    }
+
+    fn on_interface(ip: [u8; 4]) -> OwnAddress {
+        OwnAddress::starting_at(vec![ip.into()], 7, false)
+    }
+
+    #[test]
+    fn it_takes_two_reports_to_move_a_node_off_the_public_address_of_its_interface() {
+        let own = &mut on_interface([192, 0, 2, 1]);
+        assert_eq!(report(own, 1, "192.0.2.1:66"), "192.0.2.1:7 192.0.2.1:7");
+        assert_eq!(report(own, 1, "192.0.2.66:7"), "192.0.2.1:7 192.0.2.1:7");
+        assert_eq!(report(own, 2, "192.0.2.66:7"), "192.0.2.66:7 192.0.2.66:7");
+    }
+
+    #[test]
+    #[should_panic(expected = "it follows the liar")]
+    fn known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address() {
+        let own = &mut on_interface([10, 0, 0, 1]);
+        report(own, 1, "192.0.2.66:7");
+        assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7", "it follows the liar");
     }
 
     #[test]

@@ -5,14 +5,16 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use alloy_rlp::{RlpDecodable, RlpEncodable};
-use discv5::{Enr, IpMode};
-use enr::{CombinedKey, EnrPublicKey, NodeId};
+use alloy_rlp::{Encodable, RlpDecodable, RlpEncodable};
+use enr::{CombinedKey, NodeId};
 use larkspur_wire::{Host, eth};
 use secp256k1::{PublicKey, SecretKey};
 
 use super::scope::{Scope, may_relay};
-use crate::identity::Contact;
+use super::table::RECORDS_PER_ANSWER;
+use crate::Enr;
+use crate::discv5::{MAX_RECORDS_BYTES, Target};
+use crate::identity::{Contact, key_of_record};
 use crate::peer_manager::Discovered;
 
 /// Every Larkspur node has this entry. It is 1 if the node holds state, and otherwise 0.
@@ -83,8 +85,40 @@ pub fn record(key: &SecretKey, addr: SocketAddr) -> Enr {
     Content { endpoints: vec![Endpoint::at(addr)], holds_state: false, fork_id: None }.sign(key, 1)
 }
 
-pub(super) fn signing_key(key: &SecretKey) -> CombinedKey {
+fn signing_key(key: &SecretKey) -> CombinedKey {
     CombinedKey::secp256k1_from_bytes(&mut key.to_secret_bytes()).expect("it is a valid key")
+}
+
+/// As many of the first `records` as make one answer.
+pub(super) fn one_answer<'a>(records: impl Iterator<Item = &'a Enr>) -> Vec<Enr> {
+    let mut records: Vec<_> = records.take(RECORDS_PER_ANSWER).cloned().collect();
+    while records.length() > MAX_RECORDS_BYTES {
+        records.pop();
+    }
+    records
+}
+
+/// The valid records of an answer. Each costs a signature check, so a longer answer is cut short.
+pub(super) fn decode(records: &[impl AsRef<[u8]>]) -> impl Iterator<Item = Enr> {
+    records.iter().take(RECORDS_PER_ANSWER).flat_map(alloy_rlp::decode_exact)
+}
+
+/// The address families in which we have a socket.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Families {
+    Ipv4,
+    Ipv6,
+    Both,
+}
+
+impl Families {
+    fn include(self, ip: IpAddr) -> bool {
+        match self {
+            Self::Ipv4 => ip.is_ipv4(),
+            Self::Ipv6 => ip.is_ipv6(),
+            Self::Both => true,
+        }
+    }
 }
 
 /// How a record reached us.
@@ -104,21 +138,25 @@ pub(super) enum Source {
 #[derive(Clone, Debug)]
 pub(super) struct Node {
     record: Enr,
-    /// Where the `discv5` crate would send its requests, if that is allowed.
-    udp: Option<SocketAddr>,
+    /// `None` if it is of a kind that neither discovery nor RLPx can use.
+    key: Option<PublicKey>,
+    /// At most one for each address family. The first is tried first.
+    udp: Vec<SocketAddr>,
     tcp: Option<SocketAddr>,
     relay: Option<Host>,
 }
 
 impl Node {
-    pub(super) fn new(record: Enr, source: Source, families: IpMode) -> Self {
+    pub(super) fn new(record: Enr, source: Source, families: Families) -> Self {
         let ipv4 = (record.ip4().map(IpAddr::V4), record.udp4(), record.tcp4());
         let ipv6 = (record.ip6().map(IpAddr::V6), record.udp6(), record.tcp6());
         let entries = match (families, source) {
-            (IpMode::Ip6, Source::Operator) => vec![ipv6, ipv4],
-            (IpMode::DualStack, _) | (_, Source::Operator) => vec![ipv4, ipv6],
-            (IpMode::Ip4, _) => vec![ipv4],
-            (IpMode::Ip6, _) => vec![ipv6],
+            (Families::Ipv6, Source::Operator) => vec![ipv6, ipv4],
+            // The address that it has proved comes first.
+            (Families::Both, Source::Owner(IpAddr::V6(_))) => vec![ipv6, ipv4],
+            (Families::Both, _) | (_, Source::Operator) => vec![ipv4, ipv6],
+            (Families::Ipv4, _) => vec![ipv4],
+            (Families::Ipv6, _) => vec![ipv6],
         };
         let widest = entries.iter().filter_map(|(ip, ..)| ip.map(Scope::of)).max();
         let allows = |ip: IpAddr| match source {
@@ -133,15 +171,22 @@ impl Node {
             let is_complete = udp_port.is_some() || matches!(source, Source::Operator);
             Some(SocketAddr::new(ip.filter(|&ip| is_complete && allows(ip))?, tcp_port?))
         });
-        let udp = families.get_contactable_addr(&record).filter(|addr| allows(addr.ip()));
+        let udp: Vec<_> = (entries.iter())
+            .filter_map(|&(ip, udp_port, _)| Some(SocketAddr::new(ip?, udp_port?)))
+            .filter(|addr| families.include(addr.ip()) && allows(addr.ip()))
+            .collect();
         let relay = match source {
             Source::Relayed(sender) => Some(Host::of(sender)),
+            // A handshake proves one address. For any other we have only the sender's word.
+            Source::Owner(sender) if tcp.iter().chain(udp.first()).any(|it| it.ip() != sender) => {
+                Some(Host::of(sender))
+            }
             _ => None,
         };
-        Self { record, udp, tcp, relay }
+        Self { key: key_of_record(&record), record, udp, tcp, relay }
     }
 
-    /// The host that passed the record on, if it did not come from its own node.
+    /// The host whose word we have for the address, if the node was not heard from there.
     pub(super) fn relay(&self) -> Option<Host> {
         self.relay
     }
@@ -156,12 +201,11 @@ impl Node {
 
     /// The node as one that discovery can send requests to.
     pub(super) fn queryable(&self) -> Option<Queryable> {
-        Some(Queryable { node: self.clone(), addr: self.udp? })
+        Some(Queryable { node: self.clone(), key: self.key?, addr: *self.udp.first()? })
     }
 
     pub(super) fn contact(&self) -> Option<Contact> {
-        let key = PublicKey::from_slice(&self.record.public_key().encode()).ok()?;
-        Some(Contact::new(key, self.tcp?))
+        Some(Contact::new(self.key?, self.tcp?))
     }
 
     /// What the peer manager needs to dial it.
@@ -205,6 +249,7 @@ impl Node {
 #[derive(Clone, Debug)]
 pub(super) struct Queryable {
     node: Node,
+    key: PublicKey,
     addr: SocketAddr,
 }
 
@@ -219,6 +264,17 @@ impl Queryable {
 
     pub(super) fn host(&self) -> Host {
         Host::of(self.addr.ip())
+    }
+
+    pub(super) fn target(&self) -> Target {
+        Target { key: self.key, addr: self.addr, sequence: self.sequence() }
+    }
+
+    /// Goes over to its address in the other family, if it has one. Our route in either may lead nowhere.
+    pub(super) fn switch_family(&mut self) {
+        if let Some(other) = self.node.udp.iter().find(|addr| **addr != self.addr) {
+            self.addr = *other;
+        }
     }
 }
 
@@ -240,24 +296,24 @@ pub(super) mod tests {
     /// A node with a new key.
     pub(in crate::discovery) fn node_at(ip: &str) -> Queryable {
         let record = record(&random_key(), SocketAddr::new(ip.parse().unwrap(), 1));
-        Node::new(record, Source::Operator, IpMode::Ip4).queryable().unwrap()
+        Node::new(record, Source::Operator, Families::Ipv4).queryable().unwrap()
     }
 
-    fn signed(addresses: &[&str], fork_id: Option<ForkId>) -> Enr {
+    pub(in crate::discovery) fn signed(addresses: &[&str], fork_id: Option<ForkId>) -> Enr {
         let endpoints = addresses.iter().map(|it| Endpoint::at(it.parse().unwrap())).collect();
         Content { endpoints, holds_state: true, fork_id }.sign(&random_key(), 5)
     }
 
     /// The TCP and the UDP address that a dual-stack node would use.
     fn used(record: &Enr, source: Source) -> [Option<String>; 2] {
-        let node = Node::new(record.clone(), source, IpMode::DualStack);
-        [node.tcp, node.udp].map(|addr| addr.map(|addr| addr.to_string()))
+        let node = Node::new(record.clone(), source, Families::Both);
+        [node.tcp, node.udp.first().copied()].map(|addr| addr.map(|addr| addr.to_string()))
     }
 
     #[test]
     fn a_record_gives_the_contact_and_the_hint_under_the_same_id() {
         let record = signed(&["192.0.2.1:7"], None);
-        let node = Node::new(record.clone(), Source::Owner(PUBLIC), IpMode::Ip4);
+        let node = Node::new(record.clone(), Source::Owner(PUBLIC), Families::Ipv4);
         let Discovered { contact, sequence, holds_state, .. } = node.discovered().unwrap();
         assert_eq!((contact.addr, sequence, holds_state), ((PUBLIC, 7).into(), 5, true));
         assert_eq!(contact.id(), record.node_id().raw());
@@ -282,8 +338,22 @@ pub(super) mod tests {
         }
         for source in [Source::Owner(PUBLIC), Source::Relayed(PUBLIC), Source::Saved] {
             let record = signed(&["192.0.2.1:7", "[::1]:7"], None);
-            assert_eq!(used(&record, source), [ipv4.clone(), None]);
+            assert_eq!(used(&record, source), [ipv4.clone(), ipv4.clone()]);
+            assert_eq!(Node::new(record, source, Families::Both).udp.len(), 1);
         }
+    }
+
+    #[test]
+    fn an_address_in_the_other_family_counts_for_the_host_that_named_it() {
+        let sender: IpAddr = "2001:db8::1".parse().unwrap();
+        let counts_for = |addresses| {
+            let node = Node::new(signed(addresses, None), Source::Owner(sender), Families::Both);
+            let Discovered { contact, relay, .. } = node.discovered().unwrap();
+            let queried = node.relay().unwrap_or(node.queryable().unwrap().host());
+            [queried, relay.unwrap_or(Host::of(contact.addr.ip()))]
+        };
+        assert_eq!(counts_for(&["192.0.2.1:7"]), [Host::of(sender); 2]);
+        assert_eq!(counts_for(&["192.0.2.1:7", "[2001:db8::1]:7"]), [Host::of(sender); 2]);
     }
 
     #[test]
@@ -304,7 +374,7 @@ pub(super) mod tests {
             (Enr::builder().add_value(ETH_ENTRY, &7u8).build(&key).unwrap(), false),
             (Enr::builder().add_value("eth2", &7u8).build(&key).unwrap(), false),
         ] {
-            assert_eq!(Node::new(record, Source::Saved, IpMode::Ip4).may_be_on(ours), expected);
+            assert_eq!(Node::new(record, Source::Saved, Families::Ipv4).may_be_on(ours), expected);
         }
     }
 }

@@ -4,17 +4,14 @@
 //! A FINDNODE leads only to nodes that know each other, and bad nodes list none but their own. This
 //! request can be answered by any honest node, so the honest nodes that we know reveal those that we lack.
 
-use alloy_rlp::{Encodable, Header, PayloadView, RlpDecodable, RlpEncodable};
-use discv5::{Discv5, Enr, NodeContact, RequestError, TalkRequest};
+use alloy_rlp::{Header, PayloadView, RlpDecodable, RlpEncodable};
 
-use super::record::Queryable;
-use super::table::RECORDS_PER_ANSWER;
+use super::record::{self, Queryable};
+use crate::Enr;
+use crate::discv5::{Request, Response};
 use crate::order::SubnetOrder;
 
 pub(super) const PROTOCOL: &[u8] = b"lark-sample";
-
-/// What is left of a packet of 1,280 bytes for the records.
-const MAX_ANSWER_BYTES: usize = 1150;
 
 #[derive(Clone, Copy, Debug, RlpEncodable, RlpDecodable)]
 pub(super) struct Sample {
@@ -28,16 +25,8 @@ impl Sample {
         Self { seed: order.0, place }
     }
 
-    /// Sends it to `node`. An answer that cannot be read lists nobody.
-    pub(super) fn request(
-        self,
-        discv5: &Discv5,
-        node: &Queryable,
-    ) -> impl Future<Output = Result<Vec<Enr>, RequestError>> + use<> {
-        let record = node.record();
-        let contact = NodeContact::new(record.public_key(), node.addr(), Some(record.clone()));
-        let response = discv5.talk_req(contact, PROTOCOL.into(), alloy_rlp::encode(self));
-        async { Ok(decode_records(&response.await?)) }
+    pub(super) fn request(self) -> Request {
+        Request::Talk { protocol: PROTOCOL.into(), body: alloy_rlp::encode(self).into() }
     }
 
     /// The records of those `nodes` that it asks for, one of each subnet.
@@ -47,26 +36,21 @@ impl Sample {
         let mut nodes: Vec<_> = nodes.map(|node| (distance(node), node.record())).collect();
         nodes.sort_unstable_by_key(|(distance, _)| *distance);
         nodes.dedup_by_key(|(distance, _)| *distance);
-        let nearest = nodes.into_iter().take(RECORDS_PER_ANSWER);
-        let mut records: Vec<_> = nearest.map(|(_, record)| record.clone()).collect();
-        while records.length() > MAX_ANSWER_BYTES {
-            records.pop();
-        }
-        records
+        record::one_answer(nodes.into_iter().map(|(_, record)| record))
     }
 }
 
-/// The `enr` crate takes all that follows a record for part of it, so the list is split first.
-fn decode_records(mut answer: &[u8]) -> Vec<Enr> {
+/// An answer that cannot be read lists nobody.
+pub(super) fn decode_records(mut answer: &[u8]) -> Vec<Enr> {
     let Ok(PayloadView::List(items)) = Header::decode_raw(&mut answer) else { return Vec::new() };
-    items.into_iter().take(RECORDS_PER_ANSWER).flat_map(alloy_rlp::decode_exact).collect()
+    record::decode(&items).collect()
 }
 
 /// Answers another node's request from `nodes`.
-pub(super) fn respond<'a>(request: TalkRequest, nodes: impl Iterator<Item = &'a Queryable>) {
-    if let Ok(sample) = alloy_rlp::decode_exact::<Sample>(request.body()) {
-        // It fails only if discovery has restarted meanwhile.
-        request.respond(alloy_rlp::encode(sample.choose(nodes))).ok();
+pub(super) fn respond<'a>(body: &[u8], nodes: impl Iterator<Item = &'a Queryable>) -> Response {
+    match alloy_rlp::decode_exact::<Sample>(body) {
+        Ok(sample) => Response::Talk(alloy_rlp::encode(sample.choose(nodes)).into()),
+        Err(_) => Response::Talk(Default::default()),
     }
 }
 
@@ -76,6 +60,7 @@ mod tests {
 
     use super::*;
     use crate::discovery::record::tests::node_at;
+    use crate::discovery::table::RECORDS_PER_ANSWER;
 
     #[test]
     fn an_answer_has_one_node_of_each_of_the_nearest_subnets() {

@@ -1,80 +1,85 @@
-//! The task that drives discovery: it sends the requests that the other parts decide on, and passes
-//! the answers and the `discv5` crate's events back to them.
+//! The task that drives discovery: it moves packets between the sockets and the protocol, sends the
+//! requests that the other parts decide on, and passes what comes in back to them.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use discv5::{Discv5, Enr, Event};
+use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::mpsc::Receiver;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep_until};
 
-use super::REQUEST_TIMEOUT;
 use super::bootnodes::{Bootnodes, Located};
 use super::crawl::{Crawl, Query};
 use super::dial_back::{self, Responder};
+use super::flood::{Pace, thread_time};
 use super::local_node::{LocalNode, Snapshot};
-use super::record::{Node, Queryable, Source};
+use super::lost::Lost;
+use super::record::{self, Families, Node, Queryable, Source};
 use super::sample;
 use super::schedule::Schedule;
+use super::sockets::Sockets;
 use super::table::Table;
+use crate::Enr;
+use crate::discv5::{Asker, Event, Protocol, Request, Response, Target};
 use crate::hub::Hub;
+use crate::identity::key_of_record;
 use crate::peer_manager::{Discovered, PeerManager};
 
 /// Requests in flight. Their answers fit a socket's default receive buffer many times over.
 const MAX_REQUESTS: usize = 64;
 
-/// Under heavy loss the `discv5` crate leaves some requests without an end, and they would use up those
-/// places for good. This allows for its own timeouts, of a handshake and then of the request.
-const MAX_REQUEST_TIME: Duration = REQUEST_TIMEOUT.saturating_mul(3);
+/// Lost nodes seldom answer, so their pings must leave most of those places to others.
+const LOST_PINGS_PER_TICK: usize = 2;
 
-/// How a request of ours ended.
-enum Outcome {
-    Nodes(Vec<Enr>),
-    /// With the address that the node sees us at.
-    Pong(SocketAddr),
-    /// With whether the node could connect to us, if it tried.
-    DialBack(Option<bool>),
-    Timeout,
+/// After this much work, the connections that share our thread have a turn.
+const TURN: Duration = Duration::from_millis(2);
+
+/// Why we have sent a request.
+enum Purpose {
+    /// For the node's own record.
+    Record(Target),
+    /// For other nodes, by FINDNODE or by a sample.
+    Query(Queryable),
+    Ping(Queryable),
+    DialBack(Queryable),
 }
 
 pub(super) struct Service {
     hub: Arc<Hub>,
-    discv5: Discv5,
+    protocol: Protocol<Purpose>,
+    families: Families,
     local: LocalNode,
     published: Arc<Mutex<Snapshot>>,
     bootnodes: Bootnodes,
     crawl: Crawl,
     schedule: Schedule,
     table: Table,
+    lost: Lost,
     responder: Responder,
-    requests: JoinSet<(Queryable, Outcome)>,
     started: Instant,
 }
 
 impl Service {
     pub(super) fn new(
         hub: Arc<Hub>,
-        discv5: Discv5,
+        families: Families,
         local: LocalNode,
         bootnodes: Bootnodes,
         table: Table,
     ) -> Self {
+        let record = &local.snapshot().record;
         let mut service = Self {
-            crawl: Crawl::new(
-                local.snapshot().record.node_id(),
-                hub.inspect(PeerManager::order),
-                bootnodes.ids(),
-            ),
+            protocol: Protocol::new(hub.config.key, record.clone()),
+            crawl: Crawl::new(record.node_id(), hub.inspect(PeerManager::order), bootnodes.ids()),
             published: Arc::new(Mutex::new(local.snapshot().clone())),
             responder: Responder::new(hub.config.listen),
             schedule: Schedule::new(Duration::ZERO),
-            requests: JoinSet::new(),
+            lost: Lost::default(),
             started: Instant::now(),
             hub,
-            discv5,
+            families,
             local,
             bootnodes,
             table,
@@ -95,70 +100,94 @@ impl Service {
         self.published.clone()
     }
 
-    pub(super) async fn run(mut self) -> Result<(), discv5::Error> {
-        let mut events = self.start().await?;
+    pub(super) async fn run(mut self, mut sockets: Sockets) {
+        let mut pace = Pace::start(sockets.all());
         let mut located = self.bootnodes.locate(self.hub.config.listen);
         let hub = self.hub.clone();
         let mut ticks = hub.ticks_by_demand();
+        let mut turn_began = Instant::now();
         loop {
+            let deadline = self.protocol.next_deadline().map(|it| self.started + it);
+            let mut unasked_since = None;
             tokio::select! {
-                () = ticks.tick() => {
-                    if self.update_local_node() {
-                        events = self.restart(events).await?;
-                    }
-                    self.on_tick();
+                () = ticks.tick() => self.on_tick(),
+                () = sleep_until(deadline.unwrap_or(self.started)), if deadline.is_some() => {
+                    self.protocol.expire(self.now());
                 }
-                Some(Ok((node, outcome))) = self.requests.join_next() => self.on_outcome(node, outcome),
-                Some(event) = events.recv() => self.on_event(event),
+                (sender, packet) = async { pace.wait().await; sockets.receive().await } => {
+                    let began = thread_time();
+                    if !self.protocol.receive(self.now(), sender, &packet) {
+                        unasked_since = Some(began);
+                    }
+                }
+                Some((asker, response)) = self.responder.next_response() => {
+                    self.protocol.respond(self.now(), asker, response);
+                }
                 Some(bootnode) = located.recv() => self.on_located(&bootnode),
             }
-            while self.requests.len() < MAX_REQUESTS
-                && let Some(query) = self.schedule.take_from_burst(|| self.crawl.next_query())
-            {
-                self.send_query(query);
+            self.step(&sockets);
+            if let Some(began) = unasked_since {
+                pace.charge(thread_time().saturating_sub(began));
+            }
+            if turn_began.elapsed() >= TURN {
+                yield_now().await;
+                turn_began = Instant::now();
             }
         }
     }
 
-    async fn start(&mut self) -> Result<Receiver<Event>, discv5::Error> {
-        self.discv5.start().await?;
-        self.discv5.event_stream().await
+    /// Does all that follows from what has just happened.
+    fn step(&mut self, sockets: &Sockets) {
+        let mut has_news = false;
+        while let Some(event) = self.protocol.poll_event() {
+            has_news |= !matches!(event, Event::Request(..));
+            match event {
+                Event::Handshake(record, sender) => self.on_own_record(record, sender),
+                Event::Request(asker, request) => self.on_request(asker, request),
+                Event::Response(purpose, response) => self.on_response(purpose, response),
+                Event::Timeout(purpose) => self.on_timeout(purpose),
+            }
+        }
+        if has_news {
+            self.send_burst();
+        }
+        while let Some((to, packet)) = self.protocol.poll_packet() {
+            sockets.send(to, &packet);
+        }
     }
 
-    /// Drops all sessions, after our address has changed. Nodes take a record into their tables
-    /// only in a handshake, and they have refused ours if it named the wrong address.
-    async fn restart(
-        &mut self,
-        mut events: Receiver<Event>,
-    ) -> Result<Receiver<Event>, discv5::Error> {
-        self.requests = JoinSet::new();
-        self.discv5.shutdown();
-        while events.recv().await.is_some() {}
-        self.crawl.restart();
-        self.schedule = Schedule::new(self.started.elapsed());
-        self.start().await
+    fn now(&self) -> Duration {
+        self.started.elapsed()
     }
 
-    /// Publishes what has changed about us, and says whether our address has.
-    fn update_local_node(&mut self) -> bool {
-        let changes = self.local.update(self.started.elapsed(), &self.hub);
+    /// Publishes what has changed about us.
+    fn update_local_node(&mut self) {
+        let changes = self.local.update(self.now(), &self.hub);
         if changes.record {
-            *self.discv5.external_enr().write() = self.local.snapshot().record.clone();
+            self.protocol.set_record(self.local.snapshot().record.clone());
             // A ping makes a node fetch our record if it has an older one.
             self.table.ping_soon(|_| true);
         }
         if changes.chain {
             self.crawl.nodes().for_each(|node| self.offer_if_on_our_chain(node));
         }
+        // Other clients take a record into their tables only in a handshake, and they have refused
+        // ours if it named the wrong address.
+        if changes.address {
+            self.protocol.restart();
+            self.crawl.restart();
+            self.schedule = Schedule::new(self.now());
+        }
         let mut published = self.published.lock();
         if changes.record || published.reachable != self.local.snapshot().reachable {
             published.clone_from(self.local.snapshot());
         }
-        changes.address
     }
 
     fn on_tick(&mut self) {
-        let now = self.started.elapsed();
+        self.update_local_node();
+        let now = self.now();
+        self.protocol.expire(now);
         let is_joiner = !self.hub.inspect(PeerManager::has_synced);
         self.schedule.set_wanted_nodes(self.hub.inspect(PeerManager::wanted_nodes), is_joiner);
         if self.schedule.take_neighbour_refresh(now) {
@@ -169,86 +198,146 @@ impl Service {
         {
             self.send_query(query);
         }
-        for node in self.table.reconcile(&self.discv5) {
-            self.learn(&node);
-        }
-        for node in self.table.take_due_pings(now, MAX_REQUESTS.saturating_sub(self.requests.len()))
-        {
-            let pong = self.discv5.send_ping(node.record().clone());
-            self.send(node, pong, |pong| Outcome::Pong((pong.ip, pong.port).into()));
+        let room = MAX_REQUESTS.saturating_sub(self.protocol.requests());
+        let mut due = self.table.take_due_pings(now, room);
+        due.extend(self.lost.take_due(now, LOST_PINGS_PER_TICK));
+        for node in due {
+            let ping = Request::Ping(self.local.snapshot().record.seq());
+            self.protocol.request(now, node.target(), ping, Purpose::Ping(node));
         }
         if let Some((witness, us)) =
             self.local.take_dial_back(now, || self.table.random_larkspur_node())
         {
-            let connected = dial_back::request(&self.discv5, &witness, us);
-            self.requests.spawn(async { (witness, Outcome::DialBack(connected.await)) });
+            let request = dial_back::request(us);
+            self.protocol.request(now, witness.target(), request, Purpose::DialBack(witness));
         }
-    }
-
-    fn on_event(&mut self, event: Event) {
-        match event {
-            Event::SessionEstablished(record, sender) => {
-                self.responder.on_session(record.node_id(), sender.ip());
-                let node = self.node(record, Source::Owner(sender.ip()));
-                if let Some(node) = node.queryable() {
-                    self.table.insert(&self.discv5, node);
-                }
-                self.learn(&node);
-            }
-            // Its record names another address than the one that it sends from.
-            Event::UnverifiableEnr { enr, socket, node_id } => {
-                self.responder.on_session(node_id, socket.ip());
-                // A bootnode's host name may lead to its private address, and its record to the public.
-                if self.crawl.is_bootnode(node_id)
-                    && let Some(node) = self.node(enr, Source::Relayed(socket.ip())).queryable()
-                {
-                    self.crawl.insert(node);
-                }
-            }
-            Event::TalkRequest(request) if request.protocol() == sample::PROTOCOL => {
-                match self.table.recommended() {
-                    Some(nodes) => sample::respond(request, nodes),
-                    None => sample::respond(request, self.crawl.live_nodes()),
-                }
-            }
-            Event::TalkRequest(request) => self.responder.on_request(request),
-            _ => {}
-        }
+        self.send_burst();
     }
 
     fn on_located(&mut self, bootnode: &Located) {
         let discovered = self.bootnodes.discovered(bootnode);
         self.offer(Some(discovered));
-        if !self.crawl.is_alive(bootnode.id()) {
-            bootnode.open_session(&self.discv5);
+        if !self.crawl.is_alive(bootnode.id())
+            && let Some(target) = bootnode.target()
+        {
+            let purpose = Purpose::Record(target);
+            self.protocol.request(self.now(), target, Request::FindNode(vec![0]), purpose);
         }
     }
 
-    fn on_outcome(&mut self, node: Queryable, outcome: Outcome) {
-        let (now, id) = (self.started.elapsed(), node.id());
-        match outcome {
-            Outcome::Timeout if self.crawl.on_timeout(now, id) => {
-                return self.table.remove(&self.discv5, id);
+    fn on_request(&mut self, asker: Asker, request: Request) {
+        let ours = &self.local.snapshot().record;
+        let response = match request {
+            Request::Ping(_) => Response::Pong { sequence: ours.seq(), seen: asker.remote.addr },
+            Request::FindNode(distances) => {
+                let ours = distances.contains(&0).then_some(ours);
+                let records = record::one_answer(ours.into_iter().chain(self.table.at(&distances)));
+                Response::Nodes(records.iter().map(|it| alloy_rlp::encode(it).into()).collect())
             }
-            Outcome::Timeout => return self.table.ping_soon(|other| other == id),
-            Outcome::DialBack(None) => return,
-            Outcome::DialBack(Some(connected)) => {
-                self.local.on_dial_back(now, node.host(), connected)
-            }
-            Outcome::Pong(seen) => self.local.on_pong(now, &node, seen),
-            Outcome::Nodes(records) => {
-                for record in records {
-                    self.learn(&self.node(record, Source::Relayed(node.addr().ip())));
+            Request::Talk { protocol, body } if protocol == sample::PROTOCOL => {
+                match self.table.recommended() {
+                    Some(nodes) => sample::respond(&body, nodes),
+                    None => sample::respond(&body, self.crawl.live_nodes()),
                 }
             }
+            Request::Talk { protocol, body } => {
+                if protocol == dial_back::PROTOCOL && self.responder.try_start(&asker, &body) {
+                    return;
+                }
+                Response::Talk(Bytes::new())
+            }
+        };
+        self.protocol.respond(self.now(), asker, response);
+    }
+
+    fn on_response(&mut self, purpose: Purpose, response: Response) {
+        let now = self.now();
+        match (purpose, response) {
+            (Purpose::Record(target), Response::Nodes(records)) => {
+                if let Some(record) = record::decode(&records).next()
+                    && key_of_record(&record) == Some(target.key)
+                {
+                    self.on_own_record(record, target.addr);
+                }
+            }
+            (Purpose::Query(node), Response::Nodes(records)) => {
+                self.on_listed(&node, record::decode(&records));
+            }
+            (Purpose::Query(node), Response::Talk(body)) => {
+                self.on_listed(&node, sample::decode_records(&body));
+            }
+            (Purpose::Ping(node), Response::Pong { sequence, seen }) => {
+                self.on_answer(&node);
+                self.local.on_pong(now, &node, seen);
+                if sequence > node.sequence() {
+                    let purpose = Purpose::Record(node.target());
+                    self.protocol.request(now, node.target(), Request::FindNode(vec![0]), purpose);
+                }
+            }
+            (Purpose::DialBack(node), Response::Talk(body)) => {
+                if let Some(connected) = dial_back::decode_response(&body) {
+                    self.on_answer(&node);
+                    self.local.on_dial_back(now, node.host(), connected);
+                }
+            }
+            // The protocol passes on only a response of the type that the request calls for.
+            _ => {}
         }
-        self.crawl.on_answer(id);
-        // A node enters the table with its session, so one that was removed needs a way back.
-        self.table.insert(&self.discv5, node);
+    }
+
+    fn on_timeout(&mut self, purpose: Purpose) {
+        let (Purpose::Query(node) | Purpose::Ping(node)) = purpose else { return };
+        let (now, id) = (self.now(), node.id());
+        if !self.crawl.on_timeout(now, id) {
+            self.table.ping_soon(|other| other == id);
+        } else if let Some(node) = self.table.remove(id) {
+            self.lost.insert(now, node);
+        }
+    }
+
+    /// `node` has answered a query with these `records`.
+    fn on_listed(&mut self, node: &Queryable, records: impl IntoIterator<Item = Enr>) {
+        self.on_answer(node);
+        for record in records {
+            self.learn(&self.node(record.clone(), Source::Relayed(node.addr().ip())));
+            if record.node_id() == node.id() && record.seq() > node.sequence() {
+                self.on_own_record(record, node.addr());
+            }
+        }
+    }
+
+    fn on_answer(&mut self, node: &Queryable) {
+        self.on_own_record(node.record().clone(), node.addr());
+        self.crawl.on_answer(node.id());
+    }
+
+    /// The node of `record` has shown that it is at `sender`. This is the only way into the table.
+    fn on_own_record(&mut self, record: Enr, sender: SocketAddr) {
+        let id = record.node_id();
+        let node = self.node(record.clone(), Source::Owner(sender.ip()));
+        match node.queryable() {
+            Some(node) if node.addr() == sender => {
+                self.learn(&node);
+                self.lost.remove(id);
+                return self.table.insert(node);
+            }
+            // Its address in the other family is only its word, and counts for the sender.
+            Some(node) if node.relay().is_some() => self.learn(&node),
+            _ => {}
+        }
+        if self.table.sequence(id) < Some(record.seq()) {
+            self.table.remove(id);
+        }
+        // A bootnode's host name may lead to its private address, and its record to the public.
+        if self.crawl.is_bootnode(id)
+            && let Some(node) = self.node(record, Source::Relayed(sender.ip())).queryable()
+        {
+            self.crawl.insert(node);
+        }
     }
 
     fn node(&self, record: Enr, source: Source) -> Node {
-        Node::new(record, source, self.discv5.ip_mode())
+        Node::new(record, source, self.families)
     }
 
     /// A node of another chain is not dialled, but it is queried: it may list nodes of ours.
@@ -274,27 +363,18 @@ impl Service {
         }
     }
 
-    fn send_query(&mut self, Query { node, requests, sample }: Query) {
-        if let Some(sample) = sample {
-            self.send(node.clone(), sample.request(&self.discv5, &node), Outcome::Nodes);
-        }
-        for distances in requests {
-            let records = self.discv5.find_node_designated_peer(node.record().clone(), distances);
-            self.send(node.clone(), records, Outcome::Nodes);
+    fn send_burst(&mut self) {
+        while self.protocol.requests() < MAX_REQUESTS
+            && let Some(query) = self.schedule.take_from_burst(|| self.crawl.next_query())
+        {
+            self.send_query(query);
         }
     }
 
-    fn send<T: 'static>(
-        &mut self,
-        node: Queryable,
-        answer: impl Future<Output = Result<T, discv5::RequestError>> + Send + 'static,
-        outcome: fn(T) -> Outcome,
-    ) {
-        self.requests.spawn(async move {
-            match timeout(MAX_REQUEST_TIME, answer).await {
-                Ok(Ok(answer)) => (node, outcome(answer)),
-                _ => (node, Outcome::Timeout),
-            }
-        });
+    fn send_query(&mut self, Query { node, requests, sample }: Query) {
+        let sample = sample.map(|sample| sample.request());
+        for request in sample.into_iter().chain(requests.into_iter().map(Request::FindNode)) {
+            self.protocol.request(self.now(), node.target(), request, Purpose::Query(node.clone()));
+        }
     }
 }

@@ -1,29 +1,31 @@
-//! Decides which nodes stay in the routing table, from which the `discv5` crate answers others.
+//! The routing table: the nodes that we list to those who ask us. It has no I/O and no clock.
 //!
-//! The crate adds every node that it has a session with, and takes any newer record of it. We take
-//! out again those whose address we may not use, those that stop answering, and those that would
-//! let one subnet fill an answer while nodes of other subnets go unlisted.
+//! A node is here only if we have heard from it at the address in its record. No subnet may fill an
+//! answer while nodes of other subnets go unlisted.
 
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use discv5::{Discv5, Enr};
 use enr::NodeId;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::crawl::distance;
-use super::record::{Node, Queryable, Source};
+use super::record::{Node, Queryable};
+use crate::Enr;
 use crate::census::Census;
 
-/// The records that fit one packet. The `discv5` crate hands on only the first packet of an answer
-/// to a direct request, but checks the signatures in all, so a longer answer is wasted work.
+/// The records that fit one packet, which is all that an answer has.
 pub(super) const RECORDS_PER_ANSWER: usize = 7;
 
+/// Kademlia's k: the most nodes at one distance from us.
+const BUCKET_NODES: usize = 16;
+
 /// How often we ping each node, to see that it lives and to hear which address it sees us at.
-pub(super) const PING_INTERVAL: Duration = Duration::from_secs(240);
+const PING_INTERVAL: Duration = Duration::from_secs(240);
 
 struct Entry {
     node: Queryable,
+    bucket: u64,
     next_ping: Duration,
 }
 
@@ -36,86 +38,68 @@ pub(super) struct Table {
 
 impl Table {
     /// A table that holds nobody but `recommend_only`, if that is given.
-    pub(super) fn new(discv5: &Discv5, recommend_only: Option<Vec<Node>>) -> Self {
+    pub(super) fn new(local: NodeId, recommend_only: Option<Vec<Node>>) -> Self {
         let allowed = recommend_only.as_ref().map(|nodes| nodes.iter().map(Node::id).collect());
-        let mut table =
-            Self { local: discv5.local_enr().node_id(), entries: HashMap::new(), allowed };
+        let mut table = Self { local, entries: HashMap::new(), allowed };
         for node in recommend_only.iter().flatten().filter_map(Node::queryable) {
-            table.insert(discv5, node);
+            table.insert(node);
         }
         table
     }
 
     /// Adds a node that has just been heard from, if it deserves a place.
-    pub(super) fn insert(&mut self, discv5: &Discv5, node: Queryable) {
+    pub(super) fn insert(&mut self, node: Queryable) {
         let id = node.id();
-        if self.entries.get(&id).is_some_and(|entry| entry.node.sequence() >= node.sequence()) {
+        if id == self.local || self.sequence(id) >= Some(node.sequence()) {
             return;
         }
+        let bucket = distance(&self.local, &id).bit_len() as u64;
         let loser = match &self.allowed {
             Some(allowed) => (!allowed.contains(&id)).then_some(id),
-            None => self.crowded_out_by(&node),
+            None => self.crowded_out_by(&node, bucket),
         };
+        self.entries.insert(id, Entry { node, bucket, next_ping: Duration::ZERO });
         if let Some(loser) = loser {
-            self.remove(discv5, loser);
-        }
-        let is_listed = || discv5.find_enr(&id).is_some_and(|it| it.seq() >= node.sequence());
-        if loser != Some(id) && (is_listed() || discv5.add_enr(node.record().clone()).is_ok()) {
-            self.entries.insert(id, Entry { node, next_ping: Duration::ZERO });
+            self.entries.remove(&loser);
         }
     }
 
     /// The nodes that we were told to recommend stay, whether or not they answer.
-    pub(super) fn remove(&mut self, discv5: &Discv5, id: NodeId) {
-        if self.allowed.as_ref().is_some_and(|allowed| allowed.contains(&id)) {
-            return;
+    pub(super) fn remove(&mut self, id: NodeId) -> Option<Queryable> {
+        if self.allowed.is_some() {
+            return None;
         }
-        self.entries.remove(&id);
-        discv5.remove_node(&id);
+        Some(self.entries.remove(&id)?.node)
+    }
+
+    /// That of the record which we list for node `id`.
+    pub(super) fn sequence(&self, id: NodeId) -> Option<u64> {
+        Some(self.entries.get(&id)?.node.sequence())
     }
 
     /// Once a bucket fills an answer, a subnet with several nodes in it gives one up for each
-    /// newcomer. That is the newcomer itself, unless another subnet or host has more.
-    fn crowded_out_by(&self, newcomer: &Queryable) -> Option<NodeId> {
-        let bucket = |node: &Queryable| distance(&self.local, &node.id()).bit_len();
-        let others = self.entries.values().map(|entry| &entry.node);
-        let rivals: Vec<_> = others
-            .filter(|node| bucket(node) == bucket(newcomer) && node.id() != newcomer.id())
-            .chain([newcomer])
-            .collect();
+    /// newcomer. That is the newcomer itself, unless another subnet or host has more. A bucket that
+    /// is full of different subnets keeps those that it has.
+    fn crowded_out_by(&self, newcomer: &Queryable, bucket: u64) -> Option<NodeId> {
+        let others = self.entries.values().filter(|entry| entry.bucket == bucket);
+        let others = others.map(|entry| &entry.node).filter(|node| node.id() != newcomer.id());
+        let rivals: Vec<_> = others.chain([newcomer]).collect();
         let census = Census::count(rivals.iter().map(|node| node.host()));
         // Of equals, this takes the last.
         let loser = rivals.iter().max_by_key(|node| census.share(node.host()))?;
-        (rivals.len() > RECORDS_PER_ANSWER && census.share(loser.host()).subnet > 1)
-            .then(|| loser.id())
+        let is_crowded = census.share(loser.host()).subnet > 1;
+        let places = if is_crowded { RECORDS_PER_ANSWER } else { BUCKET_NODES };
+        (rivals.len() > places).then(|| loser.id())
     }
 
-    /// Catches up with what the crate has done by itself, and returns the nodes whose records it has
-    /// replaced with newer ones.
-    pub(super) fn reconcile(&mut self, discv5: &Discv5) -> Vec<Node> {
-        let listed: HashMap<NodeId, u64> = discv5.with_kbuckets(|buckets| {
-            let id_and_sequence = |record: &Enr| (record.node_id(), record.seq());
-            buckets.read().iter_ref().map(|entry| id_and_sequence(entry.node.value)).collect()
-        });
-        self.entries.retain(|id, _| listed.contains_key(id));
-        let mut renewed = Vec::new();
-        for (id, sequence) in listed {
-            let Some(Entry { node: old, .. }) = self.entries.get(&id) else {
-                discv5.remove_node(&id);
-                continue;
-            };
-            if old.sequence() < sequence
-                && let Some(record) = discv5.find_enr(&id)
-            {
-                let node = Node::new(record, Source::Owner(old.addr().ip()), discv5.ip_mode());
-                match node.queryable() {
-                    Some(node) => self.insert(discv5, node),
-                    None => self.remove(discv5, id),
-                }
-                renewed.push(node);
-            }
-        }
-        renewed
+    /// The records at these distances from us, the nearest first. Those of one bucket come in a random
+    /// order, so that they take turns in answers.
+    pub(super) fn at(&self, distances: &[u64]) -> impl Iterator<Item = &Enr> {
+        let mut entries: Vec<_> =
+            self.entries.values().filter(|entry| distances.contains(&entry.bucket)).collect();
+        entries.shuffle(&mut rand::rng());
+        entries.sort_by_key(|entry| entry.bucket);
+        entries.into_iter().map(|entry| entry.node.record())
     }
 
     /// At most `limit` nodes that are to be pinged now.
@@ -142,5 +126,20 @@ impl Table {
     pub(super) fn random_larkspur_node(&self) -> Option<Queryable> {
         let nodes = self.entries.values().map(|entry| &entry.node);
         nodes.filter(|node| node.is_larkspur()).choose(&mut rand::rng()).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::discovery::record::tests::node_at;
+
+    #[test]
+    fn a_bucket_holds_sixteen_subnets_and_of_one_subnet_no_more_than_an_answer() {
+        for (subnets, expected) in [(200, BUCKET_NODES), (1, RECORDS_PER_ANSWER)] {
+            let mut table = Table::new(NodeId::random(), None);
+            (0..200).for_each(|n| table.insert(node_at(&format!("10.0.{}.1", n % subnets))));
+            assert_eq!(table.at(&[256]).count(), expected);
+        }
     }
 }

@@ -6,12 +6,11 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use discv5::IpMode;
 use enr::NodeId;
 use larkspur_wire::{Host, Reputation};
 
 use super::crawl::{Crawl, Query, distance};
-use super::record::{Content, Endpoint, Node, Queryable, Source};
+use super::record::{Content, Endpoint, Families, Node, Queryable, Source};
 use super::schedule::Schedule;
 use super::table::RECORDS_PER_ANSWER;
 use crate::hub::SEARCHING_TICK;
@@ -46,7 +45,7 @@ fn exists(ip: IpAddr) -> bool {
 fn server(subnet: u32) -> Queryable {
     let addr = SocketAddr::new(address(subnet), 1);
     let content = Content { endpoints: vec![Endpoint::at(addr)], holds_state: true, fork_id: None };
-    Node::new(content.sign(&random_key(), 1), Source::Operator, IpMode::Ip4).queryable().unwrap()
+    Node::new(content.sign(&random_key(), 1), Source::Operator, Families::Ipv4).queryable().unwrap()
 }
 
 fn is_bad(ip: IpAddr) -> bool {
@@ -122,8 +121,9 @@ impl Network {
                 .extend(sample.choose(self.servers.iter().filter(|it| self.has_met(&node, it)))),
             None => {}
         }
-        let own = Node::new(node.record().clone(), Source::Owner(ip), IpMode::Ip4);
-        let listed = records.into_iter().map(|it| Node::new(it, Source::Relayed(ip), IpMode::Ip4));
+        let own = Node::new(node.record().clone(), Source::Owner(ip), Families::Ipv4);
+        let listed =
+            records.into_iter().map(|it| Node::new(it, Source::Relayed(ip), Families::Ipv4));
         std::iter::once(own).chain(listed).collect()
     }
 

@@ -1,7 +1,7 @@
 //! What a node learns about its own address.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
-use std::thread;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::{io, thread};
 
 use larkspur_net::{Config, Contact, Enr};
 
@@ -75,6 +75,29 @@ fn a_node_that_has_no_inbound_peer_finds_out_whether_it_could_have_one() {
         until("it can tell", || node.network.is_reachable().is_some());
         assert_eq!(node.network.is_reachable(), Some(*expected));
     }
+}
+
+#[test]
+#[should_panic(expected = "it takes itself for reachable")]
+fn known_issue_a_node_whose_udp_port_alone_is_closed_finds_that_out() {
+    let bootnode = Node::start(Config { max_peers: 0, ..config() });
+    let (router, bootnodes) =
+        (TcpListener::bind("127.0.0.1:0").unwrap(), vec![bootnode.network.enr()]);
+    let advertise = Some(router.local_addr().unwrap());
+    let node = Node::start(Config { advertise, max_peers: 0, bootnodes, ..config() });
+    let inside = node.network.local_addr();
+    // The router forwards TCP and not UDP.
+    thread::spawn(move || {
+        for outer in router.incoming().flatten() {
+            let Ok(inner) = TcpStream::connect(inside) else { return };
+            thread::scope(|scope| {
+                scope.spawn(|| io::copy(&mut &outer, &mut &inner));
+                io::copy(&mut &inner, &mut &outer).ok();
+            });
+        }
+    });
+    until("it can tell", || node.network.is_reachable().is_some());
+    assert_eq!(node.network.is_reachable(), Some(false), "it takes itself for reachable");
 }
 
 #[test]

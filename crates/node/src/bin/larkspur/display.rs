@@ -62,7 +62,6 @@ impl Display {
         // logged once as the root source's failure, and not again for every call.
         let filter = Targets::new()
             .with_default(LevelFilter::ERROR)
-            .with_target("discv5", LevelFilter::OFF)
             .with_target("rustls_platform_verifier", LevelFilter::OFF)
             .with_target("larkspur", level);
         let has_bars = !bar.is_hidden();
