@@ -4,7 +4,8 @@ Fixed.
 
 ## How it showed
 
-Once, for some milliseconds after SIGCONT, with a sound disk.
+Once, for some milliseconds after SIGCONT, with a sound disk. It shows again if strace slows each sync by 0.6 s and the node is
+paused for 7 s while it takes a block.
 
 ## Cause
 
