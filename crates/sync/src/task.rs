@@ -9,6 +9,8 @@ use larkspur_chain::{MAX_BLOCK_BYTES, TrustedHeader};
 use larkspur_trie::{Diff, Malformed, NodeRef, Path, Span, Target, Tree};
 use larkspur_wire::{Encoding, PeerId, Request};
 
+use crate::peers::EarlierRoots;
+
 /// A request's budget is at most this many times its expected size, plus `SMALL_REPLY_BYTES`.
 /// Deadlines and the cost of copies rest on the expected size, and a batch of small trees may turn
 /// out to include a giant.
@@ -102,6 +104,8 @@ pub(crate) enum Task {
 pub(crate) struct Capacity {
     /// The numbers of the roots that it serves.
     pub roots: Option<RangeInclusive<u64>>,
+    /// Those that it serves from before a gap.
+    pub earlier_roots: EarlierRoots,
     /// The numbers of the blocks that it serves.
     pub blocks: Option<RangeInclusive<u64>>,
     /// The epoch from which it should have handovers that we lack.
@@ -124,6 +128,7 @@ impl Capacity {
 
     pub(crate) fn holds(&self, pivot: Pivot) -> bool {
         self.roots.as_ref().is_some_and(|roots| roots.contains(&pivot.number))
+            || self.earlier_roots.contains(pivot.number)
     }
 
     /// Whether it says that it has what `task` needs, if that is asked for at `pivot`.

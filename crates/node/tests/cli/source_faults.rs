@@ -303,3 +303,38 @@ fn a_pinned_block_does_not_deny_a_transaction_that_it_lists() {
         assert_eq!(pinned.call(method, json!([TRANSACTION]))["error"]["code"], -32001);
     }
 }
+
+#[test]
+fn roots_from_before_a_skipped_block_are_read_and_a_filter_gives_them() {
+    let it = Sourced::start();
+    let filter = json!([it.node.call("eth_newBlockFilter", json!([]))["result"]]);
+    it.reach(0xa2, 0xa1);
+    it.source.add(&[(0xa3, 0xa2, B256::repeat_byte(1))]);
+    it.reach(0xa4, 0xa3);
+    assert_eq!(it.balance_at("0x1")["result"], "0x64");
+    assert_eq!(it.balance_at("0x3")["error"]["code"], -32001);
+    let heads = it.node.call("eth_getFilterChanges", filter)["result"].take();
+    assert_eq!(heads, json!([0xa2, 0xa4].map(B256::repeat_byte)));
+}
+
+#[test]
+fn no_block_of_an_abandoned_branch_is_read_wherever_the_new_head_is() {
+    // Branch B leaves the chain after A1. Its head is below A3, beside it, just above, or far above.
+    for head in [0xb2, 0xb3, 0xb4, 0xb9] {
+        let it = Sourced::start();
+        it.reach(0xa2, 0xa1);
+        it.reach(0xa3, 0xa2);
+        let parent = |name| if name == 0xb2 { 0xa1 } else { name - 1 };
+        let skipped = (0xb2..head).map(|name| (name, parent(name), B256::repeat_byte(1)));
+        it.source.add(&Vec::from_iter(skipped));
+        it.reach(head, parent(head));
+        for abandoned in [0xa2, 0xa3] {
+            assert_eq!(it.balance_at(B256::repeat_byte(abandoned))["error"]["code"], -32001);
+            let number = abandoned & 0xf;
+            if number != head & 0xf {
+                assert_eq!(it.balance_at(U64::from(number))["error"]["code"], -32001);
+            }
+        }
+        assert_eq!(it.balance_at("0x1")["result"], "0x64");
+    }
+}

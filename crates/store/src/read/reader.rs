@@ -97,13 +97,11 @@ impl Reader {
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
         let Published { held, given_up, working, base, .. } = &mut *self.published.write();
-        // Signed headers are final. A root source's may be reorganised away, so the roots before
-        // one of those are kept only if it is seen to build on them.
-        let follows = held.back().is_some_and(|(last, _)| last.hash() == header.parent);
+        // A root source's block that is not `header`'s parent has been reorganised away. Whether older
+        // ones have is not known here, so readers must ask which of them lead to the head.
+        let is_replaced = |old: &TrustedHeader| !header.is_signed() && old.contradicts(&header);
         let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
-        held.retain(|(old, _)| {
-            (header.is_signed() || follows) && (oldest..header.number).contains(&old.number)
-        });
+        held.retain(|(old, _)| (oldest..header.number).contains(&old.number) && !is_replaced(old));
         given_up.retain(|number| (oldest..header.number).contains(number));
         *base = Some(header.number);
         held.push_back((header, working.clone()));

@@ -2,10 +2,13 @@
 
 use std::ops::RangeInclusive;
 
+use super::EarlierRoots;
+
 /// The numbers of the roots and blocks that one peer offers.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Holdings {
     roots: Option<RangeInclusive<u64>>,
+    earlier_roots: EarlierRoots,
     blocks: Option<RangeInclusive<u64>>,
     /// The epoch from which it should have handovers, to judge by a header that we cannot check.
     handovers_from: Option<u64>,
@@ -25,6 +28,10 @@ impl Holdings {
             0 => Some(oldest..=newest),
             lag => Some(oldest..=newest.saturating_sub(lag).max(oldest)),
         }
+    }
+
+    pub(crate) fn earlier_roots(&self) -> &EarlierRoots {
+        &self.earlier_roots
     }
 
     pub(crate) fn blocks(&self) -> Option<RangeInclusive<u64>> {
@@ -68,6 +75,7 @@ impl Holdings {
         blocks: Option<RangeInclusive<u64>>,
         state_bytes: Option<u64>,
     ) {
+        self.earlier_roots.on_announced(self.roots.take(), roots.as_ref());
         (self.roots, self.blocks, self.state_bytes) = (roots, blocks, state_bytes);
     }
 
@@ -100,6 +108,9 @@ impl Holdings {
 
     pub(super) fn on_refused(&mut self, number: u64) {
         self.refused = Some(number);
+        if self.earlier_roots.contains(number) {
+            self.earlier_roots.forget_to(number);
+        }
     }
 
     pub(super) fn on_served(&mut self, number: u64) {

@@ -214,6 +214,7 @@ impl Peer {
         let holdings = if self.is_suspended { &Holdings::default() } else { &self.holdings };
         Capacity {
             roots: holdings.roots(),
+            earlier_roots: holdings.earlier_roots().clone(),
             blocks: holdings.blocks().filter(|_| !self.is_late_with_blocks),
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),

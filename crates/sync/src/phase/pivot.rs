@@ -196,7 +196,9 @@ impl PivotSelector {
     ) -> Vec<Candidate> {
         let PivotInputs { lowest, headers, peers, now, unix_ms, .. } = inputs;
         let ballot = |peer: &Peer| {
-            Some((peer.holdings().roots()?, peer.denied_root(now), peers.weight(peer)))
+            let (roots, earlier) =
+                (peer.holdings().roots()?, peer.holdings().earlier_roots().clone());
+            Some((roots, earlier, peer.denied_root(now), peers.weight(peer)))
         };
         let ballots: Vec<_> = peers.all().filter(|peer| voters(peer)).filter_map(ballot).collect();
         let stands = |header: &&TrustedHeader| {
@@ -204,13 +206,14 @@ impl PivotSelector {
                 && (header.number >= floor || self.freshness.admits(header, unix_ms))
         };
         let candidates = headers.window().filter(stands).map(|header| {
-            let holders = ballots.iter().filter(|(roots, denied, _)| {
-                roots.contains(&header.number) && *denied != Some(header.number)
+            let holders = ballots.iter().filter(|(roots, earlier, denied, _)| {
+                (roots.contains(&header.number) || earlier.contains(header.number))
+                    && *denied != Some(header.number)
             });
             Candidate {
                 pivot: Pivot::of(header),
                 is_young: self.is_young(header, unix_ms),
-                votes: holders.map(|(_, _, weight)| weight).sum(),
+                votes: holders.map(|(.., weight)| weight).sum(),
             }
         });
         candidates.filter(|candidate| candidate.votes > 0.0).collect()

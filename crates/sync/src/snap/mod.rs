@@ -421,8 +421,10 @@ fn first_held<'a>(
     work: &'a BTreeSet<(Option<Pivot>, B256)>,
     peer: &Capacity,
 ) -> Option<(Pivot, impl Iterator<Item = B256> + Clone + use<'a>)> {
-    let oldest = Pivot { number: *peer.roots.as_ref()?.start(), root: B256::ZERO };
-    let from_oldest = work.range((Some(oldest), B256::ZERO)..);
-    let pivot = from_oldest.clone().next()?.0.filter(|pivot| peer.holds(*pivot))?;
-    Some((pivot, from_oldest.take_while(move |key| key.0 == Some(pivot)).map(|key| key.1)))
+    let mut starts = peer.earlier_roots.starts().chain([*peer.roots.as_ref()?.start()]);
+    starts.find_map(|number| {
+        let from_oldest = work.range((Some(Pivot { number, root: B256::ZERO }), B256::ZERO)..);
+        let pivot = from_oldest.clone().next()?.0.filter(|pivot| peer.holds(*pivot))?;
+        Some((pivot, from_oldest.take_while(move |key| key.0 == Some(pivot)).map(|key| key.1)))
+    })
 }

@@ -276,3 +276,19 @@ fn a_pass_that_confirms_debts_keeps_the_pivot_for_half_of_the_window_and_the_nex
     joiner.run_for(&chain, TURN * 20, |it| matches!(it.request, Request::GetBlocks { .. }));
     assert_eq!(roots_until_blocks_are_fetched(&mut chain, &mut joiner), None);
 }
+
+#[test]
+fn a_join_from_a_peer_that_keeps_skipping_roots_keeps_its_pivot() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    joiner.claims.insert(0, 0..=0);
+    download_giant(&mut joiner, &chain, 300);
+    for newest in [2, 4, 6] {
+        (0..2).for_each(|_| chain.change_every(3));
+        chain.window = 0..=newest;
+        joiner.claims.insert(0, newest..=newest);
+        joiner.turn(&chain, |_| true);
+    }
+    joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_some());
+    assert_eq!(joiner.store().head().unwrap().number, 0);
+}
