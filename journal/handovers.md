@@ -1,6 +1,6 @@
 # A handover is a header, and trust runs out
 
-**Status: stands.** What a peer may send unasked now grows [with each header](tenure-and-waste.md#waste), and not with the set in the
+**Status: stands, but for which saved history counts under a network file ([now only one that descends from it](bug-wrong-network-file.md)).** What a peer may send unasked now grows [with each header](tenure-and-waste.md#waste), and not with the set in the
 network file.
 
 **Problem.** Changing the validators took a new network file on every node. A node with the old one called its honest

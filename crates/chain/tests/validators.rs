@@ -49,7 +49,7 @@ fn history(network: Network, headers: &[SignedHeader]) -> ValidatorHistory {
 }
 
 fn restored(history: &ValidatorHistory, network: Network) -> ValidatorHistory {
-    ValidatorHistory::restore(Arc::new(network), &history.to_record()).unwrap()
+    ValidatorHistory::restore(Arc::new(network), &history.to_record()).unwrap().0
 }
 
 #[test]
@@ -288,4 +288,119 @@ fn the_unsigned_first_header_is_vouched_for_if_the_genesis_names_its_root() {
         history.verdict(&TrustedHeader::vouched(header, header.hash()))
     });
     assert_eq!(verdicts, [Verdict::Vouched, Verdict::Unknown]);
+}
+
+/// Somebody else's file for the same genesis, which names key 9 for a later epoch.
+fn wrong_file(timestamp_ms: u64) -> Network {
+    network().restarted(&Header::default(), vec![address_of(&key(9))], timestamp_ms)
+}
+
+#[test]
+fn a_history_from_a_wrong_file_counts_under_no_other_and_its_headers_are_contradicted() {
+    let wrong = wrong_file(20);
+    let forged =
+        SignedHeader::sign(wrong.child(&Header::default(), 30, B256::ZERO, &[]), &[key(9)]);
+    let mut known = history(wrong, std::slice::from_ref(&forged));
+    for is_first_run in [true, false] {
+        let has_set_aside;
+        (known, has_set_aside) =
+            ValidatorHistory::restore(Arc::new(network()), &known.to_record()).unwrap();
+        assert_eq!(has_set_aside, is_first_run);
+        assert_eq!(known.current_network().validators, network().validators);
+        assert!(known.verify(forged.clone(), 60).is_err());
+        assert_eq!(known.verdict(&on_disk(&forged, 9)), Verdict::Contradicted);
+    }
+}
+
+#[test]
+fn wrong_files_cost_no_handover_once_the_right_one_is_put_back() {
+    let mut known = history(network(), &chain());
+    for number in 1..20 {
+        let last = Header { number, ..Header::default() };
+        known = restored(&known, network().restarted(&last, vec![address_of(&key(9))], 60));
+    }
+    assert_eq!(restored(&known, network()).handovers_from(0).len(), 2);
+}
+
+#[test]
+fn a_file_from_a_thief_of_retired_keys_is_undone_though_its_history_is_the_longer_one() {
+    let real = history(network(), &chain()[..1]);
+    let file = history(network(), &[header(Header::default(), 20, 1, None)]).current_network();
+    let mut fooled = restored(&real, file);
+    let stolen = header(Header::default(), 21, 1, Some(8));
+    take(&mut fooled, &stolen, 60);
+    take(&mut fooled, &header(stolen.header, 22, 8, Some(9)), 60);
+    assert_eq!(restored(&fooled, network()).epoch(), real.epoch());
+}
+
+#[test]
+fn a_history_that_was_set_aside_counts_again_once_handovers_prove_its_descent() {
+    let chain = chain();
+    let later_file = history(network(), &chain[..1]).current_network();
+    let mut known = restored(&history(later_file, &chain[1..]), network());
+    assert_eq!(known.newest_epoch(), 0);
+    take(&mut known, &chain[0], 60);
+    assert_eq!(known.verdict(&on_disk(&chain[2], 3)), Verdict::Vouched);
+}
+
+#[test]
+fn the_time_of_a_network_file_renews_the_trust_only_while_it_is_the_file() {
+    let epoch = Some(larkspur_chain::Epoch { timestamp_ms: 90, ..Default::default() });
+    let renewed = history(Network { epoch, ..network() }, &[]);
+    assert_eq!(renewed.distrust(PERIOD_MS), None);
+    assert!(restored(&renewed, network()).distrust(PERIOD_MS).is_some());
+}
+
+#[test]
+fn a_later_file_of_the_same_epoch_does_not_end_the_proof_of_two_chains() {
+    let stays_on = header(Header::default(), 20, 1, None);
+    let equivocated = history(network(), &[chain()[0].clone(), stays_on.clone()]);
+    let of_the_false_chain = history(network(), &[stays_on]).current_network();
+    assert!(restored(&equivocated, of_the_false_chain).equivocation().is_some());
+}
+
+#[test]
+fn a_clock_that_is_ahead_makes_a_node_forget_no_handover() {
+    let (chain, ahead_ms) = (chain(), 10 + PERIOD_MS);
+    let mut known = history(network(), &chain);
+    take(&mut known, &header(chain[2].header, 61, 3, Some(4)), ahead_ms);
+    assert_eq!(known.handovers_from(0).len(), 3);
+}
+
+#[test]
+fn the_header_on_disk_renews_the_trust_only_if_it_is_vouched_for_and_not_from_the_future() {
+    for (signer, now_ms, is_renewed) in [(1, 110, true), (9, 110, false), (1, 30, false)] {
+        let mut known = history(network(), &[]);
+        known.recall(&on_disk(&header(Header::default(), 40, signer, None), signer), now_ms);
+        assert_eq!(known.distrust(39 + PERIOD_MS).is_none(), is_renewed);
+    }
+}
+
+/// Two headers of number zero, which are made at these times.
+fn rivals(times_ms: [u64; 2]) -> Equivocation {
+    let signed = header(Header::default(), 0, 1, None);
+    let [first, second] = times_ms.map(|time_ms| on_disk(&dated(&signed, time_ms), 1));
+    Equivocation { first, second }
+}
+
+#[test]
+fn two_fresh_headers_are_rivals_until_both_are_stale_also_over_a_restart() {
+    for pair in [rivals([100, 105]), rivals([105, 100])] {
+        let mut known = history(network(), &[]);
+        known.record_rivals(&pair, 105, DRIFT);
+        known.record_rivals(&rivals([98, 99]), 105, DRIFT);
+        for known in [restored(&known, network()), known] {
+            assert_eq!(known.fresh_rivals(113, DRIFT), Some(&pair));
+            assert_eq!(known.fresh_rivals(114, DRIFT), None);
+        }
+    }
+}
+
+#[test]
+fn a_stale_header_is_no_rival() {
+    for pair in [rivals([50, 100]), rivals([100, 50])] {
+        let mut known = history(network(), &[]);
+        known.record_rivals(&pair, 100, DRIFT);
+        assert_eq!(known.fresh_rivals(100, DRIFT), None);
+    }
 }

@@ -8,6 +8,19 @@ use larkspur_store::{Reader, View};
 
 use crate::{Reason, Status};
 
+/// Why a submitted block is not confirmed.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmitError {
+    /// It has been neither applied nor passed on, and will not be.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// It may have been applied and passed on, or may yet be.
+    #[error(
+        "not confirmed yet: {0}. The block may still take effect, so submit the same one again"
+    )]
+    Undecided(String),
+}
+
 /// A node as seen from outside. Tests put one here whose status they choose.
 pub trait Backend: Send + Sync {
     /// Its status. This never blocks.
@@ -27,7 +40,7 @@ pub trait Backend: Send + Sync {
     fn ancestors(&self, head: &TrustedHeader) -> Vec<TrustedHeader>;
 
     /// Applies a block from a validator durably, or says why not.
-    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String>;
+    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError>;
 
     /// A network file that names the newest validators that it knows of.
     fn network_file(&self) -> Option<Network> {

@@ -216,7 +216,7 @@ fn names_in(dir: &Path) -> Vec<String> {
     OsFileSystem.list(dir).unwrap_or_default()
 }
 
-fn draft_of(path: &Path) -> PathBuf {
+pub(crate) fn draft_of(path: &Path) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(DRAFT_SUFFIX);
     name.into()

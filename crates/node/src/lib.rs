@@ -19,7 +19,7 @@ pub mod supervisor;
 pub mod units;
 
 pub use advertised::Advertised;
-pub use backend::Backend;
+pub use backend::{Backend, SubmitError};
 pub use datadir::{ADDRESS_PREFIX, DataDir, DataDirError, sync_name};
 pub use larkspur_sync::{Cell, Giant, Phase, Progress, Reputation};
 pub use monitor::{Limit, Monitor, Report, State};

@@ -53,8 +53,8 @@ impl Backend for Puppet {
         self.reader.held().into_iter().filter(|header| header.number < head.number).collect()
     }
 
-    fn submit(&self, _: SignedHeader, _: Bytes) -> Result<(), String> {
-        Err("this node takes no blocks".into())
+    fn submit(&self, _: SignedHeader, _: Bytes) -> Result<(), larkspur::SubmitError> {
+        Err(larkspur::SubmitError::Refused("this node takes no blocks".into()))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
-use crate::chain::{Announcer, Chain, ChainReader, Freshness, Handovers, Offer};
+use crate::chain::{Announcer, Chain, ChainReader, Freshness, Handovers, Offer, proof_message};
 use crate::clock::{Clock, Now, TICK};
 use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
@@ -180,6 +180,10 @@ impl Engine {
         self.peers.add(peer, connection, self.clock.now());
         if connection.lark {
             self.announcer.add_peer(peer, connection.dialled);
+            // Before any other header, or it could answer from one of the two chains meanwhile.
+            for proof in self.chain.proofs() {
+                self.actions.push(Action::Send(peer, proof_message(proof)));
+            }
         }
         self.on_offers_changed();
     }

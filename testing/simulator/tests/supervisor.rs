@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use alloy_primitives::B256;
 use larkspur::supervisor::{Access, Folder, Supervisor, Trust};
-use larkspur_simfs::SimFs;
+use larkspur_simfs::{SimFs, Survives};
 use larkspur_state::{Validators, spec};
 use larkspur_store::Options;
 use larkspur_sync::{Config, Engine};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 /// Starts a node's store, and leaves it open.
 fn start(disk: &SimFs) -> (Supervisor, Arc<Access>) {
@@ -49,4 +51,84 @@ fn a_moment_of_read_errors_at_the_start_does_not_lose_the_handovers() {
 
     disk.fail_reads(0..3);
     assert_eq!(open().1.newest_epoch(), 1);
+}
+
+const VALIDATORS: &str = "/validators";
+
+/// Validators who hand over with every header.
+fn changing_validators() -> Validators {
+    Validators::new(1, &spec::Chain { handover_every: Some(1), ..spec::Chain::default() })
+}
+
+fn saved_epoch(disk: &SimFs) -> u64 {
+    let network = changing_validators().network().clone();
+    Trust::open(Arc::new(disk.clone()), VALIDATORS.into(), network, false).1.newest_epoch()
+}
+
+/// Runs a node that takes in the first `count` handovers, and saves them.
+fn save_handovers(disk: &SimFs, count: u64) -> std::io::Result<()> {
+    let validators = changing_validators();
+    let network = validators.network().clone();
+    let (trust, mut history) =
+        Trust::open(Arc::new(disk.clone()), VALIDATORS.into(), network.clone(), false);
+    let mut header = validators.first(B256::ZERO);
+    for time_ms in 1..=count {
+        header = validators.next(&header, time_ms, B256::ZERO, &[]);
+        assert!(history.record(&header, time_ms, Duration::from_secs(1)));
+    }
+    trust.save(Engine::with_validators(history, Config::new(network)).chain(), Duration::ZERO)
+}
+
+fn flip_a_bit(disk: &SimFs, at: usize) {
+    let mut bytes = disk.read(VALIDATORS.as_ref());
+    bytes[at] ^= 1;
+    disk.replace(VALIDATORS.as_ref(), Some(bytes));
+}
+
+#[test]
+fn no_flipped_bit_or_bad_sector_costs_a_handover_and_the_next_run_mends_it() {
+    let sound = SimFs::default();
+    save_handovers(&sound, 2).unwrap();
+    let size = sound.size(VALIDATORS.as_ref());
+    for at in (0..size).filter(|at| at % (size / 2) < 48 || at % 101 == 0) {
+        let disk = sound.copy();
+        flip_a_bit(&disk, at);
+        assert_eq!(saved_epoch(&disk), 2, "byte {at}");
+        save_handovers(&disk, 0).unwrap();
+        flip_a_bit(&disk, (at + size / 2) % size);
+        assert_eq!(saved_epoch(&disk), 2, "byte {at}, and later its twin");
+    }
+    sound.make_unreadable(VALIDATORS.as_ref(), 0..4096);
+    assert_eq!(saved_epoch(&sound), 2);
+}
+
+#[test]
+fn a_full_disk_takes_a_handover() {
+    let disk = SimFs::default();
+    save_handovers(&disk, 0).unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    for count in 1..=4 {
+        save_handovers(&disk, count).unwrap();
+        assert_eq!(saved_epoch(&disk), count);
+    }
+}
+
+#[test]
+fn a_power_cut_during_a_save_leaves_the_old_handovers_or_the_new_even_beside_a_damaged_copy() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    // Forty need a larger file.
+    for (damaged_half, count) in [(0, 2), (1, 2), (0, 40)] {
+        let disk = SimFs::default();
+        save_handovers(&disk, 1).unwrap();
+        flip_a_bit(&disk, damaged_half * disk.size(VALIDATORS.as_ref()) / 2);
+        let (saved, moments) = disk.record(|| save_handovers(&disk, count));
+        saved.unwrap();
+        for moment in moments.iter().cycle().take(20 * moments.len()) {
+            let cut = moment.copy();
+            cut.cut_power(Survives::Some, rng);
+            assert!([1, count].contains(&saved_epoch(&cut)));
+        }
+        disk.cut_power(Survives::None, rng);
+        assert_eq!(saved_epoch(&disk), count);
+    }
 }

@@ -9,14 +9,17 @@
 //! Validators' clocks can be wrong, and anybody can replay what they once signed. So a header's time
 //! counts only if it is not in the future, and never takes back what is already known.
 
+mod known;
+mod record;
 mod verdict;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::{Address, B256};
+use alloy_primitives::Address;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 
+use self::known::Known;
 pub use self::verdict::Verdict;
 use crate::{Epoch, Header, Network, SignedHeader, TrustedHeader, Untrusted};
 
@@ -45,68 +48,14 @@ pub enum Distrust {
 pub struct ValidatorHistory {
     network: Arc<Network>,
     known: Known,
-}
-
-/// The part that a node keeps on its disk.
-#[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
-#[rlp(trailing)]
-struct Known {
-    genesis: B256,
-    /// The oldest set: its epoch, the hash of the handover that appointed it, and its members.
-    first_epoch: u64,
-    first_handover: B256,
-    first_validators: Arc<Vec<Address>>,
-    /// A time by which that set had taken office.
-    first_since_ms: u64,
-    /// The handover that ended each epoch from the first on.
-    handovers: Arc<Vec<TrustedHeader>>,
-    /// For each of those, the latest time at which its signers are known to have been in office.
-    retired_ms: Arc<Vec<u64>>,
-    /// The latest time at which the newest set is known to have been in office.
-    seen_ms: u64,
-    /// The latest header that the newest set has signed, by its time.
-    latest: Option<TrustedHeader>,
-    equivocation: Option<Equivocation>,
+    /// The histories that were known under other network files, the most recently used first.
+    set_aside: Arc<Vec<Known>>,
 }
 
 impl ValidatorHistory {
     /// Knows only the validators in the network file.
     pub fn new(network: Arc<Network>) -> Self {
-        let epoch = network.epoch();
-        let known = Known {
-            genesis: network.genesis_hash(),
-            first_epoch: epoch.number,
-            first_handover: epoch.handover,
-            first_validators: Arc::new(network.validators.clone()),
-            first_since_ms: epoch.timestamp_ms,
-            handovers: Arc::default(),
-            retired_ms: Arc::default(),
-            seen_ms: epoch.timestamp_ms,
-            latest: None,
-            equivocation: None,
-        };
-        Self { network, known }
-    }
-
-    /// What to keep on our own disk, for [`Self::restore`].
-    pub fn to_record(&self) -> Vec<u8> {
-        alloy_rlp::encode(&self.known)
-    }
-
-    /// Goes on from a record of an earlier run. The network file takes precedence, so a record that
-    /// contradicts it or ends before it is discarded.
-    pub fn restore(network: Arc<Network>, record: &[u8]) -> alloy_rlp::Result<Self> {
-        let (file, mut known) = (network.epoch(), alloy_rlp::decode_exact::<Known>(record)?);
-        let in_office = known.validators(file.number) == Some((file.handover, &network.validators))
-            && known.retired_ms(file.number).is_none_or(|retired| retired >= file.timestamp_ms);
-        let is_older = file.number < known.first_epoch && file.timestamp_ms <= known.first_since_ms;
-        let agrees = !network.validators.is_empty() && (in_office || is_older);
-        if !agrees || known.genesis != network.genesis_hash() {
-            return Ok(Self::new(network));
-        }
-        known.seen_ms = known.seen_ms.max(file.timestamp_ms);
-        known.equivocation.take_if(|equivocation| equivocation.first.epoch < file.number);
-        Ok(Self { network, known })
+        Self { known: Known::new(&network), network, set_aside: Arc::default() }
     }
 
     /// The number of the newest epoch that it knows of.
@@ -118,7 +67,13 @@ impl ValidatorHistory {
     pub fn epoch(&self) -> Epoch {
         let known = &self.known;
         let handover = known.handovers.last().map_or(known.first_handover, TrustedHeader::hash);
-        Epoch { number: known.newest_epoch(), handover, timestamp_ms: known.seen_ms }
+        Epoch { number: known.newest_epoch(), handover, timestamp_ms: self.seen_ms() }
+    }
+
+    /// The latest time at which the newest set is known to have been in office. What the network
+    /// file says of that counts only for as long as it is the file.
+    fn seen_ms(&self) -> u64 {
+        self.known.seen_ms.max(self.network.epoch().timestamp_ms)
     }
 
     /// A network file that names the newest validators.
@@ -140,6 +95,35 @@ impl ValidatorHistory {
         self.known.equivocation.as_ref()
     }
 
+    /// The rivals that [`Self::record_rivals`] has kept, for as long as either is fresh.
+    pub fn fresh_rivals(&self, now_ms: u64, drift: Duration) -> Option<&Equivocation> {
+        let is_fresh = |header: &Header| is_fresh(header, now_ms, drift);
+        self.rivals().filter(|rivals| is_fresh(&rivals.first) || is_fresh(&rivals.second))
+    }
+
+    /// The same, however old they are.
+    pub fn rivals(&self) -> Option<&Equivocation> {
+        self.known.rivals.as_ref()
+    }
+
+    /// Takes in two headers for one number, or a header and one that names another parent. If both
+    /// are fresh they are rivals: nobody can tell yet which is the network's.
+    pub fn record_rivals(&mut self, pair: &Equivocation, now_ms: u64, drift: Duration) {
+        let last_ms = |pair: &Equivocation| pair.first.timestamp_ms.max(pair.second.timestamp_ms);
+        let are_fresh =
+            is_fresh(&pair.first, now_ms, drift) && is_fresh(&pair.second, now_ms, drift);
+        let kept = self.fresh_rivals(now_ms, drift);
+        if are_fresh && kept.is_none_or(|kept| last_ms(kept) <= last_ms(pair)) {
+            self.known.rivals = Some(pair.clone());
+        }
+    }
+
+    /// Whether `header`, if it is signed, cannot be in one chain with a handover that is known.
+    pub fn conflicts_with_a_handover(&self, header: &Header) -> bool {
+        let end = self.known.end_of(header.epoch).filter(|end| ***end != *header);
+        end.is_some_and(|end| header.is_handover() || header.number >= end.number)
+    }
+
     /// What keeps the node from trusting any root at `now_ms`, if anything does.
     pub fn distrust(&self, now_ms: u64) -> Option<Distrust> {
         if let Some(equivocation) = self.equivocation() {
@@ -149,7 +133,7 @@ impl ValidatorHistory {
             let handed_over = self.known.newest_epoch() > self.network.epoch().number;
             return handed_over.then_some(Distrust::NoTrustPeriod);
         };
-        age(self.known.seen_ms, now_ms).checked_sub(period).map(Distrust::Expired)
+        age(self.seen_ms(), now_ms).checked_sub(period).map(Distrust::Expired)
     }
 
     /// The oldest epoch whose validators are trusted at `now_ms`. All later ones' are too.
@@ -198,14 +182,36 @@ impl ValidatorHistory {
         if self.signers(header, now_ms).is_err() {
             return false;
         }
-        let is_early = age(now_ms, header.timestamp_ms) > drift;
         if header.epoch < self.newest_epoch() {
-            return self.record_of_retired(header, is_early, drift);
+            return self.record_of_retired(header, now_ms, drift);
         }
-        let known = &mut self.known;
+        let is_trusted = self.record_of_newest(header, now_ms, drift);
+        if is_trusted && header.is_handover() {
+            self.take_up_set_aside(now_ms, drift);
+            self.forget_expired(now_ms);
+        }
+        is_trusted
+    }
+
+    /// Takes in the header that is on our own disk. It shows that its signers were in office at its
+    /// time, even if the last run crashed before it had saved that.
+    pub fn recall(&mut self, header: &TrustedHeader, now_ms: u64) {
+        if header.epoch == self.newest_epoch()
+            && header.timestamp_ms <= now_ms
+            && self.verdict(header) == Verdict::Vouched
+        {
+            self.known.seen_ms = self.known.seen_ms.max(header.timestamp_ms);
+        }
+    }
+
+    /// Takes in a header of the epoch that has not ended.
+    fn record_of_newest(&mut self, header: &TrustedHeader, now_ms: u64, drift: Duration) -> bool {
+        let is_early = age(now_ms, header.timestamp_ms) > drift;
         if !is_early {
-            known.seen_ms = known.seen_ms.max(header.timestamp_ms.min(now_ms));
+            self.known.seen_ms = self.known.seen_ms.max(header.timestamp_ms.min(now_ms));
         }
+        let seen_ms = self.seen_ms();
+        let known = &mut self.known;
         if !header.is_handover() {
             let order = |header: &Header| (header.timestamp_ms, header.number);
             if !is_early && known.latest.as_ref().is_none_or(|last| order(last) < order(header)) {
@@ -215,34 +221,36 @@ impl ValidatorHistory {
         }
         if let Some(last) = known.latest.take()
             && is_past(header, &last)
-            && age(last.timestamp_ms, known.seen_ms) <= drift
+            && age(last.timestamp_ms, seen_ms) <= drift
         {
             known.equivocation = Some(Equivocation { first: last, second: header.clone() });
             return false;
         }
         // A handover counts whatever its time, or a chain that has one could never be followed.
         Arc::make_mut(&mut known.handovers).push(header.clone());
-        Arc::make_mut(&mut known.retired_ms).push(known.seen_ms);
-        self.forget_expired(now_ms);
+        Arc::make_mut(&mut known.retired_ms).push(seen_ms);
+        known.seen_ms = seen_ms;
         true
     }
 
     /// Takes in a header of an epoch that has ended.
-    fn record_of_retired(
-        &mut self,
-        header: &TrustedHeader,
-        is_early: bool,
-        drift: Duration,
-    ) -> bool {
+    fn record_of_retired(&mut self, header: &TrustedHeader, now_ms: u64, drift: Duration) -> bool {
         let known = &mut self.known;
         let (Some(end), Some(retired_ms)) =
             (known.end_of(header.epoch), known.retired_ms(header.epoch))
         else {
             return false;
         };
-        if !is_past(end, header) && !is_past(header, end) {
+        if header.hash() == end.hash() {
             return true;
         }
+        if !is_past(end, header) && !is_past(header, end) {
+            // A set that retired before any fresh header was made has signed none. This is no proof
+            // against it, since anybody can replay an honest header that was dated ahead.
+            let is_stale = age(header.timestamp_ms, now_ms) > drift;
+            return is_stale || age(retired_ms, now_ms) <= drift;
+        }
+        let is_early = age(now_ms, header.timestamp_ms) > drift;
         // A header with an impossible timestamp is put down to a wrong clock, and is no
         // equivocation.
         let is_misdated = is_early || age(header.timestamp_ms, retired_ms) > drift;
@@ -260,7 +268,9 @@ impl ValidatorHistory {
 
     /// Drops the handovers that nobody can use: a network file from before them has expired too.
     fn forget_expired(&mut self, now_ms: u64) {
-        let (count, known) = (self.expired_handovers(now_ms), &mut self.known);
+        // Our clock may be ahead, so the validators' must agree.
+        let count = self.expired_handovers(now_ms.min(self.seen_ms()));
+        let known = &mut self.known;
         if let Some(last) = Arc::make_mut(&mut known.handovers).drain(..count).next_back() {
             known.first_epoch += count as u64;
             known.first_handover = last.hash();
@@ -271,38 +281,13 @@ impl ValidatorHistory {
     }
 }
 
-impl Known {
-    fn newest_epoch(&self) -> u64 {
-        self.first_epoch + self.handovers.len() as u64
-    }
-
-    fn index(&self, epoch: u64) -> Option<usize> {
-        epoch.checked_sub(self.first_epoch)?.try_into().ok()
-    }
-
-    /// The handover that ended `epoch`.
-    fn end_of(&self, epoch: u64) -> Option<&TrustedHeader> {
-        self.handovers.get(self.index(epoch)?)
-    }
-
-    /// The latest time at which the validators of `epoch` were in office, if they have retired.
-    fn retired_ms(&self, epoch: u64) -> Option<u64> {
-        self.retired_ms.get(self.index(epoch)?).copied()
-    }
-
-    /// The hash of the handover that began `epoch`, and the validators that it appointed.
-    fn validators(&self, epoch: u64) -> Option<(B256, &Vec<Address>)> {
-        if epoch == self.first_epoch {
-            return Some((self.first_handover, &self.first_validators));
-        }
-        let handover = self.end_of(epoch.checked_sub(1)?)?;
-        Some((handover.hash(), &handover.signed().next_validators))
-    }
-}
-
 /// Whether `end` is a handover, and `header`, of the same epoch, comes after it or in its place.
 fn is_past(end: &TrustedHeader, header: &TrustedHeader) -> bool {
     end.is_handover() && header.number >= end.number && header.hash() != end.hash()
+}
+
+fn is_fresh(header: &Header, now_ms: u64, drift: Duration) -> bool {
+    Duration::from_millis(now_ms.abs_diff(header.timestamp_ms)) <= drift
 }
 
 fn age(timestamp_ms: u64, now_ms: u64) -> Duration {

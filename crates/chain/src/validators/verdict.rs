@@ -39,6 +39,9 @@ impl ValidatorHistory {
             let is_first = header.number == 0 && genesis.hash == header.genesis;
             return if is_first { Verdict::Vouched } else { Verdict::Unknown };
         }
+        if self.is_set_aside(header) {
+            return Verdict::Contradicted;
+        }
         let Some((handover, validators)) = self.known.validators(header.epoch) else {
             return Verdict::Unknown;
         };

@@ -1,18 +1,18 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::mpsc::RecvTimeoutError;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{Network, SignedHeader, TrustedHeader};
 use larkspur_net::Contact;
 use larkspur_store::{Reader, View};
-use larkspur_sync::{Event, Now, TICK};
+use larkspur_sync::{Event, Now, Rejection, TICK};
 
 use super::{Node, readiness};
 use crate::backend::unbroken_from;
-use crate::{Backend, Equivocation, Peer, Reason, Status, VERSION};
+use crate::{Backend, Equivocation, Peer, Reason, Status, SubmitError, VERSION};
 
 /// How long a validator's call waits for its block to be applied.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -97,7 +97,7 @@ impl Backend for Node {
         // This comes first, so that a link which ends meanwhile is seen by the second test.
         let is_linking_head = self.shared.is_linking_head.load(SeqCst);
         match self.shared.store.synced(Now::unix_ms()) {
-            None => Err(readiness::not_synced(&self.shared, &self.net)),
+            None => Err(self.why_not_synced()),
             Some(_) if is_linking_head => {
                 let trouble = self.shared.source_trouble.lock().clone();
                 Err(trouble.map_or(Reason::CatchingUp, Reason::RootSource))
@@ -111,28 +111,26 @@ impl Backend for Node {
         self.shared.chain.ancestors(head, held)
     }
 
-    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), String> {
-        let (submission, answer) =
-            self.trust.submission(&self.shared.chain, header, block, Now::unix_ms())?;
+    fn submit(&self, header: SignedHeader, block: Bytes) -> Result<(), SubmitError> {
+        let chain = &self.shared.chain;
+        let submission = self.trust.submission(chain, header, block, Now::unix_ms());
+        let (submission, answer) = submission.map_err(SubmitError::Refused)?;
+        // After a crash there may be no peer to fetch a handover from again. The store keeps one only
+        // while it is the newest block, so it is saved before the next is applied.
+        self.save_handovers()?;
         self.shared.tell(Event::Submitted(submission));
-        let deadline = Instant::now() + SUBMIT_TIMEOUT;
-        let outcome = loop {
-            match answer.recv_timeout(TICK) {
-                Ok(outcome) => break outcome,
-                Err(_) if self.shared.is_stopping() => {
-                    return Err("this node is stopping or restarting; submit it again".into());
+        match self.wait_for(&answer)? {
+            Ok(()) => self.save_handovers(),
+            // This very block may be among those that wait.
+            Err(busy @ Rejection::Busy) => Err(SubmitError::Undecided(busy.to_string())),
+            Err(rejection) => {
+                if self.trust.is_saving_a_proof(chain) {
+                    // The thread that saves the validators reports a failure, and tries again.
+                    self.trust.save(chain, Duration::MAX).ok();
                 }
-                Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
-                Err(_) => {
-                    return Err("this node's disk has not taken it yet; submit it again".into());
-                }
+                Err(SubmitError::Refused(rejection.to_string()))
             }
-        };
-        outcome.map_err(|why| why.to_string())?;
-        // Save the validators before answering. After a crash, there may be no peer to fetch a
-        // handover from again: this header, or an earlier one that a peer has just sent.
-        let saved = self.trust.save(&self.shared.chain, Duration::MAX);
-        saved.map_err(|error| format!("its validators cannot be saved: {error}"))
+        }
     }
 
     fn network_file(&self) -> Option<Network> {
@@ -146,5 +144,38 @@ impl Backend for Node {
 
     fn read_failed(&self, error: &larkspur_store::Error) {
         self.shared.store.read_failed(error);
+    }
+}
+
+impl Node {
+    fn why_not_synced(&self) -> Reason {
+        match readiness::not_synced(&self.shared, &self.net) {
+            // Once a node has said `equivocation`, no crash may take that back.
+            Reason::Equivocation(_) if self.trust.is_saving_a_proof(&self.shared.chain) => {
+                Reason::DiskStalled
+            }
+            reason => reason,
+        }
+    }
+
+    /// The engine's answer to a submitted block. Until that comes, the block may still be applied.
+    fn wait_for<T>(&self, answer: &Receiver<T>) -> Result<T, SubmitError> {
+        let deadline = Instant::now() + SUBMIT_TIMEOUT;
+        let why = loop {
+            match answer.recv_timeout(TICK) {
+                Ok(outcome) => return Ok(outcome),
+                Err(_) if self.shared.is_stopping() => break "this node is stopping or restarting",
+                Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
+                Err(_) => break "this node's disk has not taken it yet",
+            }
+        };
+        Err(SubmitError::Undecided(why.into()))
+    }
+
+    /// A failure is no refusal: this call or an earlier one may have applied the block.
+    fn save_handovers(&self) -> Result<(), SubmitError> {
+        self.trust.save_handovers(&self.shared.chain).map_err(|error| {
+            SubmitError::Undecided(format!("this node cannot save its validators: {error}"))
+        })
     }
 }

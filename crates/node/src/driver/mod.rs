@@ -29,12 +29,13 @@ mod validators;
 use std::io;
 use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::Duration;
 
 use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
 use larkspur_store::{Error, OsFileSystem};
-use larkspur_sync::{Engine, Freshness};
+use larkspur_sync::{Engine, Freshness, Now};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
 
@@ -55,6 +56,13 @@ pub enum StartError {
     /// The network file names validators, but not the genesis that their signatures are for.
     #[error("the network file names no [genesis]; use the file as `larkspur init` left it")]
     NoGenesis,
+    /// The network file was written later than now, by this much.
+    #[error(
+        "the network file's [epoch] is dated {} from now. Either this machine's clock is behind, or \
+         the file is wrong",
+        crate::units::time(*.0)
+    )]
+    FileFromFuture(Duration),
     /// The store is from before the network was reset, or the network file is.
     #[error(
         "cannot use {0}: it is of another genesis than the network file. If the network was reset, \
@@ -91,6 +99,12 @@ impl Node {
         let has_validators = !network.validators.is_empty() && settings.root_source.is_none();
         if has_validators && network.genesis.is_none() {
             return Err(StartError::NoGenesis);
+        }
+        if let Some(epoch) = network.epoch.filter(|_| has_validators) {
+            let ahead = Duration::from_millis(epoch.timestamp_ms.saturating_sub(Now::unix_ms()));
+            if ahead > config::engine(network, settings).max_age() {
+                return Err(StartError::FileFromFuture(ahead));
+            }
         }
         let addr = settings.listen;
         // Port 0 is never taken. The sockets are bound for good once the store is open.
@@ -157,13 +171,14 @@ impl Node {
             threads: Mutex::default(),
         };
         node.spawn("store-writer", move |shared, _| store_writer::run(&shared, supervisor))?;
-        node.spawn("sync-loop", move |shared, net| sync_loop::run(&shared, &net, engine))?;
+        let trust = node.trust.clone();
+        let saver = node
+            .spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
+        node.spawn("sync-loop", move |shared, net| sync_loop::run(&shared, &net, engine, &saver))?;
         let peers = datadir.peers();
         node.spawn("peers", move |shared, net| {
             known_peers::save_periodically(&peers, &shared, &net)
         })?;
-        let trust = node.trust.clone();
-        node.spawn("validators", move |shared, _| validators::save_periodically(&trust, &shared))?;
         for service in server::threads() {
             let server = node.server.clone();
             node.spawn("server", move |_, net| server.run(service, &net))?;
@@ -178,11 +193,12 @@ impl Node {
         &self,
         name: &str,
         run: impl FnOnce(Arc<Shared>, larkspur_net::NetworkHandle) + Send + 'static,
-    ) -> io::Result<()> {
+    ) -> io::Result<Thread> {
         let (shared, net) = (self.shared.clone(), self.net.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || run(shared, net))?;
+        let handle = thread.thread().clone();
         self.threads.lock().push(thread);
-        Ok(())
+        Ok(handle)
     }
 
     /// Disconnects, writes a last checkpoint, and returns when the store is closed.
@@ -190,10 +206,16 @@ impl Node {
         self.shared.stop();
         self.server.wake_all();
         self.net.stop();
-        for thread in self.threads.lock().drain(..) {
+        let mut threads = self.threads.lock();
+        // The folder may be another node's by the time of a second call.
+        if threads.is_empty() {
+            return;
+        }
+        for thread in threads.drain(..) {
             thread.thread().unpark();
             thread.join().ok();
         }
+        validators::save_at_last(&self.trust, &self.shared);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::atomic::Ordering::SeqCst;
+use std::thread::Thread;
 use std::time::Instant;
 
 use alloy_rlp::Encodable;
@@ -18,8 +19,8 @@ use crate::allocator::keep_memory_between_roots;
 /// processor is full, verifying yields to the writer and to the engine. Serving yields to all three.
 const CHECKER_NICENESS: i32 = 7;
 
-/// Runs the engine until the node stops.
-pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine) {
+/// Runs the engine until the node stops. It wakes the `saver` of the validators for each equivocation.
+pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &Thread) {
     let checkers = ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
     let checkers = checkers.thread_name(|_| "checker".into());
     // On Linux this applies to the calling thread alone.
@@ -32,7 +33,12 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine) {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
         let mut markers = Vec::new();
         let events = batch.filter_map(|input| to_event(input, &mut sync_loop.store, &mut markers));
-        for action in sync_loop.engine.step(shared.now(), events) {
+        let equivocations = shared.chain.equivocation_count();
+        let actions = sync_loop.engine.step(shared.now(), events);
+        if shared.chain.equivocation_count() > equivocations {
+            saver.unpark();
+        }
+        for action in actions {
             sync_loop.act(action);
         }
         drop(markers);

@@ -8,16 +8,14 @@ use tracing::warn;
 use super::shared::Shared;
 use crate::supervisor::Trust;
 
-/// How soon a handover is saved. One that a crash catches before then is fetched again.
+/// How soon a peer's handover is saved. One that a crash catches before then is fetched again.
 const POLL: Duration = Duration::from_millis(200);
 
-/// Saves the history whenever that is due, until the node stops and unparks this thread.
+/// Saves the history whenever that is due, until the node stops. Unparking it makes it look at once.
 pub(super) fn save_periodically(trust: &Trust, shared: &Shared) {
-    let Some(interval) = trust.save_interval() else { return };
+    let slack = trust.save_interval().unwrap_or(Duration::MAX);
     let mut failing = false;
     while !shared.is_stopping() {
-        thread::park_timeout(POLL);
-        let slack = if shared.is_stopping() { Duration::ZERO } else { interval };
         let failure = trust.save(&shared.chain, slack).err();
         if let Some(error) = &failure
             && !failing
@@ -25,5 +23,13 @@ pub(super) fn save_periodically(trust: &Trust, shared: &Shared) {
             warn!("cannot write the history of validators: {error}; it will be tried again");
         }
         failing = failure.is_some();
+        thread::park_timeout(POLL);
+    }
+}
+
+/// Saves all that is known, once the engine has stopped.
+pub(super) fn save_at_last(trust: &Trust, shared: &Shared) {
+    if let Err(error) = trust.save(&shared.chain, Duration::ZERO) {
+        warn!("cannot write the history of validators: {error}");
     }
 }

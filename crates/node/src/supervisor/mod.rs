@@ -21,6 +21,7 @@
 mod access;
 mod folder;
 mod trust;
+mod two_copies;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

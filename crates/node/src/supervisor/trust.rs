@@ -1,8 +1,8 @@
 //! Whose headers a node believes, and the file that keeps what it knows of the validators. With that, a
 //! restart goes on from there and not from a network file that may have expired long ago.
 //!
-//! The file is replaced whole, and has a checksum. If it is lost or damaged, the node starts from its
-//! network file and fetches the handovers again.
+//! The file has [two copies](two_copies), and room for the next handover or proof. If both are lost,
+//! the node starts from its network file and fetches the handovers again.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -10,31 +10,53 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use alloy_primitives::{Bytes, keccak256};
-use larkspur_chain::{Epoch, Network, SignedHeader, ValidatorHistory};
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{Epoch, Equivocation, Network, SignedHeader, ValidatorHistory};
 use larkspur_store::{FileSystem, Store};
 use larkspur_sync::{ChainReader, Rejection, Submission};
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use super::RETRY;
-use crate::datadir::replace_durably;
+use super::{RETRY, two_copies};
 
-/// Between handovers the file is rewritten this many times in a trust period. A crash therefore
-/// shortens the trust by at most that share of it.
+/// Between handovers the file is rewritten this many times in a trust period. After a crash, the
+/// store's own header shows for how much longer the validators were in office.
 const SAVES_PER_PERIOD: u32 = 64;
 
 /// With a pause between them, this many attempts outlast the reset of a disk.
 const READ_ATTEMPTS: u32 = 8;
+
+/// One save can add six headers: a handover, the latest header, a proof and two rivals.
+const SPARE_HEADERS: usize = 8;
+
+/// The most that a saved header takes, by itself and for each validator who signs or is appointed.
+const HEADER_BYTES: usize = 400;
+const BYTES_PER_VALIDATOR: usize = 90;
 
 /// The network as the node trusts it, and the file of its validators.
 pub struct Trust {
     fs: Arc<dyn FileSystem>,
     path: PathBuf,
     network: Arc<Network>,
-    /// The newest epoch that the file has, and whether it has an equivocation.
-    saved: Mutex<(Epoch, bool)>,
+    /// Held while the file is written.
+    writing: Mutex<()>,
+    saved: Mutex<Saved>,
 }
+
+/// How far the file has kept up with the node.
+struct Saved {
+    /// The newest epoch and the proofs that it has.
+    epoch: Epoch,
+    proofs: Proofs,
+    /// Whether it must be written even if there is nothing new. The first save of a run mends a
+    /// damaged copy, makes room, and notes the network file.
+    is_due: bool,
+    /// The proofs that the last save had, whether or not it succeeded.
+    tried_proofs: Proofs,
+}
+
+/// The hashes of the headers that prove two chains, and of the rivals.
+type Proofs = [Option<[B256; 2]>; 2];
 
 impl Trust {
     /// Reads the file at `path`, as far as the `network` file agrees with it. A node that has a root
@@ -47,11 +69,16 @@ impl Trust {
     ) -> (Self, ValidatorHistory) {
         let network =
             Arc::new(if has_root_source { network.without_validators() } else { network });
-        let history = read(&*fs, &path, network.clone()).unwrap_or_else(|error| {
+        let read = read(&*fs, &path, network.clone());
+        // What a failing device hides is not written over without need.
+        let is_due = !read.as_ref().is_err_and(|error| error.raw_os_error().is_some());
+        let history = read.unwrap_or_else(|error| {
             warn!("cannot read {}: {error}; starting from the network file", path.display());
             ValidatorHistory::new(network.clone())
         });
-        (Self { fs, path, network, saved: Mutex::new(summary(&history)) }, history)
+        let (epoch, proofs) = (history.epoch(), proofs(&history));
+        let saved = Mutex::new(Saved { epoch, proofs, is_due, tried_proofs: proofs });
+        (Self { fs, path, network, writing: Mutex::default(), saved }, history)
     }
 
     /// The network file, with only those validators whom the node believes.
@@ -89,27 +116,60 @@ impl Trust {
         Submission::new(header, block).map_err(|why| why.to_string())
     }
 
-    /// The slack with which to [save](Self::save). There is nothing to keep if the validators never change.
+    /// The slack with which to [save](Self::save). Without a trust period there is no trust to renew.
     pub fn save_interval(&self) -> Option<Duration> {
         self.network.trust_period.map(|period| period / SAVES_PER_PERIOD)
     }
 
-    /// Saves the history if there is a new epoch or an equivocation, or if the validators are known
-    /// to have been in office for over `slack` longer than the file says.
+    /// Saves the history if there is a new epoch or a new proof, or if the validators are known to
+    /// have been in office for over `slack` longer than the file says.
     pub fn save(&self, chain: &ChainReader, slack: Duration) -> io::Result<()> {
-        let mut saved = self.saved.lock();
-        let history = chain.validators();
-        let ((old, had_equivocated), (new, equivocated)) = (*saved, summary(&history));
-        let longer = Duration::from_millis(new.timestamp_ms.saturating_sub(old.timestamp_ms));
-        if new.number != old.number || equivocated != had_equivocated || longer > slack {
-            let record = history.to_record();
-            replace_durably(&*self.fs, &self.path, &[&keccak256(&record)[..], &record].concat())?;
-            *saved = (new, equivocated);
+        if !self.needs_saving(&chain.validators(), slack) {
+            return Ok(());
         }
-        if new.number != old.number {
-            info!("the validators have handed over; this is epoch {}", new.number);
+        let _writing = self.writing.lock();
+        let history = chain.validators();
+        if !self.needs_saving(&history, slack) {
+            return Ok(());
+        }
+        let validators = history.current_network().validators.len();
+        let spare_bytes = SPARE_HEADERS * (HEADER_BYTES + validators * BYTES_PER_VALIDATOR);
+        let written = two_copies::write(&*self.fs, &self.path, &history.to_record(), spare_bytes);
+        let (epoch, proofs) = (history.epoch(), proofs(&history));
+        self.saved.lock().tried_proofs = proofs;
+        written?;
+        let saved = Saved { epoch, proofs, is_due: false, tried_proofs: proofs };
+        let old = std::mem::replace(&mut *self.saved.lock(), saved);
+        if epoch.number != old.epoch.number {
+            info!("the validators have handed over; this is epoch {}", epoch.number);
         }
         Ok(())
+    }
+
+    /// Saves the handovers since the network file, if there are any and they are not saved yet.
+    pub fn save_handovers(&self, chain: &ChainReader) -> io::Result<()> {
+        if chain.validators().newest_epoch() == self.network.epoch().number {
+            return Ok(());
+        }
+        self.save(chain, Duration::MAX)
+    }
+
+    /// Whether `chain` has a proof of an equivocation that no save has tried to keep yet.
+    pub fn is_saving_a_proof(&self, chain: &ChainReader) -> bool {
+        proofs(&chain.validators()) != self.saved.lock().tried_proofs
+    }
+
+    fn needs_saving(&self, history: &ValidatorHistory, slack: Duration) -> bool {
+        // The file of a node that trusts no validators is kept for a run in which it does.
+        if self.network.validators.is_empty() {
+            return false;
+        }
+        let (saved, epoch) = (self.saved.lock(), history.epoch());
+        let longer_ms = epoch.timestamp_ms.saturating_sub(saved.epoch.timestamp_ms);
+        saved.is_due
+            || epoch.number != saved.epoch.number
+            || proofs(history) != saved.proofs
+            || Duration::from_millis(longer_ms) > slack
     }
 }
 
@@ -136,22 +196,28 @@ fn read_once(
     path: &Path,
     network: Arc<Network>,
 ) -> io::Result<ValidatorHistory> {
-    let file = match fs.open(path) {
+    if network.validators.is_empty() {
+        return Ok(ValidatorHistory::new(network));
+    }
+    let record = match two_copies::read(fs, path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Ok(ValidatorHistory::new(network));
         }
-        file => file?,
+        record => record?,
     };
-    let mut bytes = vec![0; file.size()? as usize];
-    file.read_at(&mut bytes, 0)?;
-    match bytes.split_at_checked(32) {
-        Some((sum, record)) if keccak256(record) == *sum => {
-            ValidatorHistory::restore(network, record).map_err(io::Error::other)
-        }
-        _ => Err(ErrorKind::InvalidData.into()),
+    let (history, has_set_aside) =
+        ValidatorHistory::restore(network, &record).map_err(io::Error::other)?;
+    if has_set_aside {
+        warn!(
+            "the validators that this node last knew do not follow from this network file, and are \
+             no longer trusted; {} keeps them in case the earlier file is put back",
+            path.display()
+        );
     }
+    Ok(history)
 }
 
-fn summary(history: &ValidatorHistory) -> (Epoch, bool) {
-    (history.epoch(), history.equivocation().is_some())
+fn proofs(history: &ValidatorHistory) -> Proofs {
+    let hashes = |pair: &Equivocation| [pair.first.hash(), pair.second.hash()];
+    [history.equivocation().map(hashes), history.rivals().map(hashes)]
 }

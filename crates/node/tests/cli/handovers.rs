@@ -76,7 +76,10 @@ fn a_damaged_record_of_handovers_is_fetched_again_and_a_file_without_a_period_fo
     joiner.wait_for_block(2);
     joiner.stop();
     let mut record = fs::read(place.path("joiner/validators.rlp")).unwrap();
-    *record.last_mut().unwrap() ^= 1;
+    // The same bit of both copies.
+    for at in [100, record.len() / 2 + 100] {
+        record[at] ^= 1;
+    }
     fs::write(place.path("joiner/validators.rlp"), record).unwrap();
     join(&place, "joiner", "network.toml", &first).wait_for_block(2);
 

@@ -47,6 +47,10 @@ impl FileSystem for OsFileSystem {
         Ok(OsFile::new(fs::File::open(path)?, path))
     }
 
+    fn open_to_overwrite(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(OsFile::new(fs::File::options().read(true).write(true).open(path)?, path))
+    }
+
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         fs::rename(from, to)
     }

@@ -34,6 +34,12 @@ pub trait FileSystem: Send + Sync {
     /// Opens a file for reading and syncing.
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
 
+    /// Opens a file for writing over its bytes, which takes no more room on most file systems. The
+    /// store never does that to its own files.
+    fn open_to_overwrite(&self, _path: &Path) -> io::Result<Arc<dyn File>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Renames a file, and replaces any that has the new name.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
 

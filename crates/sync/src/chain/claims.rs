@@ -8,18 +8,20 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use larkspur_chain::SignedHeader;
+use larkspur_chain::{Header, SignedHeader};
 use larkspur_wire::PeerId;
 
 use super::Handovers;
 
-/// At most one header for each peer.
+/// At most one header for each peer, and two that may prove an equivocation.
 #[derive(Debug, Default)]
 pub(super) struct Claims(BTreeMap<PeerId, Claim>);
 
 #[derive(Debug)]
 struct Claim {
     header: SignedHeader,
+    /// The last two that it sent one after the other and that cannot be in one chain, or none.
+    proof: Vec<SignedHeader>,
     search: Search,
 }
 
@@ -47,11 +49,21 @@ impl Claims {
 
     /// Takes in a newer header from `peer`. A search that is under way goes on.
     pub(super) fn insert(&mut self, peer: PeerId, header: SignedHeader) {
-        let search = match self.0.remove(&peer).map(|claim| claim.search) {
-            Some(Search::Bisecting(epochs)) if !epochs.is_empty() => Search::Bisecting(epochs),
-            _ => Search::Forward,
+        let Some(claim) = self.0.get_mut(&peer) else {
+            self.0.insert(peer, Claim { header, proof: Vec::new(), search: Search::Forward });
+            return;
         };
-        self.0.insert(peer, Claim { header, search });
+        let earlier = std::mem::replace(&mut claim.header, header);
+        if are_in_conflict(&earlier.header, &claim.header.header) {
+            claim.proof = vec![earlier, claim.header.clone()];
+        }
+        if matches!(&claim.search, Search::Bisecting(epochs) if epochs.is_empty()) {
+            claim.search = Search::Forward;
+        }
+    }
+
+    pub(super) fn take_proof(&mut self, peer: PeerId) -> Vec<SignedHeader> {
+        self.0.get_mut(&peer).map(|claim| std::mem::take(&mut claim.proof)).unwrap_or_default()
     }
 
     pub(super) fn remove(&mut self, peer: PeerId) {
@@ -60,7 +72,7 @@ impl Claims {
 
     /// The epoch from which to ask `peer` for handovers, given the epochs that are `trusted`.
     pub(super) fn first_wanted(&self, peer: PeerId, trusted: &RangeInclusive<u64>) -> Option<u64> {
-        let Claim { header, search } = self.0.get(&peer)?;
+        let Claim { header, search, .. } = self.0.get(&peer)?;
         let first = match search {
             Search::Forward => header.header.epoch.checked_sub(1)?.min(*trusted.end()),
             Search::Bisecting(epochs) => {
@@ -83,5 +95,16 @@ impl Claims {
             Handovers::Diverged => start..first,
             Handovers::Verified(same) => first + same.len().max(1) as u64..end,
         });
+    }
+}
+
+/// Whether `second` takes the place of `first`, follows another header of that number, or is of the
+/// epoch that `first` ends. The headers of one message are taken in from the lowest up.
+fn are_in_conflict(first: &Header, second: &Header) -> bool {
+    match second.number.checked_sub(first.number) {
+        None => false,
+        Some(0) => first != second,
+        Some(1) if second.parent != first.hash() => true,
+        Some(_) => first.is_handover() && first.epoch == second.epoch,
     }
 }

@@ -9,8 +9,6 @@ use std::collections::BTreeSet;
 use alloy_primitives::{B256, hex};
 use larkspur_chain::{Equivocation, Header, TrustedHeader};
 
-use super::Freshness;
-
 /// The most equivocating headers that are remembered. It takes the validators' keys to make more.
 const MAX_REMEMBERED: usize = 1024;
 
@@ -21,8 +19,6 @@ pub struct Equivocations {
     seen: BTreeSet<(u64, B256)>,
     count: u64,
     latest: Option<Equivocation>,
-    /// The latest in which both headers were fresh.
-    live: Option<Equivocation>,
 }
 
 impl Equivocations {
@@ -40,19 +36,8 @@ impl Equivocations {
         !self.seen.is_empty() && self.seen.contains(&(header.number, header.hash()))
     }
 
-    /// An equivocation between two headers that were both fresh, for as long as either still is.
-    pub(super) fn live(&self, freshness: Freshness, unix_ms: u64) -> Option<&Equivocation> {
-        let is_fresh = |header: &Header| freshness.admits(header, unix_ms);
-        self.live.as_ref().filter(|it| is_fresh(&it.first) || is_fresh(&it.second))
-    }
-
     /// Records an equivocation, and returns whether it is a new one.
-    pub(super) fn add(
-        &mut self,
-        equivocation: &Equivocation,
-        freshness: Freshness,
-        unix_ms: u64,
-    ) -> bool {
+    pub(super) fn add(&mut self, equivocation: &Equivocation) -> bool {
         let Equivocation { first, second } = equivocation;
         if self.contains(first) && self.contains(second) {
             return false;
@@ -63,9 +48,6 @@ impl Equivocations {
         self.seen.extend([first, second].map(|header| (header.number, header.hash())));
         self.count += 1;
         self.latest = Some(equivocation.clone());
-        if freshness.admits(first, unix_ms) && freshness.admits(second, unix_ms) {
-            self.live = Some(equivocation.clone());
-        }
         let evidence =
             |header: &TrustedHeader| hex::encode_prefixed(alloy_rlp::encode(header.signed()));
         tracing::error!(
@@ -83,11 +65,7 @@ impl Equivocations {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
-
-    const FRESHNESS: Freshness = Freshness(Duration::from_millis(10));
 
     /// A header of number zero, which is made at this time.
     fn header(timestamp_ms: u64) -> TrustedHeader {
@@ -100,22 +78,11 @@ mod tests {
     }
 
     #[test]
-    fn an_equivocation_of_two_fresh_headers_is_live_until_both_are_stale() {
-        for equivocation in [between(100, 105), between(105, 100)] {
-            let mut seen = Equivocations::default();
-            seen.add(&equivocation, FRESHNESS, 105);
-            assert_eq!(seen.live(FRESHNESS, 115), Some(&equivocation));
-            assert_eq!(seen.live(FRESHNESS, 116), None);
-        }
-    }
-
-    #[test]
-    fn an_equivocation_with_a_stale_header_is_counted_and_is_not_live() {
+    fn an_equivocation_with_a_stale_header_is_counted() {
         for equivocation in [between(50, 100), between(100, 50)] {
             let mut seen = Equivocations::default();
-            seen.add(&equivocation, FRESHNESS, 100);
+            seen.add(&equivocation);
             assert_eq!((seen.count(), seen.latest()), (1, Some(&equivocation)));
-            assert_eq!(seen.live(FRESHNESS, 100), None);
         }
     }
 
@@ -123,7 +90,7 @@ mod tests {
     fn an_equivocation_is_new_unless_both_of_its_headers_have_been_seen_in_one() {
         let mut seen = Equivocations::default();
         let are_new = [(1, 2), (2, 1), (1, 3), (2, 3)]
-            .map(|(first_ms, second_ms)| seen.add(&between(first_ms, second_ms), FRESHNESS, 0));
+            .map(|(first_ms, second_ms)| seen.add(&between(first_ms, second_ms)));
         assert_eq!(are_new, [true, false, true, false]);
     }
 }

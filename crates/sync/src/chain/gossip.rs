@@ -184,9 +184,7 @@ impl Announcer {
         &self,
         equivocation: &Equivocation,
     ) -> impl Iterator<Item = (PeerId, Raw)> {
-        let headers =
-            [&equivocation.first, &equivocation.second].map(|header| header.signed().clone());
-        let raw = Gossip::Headers(headers.into()).encode();
+        let raw = proof_message(equivocation);
         self.listeners.keys().map(move |peer| (*peer, raw.clone()))
     }
 
@@ -290,6 +288,12 @@ struct InLine {
     is_follower: bool,
     dialled: bool,
     is_overdue: bool,
+}
+
+/// The message that shows a peer both headers of an equivocation.
+pub(crate) fn proof_message(equivocation: &Equivocation) -> Raw {
+    let headers = [&equivocation.first, &equivocation.second].map(|header| header.signed().clone());
+    Gossip::Headers(headers.into()).encode()
 }
 
 /// About how long we take to send a block of `bytes`.

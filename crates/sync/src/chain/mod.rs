@@ -8,6 +8,7 @@ mod fetcher;
 mod freshness;
 mod gossip;
 mod headers;
+mod proofs;
 mod reader;
 
 use std::time::Duration;
@@ -24,7 +25,7 @@ use self::claims::Claims;
 pub use self::equivocations::Equivocations;
 pub(crate) use self::fetcher::Fetcher;
 pub use self::freshness::Freshness;
-pub(crate) use self::gossip::{Announcer, Offer};
+pub(crate) use self::gossip::{Announcer, Offer, proof_message};
 pub(crate) use self::headers::Headers;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
@@ -79,7 +80,7 @@ impl Chain {
         let headers = Headers::new(config.network.retained_roots, freshness);
         let mut equivocations = Equivocations::default();
         if let Some(equivocation) = validators.equivocation() {
-            equivocations.add(equivocation, freshness, 0);
+            equivocations.add(equivocation);
         }
         let known = Snapshot { headers, validators, equivocations, unix_ms: 0 };
         Self {
@@ -160,12 +161,10 @@ impl Chain {
             && oldest_epoch.is_some_and(|oldest| oldest <= self.least_epoch(number))
     }
 
-    pub(crate) fn take_equivocations(&mut self) -> Vec<Equivocation> {
-        std::mem::take(&mut self.unannounced)
-    }
-
     pub(crate) fn set_time(&mut self, clock: &Clock) {
         self.known.unix_ms = clock.unix_ms();
+        self.reader.publish_time(self.known.unix_ms);
+        self.count_saved_rivals();
     }
 
     /// Notes where a store stands that has just been opened.
@@ -178,6 +177,7 @@ impl Chain {
             if self.known.validators.follows_from_file(&base) {
                 self.check_for_equivocation(&base);
             }
+            self.known.validators.recall(&base, self.known.unix_ms);
             self.recover_handover(&base);
             self.reader.publish(self.known.clone());
             self.resumed = Some(base);
@@ -219,7 +219,9 @@ impl Chain {
         signed: SignedHeader,
     ) -> Result<(), Untrusted> {
         let Snapshot { headers, validators, equivocations, unix_ms } = &self.known;
-        if !headers.is_news(&signed.header, *unix_ms) || equivocations.contains(&signed.header) {
+        let header = &signed.header;
+        let is_news = headers.is_news(header, *unix_ms) || self.may_show_two_chains(header);
+        if !is_news || equivocations.contains(header) {
             return Ok(());
         }
         match validators.verify(signed.clone(), *unix_ms) {
@@ -267,7 +269,11 @@ impl Chain {
 
     /// Notes what a signed header shows of the validators, and returns whether it may be kept.
     fn admit(&mut self, header: &TrustedHeader) -> bool {
+        let epoch = self.known.validators.newest_epoch();
         let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
+        if self.known.validators.newest_epoch() > epoch {
+            self.check_against_handovers();
+        }
         match self.known.validators.equivocation().cloned() {
             Some(equivocation) => self.on_equivocation(equivocation),
             None if is_trusted => self.check_for_equivocation(header),
@@ -290,12 +296,6 @@ impl Chain {
         let resumed = self.resumed.iter().filter(|it| self.known.validators.follows_from_file(it));
         if let Some(first) = near.chain(resumed).find(is_conflicting).cloned() {
             self.on_equivocation(Equivocation { first, second: header.clone() });
-        }
-    }
-
-    fn on_equivocation(&mut self, equivocation: Equivocation) {
-        if self.known.equivocations.add(&equivocation, self.freshness, self.known.unix_ms) {
-            self.unannounced.push(equivocation);
         }
     }
 
@@ -330,8 +330,10 @@ impl Chain {
                 )
             };
             if let Some(signed) = self.claims.header(peer).filter(|it| !is_unknown(it)).cloned() {
+                let proof = self.claims.take_proof(peer);
                 self.claims.remove(peer);
-                if let Err(lie) = self.on_announced(peer, signed) {
+                let mut headers = proof.into_iter().chain([signed]);
+                if let Err(lie) = headers.try_for_each(|signed| self.on_announced(peer, signed)) {
                     liars.push((peer, lie));
                 }
             }

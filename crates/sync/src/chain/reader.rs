@@ -46,6 +46,10 @@ impl ChainReader {
         *self.snapshot.write() = snapshot;
     }
 
+    pub(super) fn publish_time(&self, unix_ms: u64) {
+        self.snapshot.write().unix_ms = unix_ms;
+    }
+
     /// The answer to a request for blocks or handovers. Other requests are the store's to answer.
     pub fn answer(&self, request: &Request) -> Option<Response> {
         match *request {
@@ -74,7 +78,7 @@ impl ChainReader {
         self.snapshot.read().validators.clone()
     }
 
-    /// The same, and the engine's wall clock when it last took in a header.
+    /// The same, and the engine's wall clock at its last step.
     pub(crate) fn validators_with_time(&self) -> (ValidatorHistory, u64) {
         let snapshot = self.snapshot.read();
         (snapshot.validators.clone(), snapshot.unix_ms)
@@ -102,10 +106,15 @@ impl ChainReader {
         self.snapshot.read().equivocations.clone()
     }
 
+    /// How many they are.
+    pub fn equivocation_count(&self) -> u64 {
+        self.snapshot.read().equivocations.count()
+    }
+
     /// What keeps the node from trusting any root at `unix_ms`, if anything does.
     pub fn distrust(&self, unix_ms: u64) -> Option<Distrust> {
         let snapshot = self.snapshot.read();
-        let live = || snapshot.equivocations.live(self.freshness, unix_ms).cloned();
+        let live = || snapshot.validators.fresh_rivals(unix_ms, self.freshness.0).cloned();
         snapshot.validators.distrust(unix_ms).or_else(|| live().map(Distrust::Equivocated))
     }
 

@@ -264,6 +264,10 @@ impl FileSystem for SimFs {
         self.call(Call::Read, |state| Ok(state.open(self, state.disk.file_at(path)?, false)))
     }
 
+    fn open_to_overwrite(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        self.call(Call::Read, |state| Ok(state.open(self, state.disk.file_at(path)?, true)))
+    }
+
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.call(Call::Name, |State { disk, .. }| {
             disk.node(from)

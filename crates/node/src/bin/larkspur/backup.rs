@@ -69,12 +69,19 @@ fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
 
 /// With the handovers, a node that starts from the backup does not need a current network file.
 fn copy_validators(from: &DataDir, to: &DataDir) -> io::Result<()> {
-    match fs::copy(from.validators(), to.validators()) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        Err(error) => Err(error),
-        Ok(_) => {
-            fs::File::open(to.validators())?.sync_all()?;
-            sync_name(&to.validators())
+    let mut bytes = match fs::read(from.validators()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        read => read?,
+    };
+    // A running node writes over the file now and then, so it is read until it stands still.
+    loop {
+        let again = fs::read(from.validators())?;
+        if again == bytes {
+            break;
         }
+        bytes = again;
     }
+    fs::write(to.validators(), bytes)?;
+    fs::File::open(to.validators())?.sync_all()?;
+    sync_name(&to.validators())
 }

@@ -3,10 +3,14 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use larkspur::CallError;
 use serde_json::json;
 
 use crate::block::{BlockFile, read_json};
 use crate::client::Target;
+
+const NO_ANSWER: &str =
+    "it is not known whether the node took the block; submit the same one again";
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -20,6 +24,10 @@ pub(crate) struct Args {
 
 pub(crate) fn main(args: &Args) -> Result<()> {
     let BlockFile { header, block } = read_json(&args.file)?;
-    let hash = args.node.client()?.call("larkspur_submitBlock", json!([header, block]))?;
+    let answer = args.node.client()?.call("larkspur_submitBlock", json!([header, block]));
+    let hash = answer.map_err(|error| {
+        // The node's own answers say what became of the block.
+        if error.is::<CallError>() { error.context(NO_ANSWER) } else { error }
+    })?;
     crate::print(format!("the node took block {}\n", hash.as_str().unwrap_or_default()))
 }

@@ -14,7 +14,7 @@ pub(super) fn submit_block(site: &Site, params: &mut Params) -> Result<Value, Er
     let header: SignedHeader = alloy_rlp::decode_exact(header)
         .map_err(|error| Error::Params(format!("the header is no signed header: {error}")))?;
     let hash = header.header.hash();
-    site.node.submit(header, block).map_err(Error::Refused)?;
+    site.node.submit(header, block)?;
     Ok(json!(hash))
 }
 

@@ -5,8 +5,8 @@ use jsonrpsee::types::error::{
     INTERNAL_ERROR_CODE, INVALID_PARAMS_CODE, METHOD_NOT_FOUND_CODE, OVERSIZED_RESPONSE_CODE,
 };
 
-use crate::Reason;
 use crate::source_client::SourceError;
+use crate::{Reason, SubmitError};
 
 #[derive(Debug, thiserror::Error)]
 pub(in crate::http) enum Error {
@@ -19,8 +19,8 @@ pub(in crate::http) enum Error {
     // Clients know go-ethereum's words and code for this, and then install the filter again.
     #[error("filter not found")]
     NoFilter,
-    #[error("refused: {0}")]
-    Refused(String),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
     #[error("this node's store failed: {0}")]
     Store(#[from] larkspur_store::Error),
     #[error("this comes from the root source, which {0}")]
@@ -47,7 +47,8 @@ impl Error {
             Self::Params(_) | Self::NoFilter => "bad_params",
             Self::Syncing(_) => "syncing",
             Self::NotHeld { .. } | Self::NoTransactions(_) => "not_held",
-            Self::Refused(_) => "refused",
+            Self::Submit(SubmitError::Refused(_)) => "refused",
+            Self::Submit(SubmitError::Undecided(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
             Self::NoExecution | Self::NeedsWebSocket | Self::NotANode => "unsupported",
         }
@@ -63,7 +64,9 @@ impl From<Error> for ErrorObjectOwned {
             Error::NotHeld { .. } | Error::NoTransactions(_) => -32001,
             Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
             Error::Syncing(_) => -32002,
-            Error::Refused(_) => -32003,
+            Error::Submit(SubmitError::Refused(_)) => -32003,
+            // That list has no code for this.
+            Error::Submit(SubmitError::Undecided(_)) => -32020,
             Error::Store(_) | Error::RootSource(_) | Error::Interrupted => INTERNAL_ERROR_CODE,
             Error::NoExecution | Error::NeedsWebSocket | Error::NotANode => METHOD_NOT_FOUND_CODE,
         };

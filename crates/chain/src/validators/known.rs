@@ -1,0 +1,159 @@
+//! One line of validators: a first set, which some network file named, and the handovers since.
+
+use std::sync::Arc;
+
+use alloy_primitives::{Address, B256, keccak256};
+use alloy_rlp::{RlpDecodable, RlpEncodable};
+
+use crate::{Equivocation, Network, TrustedHeader, validators_hash};
+
+/// The most network files that a history remembers having been used under.
+const MAX_FILES: usize = 64;
+
+/// What a node knows of one line of validators, and keeps on its disk.
+#[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
+#[rlp(trailing)]
+pub(super) struct Known {
+    pub genesis: B256,
+    /// The network files that it was used under. That shows its descent from such a file when the
+    /// handovers in between have been forgotten.
+    files: Arc<Vec<File>>,
+    /// The oldest set: its epoch, the hash of the handover that appointed it, and its members.
+    pub first_epoch: u64,
+    pub first_handover: B256,
+    pub first_validators: Arc<Vec<Address>>,
+    /// A time by which that set had taken office.
+    pub first_since_ms: u64,
+    /// The handover that ended each epoch from the first on.
+    pub handovers: Arc<Vec<TrustedHeader>>,
+    /// For each of those, the latest time at which its signers are known to have been in office.
+    pub retired_ms: Arc<Vec<u64>>,
+    /// The latest time at which headers show the newest set to have been in office.
+    pub seen_ms: u64,
+    /// The latest header that the newest set has signed, by its time.
+    pub latest: Option<TrustedHeader>,
+    /// The proof of two chains.
+    pub equivocation: Option<Equivocation>,
+    /// The latest two headers that contradict each other and were both fresh.
+    pub rivals: Option<Equivocation>,
+}
+
+impl Known {
+    /// Only the validators in the network file.
+    pub(super) fn new(network: &Network) -> Self {
+        let epoch = network.epoch();
+        Self {
+            genesis: network.genesis_hash(),
+            files: Arc::new(vec![File::of(network)]),
+            first_epoch: epoch.number,
+            first_handover: epoch.handover,
+            first_validators: Arc::new(network.validators.clone()),
+            first_since_ms: epoch.timestamp_ms,
+            handovers: Arc::default(),
+            retired_ms: Arc::default(),
+            seen_ms: 0,
+            latest: None,
+            equivocation: None,
+            rivals: None,
+        }
+    }
+
+    /// Whether it counts under this network file: it is proven to descend from the file, and the file
+    /// does not show validators in office whom it has as retired.
+    pub(super) fn follows_from(&self, network: &Network) -> bool {
+        let file = network.epoch();
+        let (descends, retired_ms) = match self.validators(file.number) {
+            Some((handover, validators)) => {
+                let is_same =
+                    handover == file.handover && sorted(validators) == sorted(&network.validators);
+                (is_same, self.retired_ms(file.number))
+            }
+            None => {
+                let trusts = File::of(network).trusts;
+                (self.files.iter().any(|used| used.trusts == trusts), Some(self.first_since_ms))
+            }
+        };
+        let is_overruled = retired_ms.is_some_and(|retired_ms| retired_ms < file.timestamp_ms);
+        // Only a file from a later epoch ends a proof. One from the same epoch may be from the false
+        // chain.
+        let has_proof = self.proves_equivocation_since(file.number);
+        self.genesis == network.genesis_hash() && descends && (has_proof || !is_overruled)
+    }
+
+    pub(super) fn was_used_under(&self, network: &Network) -> bool {
+        self.files.contains(&File::of(network))
+    }
+
+    /// Whether it has a proof against the validators of `epoch` or of a later one.
+    pub(super) fn proves_equivocation_since(&self, epoch: u64) -> bool {
+        self.equivocation.as_ref().is_some_and(|proof| proof.first.epoch >= epoch)
+    }
+
+    /// Goes on under a network file that it follows from.
+    pub(super) fn put_under(&mut self, network: &Network) {
+        let (file, files) = (File::of(network), Arc::make_mut(&mut self.files));
+        if !files.contains(&file) {
+            files.push(file);
+        }
+        // The first stays, as the likeliest to be put back.
+        if files.len() > MAX_FILES {
+            files.remove(1);
+        }
+        let is_before_file = |pair: &mut Equivocation| {
+            pair.first.epoch.min(pair.second.epoch) < network.epoch().number
+        };
+        self.equivocation.take_if(is_before_file);
+        self.rivals.take_if(is_before_file);
+    }
+
+    pub(super) fn newest_epoch(&self) -> u64 {
+        self.first_epoch + self.handovers.len() as u64
+    }
+
+    pub(super) fn index(&self, epoch: u64) -> Option<usize> {
+        epoch.checked_sub(self.first_epoch)?.try_into().ok()
+    }
+
+    /// The handover that ended `epoch`.
+    pub(super) fn end_of(&self, epoch: u64) -> Option<&TrustedHeader> {
+        self.handovers.get(self.index(epoch)?)
+    }
+
+    /// The latest time at which the validators of `epoch` were in office, if they have retired.
+    pub(super) fn retired_ms(&self, epoch: u64) -> Option<u64> {
+        self.retired_ms.get(self.index(epoch)?).copied()
+    }
+
+    /// The hash of the handover that began `epoch`, and the validators that it appointed.
+    pub(super) fn validators(&self, epoch: u64) -> Option<(B256, &Vec<Address>)> {
+        if epoch == self.first_epoch {
+            return Some((self.first_handover, &self.first_validators));
+        }
+        let handover = self.end_of(epoch.checked_sub(1)?)?;
+        Some((handover.hash(), &handover.signed().next_validators))
+    }
+}
+
+/// What tells one network file from another.
+#[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
+struct File {
+    /// The hash of its epoch's number and handover, and of its validators.
+    trusts: B256,
+    timestamp_ms: u64,
+}
+
+impl File {
+    fn of(network: &Network) -> Self {
+        let epoch = network.epoch();
+        let validators = validators_hash(&sorted(&network.validators));
+        let bytes = [&epoch.number.to_be_bytes()[..], &epoch.handover[..], &validators[..]];
+        Self { trusts: keccak256(bytes.concat()), timestamp_ms: epoch.timestamp_ms }
+    }
+}
+
+/// The order in which a file lists its validators means nothing.
+fn sorted(validators: &[Address]) -> Vec<Address> {
+    let mut sorted = validators.to_vec();
+    sorted.sort();
+    sorted
+}

@@ -1,0 +1,73 @@
+//! What a node keeps of the validators from one run to the next, under whatever network files.
+//!
+//! A saved history counts only if it is proven to descend from the present file. Any other is set
+//! aside, and not thrown away: the present file may be the wrong one, and no peer may have those
+//! handovers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Known, ValidatorHistory};
+use crate::{Header, Network};
+
+/// The most histories that are set aside. It takes another network file to make one more.
+const MAX_SET_ASIDE: usize = 8;
+
+impl ValidatorHistory {
+    /// What to keep on our own disk, for [`Self::restore`].
+    pub fn to_record(&self) -> Vec<u8> {
+        let histories = std::iter::once(&self.known).chain(&*self.set_aside);
+        alloy_rlp::encode(Vec::from_iter(histories.cloned()))
+    }
+
+    /// Goes on from a record of an earlier run, with the history in it that follows from the network
+    /// file. Also returns whether that run's own history has been set aside.
+    pub fn restore(network: Arc<Network>, record: &[u8]) -> alloy_rlp::Result<(Self, bool)> {
+        let mut histories = alloy_rlp::decode_exact::<Vec<Known>>(record)?;
+        let usable = (0..histories.len()).filter(|at| histories[*at].follows_from(&network));
+        // Of equals the last is chosen, so the most recently used must come last.
+        let chosen = usable.rev().max_by_key(|at| {
+            let known = &histories[*at];
+            let has_proof = known.proves_equivocation_since(network.epoch().number);
+            (has_proof, known.was_used_under(&network), known.newest_epoch())
+        });
+        let mut known = match chosen {
+            Some(at) => histories.remove(at),
+            None => Known::new(&network),
+        };
+        known.put_under(&network);
+        if histories.len() > MAX_SET_ASIDE {
+            let is_bare =
+                |known: &Known| known.handovers.is_empty() && known.equivocation.is_none();
+            histories.remove(histories.iter().rposition(is_bare).unwrap_or(MAX_SET_ASIDE));
+        }
+        Ok((Self { network, known, set_aside: Arc::new(histories) }, chosen != Some(0)))
+    }
+
+    /// Whether `header` is of an epoch that only a history which is set aside has.
+    pub(super) fn is_set_aside(&self, header: &Header) -> bool {
+        let has_its_epoch = |known: &Known| {
+            known.validators(header.epoch).is_some_and(|(handover, _)| handover == header.handover)
+        };
+        header.epoch > self.newest_epoch() && self.set_aside.iter().any(has_its_epoch)
+    }
+
+    /// Takes what the histories that are set aside know of the set that was just appointed, and of
+    /// its heirs. That handover has proven their descent.
+    pub(super) fn take_up_set_aside(&mut self, now_ms: u64, drift: Duration) {
+        for other in &*self.set_aside.clone() {
+            for epoch in self.newest_epoch()..=other.newest_epoch() {
+                if other.validators(epoch) != self.known.validators(epoch) {
+                    break;
+                }
+                if other.equivocation.as_ref().is_some_and(|proof| proof.first.epoch == epoch) {
+                    self.known.equivocation = other.equivocation.clone();
+                    return;
+                }
+                if let Some(handover) = other.end_of(epoch) {
+                    self.record_of_newest(handover, now_ms, drift);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Finding, keeping and passing on the proof that validators have signed two chains.
+//!
+//! A proof that stops this node's reads is shown to every peer, whenever that connects, and a proof
+//! that a peer shows counts however old its headers are.
+
+use larkspur_chain::{Equivocation, Header};
+
+use super::Chain;
+
+impl Chain {
+    /// The proofs that keep this node from answering reads.
+    pub(crate) fn proofs(&self) -> impl Iterator<Item = &Equivocation> {
+        let validators = &self.known.validators;
+        let rivals = validators.fresh_rivals(self.known.unix_ms, self.freshness.0);
+        validators.equivocation().into_iter().chain(rivals)
+    }
+
+    pub(crate) fn take_equivocations(&mut self) -> Vec<Equivocation> {
+        std::mem::take(&mut self.unannounced)
+    }
+
+    pub(super) fn on_equivocation(&mut self, equivocation: Equivocation) {
+        if self.known.equivocations.add(&equivocation) {
+            self.known.validators.record_rivals(
+                &equivocation,
+                self.known.unix_ms,
+                self.freshness.0,
+            );
+            self.unannounced.push(equivocation);
+        }
+    }
+
+    /// Counts the rivals that an earlier run has saved, if they are still fresh.
+    pub(super) fn count_saved_rivals(&mut self) {
+        let rivals = self.known.validators.fresh_rivals(self.known.unix_ms, self.freshness.0);
+        if rivals.is_some_and(|rivals| self.known.equivocations.add(rivals)) {
+            self.reader.publish(self.known.clone());
+        }
+    }
+
+    /// Whether `header` is worth checking even if it is too old to be of any other use.
+    pub(super) fn may_show_two_chains(&self, header: &Header) -> bool {
+        let (validators, head) = (&self.known.validators, self.headers().newest());
+        let ends_our_epoch = header.is_handover()
+            && header.epoch == validators.newest_epoch()
+            && head.is_some_and(|head| header.number < head.number);
+        ends_our_epoch
+            || header.epoch > validators.newest_epoch()
+            || validators.conflicts_with_a_handover(header)
+    }
+
+    /// Checks the headers that were taken in before a handover that has just become known. Any of
+    /// them may be read from, and may be past that handover.
+    pub(super) fn check_against_handovers(&mut self) {
+        let known = &mut self.known;
+        for header in known.headers.window().filter(|header| header.is_signed()) {
+            if known.validators.conflicts_with_a_handover(header) {
+                known.validators.record(header, known.unix_ms, self.freshness.0);
+            }
+        }
+    }
+}
