@@ -1,6 +1,6 @@
 # Eight nodes to a machine, at the full state and rate of change
 
-**Status: stands.** It is a record of runs, at the commits that it names.
+**Status: stands,** but an overloaded network [now recovers](bug-network-stays-behind.md). It is a record of runs, at the commits that it names.
 
 **Problem.** The full state, the full rate of change and many nodes to a machine had never been in one run, and on one-core machines the slowest join had taken
 1.45 to 1.63 times a plain copy. [The machines, and the results](../docs/results/scale.md).

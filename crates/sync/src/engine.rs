@@ -16,6 +16,7 @@ use crate::phase::{Context, Submissions, Syncer};
 use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
 use crate::task::{Assignment, Task};
+use crate::writer_load::WriterLoad;
 
 /// A complete node looks for more peers when its newest header is this many root intervals old, or
 /// when it has waited as long for its next block.
@@ -24,6 +25,9 @@ pub(crate) const QUIET_ROOTS: u32 = 3;
 /// The longest between two steps. What is due by the clock alone, such as a lazy announcement or
 /// looking for more peers, can be late by this much.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(1);
+
+/// While only the writer has work, steps take time from it. So few are enough to save waiting blocks in time.
+const STEPS_IN_CHECKPOINT_INTERVAL: u32 = 8;
 
 /// Takes a store from wherever it is to the network's newest root, and keeps it there.
 #[derive(Debug)]
@@ -39,6 +43,7 @@ pub struct Engine {
     /// Blocks that were submitted while it was not.
     early_submissions: Submissions,
     recorder: Recorder,
+    writer_load: WriterLoad,
     /// What the caller was last told of our need for peers.
     needs_peers: Option<bool>,
     /// What the current step will return.
@@ -63,6 +68,7 @@ impl Engine {
             syncer: None,
             early_submissions: Submissions::default(),
             recorder: Recorder::default(),
+            writer_load: WriterLoad::default(),
             needs_peers: None,
             actions: Vec::new(),
             config,
@@ -85,6 +91,8 @@ impl Engine {
     pub fn step(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
         let passed = self.clock.advance(now);
         self.recorder.on_time_passed(passed, self.syncer.as_ref().map(Syncer::snap));
+        let was_applying = self.syncer.as_ref().is_some_and(Syncer::is_applying_blocks);
+        self.writer_load.on_time_passed(passed, was_applying);
         self.chain.set_time(&self.clock);
         for event in events {
             self.handle(event);
@@ -99,10 +107,22 @@ impl Engine {
             self.run_pipeline();
         }
         self.review_peers();
-        let is_idle = !self.has_work() && !self.announcer.has_line();
-        let idle_time = MAX_IDLE_TIME.min(self.config.network.root_interval / 2);
-        self.clock.set_idle_time(if is_idle { idle_time } else { Duration::ZERO });
+        self.clock.set_idle_time(self.idle_time());
         std::mem::take(&mut self.actions)
+    }
+
+    /// For how long nothing is due by the clock.
+    fn idle_time(&self) -> Duration {
+        let longest = MAX_IDLE_TIME.min(self.config.network.root_interval / 2);
+        if self.announcer.has_line() {
+            Duration::ZERO
+        } else if !self.has_work() {
+            longest
+        } else if self.writer_load.is_the_limit() && self.requests.is_empty() {
+            longest.min(self.config.checkpoint_interval / STEPS_IN_CHECKPOINT_INTERVAL)
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// How long after the last step the next is due, if nothing happens. A node that follows spends
@@ -430,8 +450,8 @@ impl Engine {
         let oldest_fresh_ms =
             self.clock.unix_ms().saturating_sub(self.config.max_age().as_millis() as u64);
         let is_stale = syncer.base().is_some_and(|base| base.timestamp_ms < oldest_fresh_ms);
-        let needs_peers =
-            !complete || is_stale || waited > self.config.network.root_interval * QUIET_ROOTS;
+        let is_behind = is_stale || waited > self.config.network.root_interval * QUIET_ROOTS;
+        let needs_peers = !complete || (is_behind && !self.writer_load.is_the_limit());
         if self.needs_peers.replace(needs_peers) != Some(needs_peers) {
             self.actions.push(Action::NeedPeers(needs_peers));
         }

@@ -38,6 +38,7 @@ mod report;
 mod requests;
 mod snap;
 mod task;
+mod writer_load;
 
 pub use chain::{ChainReader, Equivocations, Freshness};
 pub use clock::{Now, TICK};

@@ -47,6 +47,9 @@ pub(crate) struct Fetcher {
     lookahead_bytes: usize,
     max_patience: Duration,
     wanted: Range<u64>,
+    /// Those of them that have not come. A node that is behind has most, and looks here for every peer
+    /// at every step.
+    lacking: Vec<u64>,
     /// The numbers that some peer is counted on to send.
     asked: BTreeSet<u64>,
     block_bytes: Ewma,
@@ -65,6 +68,7 @@ impl Fetcher {
             lookahead_bytes: config.block_lookahead_bytes(),
             max_patience: config.network.root_interval.mul_f64(MAX_PATIENCE_SHARE),
             wanted: 0..0,
+            lacking: Vec::new(),
             asked: BTreeSet::new(),
             block_bytes: Ewma::default(),
             asked_epochs: BTreeMap::new(),
@@ -85,6 +89,7 @@ impl Fetcher {
         let (next, oldest) = (numbers.start, chain.headers().oldest_number());
         self.blocks.trim(oldest, next, self.max_bytes);
         self.wanted = next..next;
+        self.lacking.clear();
         let Some(newest) = chain.headers().newest() else { return };
         if next < oldest || !chain.can_check_block(next) {
             return;
@@ -96,6 +101,9 @@ impl Fetcher {
                 break;
             }
             self.wanted.end = number + 1;
+            if !self.blocks.contains(number) {
+                self.lacking.push(number);
+            }
         }
     }
 
@@ -142,7 +150,7 @@ impl Fetcher {
                 && !self.asked.contains(number)
                 && !self.blocks.contains(*number)
         };
-        let first = self.wanted.clone().find(is_free)?;
+        let first = self.lacking.iter().copied().find(is_free)?;
         let (mut numbers, mut bytes, mut largest) = (first..first, 0, 0);
         for number in (first..self.wanted.end).take(MAX_BLOCKS).take_while(is_free) {
             let size = self.size(number);

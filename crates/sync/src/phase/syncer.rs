@@ -161,6 +161,11 @@ impl Syncer {
         matches!(self.mode, Mode::Complete(_) | Mode::Committing { .. })
     }
 
+    /// Whether blocks are being applied to a complete store.
+    pub(crate) fn is_applying_blocks(&self) -> bool {
+        matches!(self.mode, Mode::Committing { from: Some(_) })
+    }
+
     /// Whether the store is complete at `header`, and no submitted block is waiting.
     pub(crate) fn is_at(&self, header: &TrustedHeader) -> bool {
         matches!(&self.mode, Mode::Complete(head) if head.hash() == header.hash())

@@ -267,3 +267,43 @@ fn a_peer_that_has_overdrawn_its_allowance_is_not_asked_for_the_blocks_that_it_o
     assert!(!joiner.has_judged(Reputation::Liar));
     assert_eq!(joiner.withheld.len(), 0);
 }
+
+/// A node that has been away for `blocks` blocks, all of which its peers offer.
+fn back_after(blocks: usize) -> (Chain, Joiner) {
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.unix_ms = 20 * chain.network.root_interval.as_millis() as u64;
+    (0..blocks).for_each(|_| chain.change_every(100));
+    chain.window = 0..=blocks as u64;
+    (chain, joiner)
+}
+
+#[test]
+fn a_node_that_is_behind_asks_for_more_peers_only_while_it_is_not_waiting_for_its_own_writer() {
+    let (chain, mut joiner) = back_after(3);
+    joiner.disk_stalled = true;
+    joiner.turn(&chain, |_| true);
+    assert!(joiner.needs_peers);
+    joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+    assert!(!joiner.needs_peers);
+    assert!(joiner.engine.next_step_in() > larkspur_sync::TICK, "it has nothing to do");
+
+    joiner.disk_stalled = false;
+    joiner.finish(&chain);
+    joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+    assert!(joiner.needs_peers, "its root is still stale");
+}
+
+#[test]
+fn peers_that_feed_a_stale_node_one_block_at_a_time_do_not_keep_it_from_looking_for_others() {
+    let (mut chain, mut joiner) = back_after(0);
+    for _ in 0..10 {
+        chain.change_every(100);
+        for disk_stalled in [true, false] {
+            joiner.disk_stalled = disk_stalled;
+            joiner.run_for(&chain, Duration::from_millis(500), |_| true);
+            assert!(joiner.needs_peers);
+        }
+    }
+}

@@ -6,7 +6,7 @@ use super::InjectedFault;
 use crate::chain::Entry;
 
 /// A joiner fails the run if it is unready for this long while an honest peer is ready.
-const MAX_UNREADY_MS: u64 = 30_000;
+pub(super) const MAX_UNREADY_MS: u64 = 30_000;
 
 /// A time through which every look at a node showed the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

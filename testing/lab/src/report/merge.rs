@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
-use super::following::{Following, lag};
+use super::following::{Following, MAX_UNREADY_MS, lag};
 use super::{
     Audit, CopyFigures, Fault, FaultEffect, InjectedFault, Joiner, Part, Peer, Record, Report,
     Spread,
@@ -295,7 +295,30 @@ impl<'a> Run<'a> {
                 member.name
             ))
         });
-        missing.chain(short).chain(crashes).chain(joiners).chain(unready).collect()
+        missing
+            .chain(short)
+            .chain(crashes)
+            .chain(joiners)
+            .chain(unready)
+            .chain(self.lost_peers())
+            .collect()
+    }
+
+    /// The honest peers that never came back from a fault, although the chain went on.
+    fn lost_peers(&self) -> Vec<String> {
+        let chain_ended_ms = self.chain.last().map_or(0, |entry| entry.timestamp_ms);
+        let mut lost = Vec::new();
+        for record in self.parts.iter().flat_map(|part| &part.nodes).filter(|it| !it.joiner) {
+            if let Some(since_ms) = record.unsynced_since_ms
+                && chain_ended_ms >= since_ms + MAX_UNREADY_MS
+            {
+                let (name, at) = (&record.name, self.seconds(since_ms));
+                lost.push(format!(
+                    "{name} was not synced again after its fault ended at {at:.1} s"
+                ));
+            }
+        }
+        lost
     }
 
     /// How a joiner fell short of the scenario's expectation.

@@ -192,6 +192,20 @@ fn a_joiner_that_is_unready_for_thirty_seconds_beside_a_ready_peer_fails_unless_
 }
 
 #[test]
+fn an_honest_peer_that_never_comes_back_from_a_fault_fails_the_run_unless_the_chain_stopped() {
+    let is_ok = |unsynced_since_ms, last_block_second: u64| {
+        let report = merged(|[serving, _]| {
+            serving.chain[9].timestamp_ms = CLOCK_MS + last_block_second * 1_000;
+            let name = "good-0".into();
+            serving.nodes = vec![Record { name, unsynced_since_ms, ..Record::default() }];
+        });
+        report.ok
+    };
+    assert!(!is_ok(Some(CLOCK_MS + 10_000), 70));
+    assert!(is_ok(None, 70) && is_ok(Some(CLOCK_MS + 10_000), 18));
+}
+
+#[test]
 fn a_joiners_lag_counts_from_when_it_was_synced_and_not_under_a_fault() {
     assert_eq!(stuck(21, 99, None).joiners[0].max_lag_roots, 3);
     assert_eq!(stuck(21, 99, Some(("new-0", 15, 20))).joiners[0].max_lag_roots, 1);

@@ -21,7 +21,7 @@ const LEAD_MS: u64 = 3_000;
 const MEASURE_MS: u64 = 250;
 /// How often the part is saved. It is what a power cut of this machine takes from the figures.
 const SAVE_MS: u64 = 1_000;
-/// How long, even past the timeout, joiners get to recover from the last faults before the audit.
+/// How long, even past the timeout, nodes get to recover from the last faults before the audit.
 const RECOVERY_MS: u64 = 60_000;
 
 /// Runs the scenario to its end, and leaves what happened in the local run's part.
@@ -43,12 +43,16 @@ pub(super) fn perform(local_run: &mut LocalRun, plain_copy: Duration) -> Result<
     }
     strikes::lift_all(local_run)?;
     let deadline_ms = deadline_ms.max(now_ms() + RECOVERY_MS);
-    let is_busy = |node: &Node| is_recovering(node) || node.backup.is_some();
+    let expect = local_run.scenario().expect;
+    let is_busy = |node: &Node| is_recovering(node, expect) || node.backup.is_some();
     while local_run.nodes.iter().any(is_busy) && now_ms() < deadline_ms {
         rounds.next(local_run)?;
     }
 
     measure(local_run)?;
+    for node in local_run.nodes.iter_mut().filter(|node| is_recovering(node, expect)) {
+        node.record.unsynced_since_ms = node.lifted_ms;
+    }
     measure_folders(local_run);
     local_run.view.clear();
     audit::audit(local_run)?;
@@ -203,8 +207,10 @@ fn has_crashed(node: &Node) -> bool {
     node.record.starts > 0 && node.running.is_none() && !node.faults.iter().any(|f| f.kills())
 }
 
-fn is_recovering(node: &Node) -> bool {
-    node.record.joined.is_some()
+/// Whether it should be synced, and has not been since its last fault.
+fn is_recovering(node: &Node, expect: Expect) -> bool {
+    let is_peer = node.member.is_larkspur() && !node.member.is_joiner();
+    (node.record.joined.is_some() || (is_peer && expect == Expect::Synced))
         && node.running.is_some()
         && node.faults.is_empty()
         && node.lifted_ms.is_some()

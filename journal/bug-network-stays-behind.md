@@ -1,0 +1,36 @@
+# A network with time to spare did not come back from an outage
+
+Fixed.
+
+## How it showed
+
+120 honest nodes followed on two cores, with a root of 460 changes every 2 s and a load of about 60%. All were killed for a minute. Three minutes after they
+had started again none was synced, and they were further behind than at first. The lab did not report it, since it judged only joiners.
+
+## Cause
+
+A node whose root was stale dialled all its slots, 80 peers in place of 24, even with every block in hand. Their handshakes, rotation and gossip, and discovery's
+search for more, took all the time that had been spare. The engine also took twice its usual time: it stepped twenty times a second while it waited for its writer, and at each step looked
+through all wanted blocks for each peer.
+
+## Fix
+
+A node whose writer is busy with blocks for over four fifths of the time asks for no more peers (`sync/src/writer_load.rs`), and steps four times a second. The fetcher keeps a list
+of the blocks that it lacks. All 120 were then synced 164 s after the fault.
+
+The lab now waits for honest peers to come back from their faults, and fails the run if one does not.
+
+Two other ways were not taken. Asking for no peers while any block has come lately lets a gang keep a node stale, by feeding it old blocks at the chain's pace.
+Applying the missed blocks together would be much quicker, but the node would then not hold their roots.
+
+Blocks are still kept only in memory. A node that lacks one which no restarted peer has looks for more peers, and heals once others are synced.
+
+## Cost
+
+A node that is behind and short of processor time swaps a peer every 25 s, and not every 6 s. Catching up still takes the longer the less time is spare.
+
+## Test
+
+In `crates/sync/tests/traps/waste.rs`: `a_node_that_is_behind_asks_for_more_peers_only_while_it_is_not_waiting_for_its_own_writer`, and against the first of the
+other ways `peers_that_feed_a_stale_node_one_block_at_a_time_do_not_keep_it_from_looking_for_others`. In the lab's `report/tests.rs`:
+`an_honest_peer_that_never_comes_back_from_a_fault_fails_the_run_unless_the_chain_stopped`.
