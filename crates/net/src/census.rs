@@ -2,6 +2,7 @@
 //! census says whom to take it from.
 
 use std::collections::HashMap;
+use std::hash::Hash;
 
 use larkspur_wire::{Host, Subnet};
 
@@ -39,10 +40,24 @@ impl Census {
         *self.hosts.entry(host).or_default() += amount;
     }
 
+    /// Takes back one that was added for `host`.
+    pub(crate) fn remove_one(&mut self, host: Host) {
+        decrement(&mut self.subnets, host.subnet());
+        decrement(&mut self.hosts, host);
+    }
+
     pub(crate) fn share(&self, host: Host) -> Share {
         Share {
             subnet: self.subnets.get(&host.subnet()).copied().unwrap_or(0),
             host: self.hosts.get(&host).copied().unwrap_or(0),
         }
+    }
+}
+
+fn decrement<K: Eq + Hash>(totals: &mut HashMap<K, u64>, key: K) {
+    if let Some(total) = totals.remove(&key)
+        && total > 1
+    {
+        totals.insert(key, total - 1);
     }
 }

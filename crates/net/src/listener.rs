@@ -1,9 +1,12 @@
 //! Accepts connections, and bounds those that have not finished their handshake.
 //!
-//! When there are too many, the oldest from the busiest host of the busiest subnet is dropped. So
-//! nobody can keep others out by leaving handshakes open, and honest nodes may still share an address.
+//! When there are too many, one is dropped: the oldest from the subnet and host that have connected most
+//! often lately. Those that have sent a valid `auth` and those that have not are kept apart for this, and
+//! the larger group loses one. So nobody can keep others out by opening connections or leaving them open,
+//! and honest nodes may still share an address.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +15,9 @@ use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
 use tracing::warn;
 
-use crate::census::Census;
+use crate::census::{Census, MAX_ADDRESSES};
 use crate::connection;
+use crate::handle::Traffic;
 use crate::hub::{Hub, MAX_SPARE_SOCKETS};
 
 /// Accepting fails when descriptors run out, and would fail again at once.
@@ -21,15 +25,19 @@ const ERROR_PAUSE: Duration = Duration::from_millis(100);
 
 /// Accepts connections until the network stops.
 pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
-    let mut handshakes: Vec<(Host, AbortHandle)> = Vec::new();
+    let mut handshakes: Vec<Handshake> = Vec::new();
+    let mut recent = RecentHosts::default();
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
-                handshakes.retain(|(_, task)| !task.is_finished());
-                let task = tokio::spawn(connection::accept(hub.clone(), stream, from));
-                handshakes.push((Host::of(from.ip()), task.abort_handle()));
+                let (host, traffic) = (Host::of(from.ip()), Arc::<Traffic>::default());
+                recent.push(host);
+                handshakes.retain(|handshake| !handshake.task.is_finished());
+                let accept = connection::accept(hub.clone(), stream, from, traffic.clone());
+                let task = tokio::spawn(accept).abort_handle();
+                handshakes.push(Handshake { host, traffic, task });
                 if handshakes.len() > MAX_SPARE_SOCKETS {
-                    handshakes.remove(oldest_of_the_busiest(&handshakes)).1.abort();
+                    handshakes.remove(first_to_drop(&handshakes, &recent.census)).task.abort();
                 }
             }
             Err(error) => {
@@ -40,7 +48,41 @@ pub(crate) async fn run(hub: Arc<Hub>, listener: TcpListener) {
     }
 }
 
-fn oldest_of_the_busiest(handshakes: &[(Host, AbortHandle)]) -> usize {
-    let census = Census::count(handshakes.iter().map(|(host, _)| *host));
-    (0..handshakes.len()).min_by_key(|&at| Reverse(census.share(handshakes[at].0))).unwrap_or(0)
+struct Handshake {
+    host: Host,
+    traffic: Arc<Traffic>,
+    task: AbortHandle,
+}
+
+impl Handshake {
+    /// We send nothing before a valid `auth`.
+    fn is_answered(&self) -> bool {
+        self.traffic.sent() > 0
+    }
+}
+
+/// Where the last connections came from, whether or not they are still open.
+#[derive(Default)]
+struct RecentHosts {
+    hosts: VecDeque<Host>,
+    census: Census,
+}
+
+impl RecentHosts {
+    fn push(&mut self, host: Host) {
+        self.hosts.push_back(host);
+        self.census.add(host, 1);
+        if self.hosts.len() > MAX_ADDRESSES
+            && let Some(oldest) = self.hosts.pop_front()
+        {
+            self.census.remove_one(oldest);
+        }
+    }
+}
+
+fn first_to_drop(handshakes: &[Handshake], recent: &Census) -> usize {
+    let (answered, unanswered): (Vec<_>, Vec<_>) =
+        (0..handshakes.len()).partition(|&at| handshakes[at].is_answered());
+    let larger = if answered.len() > unanswered.len() { answered } else { unanswered };
+    larger.into_iter().min_by_key(|&at| Reverse(recent.share(handshakes[at].host))).unwrap_or(0)
 }

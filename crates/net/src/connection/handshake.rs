@@ -14,11 +14,17 @@ use super::end::ConnectionError;
 use super::keepalive;
 use super::socket::{self, Reader, Writer};
 use crate::event::PeerInfo;
-use crate::handle::ConnectionHandle;
+use crate::handle::{ConnectionHandle, Traffic};
 use crate::hub::{Admission, Hub};
 use crate::identity::{Contact, node_id};
 use crate::limits::{MessageKind, PeerBudget};
 use crate::rlpx::{Breach, DISCONNECT, Frame, HELLO, Hello, Layout};
+
+/// An honest handshake has fewer bytes than this, with all its padding. More are unasked bytes.
+const NEEDED_BYTES: u64 = 2 << 10;
+
+/// A handshake is ended once it has passed this, without waiting for the Status.
+const MAX_BYTES: u64 = 16 << 10;
 
 /// A connection that is ready for messages.
 pub(super) struct Established {
@@ -30,8 +36,9 @@ pub(super) struct Established {
 
 pub(super) async fn dial(hub: &Arc<Hub>, contact: Contact) -> Result<Established, ConnectionError> {
     let budget = hub.budgets.open(Host::of(contact.addr.ip()));
-    within_limits(hub, &budget, async {
-        let (reader, writer) = socket::dial(hub, &budget, contact).await?;
+    let traffic = Arc::<Traffic>::default();
+    within_limits(hub, &budget, &traffic, async {
+        let (reader, writer) = socket::dial(hub, &budget, contact, traffic.clone()).await?;
         Handshake::new(hub, reader, writer, false).finish(contact.key, contact.addr).await
     })
     .await
@@ -41,15 +48,17 @@ pub(super) async fn accept(
     hub: &Arc<Hub>,
     stream: TcpStream,
     addr: SocketAddr,
+    traffic: Arc<Traffic>,
 ) -> Result<Established, ConnectionError> {
     let addr = SocketAddr::new(addr.ip().to_canonical(), addr.port());
     let budget = hub.budgets.open(Host::of(addr.ip()));
-    within_limits(hub, &budget, async {
+    within_limits(hub, &budget, &traffic, async {
         // A liar that was answered, or even refused, would be back at once with more junk.
         while hub.is_banned(budget.host()) {
             tokio::time::sleep(keepalive::TICK).await;
         }
-        let (remote, reader, writer) = socket::accept(hub, &budget, stream).await?;
+        let (remote, reader, writer) =
+            socket::accept(hub, &budget, stream, traffic.clone()).await?;
         let established = Handshake::new(hub, reader, writer, true).finish(remote, addr).await?;
         budget.refund_handshake();
         Ok(established)
@@ -61,12 +70,30 @@ pub(super) async fn accept(
 async fn within_limits(
     hub: &Hub,
     budget: &PeerBudget,
+    traffic: &Traffic,
     handshake: impl Future<Output = Result<Established, ConnectionError>>,
 ) -> Result<Established, ConnectionError> {
+    let _bill = Bill { hub, host: budget.host(), traffic };
     tokio::select! {
         established = handshake => established,
         () = keepalive::handshake_timeout(hub) => Err(ConnectionError::Timeout),
         () = budget.evicted() => Err(ConnectionError::Evicted),
+    }
+}
+
+/// Charges an address for the surplus bytes of a handshake, however that ends. The listener may abort it.
+struct Bill<'a> {
+    hub: &'a Hub,
+    host: Host,
+    traffic: &'a Traffic,
+}
+
+impl Drop for Bill<'_> {
+    fn drop(&mut self) {
+        let surplus = self.traffic.received().saturating_sub(NEEDED_BYTES);
+        if surplus > 0 {
+            self.hub.note(|manager, now| manager.on_unasked_without_slot(now, self.host, surplus));
+        }
     }
 }
 
@@ -168,6 +195,9 @@ impl<'a> Handshake<'a> {
         self.writer.send(ours).await?;
 
         while !awaited.is_empty() {
+            if handle.traffic.received() > MAX_BYTES {
+                return Err(ConnectionError::Overdrawn);
+            }
             let (frame, memory) = self.reader.frame().await?;
             handle.budget.charge_message(MessageKind::Gossip, memory.bytes());
             let id = frame.id;

@@ -25,10 +25,10 @@ use self::handshake::Established;
 use self::socket::{Reader, Writer};
 use crate::close_reasons::CloseReason;
 use crate::event::Event;
-use crate::handle::{ConnectionHandle, Next, Outbox};
+use crate::handle::{ConnectionHandle, Next, Outbox, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::MessageKind;
+use crate::limits::{MessageKind, RequestAllowance};
 use crate::rlpx::{Breach, PING, PONG};
 
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
@@ -49,8 +49,13 @@ pub(crate) async fn dial(hub: Arc<Hub>, contact: Contact) {
 }
 
 /// Answers an inbound handshake. It returns once the connection has its own task, or has failed.
-pub(crate) async fn accept(hub: Arc<Hub>, stream: TcpStream, addr: SocketAddr) {
-    match handshake::accept(&hub, stream, addr).await {
+pub(crate) async fn accept(
+    hub: Arc<Hub>,
+    stream: TcpStream,
+    addr: SocketAddr,
+    traffic: Arc<Traffic>,
+) {
+    match handshake::accept(&hub, stream, addr, traffic).await {
         Ok(established) => {
             tokio::spawn(run(hub, established));
         }
@@ -77,11 +82,7 @@ async fn run(hub: Arc<Hub>, established: Established) {
     if matches!(end, ConnectionError::Breach(_)) {
         hub.report_peer(peer, Reputation::Liar);
     }
-    // Whoever dials us can hang up just before the end of a message, and dial again. A peer that we
-    // dialled is spared, since we set the pace of that, and an honest server may crash during a reply.
-    if handle.info.inbound && matches!(end, ConnectionError::Socket(_)) {
-        hub.note(|manager, now| manager.on_unasked(now, peer, reader.unfinished_bytes())).ok();
-    }
+    charge_unfinished(&hub, peer, &handle, &end, reader.unfinished_bytes());
     let has_lied = handle.has_lied.load(Ordering::SeqCst);
     if has_lied || matches!(end, ConnectionError::Overdrawn) {
         handle.budget.charge_offence();
@@ -109,6 +110,30 @@ async fn run(hub: Arc<Hub>, established: Established) {
     }
 }
 
+/// Charges for the `bytes` of a message that the `end` of a connection has cut short. Whoever dials us can
+/// stop just before the end of one, and dial again. A peer that we dialled is spared, since we set the pace
+/// of that, and an honest server may crash during a reply. So is one that owed a reply and did not hang up.
+fn charge_unfinished(
+    hub: &Hub,
+    peer: PeerId,
+    handle: &ConnectionHandle,
+    end: &ConnectionError,
+    bytes: usize,
+) {
+    let was_replying =
+        handle.budget.max_reply_bytes() > 0 && !matches!(end, ConnectionError::Socket(_));
+    if !handle.info.inbound || was_replying {
+        return;
+    }
+    hub.note(|manager, now| {
+        if manager.reputation(peer).is_some() {
+            manager.on_unasked(now, peer, bytes).ok();
+        } else {
+            manager.on_unasked_without_slot(now, handle.budget.host(), bytes as u64);
+        }
+    });
+}
+
 /// Answers pings and eth requests, and hands the other messages on.
 async fn read(
     hub: &Hub,
@@ -116,6 +141,7 @@ async fn read(
     handle: &ConnectionHandle,
     reader: &mut Reader,
 ) -> Result<Infallible, ConnectionError> {
+    let mut requests = RequestAllowance::new(hub.unearned_requests.meter(handle.budget.host()));
     loop {
         let (frame, memory) = reader.frame().await?;
         let (payload_bytes, bytes) = (frame.payload.len(), memory.bytes());
@@ -147,6 +173,11 @@ async fn read(
                 hub.emit(Event::Message { peer, raw, permit });
             }
             None => drop(memory),
+        }
+        // The request has gone ahead, and it is the next message that waits.
+        if kind == MessageKind::Request {
+            let paid = requests.pay(bytes, handle.traffic.sent(), hub.needs_downlink());
+            handle.traffic.pause_for(paid).await;
         }
     }
 }

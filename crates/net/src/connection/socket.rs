@@ -1,7 +1,8 @@
 //! RLPx on a TCP socket: the handshake, then frames in and out.
 //!
 //! A large frame is read straight into the buffer that is decrypted in place and handed on, so its
-//! bytes are copied once, by the kernel. That buffer is charged to the peer before it is allocated.
+//! bytes are copied once, by the kernel. That buffer is charged to the peer before it is allocated. For a
+//! frame that we did not ask for it grows as the bytes come, so that a head alone takes little memory.
 
 use std::io;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::bind;
 use crate::handle::{FinalBytes, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
-use crate::limits::{Charge, PeerBudget, Throttle};
+use crate::limits::{Charge, Meter, PeerBudget};
 use crate::rlpx::{
     self, DISCONNECT, DisconnectReason, Frame, Initiator, Opener, PREFIX_BYTES, Sealer,
 };
@@ -29,6 +30,9 @@ const MAX_DRAINED_BYTES: u64 = 64 << 10;
 /// Small messages take one read through this buffer. Larger reads go past it.
 const READ_BUFFER_BYTES: usize = 4096;
 
+/// The first buffer for a frame that we did not ask for. It doubles whenever it is full.
+const FIRST_BUFFER_BYTES: usize = 16 << 10;
+
 /// The kernel takes no more from us while it has this much that it has not sent. The rest waits in
 /// the outbox, where urgent messages can overtake it.
 #[cfg(target_os = "linux")]
@@ -39,9 +43,10 @@ pub(super) async fn dial(
     hub: &Arc<Hub>,
     budget: &Arc<PeerBudget>,
     contact: Contact,
+    traffic: Arc<Traffic>,
 ) -> Result<(Reader, Writer), ConnectionError> {
     let stream = bind::connect(hub.config.listen, contact.addr).await?;
-    let (mut source, mut sink) = split(hub, budget.host(), stream)?;
+    let (mut source, mut sink) = split(hub, budget.host(), stream, traffic)?;
     let initiator = Initiator::new(&hub.config.key, &contact.key);
     sink.write(initiator.auth()).await?;
     let (sealer, opener) = initiator.finish(&source.packet().await?)?;
@@ -53,8 +58,9 @@ pub(super) async fn accept(
     hub: &Arc<Hub>,
     budget: &Arc<PeerBudget>,
     stream: TcpStream,
+    traffic: Arc<Traffic>,
 ) -> Result<(PublicKey, Reader, Writer), ConnectionError> {
-    let (mut source, mut sink) = split(hub, budget.host(), stream)?;
+    let (mut source, mut sink) = split(hub, budget.host(), stream, traffic)?;
     let auth = source.packet().await?;
     budget.pay_for_handshake().await;
     let rlpx::Accepted { remote, ack, sealer, opener } = rlpx::accept(&hub.config.key, &auth)?;
@@ -62,15 +68,29 @@ pub(super) async fn accept(
     Ok((remote, Reader { source, opener, budget: budget.clone() }, Writer { sink, sealer }))
 }
 
-fn split(hub: &Arc<Hub>, host: Host, stream: TcpStream) -> io::Result<(Source, Sink)> {
+fn split(
+    hub: &Arc<Hub>,
+    host: Host,
+    stream: TcpStream,
+    traffic: Arc<Traffic>,
+) -> io::Result<(Source, Sink)> {
     stream.set_nodelay(true)?;
     // Only latency suffers on a kernel that lacks this option.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
-    let ((read, write), traffic) = (stream.into_split(), Arc::<Traffic>::default());
+    let (read, write) = stream.into_split();
     let half = BufReader::with_capacity(READ_BUFFER_BYTES, read);
-    let source = Source { half, hub: hub.clone(), traffic: traffic.clone(), unfinished_bytes: 0 };
-    Ok((source, Sink { half: write, hub: hub.clone(), host, traffic }))
+    let source = Source {
+        half,
+        hub: hub.clone(),
+        meter: hub.download.meter(host),
+        traffic: traffic.clone(),
+        unfinished_bytes: 0,
+    };
+    Ok((
+        source,
+        Sink { half: write, hub: hub.clone(), meter: hub.upload.meter(host), host, traffic },
+    ))
 }
 
 /// The frames that arrive.
@@ -89,9 +109,15 @@ impl Reader {
         self.opener.limit(budget.max_reply_bytes().max(self.source.hub.max_unrequested_bytes()));
         self.opener.feed(head)?;
 
-        let mut memory = budget.charge_memory(self.opener.wants());
-        traffic.pause_for(budget.memory_within_limit()).await;
-        let body = self.source.read(self.opener.wants()).await?;
+        let (mut body, body_bytes) = (Vec::new(), self.opener.wants());
+        let mut memory = budget.charge_memory(0);
+        while body.len() < body_bytes {
+            let room = (2 * body.len()).max(FIRST_BUFFER_BYTES).max(budget.max_reply_bytes());
+            let room = room.min(body_bytes);
+            memory.grow_to(room);
+            traffic.pause_for(budget.memory_within_limit()).await;
+            self.source.fill(&mut body, room).await?;
+        }
         self.source.unfinished_bytes = 0;
         // Decompressing allocates before it is charged. Waiting again means that the limit is passed
         // by at most one message for each thread, however many bodies end at once.
@@ -155,6 +181,7 @@ impl Writer {
 struct Source {
     half: BufReader<OwnedReadHalf>,
     hub: Arc<Hub>,
+    meter: Meter,
     traffic: Arc<Traffic>,
     /// What has been read since the end of the last frame.
     unfinished_bytes: usize,
@@ -162,18 +189,25 @@ struct Source {
 
 impl Source {
     async fn read(&mut self, count: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = Vec::with_capacity(count);
+        let mut bytes = Vec::new();
+        self.fill(&mut bytes, count).await?;
+        Ok(bytes)
+    }
+
+    /// Reads until there are `count` of `bytes`.
+    async fn fill(&mut self, bytes: &mut Vec<u8>, count: usize) -> io::Result<()> {
+        bytes.reserve_exact(count - bytes.len());
         while bytes.len() < count {
-            let turn = (count - bytes.len()).min(self.hub.download.turn_bytes());
-            let read = (&mut self.half).take(turn as u64).read_buf(&mut bytes).await?;
+            let turn = (count - bytes.len()).min(self.meter.turn_bytes());
+            let read = (&mut self.half).take(turn as u64).read_buf(bytes).await?;
             if read == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.unfinished_bytes += read;
             self.traffic.count_received(read);
-            self.traffic.pause_for(self.hub.download.pay(read)).await;
+            self.traffic.pause_for(self.meter.pay(read)).await;
         }
-        Ok(bytes)
+        Ok(())
     }
 
     /// A whole packet of the handshake.
@@ -189,6 +223,7 @@ impl Source {
 struct Sink {
     half: OwnedWriteHalf,
     hub: Arc<Hub>,
+    meter: Meter,
     host: Host,
     traffic: Arc<Traffic>,
 }
@@ -197,8 +232,10 @@ impl Sink {
     async fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {
         while !bytes.is_empty() {
             let share = self.hub.uplink.cap(self.host);
-            let caps = || share.as_deref().into_iter().chain([&self.hub.upload]);
-            let turn = caps().map(Throttle::turn_bytes).fold(bytes.len(), usize::min);
+            let mut turn = bytes.len().min(self.meter.turn_bytes());
+            if let Some(share) = &share {
+                turn = turn.min(share.turn_bytes());
+            }
             let written = self.half.write(&bytes[..turn]).await?;
             if written == 0 {
                 return Err(io::ErrorKind::WriteZero.into());
@@ -206,9 +243,10 @@ impl Sink {
             bytes = &bytes[written..];
             self.traffic.count_sent(written);
             self.hub.uplink.count_sent(self.host, written);
-            for cap in caps() {
-                cap.pay(written).await;
+            if let Some(share) = share {
+                share.pay(written).await;
             }
+            self.meter.pay(written).await;
         }
         Ok(())
     }

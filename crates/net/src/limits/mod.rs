@@ -6,11 +6,14 @@
 //! one address is not slowed.
 
 mod budget;
+mod cap;
 mod cpu;
 mod memory;
+mod requests;
 mod throttle;
 pub(crate) mod uplink;
 
 pub use self::budget::{Budgets, MessageKind, PeerBudget, Permit};
+pub(crate) use self::cap::{Cap, Meter};
 pub use self::memory::Charge;
-pub(crate) use self::throttle::Throttle;
+pub(crate) use self::requests::{RequestAllowance, UNEARNED_RATE};

@@ -9,14 +9,11 @@ use tokio::time::{Instant, sleep_until};
 /// A connection moves this share of a second's bytes at a turn, so that many take turns often.
 const TURNS_A_SECOND: u64 = 200;
 
+/// However low the cap is, a turn has room for a ping, a request or some gossip.
+const MIN_TURN_BYTES: usize = 1024;
+
 /// Unused time is saved up to this much, which makes up for timers that fire late.
 const BURST: Duration = Duration::from_millis(50);
-
-/// Pings, requests and gossip are smaller than this.
-const SMALL_BYTES: usize = 1024;
-
-/// How far small messages may run ahead of the cap, so that they do not queue behind replies.
-const SMALL_CREDIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Throttle {
     /// Zero if there is no cap.
@@ -41,7 +38,8 @@ impl Throttle {
 
     /// The most bytes to move before paying.
     pub(crate) fn turn_bytes(&self) -> usize {
-        self.rate().map_or(usize::MAX, |rate| ((rate / TURNS_A_SECOND) as usize).max(SMALL_BYTES))
+        self.rate()
+            .map_or(usize::MAX, |rate| ((rate / TURNS_A_SECOND) as usize).max(MIN_TURN_BYTES))
     }
 
     /// Pays for `bytes` that have been moved, by waiting.
@@ -54,9 +52,8 @@ impl Throttle {
                 (*paid_until).max(now) + Duration::from_secs_f64(bytes as f64 / rate as f64);
             *paid_until
         };
-        let credit = BURST + if bytes < SMALL_BYTES { SMALL_CREDIT } else { Duration::ZERO };
-        if paid_until > now + credit {
-            sleep_until(paid_until - credit).await;
+        if paid_until > now + BURST {
+            sleep_until(paid_until - BURST).await;
         }
     }
 }
@@ -65,22 +62,12 @@ impl Throttle {
 mod tests {
     use super::*;
 
-    async fn seconds_for(turns: u32, bytes: usize) -> f64 {
-        let (throttle, start) = (Throttle::new(Some(1_000_000)), Instant::now());
-        for _ in 0..turns {
-            throttle.pay(bytes).await;
-        }
-        start.elapsed().as_secs_f64().round()
-    }
-
     #[tokio::test(start_paused = true)]
     async fn bytes_take_their_time() {
-        assert_eq!(seconds_for(1000, 5000).await, 5.0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn small_messages_run_ahead_by_a_second_and_no_more() {
-        assert_eq!(seconds_for(1000, 500).await, 0.0);
-        assert_eq!(seconds_for(10_000, 500).await, 4.0);
+        let (throttle, start) = (Throttle::new(Some(1_000_000)), Instant::now());
+        for _ in 0..1000 {
+            throttle.pay(5000).await;
+        }
+        assert_eq!(start.elapsed().as_secs_f64().round(), 5.0);
     }
 }

@@ -6,6 +6,10 @@
 //! the others to grow into. The caps are lifted now and then to measure again. Where all busy
 //! connections are of one subnet, hosts take the place of subnets.
 //!
+//! Busy connections may only be slow to read, so what is sent can be far less than the link would take.
+//! A group is therefore first capped when the total has stopped growing, and the rate is raised to any
+//! total that lasts.
+//!
 //! Nobody is capped in a network of distinct subnets, nor in one on a single address.
 
 use std::collections::HashMap;
@@ -65,10 +69,8 @@ struct Usage {
 
 #[derive(Clone, Copy)]
 enum Phase {
-    /// Nobody is capped. `last_bytes` were sent in the interval before, if that had no caps either.
-    Measuring {
-        last_bytes: Option<u64>,
-    },
+    /// Nobody is capped.
+    Measuring,
     Sharing {
         capacity: u64,
         reviews: u32,
@@ -80,6 +82,8 @@ pub(crate) struct Uplink(Mutex<State>);
 
 struct State {
     phase: Phase,
+    /// All that was sent in the interval before the last review, unless that review lifted the caps.
+    last_bytes: Option<u64>,
     /// The bytes sent since the last review, whether or not their connections are still open.
     sent: HashMap<Host, u64>,
     /// The same for the interval before.
@@ -89,9 +93,8 @@ struct State {
 
 impl Uplink {
     pub(crate) fn new() -> Self {
-        let phase = Phase::Measuring { last_bytes: None };
-        let (sent, sent_before, caps) = Default::default();
-        Self(Mutex::new(State { phase, sent, sent_before, caps }))
+        let (last_bytes, sent, sent_before, caps) = Default::default();
+        Self(Mutex::new(State { phase: Phase::Measuring, last_bytes, sent, sent_before, caps }))
     }
 
     pub(crate) fn count_sent(&self, host: Host, bytes: usize) {
@@ -120,9 +123,14 @@ impl Uplink {
         state.sent_before = sent;
         let (bytes, crowded) = (usage.values().map(|it| it.bytes).sum(), crowded(&usage));
         let of_crowd: u64 = crowded.iter().map(|group| usage[group].bytes).sum();
-        state.phase = state.phase.next(bytes, (!crowded.is_empty()).then_some(of_crowd));
+        let steady = state.last_bytes.replace(bytes).and_then(|last| steady_bytes(last, bytes));
+        state.phase = state.phase.next(bytes, steady, (!crowded.is_empty()).then_some(of_crowd));
         match state.phase {
-            Phase::Measuring { .. } => state.caps.clear(),
+            Phase::Measuring if state.caps.is_empty() => {}
+            Phase::Measuring => {
+                state.caps.clear();
+                state.last_bytes = None;
+            }
             Phase::Sharing { .. } if crowded.is_empty() => {}
             Phase::Sharing { capacity, reviews, .. } => {
                 let spare = if reviews < DRAINING_REVIEWS { 0 } else { spare(capacity, &usage) };
@@ -130,8 +138,11 @@ impl Uplink {
                 let rate = spare.max(capacity / busy_groups as u64) / REVIEW_INTERVAL.as_secs();
                 state.caps.retain(|group, _| crowded.contains(group));
                 for group in crowded {
-                    let cap = state.caps.entry(group);
-                    cap.or_insert_with(|| Arc::new(Throttle::new(None))).set_rate(rate);
+                    if let Some(cap) = state.caps.get(&group) {
+                        cap.set_rate(rate);
+                    } else if steady.is_some() {
+                        state.caps.insert(group, Arc::new(Throttle::new(Some(rate))));
+                    }
                 }
             }
         }
@@ -140,31 +151,34 @@ impl Uplink {
 
 impl Phase {
     /// The phase after an interval in which `bytes` were sent, `of_crowd` to crowded groups if there
-    /// are any.
-    fn next(self, bytes: u64, of_crowd: Option<u64>) -> Self {
+    /// are any. `steady` is the link's rate, if this interval and the last give one.
+    fn next(self, bytes: u64, steady: Option<u64>, of_crowd: Option<u64>) -> Self {
         let has_crowd = of_crowd.is_some();
         match self {
-            Self::Measuring { last_bytes: Some(last) }
-                if has_crowd && bytes.abs_diff(last) < bytes.max(last) / STEADY_DIVISOR =>
-            {
-                Self::Sharing {
-                    capacity: bytes.midpoint(last),
-                    reviews: 0,
-                    reviews_without_crowd: 0,
+            Self::Measuring => match steady {
+                Some(capacity) if has_crowd => {
+                    Self::Sharing { capacity, reviews: 0, reviews_without_crowd: 0 }
                 }
-            }
-            Self::Measuring { .. } => Self::Measuring { last_bytes: Some(bytes) },
+                _ => Self::Measuring,
+            },
             Self::Sharing { capacity, reviews, reviews_without_crowd } => {
                 let reviews_without_crowd = if has_crowd { 0 } else { reviews_without_crowd + 1 };
                 let others_are_idle = bytes - of_crowd.unwrap_or(0) < bytes / HEADROOM_DIVISOR;
                 let limit = if others_are_idle { IDLE_REVIEWS } else { MAX_REVIEWS };
                 if reviews >= limit || reviews_without_crowd > GRACE_REVIEWS {
-                    return Self::Measuring { last_bytes: None };
+                    return Self::Measuring;
                 }
+                let capacity = capacity.max(steady.unwrap_or(0));
                 Self::Sharing { capacity, reviews: reviews + 1, reviews_without_crowd }
             }
         }
     }
+}
+
+/// What two intervals in a row have carried, if that is about the same.
+fn steady_bytes(first: u64, second: u64) -> Option<u64> {
+    let is_steady = first.abs_diff(second) < first.max(second) / STEADY_DIVISOR;
+    is_steady.then_some(first.midpoint(second))
 }
 
 fn usage_by_group(sent: &HashMap<Host, u64>, busy: &[Host]) -> HashMap<Group, Usage> {
@@ -248,6 +262,27 @@ mod tests {
     fn a_crowd_on_one_address_has_the_whole_link_to_itself() {
         let [one, others] = shares([readers(0, 1, 1, LINK), readers(0, 1, 30, LINK)]);
         assert_eq!((one, others), (3, 96));
+    }
+
+    #[test]
+    fn a_crowd_is_not_held_to_the_trickle_that_idle_connections_took_before_it_came() {
+        let uplink = Uplink::new();
+        let [idlers, idler, crowd] = [1, 2, 3].map(|subnet| Host::of([10, 0, subnet, 1].into()));
+        let mut busy = vec![idlers, idlers, idlers, idlers, idler];
+        let mut got = 0;
+        for second in 0..18 {
+            uplink.count_sent(idler, 600);
+            if second == 8 {
+                busy.extend([crowd; 4]);
+            }
+            if second >= 8 {
+                let bytes = uplink.cap(crowd).and_then(|cap| cap.rate()).unwrap_or(LINK);
+                uplink.count_sent(crowd, bytes as usize);
+                got += bytes;
+            }
+            uplink.review(busy.clone());
+        }
+        assert!(got >= 7 * LINK, "{got} bytes in ten seconds");
     }
 
     #[test]

@@ -203,6 +203,9 @@ impl PeerManager {
         let floor = self.floor();
         let Some(connection) = self.table.connection_mut(peer) else { return };
         let before = std::mem::replace(&mut connection.delivered_bytes, total_bytes);
+        if total_bytes > before {
+            connection.delivered_at = Some(now);
+        }
         if let Some(floor) = floor {
             connection.allowance.earn(total_bytes.saturating_sub(before) as usize, floor, now);
         }
@@ -240,6 +243,13 @@ impl PeerManager {
         self.report_peer(now, peer, Reputation::Useless);
         self.closed(now, peer);
         Err(DisconnectReason::USELESS_PEER)
+    }
+
+    /// Charges `host` for unasked bytes on a connection that has no slot yet, or none any more.
+    pub fn on_unasked_without_slot(&mut self, now: Duration, host: Host, bytes: u64) {
+        if let Some(floor) = self.floor() {
+            self.bans.on_closed(now, host, bytes as f64, floor);
+        }
     }
 
     /// Notes that `peer` has a use for its slot.
@@ -335,6 +345,11 @@ impl PeerManager {
     /// Whether this node has been synced at any time since it started.
     pub fn has_synced(&self) -> bool {
         self.demand.has_synced
+    }
+
+    /// Whether this node has been synced, and needs peers again.
+    pub fn is_behind(&self) -> bool {
+        self.demand.is_behind()
     }
 
     /// Whether we need peers and none is useful.

@@ -57,6 +57,8 @@ pub(super) struct Connection {
     pub(super) reputation: Reputation,
     /// The verified bytes that it has delivered.
     pub(super) delivered_bytes: u64,
+    /// When that last grew.
+    pub(super) delivered_at: Option<Duration>,
     /// For what it sends unasked.
     pub(super) allowance: Allowance,
     /// When it last sent us a request.
@@ -66,8 +68,18 @@ pub(super) struct Connection {
 impl Connection {
     pub(super) fn new(peer: PeerId, host: Host, inbound: bool, since: Duration) -> Self {
         let reputation = Reputation::Unknown;
-        let (delivered_bytes, allowance, asked_at) = Default::default();
-        Self { peer, host, inbound, since, reputation, delivered_bytes, allowance, asked_at }
+        let (delivered_bytes, delivered_at, allowance, asked_at) = Default::default();
+        Self {
+            peer,
+            host,
+            inbound,
+            since,
+            reputation,
+            delivered_bytes,
+            delivered_at,
+            allowance,
+            asked_at,
+        }
     }
 
     /// Its verified bytes a second, over all the time that it has been connected. No timing of its

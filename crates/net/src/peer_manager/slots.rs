@@ -9,7 +9,8 @@
 //!   with enough subnets could displace honest servers that happen to share one.
 //! - It is useless, or the newcomer is more promising than it was when it came.
 //! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
-//!   exempt. That is all that speed earns, and a synced node takes no notice of it.
+//!   exempt. That is all that speed earns, and a synced node takes no notice of it. That exempts only the
+//!   one that delivered last, which may be the only one with new blocks.
 //! - We dialled it before discovery had seen much of the network, and all such slots are drawn again.
 //!   So is that of a peer that has delivered its quota. Peers that share a subnet are left to the first rule.
 //! - It dialled us, and has had its turn. Peers that ask for nothing go first, and those that have been
@@ -62,7 +63,7 @@ pub(super) struct PeerSlot {
     pub(super) initial_rank: Rank,
     /// Whether it has stayed long enough to be dropped for being useless.
     is_settled: bool,
-    /// Whether it is static, or one of the fastest peers that we dialled.
+    /// Whether it is static, or one of the peers that we dialled and can least do without.
     is_protected: bool,
     /// Whether it is waiting to be swapped in a redraw.
     is_provisional: bool,
@@ -154,6 +155,8 @@ impl PeerSlots {
             Self { now, demand, occupied, reserved, census, starving, is_swap_due, is_redraw_due };
         if demand.needs_peers {
             slots.protect_the_fastest();
+        } else {
+            slots.protect_the_last_to_deliver();
         }
         slots.recount();
         slots.occupied.sort_by_key(|slot| {
@@ -297,7 +300,9 @@ impl PeerSlots {
             })
             .collect();
         surplus.reverse();
-        surplus.sort_by_key(|&(slot, nth)| (slot.rank > Rank::Useless, Reverse(nth), slot.ticket));
+        surplus.sort_by_key(|&(slot, nth)| {
+            (slot.is_protected, slot.rank > Rank::Useless, Reverse(nth), slot.ticket)
+        });
         surplus.truncate(surplus.len().saturating_sub(self.demand.dials()));
         surplus.into_iter().map(|(slot, _)| slot).collect()
     }
@@ -380,6 +385,19 @@ impl PeerSlots {
             .sort_by_key(|slot| (Reverse(slot.connection.rate(self.now)), slot.connection.since));
         for slot in dialled.into_iter().take(protected) {
             slot.is_protected = true;
+        }
+    }
+
+    /// Protects the dialled peer that has delivered since any other did, if there is one.
+    fn protect_the_last_to_deliver(&mut self) {
+        let mut dialled: Vec<_> = (self.occupied.iter_mut())
+            .filter(|slot| !slot.connection.inbound && slot.rank >= Rank::Useful)
+            .collect();
+        dialled.sort_by_key(|slot| slot.connection.delivered_at);
+        let Some(last) = dialled.pop() else { return };
+        let before = dialled.last().and_then(|slot| slot.connection.delivered_at);
+        if last.connection.delivered_at > before {
+            last.is_protected = true;
         }
     }
 

@@ -15,6 +15,9 @@ const POINT_BYTES: usize = 65;
 const IV_BYTES: usize = 16;
 const TAG_BYTES: usize = 32;
 
+/// The first byte of a point. The curve library also takes 6 and 7 there, and the tag does not cover it.
+const UNCOMPRESSED: u8 = 4;
+
 /// How much longer a message is once encrypted.
 pub(super) const OVERHEAD_BYTES: usize = POINT_BYTES + IV_BYTES + TAG_BYTES;
 
@@ -36,6 +39,9 @@ pub(super) fn encrypt(to: &PublicKey, message: &[u8], context: &[u8]) -> Vec<u8>
 /// Undoes [`encrypt`].
 pub(super) fn decrypt(key: &SecretKey, sealed: &[u8], context: &[u8]) -> Result<Vec<u8>, Breach> {
     let (point, rest) = sealed.split_first_chunk::<POINT_BYTES>().ok_or(Breach::Malformed)?;
+    if point[0] != UNCOMPRESSED {
+        return Err(Breach::Malformed);
+    }
     let (iv, rest) = rest.split_first_chunk::<IV_BYTES>().ok_or(Breach::Malformed)?;
     let (body, tag) = rest.split_last_chunk::<TAG_BYTES>().ok_or(Breach::Malformed)?;
     let (mut cipher, mac_key) = derive(agree(key, &PublicKey::from_slice(point)?), *iv);

@@ -2,16 +2,16 @@
 //! loopback subnets, which only Linux has without setting them up.
 
 use std::io::{Read, Write};
-use std::net::{IpAddr, Shutdown};
+use std::net::{IpAddr, Shutdown, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use larkspur_net::rlpx::{DisconnectReason, Initiator, PING, PONG};
 use larkspur_net::{Config, Event, Reputation, random_key};
-use larkspur_wire::{Encoding, Floor, Protocol, Raw, Request, Response};
+use larkspur_wire::{Encoding, Floor, Gossip, Protocol, Raw, Request, Response};
 
-use crate::support::{Client, Node, config, reply, socket_from, until};
+use crate::support::{Client, Node, PATIENCE, config, reply, socket_from, until};
 
 const MIB: usize = 1 << 20;
 
@@ -117,6 +117,14 @@ fn node_with_allowance(config: Config) -> (Node, Client) {
     (node, useful)
 }
 
+/// Whether an `auth` from 127.0.`subnet`.1 goes unanswered.
+fn gets_no_handshake(subnet: u8, node: &Node) -> bool {
+    let mut again = socket_from([127, 0, subnet, 1], node);
+    again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
+    again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    again.read(&mut [0]).is_err()
+}
+
 #[test]
 fn junk_and_requests_to_a_node_that_has_nothing_cost_the_slot_and_the_next_handshake() {
     let (node, _useful) = node_with_allowance(config());
@@ -125,11 +133,7 @@ fn junk_and_requests_to_a_node_that_has_nothing_cost_the_slot_and_the_next_hands
         let id = if is_request { client.layout.id(&request).unwrap() } else { UNUSED_ID };
         client.send(id, &request.payload).unwrap();
         assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
-
-        let mut again = socket_from([127, 0, subnet, 1], &node);
-        again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
-        again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-        assert!(again.read(&mut [0]).is_err());
+        assert!(gets_no_handshake(subnet, &node));
     }
 }
 
@@ -143,11 +147,94 @@ fn hanging_up_just_before_the_end_of_a_message_costs_the_next_handshake_too() {
     client.stream.write_all(&sealed[..sealed.len() - 1]).unwrap();
     client.stream.shutdown(Shutdown::Write).unwrap();
     node.disconnected();
+    assert!(gets_no_handshake(2, &node));
+}
 
-    let mut again = socket_from([127, 0, 2, 1], &node);
-    again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
-    again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-    assert!(again.read(&mut [0]).is_err());
+#[test]
+fn leaving_a_message_unfinished_and_dialling_again_under_the_same_key_costs_the_next_handshake() {
+    let ((node, _useful), key) = (node_with_allowance(config()), random_key());
+    let connect =
+        || Client::over(socket_from([127, 0, 2, 1], &node), &node, &key, &[Protocol::Snap]);
+    let (mut client, (peer, _)) = (connect(), node.connected());
+    let junk: Vec<u8> = (0..90_000).map(|_| rand::random()).collect();
+    let mut sealed = Vec::new();
+    client.sealer.seal(UNUSED_ID, &junk, &mut sealed);
+    client.stream.write_all(&sealed[..sealed.len() - 1]).unwrap();
+    until("it has been read", || node.network.received(peer) > 90_000);
+    let _second = connect();
+    until("the first has ended", || {
+        matches!(node.events.try_recv(), Ok(Event::Disconnected { .. }))
+    });
+    assert!(gets_no_handshake(2, &node));
+}
+
+/// A client at 127.0.`subnet`.1 that has been sent the node's Status, and has not sent its own.
+fn before_its_status(subnet: u8, node: &Node) -> Client {
+    let stream = socket_from([127, 0, subnet, 1], node);
+    let mut client = Client::over(stream, node, &random_key(), &[Protocol::Lark, Protocol::Snap]);
+    client.raw();
+    client
+}
+
+#[test]
+fn junk_before_the_status_costs_the_slot_and_the_next_handshake() {
+    let (node, _useful) = node_with_allowance(config());
+    let mut client = before_its_status(2, &node);
+    client.send(UNUSED_ID, &[0; 90_000]).unwrap();
+    assert_eq!(client.disconnect_reason(), DisconnectReason::USELESS_PEER);
+    until("its address must wait", || gets_no_handshake(2, &node));
+}
+
+#[test]
+fn a_flood_of_small_requests_does_not_take_the_download_cap_from_another_subnet() {
+    let node = Node::start(Config { download_rate: Some(100_000), needs_peers: false, ..config() });
+    let (mut flooder, _) = (Client::in_subnet(1, &node), node.connected());
+    let (mut honest, _) = (Client::in_subnet(2, &node), node.connected());
+    let small = request(25);
+    let id = flooder.layout.id(&small).unwrap();
+    let mut hashes = small.payload.to_vec();
+    // Zeros would be compressed to next to nothing.
+    hashes.chunks_mut(33).skip(1).take(24).for_each(|hash| rand::fill(&mut hash[9..]));
+    thread::spawn(move || while flooder.send(id, &hashes).is_ok() {});
+    node.message();
+
+    let (large, start) = (reply(1, 100_000), Instant::now());
+    honest.send_raw(&large);
+    while node.message().0 != large {
+        assert!(start.elapsed() < PATIENCE, "the reply never came");
+    }
+}
+
+#[test]
+fn requests_that_no_answer_has_earned_are_read_slowly_even_without_a_download_cap() {
+    let node = Node::start(Config { needs_peers: false, ..config() });
+    let (mut flooder, _) = (Client::in_subnet(1, &node), node.connected());
+    let start = Instant::now();
+    for _ in 0..10 {
+        flooder.send_raw(&request(1000));
+        node.message();
+    }
+    assert!(start.elapsed() > Duration::from_secs(1));
+}
+
+#[test]
+fn heads_of_large_frames_from_many_subnets_do_not_get_a_larger_reply_evicted() {
+    let node = Node::start(Config { memory_bytes: 16 * MIB, needs_peers: false, ..config() });
+    let (mut honest, (honest_peer, _)) = (Client::in_subnet(1, &node), node.connected());
+    let mut hoarders = Vec::new();
+    for subnet in 2..16 {
+        let (mut client, (peer, _)) = (Client::in_subnet(subnet, &node), node.connected());
+        let (before, mut frame) = (node.network.received(peer), Vec::new());
+        client.sealer.seal_frame(&vec![0; MIB], &mut frame);
+        client.stream.write_all(&frame[..33]).unwrap();
+        until("the head has been read", || node.network.received(peer) == before + 33);
+        hoarders.push(client);
+    }
+    node.network.send(honest_peer, request(0));
+    honest.raw();
+    let large = reply(1, 8 * MIB);
+    honest.send_raw(&large);
+    assert!(node.message().0 == large);
 }
 
 #[test]
@@ -172,11 +259,7 @@ fn a_liar_under_a_new_key_gets_no_handshake_until_no_other_peer_is_useful() {
     let [(useful, useful_peer), (_liar, liar_peer)] = peers;
     node.network.report_peer(useful_peer, Reputation::Useful);
     node.network.report_peer(liar_peer, Reputation::Liar);
-
-    let mut again = socket_from([127, 0, 2, 1], &node);
-    again.write_all(Initiator::new(&random_key(), &node.contact().key).auth()).unwrap();
-    again.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
-    assert!(again.read(&mut [0]).is_err());
+    assert!(gets_no_handshake(2, &node));
     drop(useful);
     Client::in_subnet(2, &node);
 }
@@ -198,6 +281,33 @@ fn open_handshakes_from_every_address_of_a_subnet_push_out_only_each_other() {
     let slow = socket_from([127, 0, 1, 1], &node);
     let mut open: Vec<_> = (1..=200).map(|host| socket_from([127, 0, 2, host], &node)).collect();
     assert_eq!(open[0].read(&mut [0]).unwrap(), 0);
+    Client::over(slow, &node, &random_key(), &[Protocol::Snap]);
+    node.connected();
+}
+
+/// Opens more connections than may be in a handshake, each from another subnet, and waits until the
+/// node has dropped the first.
+fn empty_connections(node: &Node) -> Vec<TcpStream> {
+    let mut open: Vec<_> = (0..130).map(|subnet| socket_from([127, 1, subnet, 1], node)).collect();
+    assert_eq!(open[0].read(&mut [0]).unwrap(), 0);
+    open
+}
+
+#[test]
+fn empty_connections_from_many_subnets_do_not_push_out_one_that_has_sent_its_auth() {
+    let node = Node::start(config());
+    let mut slow = before_its_status(1, &node);
+    let _open = empty_connections(&node);
+    slow.send_raw(&Gossip::Status { network: 1 }.encode());
+    node.connected();
+}
+
+#[test]
+fn subnets_that_connect_again_and_again_do_not_push_out_one_that_connects_once() {
+    let node = Node::start(config());
+    empty_connections(&node);
+    let slow = socket_from([127, 0, 1, 1], &node);
+    let _open = empty_connections(&node);
     Client::over(slow, &node, &random_key(), &[Protocol::Snap]);
     node.connected();
 }

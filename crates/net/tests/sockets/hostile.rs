@@ -3,8 +3,8 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use larkspur_net::rlpx::DisconnectReason;
-use larkspur_net::{Config, Event, Reputation};
+use larkspur_net::rlpx::{self, DisconnectReason, Initiator};
+use larkspur_net::{Config, Event, Reputation, random_key};
 use larkspur_wire::Gossip;
 
 use crate::support::{Client, Node, PATIENCE, config, pair, reply, until};
@@ -112,4 +112,15 @@ fn a_liar_is_dropped_and_let_back_in() {
     until("the liar is connected", || !liar.network.peers().is_empty());
     liar.network.send(liar.network.peers()[0].0, Gossip::Headers(Vec::new()).encode());
     assert!(matches!(node.events.recv_timeout(PATIENCE), Ok(Event::Message { .. })));
+}
+
+#[test]
+fn an_auth_whose_point_has_another_tag_is_refused() {
+    let key = random_key();
+    let dialler = Initiator::new(&random_key(), &key.public_key());
+    for hybrid_tag in [6, 7] {
+        let mut auth = dialler.auth().to_vec();
+        auth[rlpx::PREFIX_BYTES] = hybrid_tag;
+        assert!(rlpx::accept(&key, &auth).is_err(), "the tag {hybrid_tag} is taken");
+    }
 }

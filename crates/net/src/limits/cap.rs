@@ -1,0 +1,152 @@
+//! A cap on bytes a second that all connections share, by subnet and within a subnet by host.
+//!
+//! Those that have to wait take turns, and a subnet has one place in that line however many
+//! connections it has. So nobody can take more than an equal share from others who want theirs.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::sync::{Arc, Weak};
+
+use larkspur_wire::{Host, Subnet};
+use parking_lot::Mutex;
+
+use super::throttle::Throttle;
+
+/// A connection pays once it has moved this much, or a turn's bytes if those are fewer. So pings, requests
+/// and gossip seldom wait behind replies. The credit is its own, and no other connection can use it up.
+const CREDIT_BYTES: usize = 4096;
+
+/// A place in the line. Those who share it hold it in the order in which they asked.
+type Place = tokio::sync::Mutex<()>;
+
+pub(crate) struct Cap {
+    throttle: Arc<Throttle>,
+    subnets: Places<Subnet>,
+    hosts: Places<Host>,
+}
+
+impl Cap {
+    pub(crate) fn new(rate: Option<u64>) -> Self {
+        let throttle = Arc::new(Throttle::new(rate));
+        Self { throttle, subnets: Places(Mutex::default()), hosts: Places(Mutex::default()) }
+    }
+
+    /// The meter of a new connection with `host`.
+    pub(crate) fn meter(&self, host: Host) -> Meter {
+        Meter {
+            throttle: self.throttle.clone(),
+            subnet: self.subnets.get(host.subnet()),
+            host: self.hosts.get(host),
+            unpaid_bytes: 0,
+        }
+    }
+}
+
+/// The places of the subnets, or of the hosts, that have a connection.
+struct Places<K>(Mutex<HashMap<K, Weak<Place>>>);
+
+impl<K: Eq + Hash> Places<K> {
+    fn get(&self, key: K) -> Arc<Place> {
+        let mut places = self.0.lock();
+        if let Some(place) = places.get(&key).and_then(Weak::upgrade) {
+            return place;
+        }
+        places.retain(|_, place| place.strong_count() > 0);
+        let place = Arc::default();
+        places.insert(key, Arc::downgrade(&place));
+        place
+    }
+}
+
+/// One connection's use of a [`Cap`].
+pub(crate) struct Meter {
+    throttle: Arc<Throttle>,
+    subnet: Arc<Place>,
+    host: Arc<Place>,
+    unpaid_bytes: usize,
+}
+
+impl Meter {
+    /// The most bytes to move before paying.
+    pub(crate) fn turn_bytes(&self) -> usize {
+        self.throttle.turn_bytes()
+    }
+
+    /// Pays for `bytes` that have been moved, by waiting.
+    pub(crate) async fn pay(&mut self, bytes: usize) {
+        if self.throttle.rate().is_none() {
+            return;
+        }
+        self.unpaid_bytes += bytes;
+        while self.unpaid_bytes >= CREDIT_BYTES.min(self.turn_bytes()) {
+            let turn_bytes = self.unpaid_bytes.min(self.turn_bytes());
+            self.unpaid_bytes -= turn_bytes;
+            let _host = self.host.lock().await;
+            let _subnet = self.subnet.lock().await;
+            self.throttle.pay(turn_bytes).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    const RATE: usize = 1_000_000;
+
+    fn meter(cap: &Cap, subnet: u8, host: u8) -> Meter {
+        cap.meter(Host::of([10, 0, subnet, host].into()))
+    }
+
+    /// A cap of which `connections` at one address take all that they can, `bytes` at a time.
+    async fn flooded(connections: usize, bytes: usize) -> Cap {
+        let cap = Cap::new(Some(RATE as u64));
+        for mut meter in (0..connections).map(|_| meter(&cap, 0, 1)) {
+            tokio::spawn(async move {
+                loop {
+                    meter.pay(bytes).await;
+                }
+            });
+        }
+        sleep(Duration::from_secs(2)).await;
+        cap
+    }
+
+    async fn seconds_for(mut meter: Meter, messages: usize, bytes: usize) -> f64 {
+        let start = Instant::now();
+        for _ in 0..messages {
+            meter.pay(bytes).await;
+        }
+        start.elapsed().as_secs_f64()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_any_messages_on_any_number_of_connections_leaves_another_address_half() {
+        for (connections, bytes) in [(1, 100), (1, 1000), (130, 1000), (130, 60_000)] {
+            let cap = flooded(connections, bytes).await;
+            for other in [meter(&cap, 1, 1), meter(&cap, 0, 2)] {
+                let seconds = seconds_for(other, 200, RATE / 200).await;
+                assert_eq!(seconds.round(), 2.0, "{connections} connections, {bytes} bytes");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_small_messages_do_not_wait_behind_replies_and_many_take_their_time() {
+        let cap = flooded(130, 60_000).await;
+        assert_eq!(seconds_for(meter(&cap, 0, 1), 8, 500).await, 0.0);
+        let cap = Cap::new(Some(RATE as u64));
+        assert_eq!(seconds_for(meter(&cap, 0, 1), 10_000, 500).await.round(), 5.0);
+    }
+
+    #[test]
+    fn addresses_without_a_connection_are_forgotten() {
+        let cap = Cap::new(Some(RATE as u64));
+        (0..=255).for_each(|subnet| drop(meter(&cap, subnet, 1)));
+        assert_eq!((cap.subnets.0.lock().len(), cap.hosts.0.lock().len()), (1, 1));
+    }
+}
