@@ -124,6 +124,13 @@ impl ValidatorHistory {
         end.is_some_and(|end| header.is_handover() || header.number >= end.number)
     }
 
+    /// Whether `header` is dated well after the handover that ended its epoch. Either that handover
+    /// is misdated, or its signers had retired.
+    pub fn is_after_its_epoch(&self, header: &Header, drift: Duration) -> bool {
+        let end = self.known.end_of(header.epoch);
+        end.is_some_and(|end| age(end.timestamp_ms, header.timestamp_ms) > drift)
+    }
+
     /// What keeps the node from trusting any root at `now_ms`, if anything does.
     pub fn distrust(&self, now_ms: u64) -> Option<Distrust> {
         if let Some(equivocation) = self.equivocation() {

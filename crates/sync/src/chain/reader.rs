@@ -106,7 +106,12 @@ impl ChainReader {
         self.snapshot.read().equivocations.clone()
     }
 
-    /// How many they are.
+    /// See [`ValidatorHistory::is_after_its_epoch`].
+    pub(crate) fn is_after_its_epoch(&self, header: &TrustedHeader) -> bool {
+        self.snapshot.read().validators.is_after_its_epoch(header, self.freshness.0)
+    }
+
+    /// How many equivocations there have been.
     pub fn equivocation_count(&self) -> u64 {
         self.snapshot.read().equivocations.count()
     }
