@@ -91,7 +91,6 @@ stricter after that. The store's fuzzer passed `8000000..8002000`. These failure
 
 These are **open**. None gives a wrong answer or loses data.
 
-- Seed 20902706: a block of a hundred times the usual size is asked of a slow honest peer, and a faster one is not tried in time. The follower is three roots behind, where two are allowed.
 - With two slots and one honest peer among 19, a follower finds that peer every minute or two, and swaps it out again after 30 s. Once two such followers were never near the head together.
 
 **A wrong guess:** that the sweep was slow because of something that could be made faster. It was slow because of which seeds it ran.

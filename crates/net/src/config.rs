@@ -38,7 +38,7 @@ pub struct Config {
     /// subnet that holds the most are closed. It must exceed all the replies that are awaited at once.
     pub memory_bytes: usize,
     /// The largest message that a peer may send, unless one of our requests
-    /// [allows](larkspur_wire::Request::max_reply_bytes) a larger reply. Anything larger is a breach of
+    /// [allows](larkspur_wire::Request::max_accepted_bytes) a larger reply. Anything larger is a breach of
     /// the protocol, and is refused before it is read or decompressed.
     pub max_unrequested_bytes: usize,
     /// A lower limit of the same kind, which holds until we have synced.

@@ -123,7 +123,8 @@ pub(crate) fn storage(
             end -= 1;
         }
         let is_past_span = slots.keys()[start..end].last().is_some_and(|key| *key >= span.last);
-        let cut = !has_seen_all || is_past_span;
+        // No key can follow the last of all, so a tree that has it is whole.
+        let cut = !has_seen_all || (is_past_span && span.last != Span::ALL.last);
         slots.truncate(end);
         budget.add(slots.bytes_at(start..end));
         budget.looked_up();

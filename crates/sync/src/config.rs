@@ -30,6 +30,8 @@ pub struct Config {
     pub block_cache_bytes: usize,
     /// A cap on the size of requests, below what peers' rates call for.
     pub max_request_bytes: usize,
+    /// No more accounts are asked for at this many debts, counting those that are on their way.
+    pub max_debts: usize,
     /// Whether peers that speak lark/1 are asked for its ranges and code rather than snap/1's.
     pub packed: bool,
     /// Whether blocks are applied to a download that is not complete yet.
@@ -49,6 +51,8 @@ impl Config {
             // A window of 128 blocks with 10,000 changes each nearly fits.
             block_cache_bytes: 96 << 20,
             max_request_bytes: usize::MAX,
+            // They take about 60 MB in all.
+            max_debts: 100_000,
             packed: true,
             roll_forward: RollForward::default(),
             seed: rand::random(),

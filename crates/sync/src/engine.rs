@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use larkspur_chain::{SignedHeader, TrustedHeader, ValidatorHistory};
+use larkspur_trie::Forgery;
 use larkspur_wire::{Class, Gossip, PeerId, Raw, Reputation};
 
 use crate::chain::{Announcer, Chain, ChainReader, Freshness, Handovers, Offer, proof_message};
@@ -42,6 +43,8 @@ pub struct Engine {
     syncer: Option<Syncer>,
     /// Blocks that were submitted while it was not.
     early_submissions: Submissions,
+    /// How many times the store has been opened.
+    openings: u64,
     recorder: Recorder,
     writer_load: WriterLoad,
     /// What the caller was last told of our need for peers.
@@ -67,6 +70,7 @@ impl Engine {
             chain,
             syncer: None,
             early_submissions: Submissions::default(),
+            openings: 0,
             recorder: Recorder::default(),
             writer_load: WriterLoad::default(),
             needs_peers: None,
@@ -154,6 +158,7 @@ impl Engine {
         let now = self.clock.now();
         match (event, &mut self.syncer) {
             (Event::Opened(resume), _) => {
+                self.openings += 1;
                 self.chain.on_opened(&resume);
                 let submissions = std::mem::take(&mut self.early_submissions);
                 self.syncer = Some(Syncer::new(resume, submissions, &self.config, &self.chain));
@@ -169,6 +174,7 @@ impl Engine {
             (Event::Submitted(submission), _) => self.submissions().push(submission, now),
             (Event::FilesChecked, Some(syncer)) => syncer.on_files_checked(),
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
+            (Event::Sketched(sketches), _) if sketches.opening != self.openings => {}
             (Event::Sketched(sketches), Some(syncer)) => syncer.on_sketched(sketches),
             (Event::Written(written), Some(syncer)) => syncer.on_written(written, now),
             (Event::Checkpointed, Some(syncer)) => {
@@ -338,7 +344,7 @@ impl Engine {
                     tracing::warn!(
                         "peers in several subnets all contradict a trie node that we hold; healing again from the root"
                     );
-                } else {
+                } else if !self.is_excused(reply, &forgery) {
                     self.on_lie(reply.peer(), &forgery);
                 }
             }
@@ -376,6 +382,16 @@ impl Engine {
         }
     }
 
+    /// Whether a reply that does not verify counts only as a failure. go-ethereum cuts true storage
+    /// short without a proof if it imports a block while it answers.
+    fn is_excused(&mut self, reply: &Reply, forgery: &Forgery) -> bool {
+        let Some(peer) = self.peers.get_mut(reply.peer()) else { return false };
+        matches!(reply.assignment().task, Task::StorageRanges { .. })
+            && matches!(forgery, Forgery::Mismatch)
+            && !peer.connection().lark
+            && peer.conduct_mut().excuse_mismatch(reply.asked_at(), self.clock.now())
+    }
+
     fn on_lie(&mut self, liar: PeerId, lie: &dyn Display) {
         self.recorder.on_lie();
         if let Some(peer) = self.peers.get_mut(liar) {
@@ -395,6 +411,7 @@ impl Engine {
         let context = Context { chain, peers, requests, now, unix_ms };
         syncer.advance(context);
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
+        let sketches = sketches.map(|job| job.for_opening(self.openings));
         self.actions.extend(sketches.map(Job::Sketch).map(Action::Run));
         let writes = syncer.take_writes(self.requests.verifying_bytes() > 0, now);
         self.actions.extend(writes.into_iter().map(Job::Write).map(Action::Run));

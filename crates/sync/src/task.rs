@@ -175,6 +175,8 @@ pub(crate) struct Assignment {
     pub budget_bytes: usize,
     /// It is not asked of others before this long, however fast peers usually are.
     pub patience: Duration,
+    /// Its first holder has it alone for no longer than this, however slow peers seem to be.
+    pub max_wait: Duration,
 }
 
 impl Assignment {
@@ -189,6 +191,7 @@ impl Assignment {
             expected_bytes: expected_bytes.min(budget_bytes),
             budget_bytes,
             patience: Duration::ZERO,
+            max_wait: Duration::MAX,
         }
     }
 

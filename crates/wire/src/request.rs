@@ -143,6 +143,15 @@ impl Request {
         most.min(MAX_MESSAGE_BYTES)
     }
 
+    /// The size beyond which an answer is refused, if it was asked for in `encoding`. go-ethereum
+    /// sends any code that it has begun, however little was asked for.
+    pub fn max_accepted_bytes(&self, encoding: Encoding) -> usize {
+        match (self, encoding) {
+            (Self::GetByteCodes { .. }, Encoding::Snap) => MAX_MESSAGE_BYTES,
+            _ => self.max_reply_bytes(),
+        }
+    }
+
     /// Lowers the soft limit on the reply to `most`, if it is higher. A request for one code
     /// or one block keeps its limit, which says how large that may be.
     pub fn limit(&mut self, most: u64) {

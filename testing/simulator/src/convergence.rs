@@ -40,7 +40,8 @@ impl Convergence {
     pub(crate) fn new(setup: &Setup) -> Self {
         Self {
             calm: setup.calm,
-            by_blocks: !setup.root_source && setup.peers[0].has_blocks,
+            // A node cannot be nearer to the head than its peers are.
+            by_blocks: !setup.root_source && setup.peers[0].has_blocks && !setup.is_distant(),
             calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
             steady_roots: 0,
             followed_roots: vec![0; setup.joiners.len()],

@@ -124,6 +124,9 @@ impl Setup {
                 setup.add(*feature, rng);
             }
         }
+        if setup.is_distant() {
+            setup.make_distant();
+        }
         // A source that renumbers its blocks needs peers that speak only snap/1, which has no numbers.
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
         setup

@@ -8,6 +8,7 @@
 
 mod chain;
 mod convergence;
+mod distant;
 mod features;
 mod heap;
 pub mod ideal;

@@ -40,7 +40,8 @@ impl ConnectionHandle {
     pub(crate) fn send(&self, raw: Raw) {
         let class = raw.class();
         if class == Ok(Class::Request) && self.layout.id(&raw).is_some() {
-            let allowed = Request::decode(&raw).map(|(.., request)| request.max_reply_bytes());
+            let allowed = Request::decode(&raw)
+                .map(|(_, encoding, request)| request.max_accepted_bytes(encoding));
             self.budget.expect_reply(allowed.unwrap_or(0));
         }
         let Some(frame) = self.frame(raw) else { return };

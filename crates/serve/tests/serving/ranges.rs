@@ -133,3 +133,16 @@ fn a_packed_proof_leaves_out_the_known_nodes_but_never_all() {
     assert_eq!(proof(u8::MAX, Encoding::Packed), whole[whole.len() - 1..]);
     assert_eq!(proof(1, Encoding::Snap), whole);
 }
+
+#[test]
+fn a_whole_tree_that_has_the_last_of_all_keys_does_not_end_the_answer() {
+    let mut world = World::new(&[10; 3]);
+    world.set_slot(Span::ALL.last);
+    let (root, accounts) = (world.root(), world.keys.clone());
+    let request =
+        Request::GetStorageRanges { root, accounts, span: Span::ALL, bytes: ROOMY, known: 0 };
+    let Response::StorageRanges { counts, proof, .. } = world.ask(&request, Encoding::Snap) else {
+        panic!("another kind of answer")
+    };
+    assert_eq!((counts, proof), (vec![11; 3], Vec::new()));
+}

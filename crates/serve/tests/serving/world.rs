@@ -61,10 +61,15 @@ impl World {
     /// Applies a block that gives every account its number as nonce, and a first slot of that
     /// value.
     pub(crate) fn advance(&mut self) {
+        self.set_slot(B256::ZERO);
+    }
+
+    /// The same, for the slot with this key.
+    pub(crate) fn set_slot(&mut self, slot: B256) {
         let parent = self.store.head().unwrap();
         let number = parent.number + 1;
         let state = AccountState { nonce: number, balance: U256::ONE, code_hash: EMPTY_CODE };
-        let slots = Leaves::from_iter([(B256::ZERO, [number as u8])]);
+        let slots = Leaves::from_iter([(slot, [number as u8])]);
         let change =
             |&key| AccountChange { key, wipe: false, state: Some(state), slots: slots.clone() };
         let block = Block { accounts: self.keys.iter().map(change).collect(), codes: Vec::new() };

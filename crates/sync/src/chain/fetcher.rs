@@ -45,7 +45,7 @@ pub(crate) struct Fetcher {
     max_bytes: usize,
     /// The most that the wanted blocks may take. They are only in memory until they are applied.
     lookahead_bytes: usize,
-    max_patience: Duration,
+    root_interval: Duration,
     wanted: Range<u64>,
     /// Those of them that have not come. A node that is behind has most, and looks here for every peer
     /// at every step.
@@ -66,7 +66,7 @@ impl Fetcher {
             chain: chain.reader().clone(),
             max_bytes: config.block_cache_bytes,
             lookahead_bytes: config.block_lookahead_bytes(),
-            max_patience: config.network.root_interval.mul_f64(MAX_PATIENCE_SHARE),
+            root_interval: config.network.root_interval,
             wanted: 0..0,
             lacking: Vec::new(),
             asked: BTreeSet::new(),
@@ -140,6 +140,7 @@ impl Fetcher {
             // The bisection in `claims.rs` needs only one handover at each step.
             budget_bytes: if is_newest { peer.bytes.min(MAX_HANDOVERS_BYTES) } else { 0 },
             patience: Duration::ZERO,
+            max_wait: Duration::MAX,
         })
     }
 
@@ -168,10 +169,14 @@ impl Fetcher {
         // A node that is behind is seldom the only one, and the uplinks then carry several blocks for each.
         // Beyond a few it looks for other peers, and must stop waiting before it turns to healing.
         let behind = (self.wanted.end - self.wanted.start).min(QUIET_ROOTS.into()) as u32;
-        let each = Duration::from_secs_f64(largest as f64 / CROWDED_RATE).min(self.max_patience);
-        let patience = each * behind;
+        let max_patience = self.root_interval.mul_f64(MAX_PATIENCE_SHARE);
+        let each = Duration::from_secs_f64(largest as f64 / CROWDED_RATE).min(max_patience);
+        // A follower has measured its peers by small replies, whose time was mostly the round trip. For
+        // a large block they all seem slow, and nothing but the chain's pace says that it is late.
+        let wanted = (self.wanted.end - self.wanted.start) as u32;
         Some(Assignment {
-            patience,
+            patience: each * behind,
+            max_wait: self.root_interval * wanted,
             ..Assignment::new(task, Pivot::default(), bytes, peer.bytes.max(bytes))
         })
     }

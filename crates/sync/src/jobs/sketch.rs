@@ -8,6 +8,9 @@ use crate::task::MissingNode;
 /// Nodes of a heal pass that are waiting to be sketched.
 #[derive(Debug)]
 pub struct ReadSketches {
+    /// Which opening of the store it is for. It may wait for a thread until that is over, and each
+    /// opening numbers its passes anew.
+    opening: u64,
     pass: u64,
     nodes: Vec<MissingNode>,
 }
@@ -15,13 +18,18 @@ pub struct ReadSketches {
 /// What a [`ReadSketches`] found.
 #[derive(Debug)]
 pub struct Sketches {
+    pub(crate) opening: u64,
     pub(crate) pass: u64,
     pub(crate) targets: Vec<Target>,
 }
 
 impl ReadSketches {
     pub(crate) fn new(pass: u64, nodes: Vec<MissingNode>) -> Self {
-        Self { pass, nodes }
+        Self { opening: 0, pass, nodes }
+    }
+
+    pub(crate) fn for_opening(self, opening: u64) -> Self {
+        Self { opening, ..self }
     }
 
     /// Reads the store as it is now.
@@ -34,6 +42,6 @@ impl ReadSketches {
             Ok(Target { tree, path, node, local: Sketch::read(&mut cursor, tree, path)? })
         };
         let targets = self.nodes.into_iter().map(target).collect::<Result<_>>()?;
-        Ok(Sketches { pass: self.pass, targets })
+        Ok(Sketches { opening: self.opening, pass: self.pass, targets })
     }
 }

@@ -15,6 +15,11 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// A peer that has failed this many times in a row is useless.
 const USELESS_FAILURES: u32 = 2;
 
+/// Storage from a snap/1 peer that does not match is excused this many times, and once more for every few
+/// true answers. go-ethereum was seen to cut one answer in 150 short.
+const EXCUSED_MISMATCHES: u32 = 3;
+const TRUE_ANSWERS_PER_MISMATCH: u32 = 4;
+
 /// One peer's failures and lateness.
 #[derive(Debug, Default)]
 pub(crate) struct Conduct {
@@ -26,6 +31,8 @@ pub(crate) struct Conduct {
     late_since: Option<Duration>,
     /// Requests that we stopped waiting for, and whose replies are therefore no offence.
     abandoned: usize,
+    /// How many true answers with storage it owes for those that did not match.
+    owed_answers: u32,
 }
 
 impl Conduct {
@@ -65,6 +72,18 @@ impl Conduct {
     pub(crate) fn on_timeout(&mut self, sent: Duration, now: Duration) {
         self.on_failure(sent, now);
         self.abandoned += 1;
+    }
+
+    /// Notes that the answer to a request sent at `sent` did not match its root, which may be an accident.
+    /// Returns whether it is taken for one.
+    pub(crate) fn excuse_mismatch(&mut self, sent: Duration, now: Duration) -> bool {
+        self.on_failure(sent, now);
+        self.owed_answers = self.owed_answers.saturating_add(TRUE_ANSWERS_PER_MISMATCH);
+        self.owed_answers <= EXCUSED_MISMATCHES * TRUE_ANSWERS_PER_MISMATCH
+    }
+
+    pub(crate) fn on_true_storage(&mut self) {
+        self.owed_answers = self.owed_answers.saturating_sub(1);
     }
 
     /// Whether a reply that matches no request can be put down to an abandoned one.

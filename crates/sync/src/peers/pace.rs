@@ -38,6 +38,10 @@ const PIPELINE_SLACK: Duration = Duration::from_millis(100);
 /// Small requests count too, so that a peer's queue of them stays short.
 const MAX_REQUESTS: usize = 12;
 
+/// After a short answer to a heal, a peer is asked for this many times as much as it sent. An answer of
+/// the same size then has over half of that, and is no failure. Each whole answer adds as much again.
+const HEAL_GROWTH: f64 = 1.25;
+
 /// One peer's measured speed, and the requests that it is working on.
 #[derive(Debug, Default)]
 pub(crate) struct Pace {
@@ -47,6 +51,9 @@ pub(crate) struct Pace {
     rate: Ewma,
     /// The least time that a verified reply has taken.
     round_trip: Option<Duration>,
+    /// The most that it is asked for in a heal, once it has ended an answer early. Servers limit their
+    /// lookups and their time too, and in some states those run out long before the bytes.
+    heal_limit_bytes: Option<f64>,
     /// The requests that it has not answered, and the bytes expected of them.
     requests: usize,
     expected_bytes: usize,
@@ -102,6 +109,21 @@ impl Pace {
     /// A size for requests that others wait on, such as one level of a heal.
     pub(crate) fn urgent_bytes(&self) -> usize {
         self.request_bytes(0.0)
+    }
+
+    /// How many bytes of a heal to ask of it at once.
+    pub(super) fn heal_bytes(&self) -> usize {
+        self.urgent_bytes().min(self.heal_limit_bytes.map_or(usize::MAX, |bytes| bytes as usize))
+    }
+
+    /// Notes that its answer to a heal had only `bytes`, far fewer than were asked for.
+    pub(crate) fn on_short_heal(&mut self, bytes: usize) {
+        self.heal_limit_bytes = Some(bytes as f64 * HEAL_GROWTH);
+    }
+
+    pub(crate) fn on_whole_heal(&mut self) {
+        let grown = self.heal_limit_bytes.map(|bytes| bytes * HEAL_GROWTH);
+        self.heal_limit_bytes = grown.filter(|bytes| *bytes < MAX_BYTES);
     }
 
     /// When it would have answered a request for `bytes` sent now.

@@ -39,6 +39,9 @@ pub(crate) struct Peer {
     is_late_with_blocks: bool,
     /// Whether it sent the last block that it was asked for within the patience that blocks get.
     is_punctual: bool,
+    /// Whether its last answer had all that was asked for, and came within [`PATIENCE`]. If there was
+    /// little to send, its rate then shows only the round trip, and says nothing against it.
+    was_prompt: bool,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
@@ -61,6 +64,7 @@ impl Peer {
             is_suspended: false,
             is_late_with_blocks: false,
             is_punctual: false,
+            was_prompt: false,
             reputation: Reputation::Unknown,
         }
     }
@@ -165,6 +169,11 @@ impl Peer {
         self.allowance.spend(wasted_bytes, Floor::LEAST, now);
     }
 
+    /// Notes an answer that verified, and whether it `is_complete`.
+    pub(crate) fn on_verified(&mut self, is_complete: bool, elapsed: Duration) {
+        self.was_prompt = is_complete && elapsed <= PATIENCE;
+    }
+
     pub(super) fn is_overdrawn(&self, now: Duration) -> bool {
         self.allowance.is_overdrawn(Floor::LEAST, now)
     }
@@ -218,7 +227,7 @@ impl Peer {
             blocks: holdings.blocks().filter(|_| !self.is_late_with_blocks),
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
-            urgent_bytes: self.pace.urgent_bytes(),
+            urgent_bytes: self.pace.heal_bytes(),
         }
     }
 
@@ -232,7 +241,7 @@ impl Peer {
         let least_bytes = self.pace.urgent_bytes() as f64;
         let is_slow = |rate: f64| rate * patience.as_secs_f64() < least_bytes;
         let useless = self.conduct.is_useless(patience, now)
-            || self.pace.measured_rate().is_some_and(is_slow)
+            || (!self.was_prompt && self.pace.measured_rate().is_some_and(is_slow))
             || (!has_something && now > self.connected_at + PATIENCE);
         let earned = match self.has_delivered() {
             _ if useless => Reputation::Useless,

@@ -102,7 +102,7 @@ impl Syncer {
         let rolls = config.roll_forward == RollForward::Always;
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
-            snap: SnapSync::resume(root, stored_bytes, &gaps, debts),
+            snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config.max_debts),
             pivot: PivotSelector::new(&config.network, Freshness(config.max_age())),
             roller: rolls
                 .then(|| Roller::resume(&config.network, held.next_block.map(|it| it.number))),

@@ -6,6 +6,7 @@
 //! This module hands out that work and accepts what verifies. It knows nothing of who is asked.
 
 mod bytecodes;
+mod debt_limit;
 mod debts;
 mod doubt;
 mod frontier;
@@ -18,9 +19,10 @@ use std::collections::BTreeSet;
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
-use larkspur_trie::{Proven, ProvenDiff, Tree};
+use larkspur_trie::{EMPTY_ROOT, Proven, ProvenDiff, Tree};
 use larkspur_wire::PeerId;
 
+use self::debt_limit::DebtLimit;
 use self::debts::DebtQueue;
 use self::doubt::Doubt;
 use self::heal::{Findings, Heal, Healed, Scope};
@@ -29,9 +31,6 @@ pub(crate) use self::roll_forward::{Roll, RollInputs, Roller};
 use crate::Subnet;
 use crate::jobs::{Backlog, Change, HealReply, ReadSketches, Sketches};
 use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
-
-/// No more accounts are asked for at this many debts, which take about 60 MB in all.
-const MAX_DEBTS: usize = 100_000;
 
 /// What has been downloaded under older pivots is healed once this share of the download is left.
 /// A heal by diffs sends a third as much as it receives, so a thin uplink can make it as long as
@@ -56,6 +55,7 @@ pub(crate) struct SnapSync {
     pivot: Option<Pivot>,
     accounts: Ranges,
     debts: DebtQueue,
+    debt_limit: DebtLimit,
     heal: Heal,
     doubt: Doubt,
     /// The heal passes that moves of the pivot have cut short since the store was last complete.
@@ -79,6 +79,7 @@ impl SnapSync {
         stored_bytes: u64,
         gaps: &Gaps,
         open: Vec<(B256, Debt)>,
+        max_debts: usize,
     ) -> Self {
         let (mut accounts, mut debts) = (Ranges::default(), DebtQueue::default());
         gaps.spans().iter().for_each(|gap| accounts.add(*gap));
@@ -91,6 +92,7 @@ impl SnapSync {
             pivot: None,
             accounts,
             debts,
+            debt_limit: DebtLimit::new(max_debts),
             heal: Heal::default(),
             doubt: Doubt::default(),
             passes_lost: 0,
@@ -180,8 +182,10 @@ impl SnapSync {
         let old = self.heal.pivot().is_some_and(|pivot| pivot != assignment.pivot);
         let wanted = match &assignment.task {
             Task::AccountRange(_) => {
-                let wanted = self.accounts.accept(proven.ranges().first()?.span, bytes, old);
+                let wanted = self.debt_limit.may_accept(self.debts.payable())
+                    && self.accounts.accept(proven.ranges().first()?.span, bytes, old);
                 if wanted {
+                    self.debt_limit.on_accepted(&proven, write);
                     self.last_accounts_write = write;
                 }
                 wanted
@@ -235,7 +239,7 @@ impl SnapSync {
         self.heal.next_to_sketch()
     }
 
-    pub(crate) fn on_sketched(&mut self, Sketches { pass, targets }: Sketches) {
+    pub(crate) fn on_sketched(&mut self, Sketches { pass, targets, .. }: Sketches) {
         let known = self.heal.on_sketched(pass, targets);
         self.accept_diffs(pass, known);
     }
@@ -256,6 +260,7 @@ impl SnapSync {
     pub(crate) fn on_written(&mut self, written: Written, write: u64, pivot: Option<Pivot>) {
         self.root = written.root;
         self.stored_bytes = written.stored_bytes;
+        self.debt_limit.on_written(write);
         for change in written.debts {
             let account = change.account;
             self.debts.update(change, pivot, write);
@@ -357,6 +362,8 @@ impl SnapSync {
         let accounts_in = accounts.is_empty() && backlog.is_written(self.last_accounts_write);
         let share_left = accounts.share() + trees / self.stored_bytes.max(1) as f64;
         match lead_bytes.filter(|_| self.root != pivot.root || self.debts.needs_healing()) {
+            // No range can prove that a tree is empty, and its root does.
+            Some(_) if pivot.root == EMPTY_ROOT => Some(Scope::Everything),
             Some(lead) if accounts_in && trees <= lead => Some(Scope::Everything),
             Some(lead)
                 if self.has_stale
@@ -387,7 +394,7 @@ impl SnapSync {
             self.is_heals_turn = !matches!(assignment.task, Task::Heal { .. });
             return Some(assignment);
         }
-        if self.debts.payable() >= MAX_DEBTS {
+        if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
             return None;
         }
         let (span, expected) = self.accounts.take(peer.bytes)?;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use alloy_primitives::{B256, keccak256};
+use larkspur_sync::Reputation;
 use larkspur_trie::Tree;
 use larkspur_wire::{Encoding, Request, Response};
 
@@ -108,4 +109,59 @@ fn a_state_with_many_large_codes_does_not_cost_a_refusal_for_each() {
         let refusals = joiner.answered.iter().filter(|it| it.response.is_refusal()).count();
         assert!(refusals < 20, "{refusals} refusals");
     }
+}
+
+/// The most debts that a join of `chain` has with a limit of 200, if its disk is slower than its link.
+fn most_debts(chain: &Chain, encoding: Encoding) -> usize {
+    let mut joiner = Joiner::with(chain, 2, |config| {
+        config.packed = encoding == Encoding::Packed;
+        config.max_debts = 200;
+    });
+    let mut most = 0;
+    for turn in 0..100_000 {
+        joiner.disk_stalled = turn % 20 > 0;
+        joiner.turn(chain, |_| true);
+        most = most.max(joiner.store().debts().len());
+        if joiner.store().head().is_some() {
+            return most;
+        }
+    }
+    panic!("the join did not end");
+}
+
+/// Contracts under `keys`, each with a slot. Their code is one of a hundred.
+fn with_contracts(keys: impl Iterator<Item = B256>) -> Chain {
+    let contract = |key: B256| Contents { code: Some(key[31] % 100), ..Contents::contract(1) };
+    Chain::with(|state| state.extend(keys.map(|key| (key, contract(key)))))
+}
+
+#[test]
+fn accounts_that_are_on_their_way_to_the_store_count_toward_the_limit_on_debts() {
+    let chain = with_contracts((1_000..2_500).map(hashed));
+    for encoding in ENCODINGS {
+        let most = most_debts(&chain, encoding);
+        assert!(most < 300, "{most} debts");
+    }
+}
+
+#[test]
+fn contracts_that_crowd_a_few_keys_open_little_more_than_twice_the_limit_on_debts() {
+    let keys = (1_000..).map(hashed).filter(|key| (0x40..0x80).contains(&key[0]));
+    let most = most_debts(&with_contracts(keys.take(1_500)), Encoding::Snap);
+    assert!(most < 450, "{most} debts");
+}
+
+#[test]
+fn a_snap_peer_may_send_a_large_code_to_a_request_that_has_no_room_for_it() {
+    let large = Contents { code: Some(200), ..Contents::default() };
+    let chain = Chain::with(|state| drop(state.insert(hashed(1_000), large)));
+    let mut joiner = Joiner::with(&chain, 1, |config| config.packed = false);
+    joiner.finish_with(&chain, |exchange| {
+        if let Request::GetByteCodes { hashes, .. } = exchange.request.clone() {
+            let roomy = Request::GetByteCodes { hashes, bytes: 1 << 20 };
+            exchange.response = chain.answer(&roomy, exchange.encoding);
+        }
+        true
+    });
+    assert!(!joiner.has_judged(Reputation::Liar));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use alloy_primitives::B256;
-use larkspur_sync::Phase;
+use larkspur_sync::{Event, Job, Phase, Resume};
 use larkspur_trie::{Path, Span, Tree};
 use larkspur_wire::{Encoding, Request};
 
@@ -245,4 +245,27 @@ fn a_heal_whose_first_write_changes_nothing_goes_on() {
         });
         joiner.finish(&chain);
     }
+}
+
+#[test]
+fn a_sketch_that_was_asked_for_before_the_store_was_reopened_is_not_used() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    joiner.handle(Event::Closed);
+    let begin_heal = |joiner: &mut Joiner, chain: &mut Chain| {
+        joiner.handle(Event::Opened(Resume::of(joiner.store()).unwrap()));
+        joiner.held_sketches = Some(Vec::new());
+        chain.change_every(10);
+        let is_reading = |joiner: &Joiner| joiner.held_sketches.iter().flatten().count() > 0;
+        joiner.run(chain, |_| true, is_reading);
+        joiner.held_sketches.take().unwrap()
+    };
+    let earlier = begin_heal(&mut joiner, &mut chain);
+    joiner.handle(Event::Closed);
+    let later = begin_heal(&mut joiner, &mut chain);
+    for job in earlier.into_iter().chain(later) {
+        let Job::Sketch(sketch) = job else { unreachable!() };
+        joiner.handle(Event::Sketched(sketch.run(&joiner.store().reader()).unwrap()));
+    }
+    joiner.finish(&chain);
 }

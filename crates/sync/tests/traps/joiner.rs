@@ -96,6 +96,8 @@ pub(crate) struct Joiner {
     pub needs_peers: bool,
     ready: Option<Ready>,
     pub disk_stalled: bool,
+    /// While this is set, jobs that read the store for a heal are put here and not run.
+    pub held_sketches: Option<Vec<Job>>,
     /// How many answers its link carries in a turn.
     pub answers_per_turn: usize,
     /// Each peer, and what it last said that it holds.
@@ -131,6 +133,7 @@ impl Joiner {
             needs_peers: true,
             ready: None,
             disk_stalled: false,
+            held_sketches: None,
             answers_per_turn: usize::MAX,
             peers: (0..peers).map(|peer| (peer, None)).collect(),
             asked: Vec::new(),
@@ -184,6 +187,12 @@ impl Joiner {
     pub(crate) fn connect_quietly(&mut self, peer: PeerId) {
         let subnet = Subnet::of([10, 0, peer as u8, 1].into());
         self.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled: true }));
+    }
+
+    /// Connects a peer that speaks only snap/1.
+    pub(crate) fn connect_snap(&mut self, peer: PeerId) {
+        let subnet = Subnet::of([10, 0, peer as u8, 1].into());
+        self.handle(Event::Connected(peer, Connection { lark: false, subnet, dialled: true }));
     }
 
     pub(crate) fn gossip(&mut self, peer: PeerId, gossip: &Gossip) {
@@ -348,6 +357,9 @@ impl Joiner {
         match action {
             Action::Run(Job::Write(_) | Job::Checkpoint(_)) if self.disk_stalled => {
                 self.for_disk.push_back(action)
+            }
+            Action::Run(job @ Job::Sketch(_)) if self.held_sketches.is_some() => {
+                self.held_sketches.get_or_insert_default().push(job)
             }
             Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
                 self.asked.push((peer, raw))

@@ -6,8 +6,8 @@ use larkspur_sync::Reputation;
 use larkspur_trie::{Span, Tree};
 use larkspur_wire::{Encoding, Request, Response};
 
-use crate::chain::{Chain, GIANT, SMALL};
-use crate::joiner::{Exchange, Joiner, REQUEST_BYTES};
+use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
+use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
 
 /// Long enough for every timeout to pass many times, and any back-off to reach its longest.
 const LONG: Duration = Duration::from_secs(240);
@@ -276,4 +276,60 @@ fn proof_bytes_of_a_join(peers_send_whole_proofs: bool) -> usize {
 fn a_proof_may_leave_out_the_nodes_that_we_have_and_need_not() {
     let [short, whole] = [false, true].map(proof_bytes_of_a_join);
     assert!(short * 10 < whole * 9, "{short} and {whole}");
+}
+
+/// Whether the only peer, which speaks snap/1 alone, is called a liar if the last slot is missing from
+/// its first `count` answers with whole trees.
+fn is_liar_after_cutting(count: usize) -> bool {
+    let chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |_| {});
+    joiner.claims.insert(0, 1..=1);
+    joiner.connect_snap(1);
+    let mut left = count;
+    joiner.finish_with(&chain, |exchange| {
+        if let Response::StorageRanges { slots, counts, proof } = &mut exchange.response
+            && proof.is_empty()
+            && left > 0
+        {
+            left -= 1;
+            slots.truncate(slots.len() - 1);
+            *counts.last_mut().unwrap() -= 1;
+        }
+        true
+    });
+    assert_eq!(left, 0);
+    joiner.has_judged(Reputation::Liar)
+}
+
+#[test]
+fn a_snap_peer_that_cuts_storage_short_without_a_proof_is_a_liar_only_if_it_keeps_doing_so() {
+    assert_eq!([1, 20].map(is_liar_after_cutting), [false, true]);
+}
+
+#[test]
+fn a_peer_whose_answers_to_a_heal_are_always_short_is_asked_for_less_and_not_rested() {
+    for encoding in ENCODINGS {
+        let mut chain = Chain::with(|state| {
+            state.extend((1_000..1_200).map(|number| (hashed(number), Contents::contract(3))));
+        });
+        let mut joiner = Joiner::with(&chain, 1, |config| {
+            config.packed = encoding == Encoding::Packed;
+            config.max_request_bytes = usize::MAX;
+        });
+        joiner.finish(&chain);
+        chain.change(|state| {
+            for number in 1_000..1_200 {
+                state.get_mut(&hashed(number)).unwrap().slots.insert(hashed(1), 7);
+            }
+        });
+        let began = joiner.now;
+        joiner.finish_with(&chain, |exchange| {
+            if let Response::TrieDiffs(items) | Response::TrieNodes(items) = &mut exchange.response
+            {
+                items.truncate(20);
+            }
+            true
+        });
+        assert!(!joiner.has_judged(Reputation::Useless), "after {:?}", joiner.now - began);
+    }
 }

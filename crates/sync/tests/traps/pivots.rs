@@ -292,3 +292,14 @@ fn a_join_from_a_peer_that_keeps_skipping_roots_keeps_its_pivot() {
     joiner.run(&chain, |_| true, |joiner| joiner.store().head().is_some());
     assert_eq!(joiner.store().head().unwrap().number, 0);
 }
+
+#[test]
+fn a_join_that_has_begun_ends_when_the_state_has_become_empty() {
+    // A debt would have a heal pass begin anyway.
+    let mut chain = Chain::with(|state| state.retain(|_, contents| contents.code.is_none()));
+    let mut joiner = Joiner::new(&chain, Encoding::Packed);
+    joiner.run(&chain, |_| true, |joiner| joiner.stored(Tree::Accounts) > 0);
+    chain.change(|state| state.clear());
+    chain.window = 1..=1;
+    joiner.finish(&chain);
+}

@@ -87,9 +87,9 @@ impl SimNetwork {
 
     pub(super) fn on_sent(&mut self, link: PeerId, raw: &Raw) {
         if let Some(budget) = self.budgets.of(link)
-            && let Ok((_, _, request)) = Request::decode(raw)
+            && let Ok((_, encoding, request)) = Request::decode(raw)
         {
-            budget.expect_reply(request.max_reply_bytes());
+            budget.expect_reply(request.max_accepted_bytes(encoding));
         }
     }
 

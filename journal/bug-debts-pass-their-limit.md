@@ -1,0 +1,30 @@
+# A join opened 13 times the debts that it allows
+
+Fixed.
+
+## How it showed
+
+A state of 3 million accounts, each with its own code, brought a joiner to 1.35 million debts against a limit of 100,000, and to
+about 2 GiB of memory. Debts are durable and every opening loads them, so a joiner that was killed for its memory made no more
+progress.
+
+## Cause
+
+Only debts that the store had reported were counted. Over a million accounts could be asked for or queued before that.
+
+## Fix
+
+`snap/debt_limit.rs` also counts the contracts in accepted ranges, and those expected of open requests. The expectation is wrong
+where contracts crowd a few keys, so at twice the limit ranges that arrive are dropped and asked for later.
+
+Accounts that a heal brings are not under this limit. They take turns with the debts, as before.
+
+## Cost
+
+At most 100,000 contracts are on their way at once, also if their code turns out to be stored already. That can hold back a very
+fast link; it was not measured.
+
+## Test
+
+`accounts_that_are_on_their_way_to_the_store_count_toward_the_limit_on_debts` and
+`contracts_that_crowd_a_few_keys_open_little_more_than_twice_the_limit_on_debts`, in `crates/sync/tests/traps/debts.rs`.
