@@ -13,6 +13,7 @@ use axum::{Json, Router};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::{Reader, View};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::metrics;
 use super::rpc::{BlockId, Error, Rpc, RpcMetrics, StateSource};
@@ -40,15 +41,21 @@ pub struct Pinned {
     reader: Reader,
     header: TrustedHeader,
     state: View,
+    transactions: Option<Vec<Value>>,
     commit: &'static str,
 }
 
 impl Pinned {
     /// Pins the newest root of `reader`, if it holds one. The caller must have verified it.
-    /// `commit` is the one that this program was built from.
-    pub fn new(reader: Reader, commit: &'static str) -> Option<Self> {
+    /// `transactions` are those that were saved with it, and `commit` is the one that this program
+    /// was built from.
+    pub fn new(
+        reader: Reader,
+        transactions: Option<Vec<Value>>,
+        commit: &'static str,
+    ) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        Some(Self { reader, header, state, commit })
+        Some(Self { reader, header, state, transactions, commit })
     }
 
     pub(super) fn routes(self) -> Router {
@@ -101,6 +108,10 @@ impl StateSource for Pinned {
 
     fn root_source(&self) -> Option<SourceClient> {
         None
+    }
+
+    fn saved_transactions(&self) -> &[Value] {
+        self.transactions.as_deref().unwrap_or_default()
     }
 
     /// There are no peers to repair it from. The caller has been given the error.

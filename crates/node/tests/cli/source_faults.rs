@@ -5,8 +5,8 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use alloy_primitives::{B256, U64};
 use parking_lot::Mutex;
@@ -285,23 +285,43 @@ fn a_filter_gives_every_readable_head_of_the_new_branch() {
     assert_eq!(heads, json!([0xb2, 0xb3].map(B256::repeat_byte)));
 }
 
-/// A pinned backup whose block lists [`TRANSACTION`].
-fn pinned_with_a_transaction() -> (Sourced, Running) {
+/// A node whose block lists [`TRANSACTION`], and the line that pins its `backup`.
+fn with_a_transaction() -> (Sourced, String) {
     let it = Sourced::start();
     let mut a2 = block((0xa2, 0xa1, it.root));
     a2["transactions"] = json!([TRANSACTION]);
     it.reach_block(a2);
-    it.place.output("backup --datadir data --to backup");
-    let pinned = it.place.pin(&format!("pin backup --root {} --http 127.0.0.1:0", it.root));
-    (it, pinned)
+    let whole = json!({ "transactions": [{ "hash": TRANSACTION, "nonce": "0x5" }] });
+    it.source.reply_to("eth_getBlockByHash", json!({ "result": whole }));
+    let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
+    (it, line)
 }
 
 #[test]
 fn a_pinned_block_does_not_deny_a_transaction_that_it_lists() {
-    let (_it, pinned) = pinned_with_a_transaction();
+    let (it, line) = with_a_transaction();
+    it.node.stop();
+    it.place.output("backup --datadir data --to backup");
+    let pinned = it.place.pin(&line);
     for method in ["eth_getTransactionReceipt", "eth_getTransactionByHash"] {
         assert_eq!(pinned.call(method, json!([TRANSACTION]))["error"]["code"], -32001);
     }
+    let whole = pinned.call("eth_getBlockByNumber", json!(["latest", true]));
+    assert_eq!(whole["error"]["code"], -32001, "{whole}");
+}
+
+#[test]
+fn a_backup_of_a_running_node_has_its_whole_transactions_unless_they_rot() {
+    let (it, line) = with_a_transaction();
+    it.place.output("backup --datadir data --to backup");
+    let whole = || it.place.pin(&line).call("eth_getBlockByNumber", json!(["latest", true]));
+    assert_eq!(whole()["result"]["transactions"][0]["nonce"], "0x5");
+
+    let path = it.place.path("backup/transactions");
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.iter_mut().rfind(|byte| **byte == b'5').unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(whole()["error"]["code"], -32001);
 }
 
 #[test]

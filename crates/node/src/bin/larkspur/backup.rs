@@ -2,6 +2,7 @@
 //!
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::{fs, io};
 
@@ -10,6 +11,7 @@ use larkspur::{DataDir, sync_name};
 use larkspur_store::Store;
 
 use crate::store::Source;
+use crate::transactions;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -33,6 +35,13 @@ pub(crate) fn main(args: &Args) -> Result<()> {
         copied.with_context(|| format!("cannot copy to {name}"))?;
         Ok(store.head())
     })?;
+    // The state is what matters, and it has been saved.
+    if let Some(head) = &head
+        && let Err(why) = transactions::save(head, &args.source.datadir(), &DataDir::from(&args.to))
+    {
+        let note = "without its block's transactions, which Hardhat needs to fork it";
+        writeln!(io::stderr(), "warning: {name} is {note}: {why:#}").ok();
+    }
     crate::print(match head {
         Some(head) => {
             format!("{name} has the state at block {}, root {}\n", head.number, head.root)

@@ -30,6 +30,7 @@ mod signals;
 mod status;
 mod store;
 mod submit;
+mod transactions;
 mod verify;
 
 use std::io::{self, Write};

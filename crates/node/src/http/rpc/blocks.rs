@@ -61,8 +61,11 @@ fn block(source: &dyn StateSource, id: BlockId, params: &mut Params) -> Result<A
             let ask = move || with_transactions(&root_source, header.hash(), block);
             return Ok(Answer::PassedOn(Box::new(ask)));
         }
-        // Hardhat asks for them before it forks, and gives up on an error.
-        block.insert("transactions".into(), json!([]));
+        let saved = source.saved_transactions();
+        if !saved.iter().map(|it| &it["hash"]).eq(transaction_hashes(&block)) {
+            return Err(Error::NoTransactions(header.number));
+        }
+        block.insert("transactions".into(), saved.into());
     }
     Ok(Value::from(block).into())
 }

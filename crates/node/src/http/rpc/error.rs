@@ -25,7 +25,7 @@ pub(in crate::http) enum Error {
     Store(#[from] larkspur_store::Error),
     #[error("this comes from the root source, which {0}")]
     RootSource(#[from] SourceError),
-    #[error("block {0} has this transaction, but a pinned state keeps only its hash")]
+    #[error("block {0} has transactions, but this backup cannot give what was asked of them")]
     NoTransactions(u64),
     #[error("the call was interrupted")]
     Interrupted,
