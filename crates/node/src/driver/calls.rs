@@ -1,6 +1,5 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -95,7 +94,7 @@ impl Backend for Node {
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
         // This comes first, so that a link which ends meanwhile is seen by the second test.
-        let is_linking_head = self.shared.is_linking_head.load(SeqCst);
+        let is_linking_head = self.shared.is_linking_head();
         match self.shared.store.synced(Now::unix_ms()) {
             None => Err(self.why_not_synced()),
             Some(_) if is_linking_head => {

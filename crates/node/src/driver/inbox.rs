@@ -30,8 +30,6 @@ const LAST_BYTES: usize = 64 << 10;
 pub(super) enum Input {
     Event(Event),
     Opened(Resume, StoreChannels),
-    /// Dropped once the engine has handled all that was sent before it.
-    Marker(Sender<()>),
 }
 
 /// The queues of the store's threads, valid until the store is closed. Anything sent later is

@@ -10,22 +10,19 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, thread};
 
 use alloy_primitives::{B256, U64};
-use crossbeam_channel::{RecvTimeoutError, bounded};
 use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_net::NetworkHandle as Net;
-use larkspur_sync::{Event, TICK};
+use larkspur_sync::Event;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tracing::{info, warn};
 use ureq::http::Uri;
 
 use super::eth_status;
-use super::inbox::Input;
 use super::shared::Shared;
 use crate::RpcClient;
 use crate::source_client::{SourceClient, SourceError};
@@ -96,12 +93,12 @@ impl Watcher {
         }
         let head = header(&self.source, "eth_getBlockByNumber", json!("latest"))?;
         let last = self.told.back().map(TrustedHeader::hash);
+        let is_next = last == Some(head.parent) && last == self.shared.chain.head_hash();
+        let awaited = if is_next { None } else { Some(head.hash()) };
+        let awaited_before = std::mem::replace(&mut *self.shared.awaited_head.lock(), awaited);
         if last == Some(head.hash()) {
-            self.shared.is_linking_head.store(false, SeqCst);
             return Ok(false);
         }
-        let is_next = last == Some(head.parent);
-        let was_linking = self.shared.is_linking_head.fetch_or(!is_next, SeqCst);
 
         let (checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(|| self.source.check_chain());
@@ -110,11 +107,10 @@ impl Watcher {
         });
         if let Err(SourceError::OtherChain { .. }) = checked {
             self.is_on_other_chain = true;
-            self.shared.is_linking_head.store(was_linking, SeqCst);
+            *self.shared.awaited_head.lock() = awaited_before;
         }
         checked?;
         self.tell(branch);
-        self.shared.is_linking_head.store(false, SeqCst);
         Ok(true)
     }
 
@@ -156,7 +152,6 @@ impl Watcher {
         })
     }
 
-    /// Gives `branch` to the engine, and returns once reads go by it.
     fn tell(&mut self, branch: Vec<TrustedHeader>) {
         for header in branch {
             self.told.retain(|earlier| earlier.number < header.number);
@@ -164,12 +159,6 @@ impl Watcher {
             self.shared.tell(Event::Header(header));
         }
         self.told.drain(..self.told.len().saturating_sub(self.window));
-
-        let (marker, handled) = bounded(0);
-        self.shared.inbox.send(Input::Marker(marker));
-        while handled.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout)
-            && !self.shared.is_stopping()
-        {}
     }
 }
 

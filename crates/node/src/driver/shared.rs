@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Instant;
 
+use alloy_primitives::B256;
 use larkspur_chain::{Header, Network};
 use larkspur_sync::{ChainReader, Event, Freshness, Now, Report};
 use parking_lot::Mutex;
@@ -34,9 +35,9 @@ pub(super) struct Shared {
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
-    /// Whether the root source has given a head that may not descend from the engine's, and that the
-    /// engine has yet to take in. Nothing is read meanwhile.
-    pub is_linking_head: AtomicBool,
+    /// A head of the root source that may not descend from the engine's. Nothing is read until it is
+    /// the engine's.
+    pub awaited_head: Mutex<Option<B256>>,
     started: Instant,
     stopping: AtomicBool,
 }
@@ -65,7 +66,7 @@ impl Shared {
             clock: Mutex::new(ClockCheck::new(network.root_interval)),
             offenders: Mutex::default(),
             source_trouble: Mutex::default(),
-            is_linking_head: AtomicBool::new(false),
+            awaited_head: Mutex::default(),
             started: Instant::now(),
             stopping: AtomicBool::new(false),
         }
@@ -77,6 +78,12 @@ impl Shared {
 
     pub(super) fn tell(&self, event: Event) {
         self.inbox.send(Input::Event(event));
+    }
+
+    /// Whether the root source has given a head that must be linked before anything is read.
+    pub(super) fn is_linking_head(&self) -> bool {
+        let awaited = self.awaited_head.lock();
+        awaited.is_some() && *awaited != self.chain.head_hash()
     }
 
     pub(super) fn is_fresh(&self, header: &Header) -> bool {

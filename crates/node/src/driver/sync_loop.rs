@@ -6,7 +6,6 @@ use std::thread::Thread;
 use std::time::Instant;
 
 use alloy_rlp::Encodable;
-use crossbeam_channel::Sender;
 use larkspur_net::{NetworkHandle, PeerId};
 use larkspur_sync::{Action, Engine, Event, Job, Offence, TICK};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -31,8 +30,7 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &
     let mut was_idle = false;
     while !shared.is_stopping() {
         let batch = shared.inbox.batch(sync_loop.engine.next_step_in());
-        let mut markers = Vec::new();
-        let events = batch.filter_map(|input| to_event(input, &mut sync_loop.store, &mut markers));
+        let events = batch.map(|input| to_event(input, &mut sync_loop.store));
         let equivocations = shared.chain.equivocation_count();
         let actions = sync_loop.engine.step(shared.now(), events);
         if shared.chain.equivocation_count() > equivocations {
@@ -41,7 +39,6 @@ pub(super) fn run(shared: &Shared, net: &NetworkHandle, engine: Engine, saver: &
         for action in actions {
             sync_loop.act(action);
         }
-        drop(markers);
         let is_idle = sync_loop.engine.next_step_in() > TICK;
         let became_idle = is_idle && !was_idle;
         was_idle = is_idle;
@@ -62,25 +59,17 @@ struct SyncLoop<'a> {
     store: Option<StoreChannels>,
 }
 
-/// The engine's event for `input`. Notes on the way whether the store is open, and keeps markers.
-fn to_event(
-    input: Input,
-    store: &mut Option<StoreChannels>,
-    markers: &mut Vec<Sender<()>>,
-) -> Option<Event> {
+/// The engine's event for `input`. Notes on the way whether the store is open.
+fn to_event(input: Input, store: &mut Option<StoreChannels>) -> Event {
     match input {
         Input::Event(Event::Closed) => {
             *store = None;
-            Some(Event::Closed)
+            Event::Closed
         }
-        Input::Event(event) => Some(event),
+        Input::Event(event) => event,
         Input::Opened(resume, opened) => {
             *store = Some(opened);
-            Some(Event::Opened(resume))
-        }
-        Input::Marker(marker) => {
-            markers.push(marker);
-            None
+            Event::Opened(resume)
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use larkspur_chain::{Distrust, SignedHeader, TrustedHeader, ValidatorHistory};
 use larkspur_wire::{Request, Response};
 use parking_lot::RwLock;
@@ -71,6 +72,11 @@ impl ChainReader {
         let headers = &self.snapshot.read().headers;
         let head = if synced.is_some() { headers.fresh_head(unix_ms) } else { headers.newest() };
         head.into_iter().chain(synced).map(|header| header.number).max()
+    }
+
+    /// The hash of the newest trusted header.
+    pub fn head_hash(&self) -> Option<B256> {
+        self.snapshot.read().headers.newest().map(TrustedHeader::hash)
     }
 
     /// The sets of validators that are known.
@@ -160,7 +166,6 @@ impl ChainReader {
 mod tests {
     use std::time::Duration;
 
-    use alloy_primitives::B256;
     use larkspur_chain::{Header, Network, SecretKey, address_of};
 
     use super::*;
