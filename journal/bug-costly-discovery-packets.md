@@ -14,7 +14,7 @@ Records were checked as a message was decoded. And the flood guard counted how o
 
 Records are checked only in an answer to a request of ours, and seven at most. The same flood now takes 1% of a core. Handshakes are still costly, so every
 packet that answers no request of ours is charged the processor time of its thread, against a quarter of a core. When that is spent the socket is not read,
-and the heaviest senders are blocked as before.
+and the heaviest senders are blocked as before. A flood of valid handshakes from one address was blocked within ten seconds.
 
 ## Cost
 

@@ -102,14 +102,16 @@ impl Table {
         entries.into_iter().map(|entry| entry.node.record())
     }
 
-    /// At most `limit` nodes that are to be pinged now.
+    /// At most `limit` nodes that are to be pinged now. They are drawn by lot, since a node can make
+    /// itself due again and again by renewing its record.
     pub(super) fn take_due_pings(&mut self, now: Duration, limit: usize) -> Vec<Queryable> {
-        let due = self.entries.values_mut().filter(|entry| entry.next_ping <= now).take(limit);
+        let due = self.entries.values_mut().filter(|entry| entry.next_ping <= now);
+        let due = due.choose_multiple(&mut rand::rng(), limit);
         let take = |entry: &mut Entry| {
             entry.next_ping = now + PING_INTERVAL;
             entry.node.clone()
         };
-        due.map(take).collect()
+        due.into_iter().map(take).collect()
     }
 
     /// Has the nodes that are `wanted` pinged at the next chance.
@@ -133,6 +135,18 @@ impl Table {
 mod tests {
     use super::*;
     use crate::discovery::record::tests::node_at;
+
+    #[test]
+    fn nodes_that_are_always_due_for_a_ping_keep_no_other_from_its_turn() {
+        let mut table = Table::new(NodeId::random(), None);
+        (0..7).for_each(|subnet| table.insert(node_at(&format!("10.0.{subnet}.1"))));
+        let mut pinged = HashSet::new();
+        for _ in 0..1000 {
+            pinged.extend(table.take_due_pings(Duration::ZERO, 1).iter().map(|node| node.id()));
+            table.ping_soon(|_| true);
+        }
+        assert_eq!(pinged.len(), 7);
+    }
 
     #[test]
     fn a_bucket_holds_sixteen_subnets_and_of_one_subnet_no_more_than_an_answer() {
