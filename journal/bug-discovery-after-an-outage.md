@@ -16,6 +16,8 @@ Three timeouts made us forget a node, and during an outage that is all of them. 
   Any answer puts it back in the list and the table.
 - A session ends five minutes after our last request in it. So a node that we have forgotten for any reason, and that still talks to us, shows its record again.
 
+A minute after a cut of 300 s, at the bootnode or at a server, or after a forged flood of 120,000 packets a second for 240 s, the bootnode listed all three servers.
+
 ## Cost
 
 Up to 128 nodes that have left for good are pinged for a week, in the end once in ten minutes each.

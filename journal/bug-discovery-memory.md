@@ -23,7 +23,7 @@ each [with a bound and a lifetime](../docs/design/limits.md#discovery).
 - An answer is its first packet. No parts are kept.
 - A handshake that fails changes nothing.
 
-The same attacks, on a node of 16 MiB: 17 MiB throughout the first two, and at most 28 MiB during the third, with 19 MiB half a minute later.
+The same attacks, on a node of 16 MiB: 17 MiB throughout the first two, and at most 34 MiB in two runs of the third, with at most 21 MiB half a minute later.
 
 The crate remains in the tests and in the lab's attackers, as a second implementation. go-ethereum's suite passes as before.
 
