@@ -18,12 +18,12 @@ The two headers are part of the record. A history with a proof stays in use unde
 descends. The record is saved with or without a period, in [room that is kept for it](bug-validators-damaged.md).
 
 The engine wakes the saving thread at once, and the node says `equivocation`, or refuses a block as one, only after that save. Reads stop
-before it, and until it has ended the reason is `disk_stalled`. A crash before then is like one before the header came, and a peer that has the proof sends it again.
+before it. Whoever asks why waits for the save, for a second at most, and is then told `disk_stalled`. A crash before then is like one before the header came, and a peer that has the proof sends it again.
 If the save fails even so, the node says `equivocation`, logs the failure and keeps trying.
 
 ## Cost
 
-The format of `validators.rlp` changed. Without a trust period, `trust_expired` after a handover now outlasts a restart.
+The format of `validators.rlp` changed. `/status` can wait up to a second when an equivocation is found. Without a trust period, `trust_expired` after a handover now outlasts a restart.
 
 ## Test
 

@@ -23,7 +23,7 @@ pub enum SubmitError {
 
 /// A node as seen from outside. Tests put one here whose status they choose.
 pub trait Backend: Send + Sync {
-    /// Its status. This never blocks.
+    /// Its status. It waits for nothing but the save of a new proof of equivocation, and not for long.
     fn status(&self) -> Status;
 
     /// How long ago its sync engine last ran.

@@ -123,7 +123,7 @@ impl Backend for Node {
             // This very block may be among those that wait.
             Err(busy @ Rejection::Busy) => Err(SubmitError::Undecided(busy.to_string())),
             Err(rejection) => {
-                if self.trust.is_saving_a_proof(chain) {
+                if matches!(rejection, Rejection::Equivocation(_)) {
                     // The thread that saves the validators reports a failure, and tries again.
                     self.trust.save(chain, Duration::MAX).ok();
                 }
@@ -150,7 +150,7 @@ impl Node {
     fn why_not_synced(&self) -> Reason {
         match readiness::not_synced(&self.shared, &self.net) {
             // Once a node has said `equivocation`, no crash may take that back.
-            Reason::Equivocation(_) if self.trust.is_saving_a_proof(&self.shared.chain) => {
+            Reason::Equivocation(_) if !self.trust.wait_for_proofs(&self.shared.chain) => {
                 Reason::DiskStalled
             }
             reason => reason,

@@ -8,13 +8,13 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Epoch, Equivocation, Network, SignedHeader, ValidatorHistory};
 use larkspur_store::{FileSystem, Store};
 use larkspur_sync::{ChainReader, Rejection, Submission};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tracing::{info, warn};
 
 use super::{RETRY, two_copies};
@@ -25,6 +25,9 @@ const SAVES_PER_PERIOD: u32 = 64;
 
 /// With a pause between them, this many attempts outlast the reset of a disk.
 const READ_ATTEMPTS: u32 = 8;
+
+/// A disk that takes longer than this to save a proof is stalled.
+const PROOF_SAVE_TIME: Duration = Duration::from_secs(1);
 
 /// One save can add six headers: a handover, the latest header, a proof and two rivals.
 const SPARE_HEADERS: usize = 8;
@@ -41,6 +44,7 @@ pub struct Trust {
     /// Held while the file is written.
     writing: Mutex<()>,
     saved: Mutex<Saved>,
+    save_ended: Condvar,
 }
 
 /// How far the file has kept up with the node.
@@ -53,6 +57,8 @@ struct Saved {
     is_due: bool,
     /// The proofs that the last save had, whether or not it succeeded.
     tried_proofs: Proofs,
+    /// Until when callers wait for the next save, if any has begun to.
+    deadline: Option<Instant>,
 }
 
 /// The hashes of the headers that prove two chains, and of the rivals.
@@ -77,8 +83,10 @@ impl Trust {
             ValidatorHistory::new(network.clone())
         });
         let (epoch, proofs) = (history.epoch(), proofs(&history));
-        let saved = Mutex::new(Saved { epoch, proofs, is_due, tried_proofs: proofs });
-        (Self { fs, path, network, writing: Mutex::default(), saved }, history)
+        let saved =
+            Mutex::new(Saved { epoch, proofs, is_due, tried_proofs: proofs, deadline: None });
+        let save_ended = Condvar::new();
+        (Self { fs, path, network, writing: Mutex::default(), saved, save_ended }, history)
     }
 
     /// The network file, with only those validators whom the node believes.
@@ -136,11 +144,15 @@ impl Trust {
         let spare_bytes = SPARE_HEADERS * (HEADER_BYTES + validators * BYTES_PER_VALIDATOR);
         let written = two_copies::write(&*self.fs, &self.path, &history.to_record(), spare_bytes);
         let (epoch, proofs) = (history.epoch(), proofs(&history));
-        self.saved.lock().tried_proofs = proofs;
+        let mut saved = self.saved.lock();
+        saved.tried_proofs = proofs;
+        saved.deadline = None;
+        self.save_ended.notify_all();
         written?;
-        let saved = Saved { epoch, proofs, is_due: false, tried_proofs: proofs };
-        let old = std::mem::replace(&mut *self.saved.lock(), saved);
-        if epoch.number != old.epoch.number {
+        let has_handed_over = epoch.number != saved.epoch.number;
+        *saved = Saved { epoch, proofs, is_due: false, ..*saved };
+        drop(saved);
+        if has_handed_over {
             info!("the validators have handed over; this is epoch {}", epoch.number);
         }
         Ok(())
@@ -154,9 +166,17 @@ impl Trust {
         self.save(chain, Duration::MAX)
     }
 
-    /// Whether `chain` has a proof of an equivocation that no save has tried to keep yet.
-    pub fn is_saving_a_proof(&self, chain: &ChainReader) -> bool {
-        proofs(&chain.validators()) != self.saved.lock().tried_proofs
+    /// Waits until the proofs in `chain` have been through a save, and returns whether they have. All
+    /// callers together wait for one save no longer than a healthy disk needs.
+    pub fn wait_for_proofs(&self, chain: &ChainReader) -> bool {
+        let mut saved = self.saved.lock();
+        while saved.tried_proofs != proofs(&chain.validators()) {
+            let deadline = *saved.deadline.get_or_insert_with(|| Instant::now() + PROOF_SAVE_TIME);
+            if self.save_ended.wait_until(&mut saved, deadline).timed_out() {
+                return false;
+            }
+        }
+        true
     }
 
     fn needs_saving(&self, history: &ValidatorHistory, slack: Duration) -> bool {
