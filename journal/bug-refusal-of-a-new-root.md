@@ -16,6 +16,9 @@ less.
 A refusal does not say which it is. If the root was fresh when it was asked for, and the peer has served none as new, it is now
 taken to be on its way. The pivot stays, and the peer is taken to be that far behind until it serves new roots at the first try.
 
+Such refusals also made the peer useless, so that a peer found by discovery could be replaced although it served every root in the end.
+They no longer do, up to eight roots after the last that it served.
+
 ## Cost
 
 A snap/1 peer that keeps fewer roots than are fresh, and has served nothing yet, is asked for a root that it has dropped until

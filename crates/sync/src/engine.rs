@@ -340,9 +340,10 @@ impl Engine {
         match (verdict, &assignment.task) {
             (Verdict::Lie(forgery), task) => {
                 let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
-                if subnet.is_some_and(|subnet| syncer.on_forgery(task, subnet)) {
+                let connected = self.peers.all().map(|peer| peer.connection().subnet).collect();
+                if subnet.is_some_and(|subnet| syncer.on_forgery(task, subnet, &connected)) {
                     tracing::warn!(
-                        "peers in several subnets all contradict a trie node that we hold; healing again from the root"
+                        "peers keep contradicting a trie node that we hold; healing again from the root"
                     );
                 } else if !self.is_excused(reply, &forgery) {
                     self.on_lie(reply.peer(), &forgery);

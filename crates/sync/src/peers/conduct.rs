@@ -42,8 +42,15 @@ impl Conduct {
     }
 
     pub(super) fn is_useless(&self, patience: Duration, now: Duration) -> bool {
+        self.keeps_failing() || self.is_overdue(patience, now)
+    }
+
+    pub(super) fn keeps_failing(&self) -> bool {
         self.failures >= USELESS_FAILURES
-            || self.late_since.is_some_and(|since| now > since + patience)
+    }
+
+    pub(super) fn is_overdue(&self, patience: Duration, now: Duration) -> bool {
+        self.late_since.is_some_and(|since| now > since + patience)
     }
 
     pub(super) fn is_backing_off(&self, now: Duration) -> bool {

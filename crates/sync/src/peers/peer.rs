@@ -10,6 +10,10 @@ use super::holdings::Holdings;
 use super::pace::Pace;
 use crate::task::Capacity;
 
+/// A snap/1 peer is not useless for refusing fresh roots up to this many after the last that it served.
+/// That many are fresh by default.
+const MAX_AWAITED_ROOTS: u64 = 8;
+
 /// What is known of a peer as soon as it has connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Connection {
@@ -42,6 +46,8 @@ pub(crate) struct Peer {
     /// Whether its last answer had all that was asked for, and came within [`PATIENCE`]. If there was
     /// little to send, its rate then shows only the round trip, and says nothing against it.
     was_prompt: bool,
+    /// Whether its last answer was the refusal of a root that it should soon have.
+    awaits_root: bool,
     /// What the caller was last told of it.
     reputation: Reputation,
 }
@@ -65,6 +71,7 @@ impl Peer {
             is_late_with_blocks: false,
             is_punctual: false,
             was_prompt: false,
+            awaits_root: false,
             reputation: Reputation::Unknown,
         }
     }
@@ -123,11 +130,15 @@ impl Peer {
         self.holdings.on_refused(number);
         if !self.connection.lark {
             self.holdings.revise_assumption(number, was_fresh);
+            self.awaits_root = was_fresh
+                && !self.holdings.has_served_from(number)
+                && self.holdings.has_served_from(number.saturating_sub(MAX_AWAITED_ROOTS));
         }
     }
 
     pub(crate) fn on_root_served(&mut self, number: u64) {
         self.holdings.on_served(number);
+        self.awaits_root = false;
     }
 
     /// A root that it announces and keeps refusing, although it has later ones. It may hold another root
@@ -240,7 +251,8 @@ impl Peer {
     ) -> Option<Reputation> {
         let least_bytes = self.pace.urgent_bytes() as f64;
         let is_slow = |rate: f64| rate * patience.as_secs_f64() < least_bytes;
-        let useless = self.conduct.is_useless(patience, now)
+        let useless = (self.conduct.keeps_failing() && !self.awaits_root)
+            || self.conduct.is_overdue(patience, now)
             || (!self.was_prompt && self.pace.measured_rate().is_some_and(is_slow))
             || (!has_something && now > self.connected_at + PATIENCE);
         let earned = match self.has_delivered() {

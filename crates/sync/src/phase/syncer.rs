@@ -246,8 +246,13 @@ impl Syncer {
 
     /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
     /// likely ours, in which case that part of the sync starts again from the root.
-    pub(crate) fn on_forgery(&mut self, task: &Task, subnet: Subnet) -> bool {
-        self.snap.on_forgery(task, subnet)
+    pub(crate) fn on_forgery(
+        &mut self,
+        task: &Task,
+        subnet: Subnet,
+        connected: &BTreeSet<Subnet>,
+    ) -> bool {
+        self.snap.on_forgery(task, subnet, connected)
     }
 
     /// Writes what is still needed of verified ranges or code. Returns whether any was.

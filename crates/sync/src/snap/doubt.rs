@@ -3,6 +3,7 @@
 //! A heal or storage request names nodes whose hashes we take to be true, and a reply that does not
 //! match them is a lie. If a defect or a flipped bit has made one of those hashes wrong, every honest
 //! peer lies. So when unrelated peers have all contradicted one node, all that led to it is dropped.
+//! A node that has no others to ask goes by how often its few have done so.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -27,8 +28,13 @@ pub(super) struct Doubt {
 
 impl Doubt {
     /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
-    /// likely ours.
-    pub(super) fn on_forgery(&mut self, task: &Task, subnet: Subnet) -> bool {
+    /// likely ours. `connected` are the subnets of all our peers.
+    pub(super) fn on_forgery(
+        &mut self,
+        task: &Task,
+        subnet: Subnet,
+        connected: &BTreeSet<Subnet>,
+    ) -> bool {
         let places: BTreeSet<Place> = match task {
             Task::Heal { nodes, .. } => nodes.iter().map(HealNode::place).collect(),
             Task::StorageRanges { trees, .. } => {
@@ -37,11 +43,13 @@ impl Doubt {
             // These are checked against a signed header or their own hashes.
             _ => return false,
         };
-        let subnets_against = |place| {
+        let votes_against = |place| {
             let against = self.forgeries.iter().filter(|(_, places)| places.contains(place));
-            BTreeSet::from_iter(against.map(|(subnet, _)| *subnet).chain([subnet])).len()
+            let against = Vec::from_iter(against.map(|(subnet, _)| *subnet).chain([subnet]));
+            let subnets = BTreeSet::from_iter(against.iter().copied());
+            if connected.is_subset(&subnets) { against.len() } else { subnets.len() }
         };
-        if places.iter().any(|place| subnets_against(place) >= FIRST_QUORUM << self.times) {
+        if places.iter().any(|place| votes_against(place) >= FIRST_QUORUM << self.times) {
             *self = Self { forgeries: VecDeque::new(), times: self.times + 1 };
             return true;
         }
@@ -63,7 +71,9 @@ mod tests {
     fn lie(doubt: &mut Doubt, account: u8, subnet: u8) -> bool {
         let trees = vec![(B256::repeat_byte(account), B256::ZERO)];
         let task = Task::StorageRanges { trees, span: Span::ALL };
-        doubt.on_forgery(&task, Subnet::of([10, 0, subnet, 1].into()))
+        let other = Subnet::of([10, 1, 0, 1].into());
+        let subnet = Subnet::of([10, 0, subnet, 1].into());
+        doubt.on_forgery(&task, subnet, &[subnet, other].into())
     }
 
     #[test]

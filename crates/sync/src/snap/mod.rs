@@ -307,8 +307,13 @@ impl SnapSync {
     /// Notes that a reply to `task` from `subnet` did not verify. Returns whether the fault is more
     /// likely ours. Nothing that was learnt below the pivot's root is then relied on again, except
     /// what is in the store, which the next pass compares anyway.
-    pub(crate) fn on_forgery(&mut self, task: &Task, subnet: Subnet) -> bool {
-        if !self.doubt.on_forgery(task, subnet) {
+    pub(crate) fn on_forgery(
+        &mut self,
+        task: &Task,
+        subnet: Subnet,
+        connected: &BTreeSet<Subnet>,
+    ) -> bool {
+        if !self.doubt.on_forgery(task, subnet, connected) {
             return false;
         }
         // The leaves that wait for their write are as much in doubt, and are dropped with the pass.

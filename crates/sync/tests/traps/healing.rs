@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use alloy_primitives::B256;
 use larkspur_sync::{Event, Job, Phase, Resume};
 use larkspur_trie::{Path, Span, Tree};
-use larkspur_wire::{Encoding, Request};
+use larkspur_wire::{Encoding, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, SMALL, State, hashed, leaves};
 use crate::joiner::{ENCODINGS, Exchange, Joiner, REQUEST_BYTES};
@@ -268,4 +268,23 @@ fn a_sketch_that_was_asked_for_before_the_store_was_reopened_is_not_used() {
         joiner.handle(Event::Sketched(sketch.run(&joiner.store().reader()).unwrap()));
     }
     joiner.finish(&chain);
+}
+
+/// The only peer contradicts the first node of a heal, as it would if our copy of that were wrong.
+#[test]
+fn a_node_with_one_peer_comes_to_doubt_itself() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |config| config.packed = false);
+    joiner.finish(&chain);
+    chain.change_every(10);
+    let passes = |joiner: &Joiner| joiner.engine.report().progress.heal_passes;
+    let before = passes(&joiner);
+    let contradict = |exchange: &mut Exchange| {
+        if let Response::TrieNodes(nodes) = &mut exchange.response {
+            nodes[0] = vec![0xc2, 0x20, 0x01].into();
+        }
+        true
+    };
+    joiner.run(&chain, contradict, |joiner| passes(joiner) > before + 1);
+    joiner.finish_with(&chain, |_| true);
 }
