@@ -1,7 +1,10 @@
 //! Reading all that any held root needs: slowly in a *scrub*, or at the disk's speed in a *check*.
 //!
-//! The index says what to read, so garbage is never read and rot in it is harmless. What is written
-//! or moved meanwhile may be left out: the writer has just read it.
+//! The index says what to read, so garbage is passed over. Only an opening reads any, and
+//! `recovery/rehearsal.rs` scrubs that. What is written or moved meanwhile may be left out: the writer
+//! has just read it.
+
+use std::ops::Range;
 
 use alloy_primitives::B256;
 use rayon::prelude::*;
@@ -78,31 +81,53 @@ impl Shared {
 
     /// Reads everything in the order of the index, which needs no list of all pages. `go_on` is asked
     /// before each round. If it returns false, so does this.
+    ///
+    /// It begins at a random round. A pass can take days, and otherwise a node that is restarted more
+    /// often than that would never read the end of its store.
     pub(crate) fn scrub(&self, go_on: impl Fn() -> bool) -> Result<bool> {
+        let rounds = self.scrub_rounds(0..0, &go_on)?.unwrap_or(0);
+        let first = (self.log.folder().random() >> 32) % rounds.max(1);
+        Ok(self.scrub_rounds(first..u64::MAX, &go_on)?.is_some()
+            && self.scrub_rounds(0..first, &go_on)?.is_some())
+    }
+
+    /// Reads the `wanted` rounds of a scrub. Returns how many there are in all, unless it was stopped.
+    fn scrub_rounds(&self, wanted: Range<u64>, go_on: impl Fn() -> bool) -> Result<Option<u64>> {
+        let mut rounds = 0;
+        let mut read = |round: &[Live]| -> Result<bool> {
+            let is_wanted = wanted.contains(&rounds);
+            rounds += 1;
+            if is_wanted {
+                if !go_on() {
+                    return Ok(false);
+                }
+                self.read_all(round)?;
+            }
+            Ok(true)
+        };
         let mut walk = Walk::all();
         while !walk.is_done() {
-            if !go_on() {
-                return Ok(false);
-            }
             let pages = walk.next_pages(&self.index.read(), SCRUB_ROUND);
-            self.read_all(&Vec::from_iter(pages.into_iter().map(Live::Page)))?;
+            if !read(&Vec::from_iter(pages.into_iter().map(Live::Page)))? {
+                return Ok(None);
+            }
         }
         // These come last, since a page can become held during the walk.
         let mut held = Vec::new();
         self.index.read().held_pages(|page| held.push(Live::Held(page)));
         for round in held.chunks(SCRUB_ROUND) {
-            if !go_on() {
-                return Ok(false);
+            if !read(round)? {
+                return Ok(None);
             }
-            self.read_all(round)?;
         }
-        for round in self.code_hashes().chunks(SCRUB_ROUND) {
-            if !go_on() {
-                return Ok(false);
+        for hashes in self.code_hashes().chunks(SCRUB_ROUND) {
+            let locate =
+                |hash: &B256| Some(Live::Code(*hash, *self.index.read().codes().get(hash)?));
+            if !read(&Vec::from_iter(hashes.iter().filter_map(locate)))? {
+                return Ok(None);
             }
-            round.iter().try_for_each(|hash| self.code(hash).map(drop))?;
         }
-        Ok(true)
+        Ok(Some(rounds))
     }
 
     /// Reads all that starts at `from` or later, in the order of the disk and on all cores. `go_on` is

@@ -1,14 +1,17 @@
 //! What the supervisor remembers from one run of a node to the next, on a simulated disk.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, U256, keccak256};
 use larkspur::supervisor::{Access, Folder, Supervisor, Trust};
+use larkspur_chain::{AccountChange, AccountState, Block, Header, TrustedHeader};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_state::{Validators, spec};
-use larkspur_store::Options;
+use larkspur_store::{Error, Options, Store};
 use larkspur_sync::{Config, Engine};
+use larkspur_trie::{EMPTY_CODE, EMPTY_ROOT};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -131,4 +134,98 @@ fn a_power_cut_during_a_save_leaves_the_old_handovers_or_the_new_even_beside_a_d
         disk.cut_power(Survives::None, rng);
         assert_eq!(saved_epoch(&disk), count);
     }
+}
+
+/// The room that a full disk must have again in the tests below.
+const ROOM_BYTES: u64 = 150_000;
+
+fn small_files() -> Options {
+    Options { retained_roots: 1, page_bytes: 4_000, file_bytes: 20_000, ..Options::default() }
+}
+
+/// Applies a block that gives these accounts a new nonce.
+fn change_accounts(store: &mut Store, number: u64, accounts: impl Iterator<Item = B256>) {
+    let state = Some(AccountState { nonce: number, balance: U256::MAX, code_hash: EMPTY_CODE });
+    let mut accounts =
+        Vec::from_iter(accounts.map(|key| AccountChange { key, state, ..Default::default() }));
+    accounts.sort_by_key(|change| change.key);
+    let prepared = store.prepare(&[Block { accounts, codes: Vec::new() }]).unwrap();
+    let header = Header { number, root: prepared.root(), ..Header::default() };
+    store.commit(prepared, TrustedHeader::vouched(header, B256::ZERO)).unwrap();
+}
+
+/// A store with much garbage in files that a backup shares, on a disk that has no room left.
+fn full_disk_with_backup() -> SimFs {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(small_files()).unwrap();
+    let empty = Header { root: EMPTY_ROOT, ..Header::default() };
+    store.declare(TrustedHeader::vouched(empty, B256::ZERO)).unwrap();
+    let keys = Vec::from_iter((0..8_000u32).map(|number| keccak256(number.to_be_bytes())));
+    for part in 0..16 {
+        let keys = keys.iter().filter(|key| key[0] >> 4 == part);
+        change_accounts(&mut store, u64::from(part) + 1, keys.copied());
+    }
+    store.reader().clone_to(Path::new("/backup")).unwrap();
+    change_accounts(&mut store, 17, keys.iter().filter(|key| key[0] & 1 == 0).copied());
+    store.reclaim().unwrap();
+    store.close().unwrap();
+    disk.set_capacity(Some(disk.used_bytes()));
+    disk
+}
+
+fn delete_backup(disk: &SimFs) {
+    for path in disk.files().into_iter().filter(|path| path.starts_with("/backup")) {
+        disk.replace(&path, None);
+    }
+}
+
+/// Starts a node on a full disk, and returns it once it waits for room.
+fn wait_for_room(disk: &SimFs) -> Supervisor {
+    let (fs, path) = (Arc::new(disk.clone()), SimFs::STORE.into());
+    let folder = Folder { fs, path, options: small_files(), room_bytes: ROOM_BYTES };
+    let access = Arc::new(Access::new(drop));
+    let mut supervisor = Supervisor::start(folder, access.clone()).unwrap();
+    disk.set_full(true);
+    assert!(supervisor.open(|| true).is_none());
+    assert_eq!(access.failure(), Some(Error::Full));
+    disk.set_full(false);
+    supervisor
+}
+
+fn opens_soon(supervisor: &mut Supervisor) -> bool {
+    (0..200).any(|_| supervisor.open(|| true).is_some())
+}
+
+#[test]
+fn files_that_become_its_own_while_a_node_waits_for_room_are_cleaned() {
+    let disk = full_disk_with_backup();
+    let mut supervisor = wait_for_room(&disk);
+    assert!(!opens_soon(&mut supervisor));
+    delete_backup(&disk);
+    assert!(opens_soon(&mut supervisor));
+}
+
+#[test]
+fn damage_does_not_keep_a_full_disk_from_being_cleaned() {
+    let disk = full_disk_with_backup();
+    delete_backup(&disk);
+    disk.set_capacity(Some(disk.used_bytes()));
+    let mut supervisor = wait_for_room(&disk);
+    disk.flip_bit(Path::new("/state/index"), 100);
+    assert!(opens_soon(&mut supervisor));
+    assert_eq!(supervisor.store().unwrap().head().unwrap().number, 17);
+}
+
+#[test]
+fn the_scrub_has_a_snapshot_that_rots_replaced() {
+    let disk = full_disk_with_backup();
+    disk.set_capacity(None);
+    let (mut supervisor, access) = start(&disk);
+    let command = || Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE);
+    disk.flip_bit(Path::new("/state/index"), 100);
+    assert!(command().is_err());
+    access.scrub(|| true);
+    while supervisor.maintain() {}
+    assert!(access.is_open());
+    command().unwrap();
 }

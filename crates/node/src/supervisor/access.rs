@@ -147,7 +147,16 @@ impl Access {
 
     /// Reads every file, to find rot in data that nobody asks for. `go_on` may wait.
     pub fn scrub(&self, go_on: impl Fn() -> bool) {
-        self.run(|reader| reader.scrub(go_on).map(|_| None));
+        self.run(|reader| {
+            if reader.scrub(&go_on)? {
+                for name in reader.rehearse_opening(&go_on)? {
+                    warn!(
+                        "the store's file `{name}` is damaged; nothing of the state is lost, and the store will do without it"
+                    );
+                }
+            }
+            Ok(None)
+        });
     }
 
     /// Runs a job, unless the store has been closed by now. Its reader keeps the store from being

@@ -41,7 +41,7 @@ impl Folder {
         }
         if store.has_lost_mark() {
             warn!(
-                "the store's file `mark`, which says where its log ends, is unreadable, as can happen in a power cut; if the last files of the log were lost too, the store has gone back to an earlier state"
+                "the store's file `mark`, which says where its log ends, is unreadable; the log ends with a whole write, but if its last files were lost too, the store has gone back to an earlier state"
             );
         }
         Ok(store)

@@ -38,6 +38,10 @@ pub use self::trust::{Trust, read as read_validators};
 /// How often a disk that has failed is tried again.
 pub const RETRY: Duration = Duration::from_millis(500);
 
+/// While it waits for room, the store is cleaned again after this many tries, which is half a minute.
+/// Files become its own when a backup is deleted, and each cleaning costs an opening.
+const TRIES_BETWEEN_CLEANINGS: u32 = 60;
+
 /// The owner of a node's store, from one opening to the next.
 pub struct Supervisor {
     folder: Folder,
@@ -52,8 +56,8 @@ pub struct Supervisor {
 /// What has to be done before the store is opened again.
 #[derive(Default)]
 struct Remedy {
-    clean: bool,
     wait_for_room: bool,
+    tries_until_cleaning: u32,
     /// The store that met damage, and whether its files had been checked by then.
     mend: Option<(Store, bool)>,
     repair: bool,
@@ -154,7 +158,7 @@ impl Supervisor {
             (store, false)
         } else if let Some(mended) = self.mend()? {
             mended
-        } else if self.make_room() {
+        } else if self.make_room(&go_on)? {
             let is_repaired = self.repair(go_on)?;
             (self.folder.open()?, is_repaired)
         } else {
@@ -167,16 +171,32 @@ impl Supervisor {
         Ok(Some(Opened { resume, ready }))
     }
 
-    /// After the disk was full, cleans the store once. Returns whether there is room to go on.
-    fn make_room(&mut self) -> bool {
-        if self.remedy.wait_for_room && !self.folder.has_room() {
-            if self.remedy.clean {
-                self.remedy.clean = self.folder.reclaim() == Err(Error::Locked);
-            }
-            return false;
+    /// After the disk was full, cleans the store now and then. Returns whether there is room to go on.
+    fn make_room(&mut self, go_on: impl Fn() -> bool) -> Result<bool> {
+        if !self.remedy.wait_for_room || self.folder.has_room() {
+            self.remedy.wait_for_room = false;
+            self.remedy.tries_until_cleaning = 0;
+            return Ok(true);
         }
-        self.remedy.wait_for_room = false;
-        true
+        if self.remedy.tries_until_cleaning > 0 {
+            self.remedy.tries_until_cleaning -= 1;
+            return Ok(false);
+        }
+        self.remedy.tries_until_cleaning = TRIES_BETWEEN_CLEANINGS;
+        // Damage keeps a store from being cleaned, and the reserve has room for a repair.
+        let is_repaired = self.repair(go_on)?;
+        match self.folder.reclaim() {
+            Err(Error::Locked) => self.remedy.tries_until_cleaning = 0,
+            Err(error @ Error::Damaged(_)) => {
+                if !is_repaired {
+                    self.remedy.tries_until_cleaning = 0;
+                }
+                return Err(error);
+            }
+            _ => {}
+        }
+        self.access.set_failure(Error::Full);
+        Ok(false)
     }
 
     /// Returns the store that met damage, if there is one and that could be mended.
@@ -225,10 +245,7 @@ impl Supervisor {
             // Reads that were under way keep the files locked for a moment.
             Error::Locked => return,
             Error::Damaged(_) => self.remedy.repair = true,
-            Error::Full => {
-                self.remedy.clean = true;
-                self.remedy.wait_for_room = true;
-            }
+            Error::Full => self.remedy.wait_for_room = true,
             _ => {}
         }
         if self.logged.as_ref() != Some(&failure) {

@@ -94,3 +94,12 @@ fn the_background_scrub_finds_rot_in_a_page_that_nobody_reads() {
     node.stop();
     place.output("verify --datadir data");
 }
+
+#[test]
+fn a_backup_that_would_not_verify_fails_and_leaves_nothing() {
+    let place = Place::new();
+    common::genesis(&place.path("data/state"));
+    rot_unseen(&place);
+    place.refuses("backup --datadir data --to copy", 1, &["does not verify", "damaged"]);
+    assert!(!place.path("copy").exists());
+}

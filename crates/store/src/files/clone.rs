@@ -1,9 +1,11 @@
 //! Cloning a store by hard links, while it is in use.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use super::folder::{Folder, Name};
 use super::log::Log;
+use super::mark::MarkFile;
 use super::system::File;
 use crate::Result;
 
@@ -14,6 +16,7 @@ impl Log {
     /// Makes a durable store in the new folder `dir`, with every write that has returned.
     ///
     /// The last file may still grow, so it is copied. So is any file that cannot be linked.
+    /// Nothing is checked: the clone is damaged where the store is.
     pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
         let _names = self.lock_names();
         self.sync()?;
@@ -21,7 +24,7 @@ impl Log {
         let clone = self.folder().beside(dir);
         clone.make()?;
         // The mark goes first, so that a clone that was cut short says that it is damaged.
-        self.write_mark(&*clone.create(Name::Mark)?, end)?;
+        MarkFile::create(&clone, Name::Mark, self.header(end))?;
         clone.sync()?;
 
         let snapshot = self.folder().open(Name::Snapshot)?.map(|file| (Name::Snapshot, file));
@@ -30,23 +33,26 @@ impl Log {
             files.range(..end.file).map(|(number, file)| (Name::Log(*number), file.clone()));
         for (name, file) in older.chain(snapshot) {
             if !self.folder().link(name, &clone) {
-                copy(&*file, file.size()?, &clone, name)?;
+                self.folder().copy(&file, file.size()?, &*clone.create(name)?)?;
             }
         }
         if let Some(last) = files.get(&end.file) {
-            copy(&**last, end.offset.into(), &clone, Name::Log(end.file))?;
+            self.folder().copy(last, end.offset.into(), &*clone.create(Name::Log(end.file))?)?;
         }
         clone.sync()
     }
 }
 
-fn copy(file: &dyn File, len: u64, to: &Folder, name: Name) -> Result<()> {
-    let copy = to.create(name)?;
-    let mut buffer = Vec::new();
-    for offset in (0..len).step_by(COPY_BYTES as usize) {
-        buffer.resize(COPY_BYTES.min(len - offset) as usize, 0);
-        file.read_at(&mut buffer, offset)?;
-        copy.write_at(&buffer, offset)?;
+impl Folder {
+    /// Durably copies the first `len` bytes of one of its files. A bad sector becomes zeros: it may well
+    /// hold only garbage, and otherwise zeros are as much damage.
+    pub(super) fn copy(&self, file: &Arc<dyn File>, len: u64, to: &dyn File) -> Result<()> {
+        let mut buffer = Vec::new();
+        for offset in (0..len).step_by(COPY_BYTES as usize) {
+            buffer.resize(COPY_BYTES.min(len - offset) as usize, 0);
+            self.read_until_sure(|| self.read_or_zeros(file, &mut buffer, offset))?;
+            to.write_at(&buffer, offset)?;
+        }
+        Ok(to.sync()?)
     }
-    Ok(copy.sync()?)
 }

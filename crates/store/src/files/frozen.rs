@@ -5,6 +5,9 @@
 //! off at that mark, are the store as a power cut would leave it. Once they are open, the writer
 //! can do nothing to them. Nothing is written to its folder, so a reader that is killed leaves
 //! nothing behind.
+//!
+//! If the mark is damaged, the end of the last file takes its place. That too passes every record
+//! before a file is removed for it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,7 +16,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::folder::{Folder, Name};
-use super::header::{HEADER_BYTES, Header};
+use super::mark::MarkCopies;
+use super::record::Position;
 use super::system::{File, FileSystem, Lock};
 use crate::{Error, Result};
 
@@ -49,8 +53,7 @@ impl Frozen {
         let folder = Folder::new(fs.clone(), dir);
         let mut logs = BTreeMap::new();
         for _ in 0..TRIES {
-            let Some((mark, mark_file)) = read_mark(&folder)? else { continue };
-            let end = mark.position;
+            let Some((end, mark)) = find_end(&folder)? else { continue };
             let mut present = BTreeMap::new();
             for number in folder.log_numbers()?.into_iter().filter(|number| *number <= end.file) {
                 let file = match logs.remove(&number) {
@@ -64,11 +67,12 @@ impl Frozen {
             logs = present;
             // It comes last: a newer snapshot needs fewer files, and an older one may need more.
             let snapshot = folder.open(Name::Snapshot)?;
-            if read_mark(&folder)?.is_none_or(|(now, _)| now != mark) {
+            if find_end(&folder)?.is_none_or(|(now, _)| now != end) {
                 continue;
             }
 
-            let mut files = BTreeMap::from([(folder.path(Name::Mark), mark_file)]);
+            let mark: Arc<dyn File> = Arc::new(MarkCopy(mark.encode()));
+            let mut files = BTreeMap::from([(folder.path(Name::Mark), mark)]);
             for (number, mut file) in logs {
                 if number == end.file {
                     file = Arc::new(Prefix { file, bytes: end.offset.into() });
@@ -80,17 +84,23 @@ impl Frozen {
             }
             return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
         }
-        Err(Error::Io("the store is in use, and its file `mark` cannot be read; try again".into()))
+        Err(Error::Io("the store is in use, and its files do not stand still; try again".into()))
     }
 }
 
-/// The mark and a copy of its file, unless it is being written just now.
-fn read_mark(folder: &Folder) -> Result<Option<(Header, Arc<dyn File>)>> {
-    let Some(file) = folder.open(Name::Mark)? else { return Ok(None) };
-    let mut copy = MarkCopy([0; HEADER_BYTES as usize]);
-    file.read_at(&mut copy.0, 0)?;
-    let copy: Arc<dyn File> = Arc::new(copy);
-    Ok(Header::read(folder, &copy)?.map(|mark| (mark, copy)))
+/// Where the log ends now, and what can be read of the mark. Nothing, if there is no log.
+fn find_end(folder: &Folder) -> Result<Option<(Position, MarkCopies)>> {
+    let mark = match folder.open(Name::Mark)? {
+        Some(file) => MarkCopies::read(folder, &file)?,
+        None => MarkCopies::default(),
+    };
+    if let Some(newest) = mark.newest().filter(|_| mark.are_enough()) {
+        return Ok(Some((newest.position, mark)));
+    }
+    let Some(number) = folder.log_numbers()?.pop() else { return Ok(None) };
+    let Some(last) = folder.open(Name::Log(number))? else { return Ok(None) };
+    let offset = u32::try_from(last.size()?).unwrap_or(u32::MAX);
+    Ok(Some((Position { file: number, offset }, mark)))
 }
 
 fn read_only<T>() -> io::Result<T> {
@@ -195,11 +205,11 @@ impl File for Prefix {
 }
 
 /// The mark as it was read. It is the one file that is written over.
-struct MarkCopy([u8; HEADER_BYTES as usize]);
+struct MarkCopy(Vec<u8>);
 
 impl File for MarkCopy {
     fn size(&self) -> io::Result<u64> {
-        Ok(HEADER_BYTES.into())
+        Ok(self.0.len() as u64)
     }
 
     fn links(&self) -> io::Result<u64> {

@@ -11,7 +11,7 @@ use crate::error::unless_damaged;
 use crate::{Error, Result};
 
 /// The format of the files. It goes up with every change to them that an older version would misread.
-pub const FORMAT: u64 = 7;
+pub const FORMAT: u64 = 8;
 
 pub(super) const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 
@@ -32,17 +32,27 @@ pub(crate) struct Header {
 
 impl Header {
     pub(crate) fn write(&self, file: &dyn File) -> Result<()> {
+        Ok(file.write_at(&self.encode(), 0)?)
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
         let words = [MAGIC, FORMAT, self.salt, self.network, self.position.to_word()];
         let mut bytes = words.map(u64::to_le_bytes).concat();
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
-        Ok(file.write_at(&bytes, 0)?)
+        bytes
     }
 
     /// Reads a file's header. It is `None` if it is torn or damaged.
     pub(crate) fn read(folder: &Folder, file: &Arc<dyn File>) -> Result<Option<Self>> {
-        let mut words = [[0; 8]; HEADER_BYTES as usize / 8];
-        let read = folder.read(file, words.as_flattened_mut(), 0);
-        let Some(()) = unless_damaged(read)? else { return Ok(None) };
+        let mut bytes = [0; HEADER_BYTES as usize];
+        match unless_damaged(folder.read(file, &mut bytes, 0))? {
+            Some(()) => Self::decode(&bytes),
+            None => Ok(None),
+        }
+    }
+
+    pub(super) fn decode(bytes: &[u8; HEADER_BYTES as usize]) -> Result<Option<Self>> {
+        let words: [[u8; 8]; 6] = std::array::from_fn(|word| bytes.as_chunks().0[word]);
         let [magic, format, salt, network, position, checksum] = words.map(u64::from_le_bytes);
         if magic != MAGIC || checksum != XxHash3_64::oneshot(words[..5].as_flattened()) {
             return Ok(None);

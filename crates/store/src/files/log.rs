@@ -7,11 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::folder::{Folder, Name};
 use super::header::{HEADER_BYTES, Header};
+use super::mark::{MarkCopies, MarkFile};
 use super::record::{self, Location, Position, RecordKind, Records};
 use super::system::{File, Lock};
 use crate::{Error, Result};
@@ -33,10 +35,12 @@ pub(crate) struct Log {
     files: RwLock<BTreeMap<u32, Arc<dyn File>>>,
     tail: Mutex<Tail>,
     /// The mark, once this opening has made its own. Its lock is held for the whole of a sync.
-    mark: Mutex<Option<Arc<dyn File>>>,
+    mark: Mutex<Option<MarkFile>>,
     /// Held while a clone is made, and while a file that it would need is removed or replaced.
     names: Mutex<()>,
     suspects: Mutex<BTreeSet<Position>>,
+    /// Whether the scrub has found damage that an opening would meet, and the writer has yet to learn.
+    has_damage_in_replay: AtomicBool,
     _lock: Lock,
 }
 
@@ -66,6 +70,7 @@ impl Log {
             mark: Mutex::default(),
             names: Mutex::default(),
             suspects: Mutex::default(),
+            has_damage_in_replay: AtomicBool::new(false),
             _lock: lock,
         }
     }
@@ -89,7 +94,7 @@ impl Log {
     }
 
     /// The position up to which a power cut loses nothing.
-    pub(super) fn durable(&self) -> Position {
+    pub(crate) fn durable(&self) -> Position {
         self.tail.lock().durable
     }
 
@@ -152,32 +157,51 @@ impl Log {
     pub(crate) fn make_mark(&self) -> Result<()> {
         let mut mark = self.mark.lock();
         if mark.is_none() {
-            let file = self.folder.create(Name::MarkDraft)?;
-            self.write_mark(&*file, self.durable())?;
-            self.folder.rename(Name::MarkDraft, Name::Mark)?;
-            self.folder.sync()?;
-            *mark = Some(file);
+            let draft = self.draft_mark()?;
+            self.name_mark()?;
+            *mark = Some(draft);
         }
         Ok(())
     }
 
+    /// Replaces the mark if any of it is damaged, and if there is room. Returns whether it was damaged.
+    pub(crate) fn mend_mark(&self) -> Result<bool> {
+        let mut mark = self.mark.lock();
+        if let Some(file) = self.folder.open(Name::Mark)?
+            && MarkCopies::read(&self.folder, &file)?.are_all()
+        {
+            return Ok(false);
+        }
+        let draft = match self.draft_mark() {
+            Err(Error::Full) => return Ok(true),
+            draft => draft?,
+        };
+        // If this fails, the file that syncs would go on writing to may have no name.
+        self.note_failure(self.name_mark())?;
+        *mark = Some(draft);
+        Ok(true)
+    }
+
+    fn draft_mark(&self) -> Result<MarkFile> {
+        MarkFile::create(&self.folder, Name::MarkDraft, self.header(self.durable()))
+    }
+
+    fn name_mark(&self) -> Result<()> {
+        self.folder.rename(Name::MarkDraft, Name::Mark)?;
+        self.folder.sync()
+    }
+
     /// Makes every append that has returned durable. Appends and reads go on meanwhile.
     pub(crate) fn sync(&self) -> Result<()> {
-        let mark = self.mark.lock();
+        let mut mark = self.mark.lock();
         let Tail { head, end, durable, .. } = self.healthy_tail()?;
-        let (Some(head), Some(mark)) = (head, &*mark) else { return Ok(()) };
+        let (Some(head), Some(mark)) = (head, &mut *mark) else { return Ok(()) };
         if durable >= end {
             return Ok(());
         }
         self.note_failure(head.sync().map_err(Error::from))?;
         self.tail.lock().durable = end;
-        self.note_failure(self.write_mark(&**mark, end))
-    }
-
-    /// Notes in `mark`, durably, that the log has been synced up to `end`.
-    pub(super) fn write_mark(&self, mark: &dyn File, end: Position) -> Result<()> {
-        self.header(end).write(mark)?;
-        Ok(mark.sync()?)
+        self.note_failure(mark.advance(self.header(end)))
     }
 
     fn healthy_tail(&self) -> Result<Tail> {
@@ -215,7 +239,7 @@ impl Log {
         self.file(record.start.file).is_some()
     }
 
-    fn file(&self, number: u32) -> Option<Arc<dyn File>> {
+    pub(crate) fn file(&self, number: u32) -> Option<Arc<dyn File>> {
         self.files.read().get(&number).cloned()
     }
 
@@ -247,6 +271,16 @@ impl Log {
     /// Where reads have met damage since this was last called.
     pub(crate) fn take_suspects(&self) -> BTreeSet<Position> {
         std::mem::take(&mut self.suspects.lock())
+    }
+
+    /// Asks the writer for a snapshot, since an opening would meet damage in the last or after it.
+    pub(crate) fn report_damage_in_replay(&self) {
+        self.has_damage_in_replay.store(true, Relaxed);
+    }
+
+    /// Whether that has been done since this was last called.
+    pub(crate) fn take_damage_in_replay(&self) -> bool {
+        self.has_damage_in_replay.swap(false, Relaxed)
     }
 
     /// Whether a sample of `records` is in the page cache.

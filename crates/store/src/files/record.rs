@@ -85,13 +85,25 @@ pub(crate) enum RecordKind {
     /// A copy of a page, or of a delta, that only earlier versions read. Replay passes over it.
     HeldPage,
     HeldDelta,
+    /// Which of the records before it are live. Only a replay without a snapshot needs it.
+    Inventory,
 }
 
 impl RecordKind {
     fn from_byte(byte: u8) -> Option<Self> {
         use RecordKind::*;
-        let all =
-            [Page, Delta, Clear, Code, Commit, PageLocations, CodeLocations, HeldPage, HeldDelta];
+        let all = [
+            Page,
+            Delta,
+            Clear,
+            Code,
+            Commit,
+            PageLocations,
+            CodeLocations,
+            HeldPage,
+            HeldDelta,
+            Inventory,
+        ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }
 

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 
 use super::folder::{Folder, Name};
 use super::system::File;
+use crate::error::unless_damaged;
 use crate::{Error, Result};
 
 /// Longer outages are not waited for here: they are an error, and the caller tries again.
@@ -22,6 +23,9 @@ const RETRIES: usize = 3;
 
 /// After this many attempts that each met a transient error, the device counts as failed.
 const ATTEMPTS: usize = 3;
+
+/// A device fails to read whole sectors, which are at most this large.
+const SECTOR_BYTES: usize = 4 << 10;
 
 /// The reads that have failed since [`Folder::read_until_sure`] began an attempt.
 pub(super) type FailedReads = Mutex<Option<Vec<FailedRead>>>;
@@ -51,6 +55,29 @@ impl Folder {
             return Err(error.into());
         }
         Err(Error::Damaged(format!("a record cannot be read: {error}")))
+    }
+
+    /// The same with zeros for the sectors that cannot be read, which no checksum takes for data.
+    pub(crate) fn read_or_zeros(
+        &self,
+        file: &Arc<dyn File>,
+        mut buffer: &mut [u8],
+        mut offset: u64,
+    ) -> Result<()> {
+        if unless_damaged(self.read(file, buffer, offset))?.is_some() {
+            return Ok(());
+        }
+        // No read crosses the edge of a sector, so that a bad one costs nothing of the next.
+        while !buffer.is_empty() {
+            let sector;
+            let len = SECTOR_BYTES - offset as usize % SECTOR_BYTES;
+            (sector, buffer) = buffer.split_at_mut(len.min(buffer.len()));
+            if unless_damaged(self.read(file, sector, offset))?.is_none() {
+                sector.fill(0);
+            }
+            offset += len as u64;
+        }
+        Ok(())
     }
 
     /// Runs `look`, which must write nothing, again and again until it has met no transient read error.

@@ -7,13 +7,9 @@ use super::folder::Folder;
 use super::record::{self, FRAME_BYTES, Location, Position, RecordKind};
 use super::system::File;
 use crate::Result;
-use crate::error::unless_damaged;
 
 /// How much is read at a time.
 const WINDOW_BYTES: usize = 1 << 20;
-
-/// A device fails to read whole sectors, which are at most this large.
-const SECTOR_BYTES: usize = 4 << 10;
 
 /// What comes next in a file.
 pub(crate) enum Found<'a> {
@@ -82,22 +78,7 @@ impl<'a> Scanner<'a> {
         }
         self.window_start = self.at.offset;
         self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
-        let start = u64::from(self.window_start);
-        if unless_damaged(self.folder.read(self.file, &mut self.window, start))?.is_none() {
-            // No read crosses the edge of a sector, so that a bad one costs nothing of the next.
-            let mut rest = &mut self.window[..];
-            let mut offset = start;
-            while !rest.is_empty() {
-                let sector;
-                let len = SECTOR_BYTES - offset as usize % SECTOR_BYTES;
-                (sector, rest) = rest.split_at_mut(len.min(rest.len()));
-                if unless_damaged(self.folder.read(self.file, sector, offset))?.is_none() {
-                    sector.fill(0);
-                }
-                offset += len as u64;
-            }
-        }
-        Ok(())
+        self.folder.read_or_zeros(self.file, &mut self.window, self.window_start.into())
     }
 }
 

@@ -7,11 +7,13 @@ mod bound;
 mod choice;
 mod clean;
 mod collect;
+mod inventory;
 mod reserve;
 mod schedule;
 mod snapshot;
 mod snapshot_schedule;
 
 pub use self::bound::DiskUse;
+pub(crate) use self::inventory::Inventory;
 pub(crate) use self::schedule::Maintenance;
 pub(crate) use self::snapshot::{Snapshot, load_snapshot};

@@ -30,11 +30,13 @@ pub(super) struct SnapshotSchedule {
     /// What [`next_snapshot_bytes`] was when that was written.
     expected_bytes: u64,
     draft: Option<SnapshotDraft>,
+    /// Whether an opening would meet damage in the last or in its tail.
+    is_damaged: bool,
 }
 
 impl SnapshotSchedule {
     pub(super) fn new(last: Snapshot) -> Self {
-        Self { last, expected_bytes: last.bytes, draft: None }
+        Self { last, expected_bytes: last.bytes, draft: None, is_damaged: false }
     }
 
     /// The first file of the tail.
@@ -79,7 +81,8 @@ impl SnapshotSchedule {
 
     /// Whether a new one would shorten the next opening by enough to be written at a clean stop.
     pub(super) fn is_due_at_stop(&self, writer: &Writer) -> bool {
-        self.tail_bytes(writer) > 2 * self.last.bytes + writer.options().file_bytes
+        self.is_damaged
+            || self.tail_bytes(writer) > 2 * self.last.bytes + writer.options().file_bytes
     }
 
     /// Whether a new one would let cleaning free more room than it takes.
@@ -93,14 +96,30 @@ impl SnapshotSchedule {
         self.draft.as_ref().is_some_and(SnapshotDraft::has_all_pages)
     }
 
+    /// Begins the next snapshot, in place of any that is being written.
+    pub(super) fn begin(&mut self, writer: &mut Writer) -> Result<()> {
+        self.draft = None;
+        self.draft = Some(SnapshotDraft::begin(writer)?);
+        Ok(())
+    }
+
+    /// Begins one after which no opening reads the last, or any file that the log has now.
+    pub(super) fn begin_after_damage(&mut self, writer: &mut Writer) -> Result<()> {
+        self.is_damaged = true;
+        writer.start_file()?;
+        self.begin(writer)
+    }
+
     /// Writes about `bytes` of the next snapshot.
-    pub(super) fn step(&mut self, writer: &Writer, bytes: u64) -> Result<()> {
+    pub(super) fn step(&mut self, writer: &mut Writer, bytes: u64) -> Result<()> {
+        if self.draft.is_none() {
+            self.begin(writer)?;
+        }
         self.step_as(writer, bytes, writer.meta(), writer.debts())
     }
 
-    /// Writes a new snapshot from start to end, with `meta` and `debts` in place of the writer's.
-    pub(super) fn write(&mut self, writer: &Writer, meta: &Meta, debts: &Debts) -> Result<()> {
-        self.draft = None;
+    /// Writes the rest of the one that has been begun, with `meta` and `debts` in place of the writer's.
+    pub(super) fn finish(&mut self, writer: &Writer, meta: &Meta, debts: &Debts) -> Result<()> {
         loop {
             self.step_as(writer, writer.options().file_bytes * MAX_STEP_FILES, meta, debts)?;
             if self.draft.is_none() {
@@ -112,13 +131,11 @@ impl SnapshotSchedule {
     }
 
     fn step_as(&mut self, writer: &Writer, bytes: u64, meta: &Meta, debts: &Debts) -> Result<()> {
-        let mut draft = match self.draft.take() {
-            Some(draft) => draft,
-            None => SnapshotDraft::begin(writer)?,
-        };
+        let mut draft = self.draft.take().expect("a snapshot has been begun");
         match draft.step(writer, bytes, meta, debts)? {
             Some(snapshot) => {
                 self.last = snapshot;
+                self.is_damaged = false;
                 self.expected_bytes = next_snapshot_bytes(writer);
             }
             None => self.draft = Some(draft),

@@ -194,6 +194,13 @@ impl Reader {
         self.shared.scrub(go_on)
     }
 
+    /// Reads what the next opening will, at the pace of [`Self::scrub`], and returns the names of the
+    /// files in which that would meet damage. The store then makes sure that it does not, with its next
+    /// steps of maintenance. It must be open for writing.
+    pub fn rehearse_opening(&self, go_on: impl Fn() -> bool) -> Result<Vec<String>> {
+        crate::recovery::rehearse_opening(&self.shared.log, &go_on)
+    }
+
     /// Like [`Self::scrub`], as fast as the disk and all cores allow. One that has been stopped, or
     /// has found damage, goes on from there when it is called again in the same opening.
     pub fn check_files(&self, go_on: impl Fn() -> bool) -> Result<bool> {

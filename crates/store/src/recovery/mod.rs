@@ -3,6 +3,7 @@
 mod audit;
 mod debts;
 pub(crate) mod mend;
+mod rehearsal;
 mod repair;
 mod replay;
 mod tail;
@@ -11,6 +12,7 @@ mod unfinished;
 pub use self::audit::Audit;
 pub(crate) use self::audit::audit;
 pub(crate) use self::debts::list_unlisted_debts;
+pub(crate) use self::rehearsal::rehearse_opening;
 pub use self::repair::Repair;
 pub(crate) use self::repair::{LITTLE_BYTES, repair};
 pub(crate) use self::replay::{Opened, Torn, open};

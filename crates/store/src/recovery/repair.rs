@@ -116,7 +116,7 @@ pub(crate) fn repair(
         writer.drop_orphans(&mut meta, &mut changes)?;
         writer.apply(changes, writer.meta().clone(), Durability::Later)?;
     }
-    maintenance.snapshot_as(&writer, &meta, &debts)?;
+    maintenance.snapshot_as(&mut writer, &meta, &debts)?;
     Ok(repair)
 }
 

@@ -2,15 +2,17 @@
 //!
 //! A crash can garble only what had not been synced, and no sync returns before the mark says how
 //! far it went. Bad bytes before that position are damage. Bad bytes after it are a torn write, and
-//! the log then ends at the commit before them.
+//! the log then ends at the commit before them. Without the mark nothing tells the two apart. All
+//! bad bytes then count as damage, and the log ends at the last commit that can be read.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::Result;
 use crate::files::{
-    File, Folder, Found, HEADER_BYTES, Header, Name, Position, RecordKind, Scanner,
+    File, Folder, Found, HEADER_BYTES, Header, MarkCopies, Name, Position, RecordKind, Scanner,
 };
+use crate::maintenance::Inventory;
 
 /// The files of a log that is being opened.
 pub(super) struct LogFiles {
@@ -29,7 +31,7 @@ pub(super) struct LogFiles {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Mark {
     Intact,
-    /// A power cut can do that, as the mark is written in place.
+    /// Too few of its copies can be read. A power cut can do that on a device that tears a whole sector.
     Garbled,
     /// No crash does that once there is a log.
     Missing,
@@ -55,18 +57,21 @@ impl LogFiles {
         }
         let header = |file: Option<_>| file.map_or(Ok(None), |file| Header::read(folder, &file));
         let mark_file = folder.open(Name::Mark)?;
-        let mark = header(mark_file.clone())?;
+        let mut mark = match &mark_file {
+            Some(file) => MarkCopies::read(folder, file)?,
+            None => MarkCopies::default(),
+        };
         let snapshot = header(folder.open(Name::Snapshot)?)?;
-        let identity = headers.values().next_back().copied().or(snapshot).or(mark);
+        let identity = headers.values().next_back().copied().or(snapshot).or(mark.newest());
         let is_ours =
             |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
         headers.retain(|_, header| is_ours(header));
-        let positions =
-            headers.values().chain(&mark).chain(&snapshot).filter(|header| is_ours(header));
-        let synced = positions.map(|header| header.position).max().unwrap_or_default();
+        mark.retain(is_ours);
+        let ours = headers.values().copied().chain(mark.newest()).chain(snapshot.filter(is_ours));
+        let synced = ours.map(|header| header.position).max().unwrap_or_default();
         let mark = match mark_file {
             None => Mark::Missing,
-            Some(_) if mark.as_ref().is_some_and(is_ours) => Mark::Intact,
+            Some(_) if mark.are_enough() => Mark::Intact,
             Some(_) => Mark::Garbled,
         };
         Ok(Self { folder: folder.clone(), files, headers, identity, synced, mark })
@@ -82,7 +87,8 @@ impl LogFiles {
         while let Some((&number, file)) = self.files.last_key_value() {
             let size = file.size()?;
             let end = self.last_commit_end(number)?;
-            if self.has_header(number) || self.synced.file >= number {
+            let may_have_been_synced = self.mark != Mark::Intact && end > HEADER_BYTES;
+            if self.has_header(number) || self.synced.file >= number || may_have_been_synced {
                 left_out += size.saturating_sub(end.into());
                 return Ok((Position { file: number, offset: end }, left_out));
             }
@@ -110,15 +116,40 @@ impl LogFiles {
             return Ok(size);
         }
         let start = self.synced.max(Position { file: number, offset: HEADER_BYTES });
-        let salt = self.identity.map_or(0, |identity| identity.salt);
-        let mut scanner = Scanner::new(&self.folder, file, salt, start, size);
+        let mut scanner = self.scan(start, size);
         let mut end = start.offset;
-        while let Some(Found::Record(location, kind, _)) = scanner.next()? {
-            if kind == RecordKind::Commit {
-                end = location.end() as u32;
+        while let Some(found) = scanner.next()? {
+            match found {
+                Found::Record(location, RecordKind::Commit, _) => end = location.end() as u32,
+                Found::Garbage(_) if self.mark == Mark::Intact => break,
+                _ => {}
             }
         }
         Ok(end)
+    }
+
+    /// The last inventory that can be read in a log that ends at `end`.
+    pub(super) fn last_inventory(&self, end: Position) -> Result<Option<Inventory>> {
+        for (&number, file) in self.files.iter().rev() {
+            let last = if number == end.file { end.offset } else { self.end_of(number)? };
+            let size = file.size()?.min(last.into()) as u32;
+            let mut scanner = self.scan(Position { file: number, offset: HEADER_BYTES }, size);
+            let mut inventory = None;
+            while let Some(found) = scanner.next()? {
+                if let Found::Record(location, RecordKind::Inventory, body) = found {
+                    inventory = Inventory::take(location.start, body).ok().or(inventory);
+                }
+            }
+            if inventory.is_some() {
+                return Ok(inventory);
+            }
+        }
+        Ok(None)
+    }
+
+    fn scan(&self, start: Position, end: u32) -> Scanner<'_> {
+        let salt = self.identity.map_or(0, |identity| identity.salt);
+        Scanner::new(&self.folder, &self.files[&start.file], salt, start, end)
     }
 }
 

@@ -109,7 +109,7 @@ fn a_store_of_a_later_format_is_refused_and_not_taken_for_damaged() {
     let mut header = fs::read(dir.path().join("mark")).unwrap();
     header[8] = 99;
     let checksum = XxHash3_64::oneshot(&header[..40]);
-    header[40..].copy_from_slice(&checksum.to_le_bytes());
+    header[40..48].copy_from_slice(&checksum.to_le_bytes());
     fs::write(dir.path().join("mark"), header).unwrap();
 
     let before = files(dir.path());

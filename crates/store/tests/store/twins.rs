@@ -130,6 +130,7 @@ fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_m
     // The location follows the kind, the tree, the path and the hash.
     file.records[0].payload[1 + 33 + 1 + 33] ^= 1;
     file.write(&disk, path);
+    crate::snapshots::rebuilt(&disk, &layout::options()).audit(|_| {}).unwrap();
 
     let mut store = open();
     commit(&mut store, [AccountChange { key: key(3), ..AccountChange::default() }]);

@@ -15,6 +15,9 @@ use crate::SimFs;
 const HEADER_BYTES: usize = 48;
 const FRAME_BYTES: usize = 16;
 
+/// The mark has no records, and its header so many times.
+const MARK_COPIES: usize = 4;
+
 /// A file of the log, the snapshot or the mark.
 #[derive(Clone, Debug)]
 pub struct StoreFile {
@@ -42,7 +45,7 @@ pub enum Holds {
     Code(B256),
     /// The state of the store after a write.
     Commit,
-    /// A part of the index.
+    /// A part of the index, or a list of the live records.
     Locations,
 }
 
@@ -50,7 +53,7 @@ impl StoreFile {
     /// Reads a file that is intact.
     pub fn read(disk: &SimFs, path: &Path) -> Self {
         let (bytes, mut records, mut start) = (disk.read(path), Vec::new(), HEADER_BYTES);
-        while let Some(len) = bytes[start..].first_chunk() {
+        while let Some(len) = bytes[start..].first_chunk().filter(|_| !is_mark(path)) {
             let at = start..start + u32::from_le_bytes(*len) as usize;
             start = at.end;
             records.push(Record { payload: bytes[at.start + FRAME_BYTES..at.end].to_vec(), at });
@@ -80,12 +83,19 @@ impl StoreFile {
     pub fn write(&self, disk: &SimFs, path: &Path) {
         let mut bytes = self.header.map(u64::to_le_bytes).concat();
         bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+        if is_mark(path) {
+            bytes = bytes.repeat(MARK_COPIES);
+        }
         for Record { payload, .. } in &self.records {
             bytes.extend(frame(self.header[2], path, bytes.len(), payload));
             bytes.extend(payload);
         }
         disk.replace(path, Some(bytes));
     }
+}
+
+fn is_mark(path: &Path) -> bool {
+    path.ends_with("mark")
 }
 
 /// What comes before `payload` in a record at `offset` of the file at `path`.

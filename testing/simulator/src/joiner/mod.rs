@@ -20,7 +20,7 @@ use std::time::Duration;
 use larkspur::supervisor::{Folder, Trust};
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{Errno, SimFs, Survives};
-use larkspur_store::{Error, FileSystem, Options, Store};
+use larkspur_store::{Options, Store};
 use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
 use rand::Rng;
 
@@ -38,9 +38,6 @@ use crate::setup::{Kind, Setup};
 use crate::signers::far_ahead;
 use crate::timeline::{Event, Timeline};
 use crate::world::Env;
-
-/// The size of a store's file `mark`.
-const MARK_BYTES: u64 = 48;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum JoinerEvent {
@@ -343,11 +340,6 @@ impl Joiner {
                 self.active_faults.set_rot(Rot::None);
             }
         }
-        // Without the mark, damage to the end of the log is taken for a torn write.
-        let has_lost_tail = |store: &Store| store.has_lost_mark() && store.torn_bytes() > 0;
-        if is_opened && had_rot && process.store().is_some_and(has_lost_tail) {
-            self.refetch.on_data_destroyed();
-        }
         if is_opened { self.check(env, |watch, it, env| watch.on_opened(it, env)) } else { Ok(()) }
     }
 
@@ -557,16 +549,8 @@ impl Joiner {
         let (new, mut last) = (format!("/backup-{fault}"), self.backup.take());
         // A node that starts from it takes its files for sound.
         let rot = if self.may_be_rotten() { Rot::AtRest } else { Rot::None };
-        let was_full = self.active_faults.explain(&Error::Full);
         let verdict = self.check(env, |_, it, env| {
             let frozen = Store::open_while_in_use_on(Arc::new(it.disk.clone()), SimFs::STORE);
-            // On a full disk a store cannot replace a mark that was lost, and none is read without one.
-            let has_no_room =
-                it.disk.free_bytes(SimFs::STORE.as_ref()).is_some_and(|it| it < MARK_BYTES);
-            let is_excused = has_no_room || (was_full && it.synced.is_none());
-            if frozen.is_err() && it.store.has_lost_mark() && is_excused {
-                return Ok(());
-            }
             frozen?.reader().clone_to(Path::new(&new))?;
             if let Some((old, _)) = last.replace((new.clone(), rot)) {
                 disk::files_in(it.disk, old).iter().for_each(|file| it.disk.replace(file, None));

@@ -3,7 +3,7 @@
 //! The key is left out, because two nodes with one identity would push each other off the network.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
@@ -12,6 +12,7 @@ use larkspur_store::Store;
 
 use crate::store::Source;
 use crate::transactions;
+use crate::verify::audit;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -69,11 +70,24 @@ fn copy(store: &Store, from: &DataDir, to: &DataDir) -> Result<()> {
     clean_up();
     let write = || -> Result<()> {
         store.reader().clone_to(&draft)?;
+        check(&draft, store).context("the copy does not verify, and has been removed")?;
         copy_validators(from, to)?;
         Ok(fs::rename(&draft, to.state())?)
     };
     write().inspect_err(|_| clean_up())?;
     Ok(sync_name(&to.state())?)
+}
+
+/// A link or a copy has all the damage that the store has, and the node may not have found it yet.
+fn check(draft: &Path, original: &Store) -> Result<()> {
+    let copy = Store::open_to_read(draft)?;
+    ensure!(copy.head() == original.head(), "it has another root than the store");
+    if copy.head().is_some() {
+        audit(&copy)?;
+    } else {
+        copy.reader().check_files(|| true)?;
+    }
+    Ok(())
 }
 
 /// With the handovers, a node that starts from the backup does not need a current network file.

@@ -1,10 +1,11 @@
 //! One seed: a store that is opened again and again, and what each opening must find.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread::{self, Thread};
 
 use larkspur_simfs::SimFs;
-use larkspur_store::{Error, Result, Store};
+use larkspur_store::{Error, FileSystem, Result, Store};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -12,7 +13,7 @@ use super::chain::Chain;
 use super::checks::read_along;
 use super::features::Features;
 use super::steps::Session;
-use crate::world;
+use crate::{snapshots, world};
 
 pub(super) struct Life {
     pub features: Features,
@@ -110,8 +111,27 @@ impl Life {
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
+            self.assert_log_is_enough(&store);
         }
         store
+    }
+
+    /// The loss of the snapshot would cost a complete store nothing.
+    fn assert_log_is_enough(&self, store: &Store) {
+        let (copy, options) = (self.disk.copy(), &self.features.options);
+        // The inventory may have rotted, which no opening reads.
+        let is_sound = || {
+            let reader = copy.open_store(options.clone()).unwrap().reader();
+            reader.rehearse_opening(|| true).unwrap().is_empty()
+        };
+        // A scan loses all 4 KiB around a bad sector, as reads through Linux do. Here other reads do not.
+        let is_readable = |path: &PathBuf| {
+            let mut bytes = vec![0; copy.size(path)];
+            copy.open(path).unwrap().read_at(&mut bytes, 0).is_ok()
+        };
+        if store.head().is_some() && self.files().iter().all(is_readable) && is_sound() {
+            assert_eq!(snapshots::rebuilt(&self.disk, options).head(), store.head());
+        }
     }
 
     /// Takes steps until the store stops or fails. Returns whether it said that it is damaged.

@@ -1,0 +1,105 @@
+//! Reading, while the store is open, what its next opening will read: the mark, the snapshot, and all
+//! of the log after that, garbage included. The inventory, which stands in for the snapshot, is read too.
+//!
+//! An open store needs none of it, so damage there costs nothing yet. But every command opens the
+//! store and would fail, and the next start would take a repair. So the mark is replaced at once, and
+//! the writer is asked for a new snapshot.
+
+use std::sync::Arc;
+
+use crate::Result;
+use crate::files::{File, Found, HEADER_BYTES, Header, Log, Name, Position, RecordKind, Scanner};
+use crate::maintenance::Snapshot;
+
+/// What is read between two calls of `go_on`.
+const ROUND_BYTES: u32 = 1 << 20;
+
+/// Returns the names of the files in which it has found damage. It stops when `go_on` returns false.
+pub(crate) fn rehearse_opening(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Vec<String>> {
+    let mut damaged = Vec::new();
+    if log.mend_mark()? {
+        damaged.push("mark".into());
+    }
+    if let Some(name) = find_damage(log, go_on)? {
+        log.report_damage_in_replay();
+        damaged.push(name);
+    }
+    Ok(damaged)
+}
+
+fn find_damage(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Option<String>> {
+    let end = log.durable();
+    let numbers = Vec::from_iter(log.files().into_keys().filter(|number| *number <= end.file));
+    let start = match log.folder().open(Name::Snapshot)? {
+        Some(file) => check_snapshot(log, &file, go_on)?,
+        // Files are removed only once there is a snapshot.
+        None if numbers.iter().copied().eq(1..=end.file) => Some(Snapshot::NONE.position),
+        None => None,
+    };
+    let Some(start) = start else { return Ok(go_on().then(|| "index".into())) };
+    for number in numbers.into_iter().filter(|number| *number >= start.file) {
+        if !is_sound(log, number, end, go_on)? {
+            return Ok(go_on().then(|| format!("{number:08}.log")));
+        }
+    }
+    Ok(None)
+}
+
+/// Where replay starts, if the snapshot is sound.
+fn check_snapshot(
+    log: &Log,
+    file: &Arc<dyn File>,
+    go_on: &dyn Fn() -> bool,
+) -> Result<Option<Position>> {
+    let Some(position) = position_in_header(log, file)? else { return Ok(None) };
+    let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+    let start = Position { file: 0, offset: HEADER_BYTES };
+    let is_sound = size > HEADER_BYTES && has_whole_writes(log, file, start, size, go_on)?;
+    Ok(is_sound.then_some(position))
+}
+
+/// Whether a file of a log that ends at `end` can be replayed. One that has been removed meanwhile is
+/// not needed any more.
+fn is_sound(log: &Log, number: u32, end: Position, go_on: &dyn Fn() -> bool) -> Result<bool> {
+    let Some(file) = log.file(number) else { return Ok(true) };
+    let first = Position { file: number, offset: HEADER_BYTES };
+    let mut last = end.offset;
+    if number < end.file {
+        // A crash may have left a torn write after the end, which the next file names.
+        let Some(next) = log.file(number + 1) else { return Ok(true) };
+        let Some(end) = position_in_header(log, &next)? else { return Ok(false) };
+        last = end.offset;
+    }
+    Ok(position_in_header(log, &file)?.is_some()
+        && u64::from(last) <= file.size()?
+        && has_whole_writes(log, &file, first, last, go_on)?)
+}
+
+fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<Position>> {
+    let header = Header::read(log.folder(), file)?;
+    Ok(header.filter(|header| *header == log.header(header.position)).map(|it| it.position))
+}
+
+/// Whether there are only sound records from `start` up to `end`, the last of them a commit.
+fn has_whole_writes(
+    log: &Log,
+    file: &Arc<dyn File>,
+    start: Position,
+    end: u32,
+    go_on: &dyn Fn() -> bool,
+) -> Result<bool> {
+    let mut scanner = Scanner::new(log.folder(), file, log.header(start).salt, start, end);
+    let mut round_start = start.offset;
+    let mut is_whole = true;
+    while let Some(found) = scanner.next()? {
+        let Found::Record(location, kind, _) = found else { return Ok(false) };
+        is_whole = kind == RecordKind::Commit;
+        if location.start.offset - round_start >= ROUND_BYTES {
+            round_start = location.start.offset;
+            if !go_on() {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(is_whole)
+}

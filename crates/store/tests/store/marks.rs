@@ -1,0 +1,112 @@
+//! Whatever becomes of the mark, damage to the log never passes for a torn write, and the store can
+//! be backed up.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use larkspur_simfs::{SimFs, StoreFile};
+use larkspur_store::{Error, Options, Store};
+
+use crate::crashes::{CRASHES, crashed, is_log};
+use crate::world::{World, in_case, open_checked, options};
+
+const MARK: &str = "/state/mark";
+
+fn one_file() -> Options {
+    Options { file_bytes: 1 << 20, ..options() }
+}
+
+/// A store whose last file has four blocks and nothing else, and that file.
+fn followed() -> (World, SimFs, Store, PathBuf) {
+    let (mut world, disk) = (World::sized(0, 30, 0), SimFs::default());
+    drop(world.import(&disk, one_file()));
+    let mut store = disk.open_store(one_file()).unwrap();
+    (0..4).for_each(|_| world.follow(&mut store).unwrap());
+    let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
+    (world, disk, store, last)
+}
+
+/// Does the harm with this number to the mark, unless there are not so many.
+fn harm_mark(disk: &SimFs, harm: usize) -> Option<()> {
+    let (mark, len) = (Path::new(MARK), disk.size(Path::new(MARK)));
+    match harm {
+        0 => disk.replace(mark, None),
+        1 => disk.replace(mark, Some(vec![0; len])),
+        2 => disk.make_unreadable(mark, 0..len),
+        3..8 => disk.replace(mark, Some(disk.read(mark)[..len * (harm - 3) / 5].to_vec())),
+        8..16 => disk.flip_bit(mark, len * (harm - 8) / 8),
+        _ => return None,
+    }
+    Some(())
+}
+
+#[test]
+fn damage_to_the_mark_and_to_the_last_file_is_reported_and_costs_no_later_block() {
+    let (_, sound, store, last) = followed();
+    let records = StoreFile::read(&sound, &last).records;
+    let last_commit = records.last().unwrap().at.start;
+    for offset in [20, records[0].at.start, last_commit] {
+        for harm in 0.. {
+            let disk = sound.copy();
+            let Some(()) = harm_mark(&disk, harm) else { break };
+            disk.flip_bit(&last, offset);
+            in_case(format_args!("byte {offset}, harm {harm}"), || {
+                assert!(matches!(disk.open_store(one_file()), Err(Error::Damaged(_))));
+                disk.repair_store(one_file()).unwrap();
+                let base = disk.open_store(one_file()).unwrap().base();
+                assert!(base == store.base() || offset == last_commit, "it is back at {base:?}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_mark_that_a_power_cut_has_torn_still_vouches_for_every_block_that_was_confirmed() {
+    let (mut world, disk, mut store, last) = followed();
+    let confirmed_bytes = disk.size(&last);
+    let (_, moments) = disk.record(|| world.follow(&mut store).unwrap());
+    for (at, moment) in moments.iter().enumerate() {
+        for (way, seed) in (0..CRASHES.len()).flat_map(|way| (0..20).map(move |it| (way, it))) {
+            let disk = crashed(moment, way, seed);
+            in_case(format_args!("change {at}, crash {way}, seed {seed}"), || {
+                assert!(!open_checked(&disk.copy()).unwrap().has_lost_mark());
+                disk.replace(&last, Some(disk.read(&last)[..confirmed_bytes - 1].to_vec()));
+                assert!(matches!(open_checked(&disk), Err(Error::Damaged(_))));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_store_in_use_is_backed_up_while_its_mark_is_damaged_and_its_disk_is_full() {
+    for harm in 0.. {
+        let (_, disk, store, _) = followed();
+        let Some(()) = harm_mark(&disk, harm) else { break };
+        in_case(format_args!("harm {harm}"), || {
+            disk.set_full(true);
+            assert_eq!(store.reader().rehearse_opening(|| true).unwrap(), ["mark"]);
+            let frozen = Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE).unwrap();
+            // The backup goes to another disk.
+            disk.set_full(false);
+            frozen.reader().clone_to(Path::new("/backup")).unwrap();
+            let backup = Store::open_on(Arc::new(disk.clone()), "/backup", one_file()).unwrap();
+            assert_eq!(Some(backup.audit(|_| {}).unwrap().header), store.head());
+        });
+    }
+}
+
+#[test]
+fn a_mark_that_is_damaged_while_the_store_is_open_is_replaced() {
+    for harm in 0.. {
+        let (mut world, disk, mut store, last) = followed();
+        let Some(()) = harm_mark(&disk, harm) else { break };
+        assert_eq!(store.reader().rehearse_opening(|| true).unwrap(), ["mark"]);
+        assert!(store.reader().rehearse_opening(|| true).unwrap().is_empty());
+
+        // The next block moves the new mark.
+        let earlier = disk.read(&last);
+        world.follow(&mut store).unwrap();
+        disk.replace(&last, Some(earlier));
+        assert!(matches!(open_checked(&disk.copy()), Err(Error::Damaged(_))), "harm {harm}");
+    }
+}

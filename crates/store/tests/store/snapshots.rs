@@ -1,0 +1,132 @@
+//! The snapshot only saves time: the log alone gives the same state, and rot in what an opening reads
+//! is found while the store is open.
+
+use std::cell::Cell;
+use std::path::Path;
+use std::sync::Arc;
+
+use alloy_primitives::keccak256;
+use larkspur_simfs::{Holds, Record, SimFs, StoreFile};
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::Proven;
+use rayon::prelude::*;
+
+use crate::crashes::{is_log, without_unsynced};
+use crate::world::{Summary, World, in_case, open_checked, options, sweep_seeds};
+
+const SNAPSHOT: &str = "/state/index";
+
+/// The store on a copy of `disk` that has lost its snapshot, after a repair.
+pub(crate) fn rebuilt(disk: &SimFs, options: &Options) -> Store {
+    let disk = disk.copy();
+    disk.replace(Path::new(SNAPSHOT), None);
+    disk.repair_store(options.clone()).unwrap();
+    disk.open_store(options.clone()).unwrap()
+}
+
+/// Its blocks wipe trees, and empty pages of trees that live on.
+#[test]
+fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_away() {
+    sweep_seeds().flat_map(|seed| seed * 4..seed * 4 + 4).par_bridge().for_each(|seed| {
+        let (mut world, disk) = (World::sized(seed, 100, 200), SimFs::default());
+        let mut store = world.import(&disk, options());
+        for block in 0..60 {
+            world.follow(&mut store).unwrap();
+            in_case(format_args!("seed {seed}, block {block}"), || {
+                let rebuilt = rebuilt(&disk, &options());
+                assert_eq!(Summary::of(&rebuilt), Summary::of(&store));
+                rebuilt.audit(|_| {}).unwrap();
+            });
+        }
+    });
+}
+
+/// A store that has a snapshot, several files after it, and none of its first ones.
+fn followed() -> SimFs {
+    let (mut world, disk) = (World::sized(0, 60, 100), SimFs::default());
+    let mut store = world.import(&disk, options());
+    let tail_files = || {
+        let files = disk.files();
+        let first = StoreFile::read(&disk, Path::new(SNAPSHOT)).header[4] >> 32;
+        let first = format!("/state/{first:08}.log");
+        files.iter().filter(|path| is_log(path) && path.as_path() >= Path::new(&first)).count()
+    };
+    while disk.files().contains(&"/state/00000001.log".into()) || tail_files() < 2 {
+        world.follow(&mut store).unwrap();
+    }
+    disk.copy()
+}
+
+/// Does `harm` under an open store. If a command would then fail, and no page or code is harmed,
+/// the store must find that and put it right. Returns whether it had to.
+fn is_put_right(sound: &SimFs, harm: impl FnOnce(&SimFs)) -> bool {
+    let disk = sound.copy();
+    let command = || Store::open_while_in_use_on(Arc::new(disk.clone()), SimFs::STORE);
+    let mut store = disk.open_store(options()).unwrap();
+    let held = store.reader().held();
+    assert!(store.reader().rehearse_opening(|| true).unwrap().is_empty());
+    harm(&disk);
+    if store.reader().scrub(|| true).is_err() || command().is_ok() {
+        return false;
+    }
+    assert_eq!(store.reader().rehearse_opening(|| true).unwrap().len(), 1);
+    while store.maintain().unwrap() {}
+    assert_eq!(store.reader().held(), held);
+    assert!(store.reader().rehearse_opening(|| true).unwrap().is_empty());
+    command().unwrap().audit(|_| {}).unwrap();
+    assert_eq!(open_checked(&without_unsynced(&disk)).unwrap().head(), store.head());
+    true
+}
+
+#[test]
+fn rot_that_only_an_opening_would_meet_is_found_and_put_right_while_the_roots_stay_held() {
+    let sound = followed();
+    let mut places = Vec::new();
+    for path in sound.files().into_iter().filter(|path| is_log(path) || path.ends_with("index")) {
+        let records = StoreFile::read(&sound, &path).records;
+        let offsets = records.iter().map(|record| record.at.end - 1).chain([20]);
+        places.extend(offsets.map(|offset| (path.clone(), offset)));
+    }
+    let put_right = Vec::from_par_iter(places.par_iter().filter(|(path, offset)| {
+        in_case(format_args!("byte {offset} of {path:?}"), || {
+            is_put_right(&sound, |disk| disk.flip_bit(path, *offset))
+        })
+    }));
+    assert!(put_right.iter().any(|(path, _)| is_log(path)));
+    assert!(put_right.iter().any(|(path, _)| path.ends_with("index")));
+    assert!(is_put_right(&sound, |disk| disk.replace(Path::new(SNAPSHOT), None)));
+}
+
+#[test]
+fn a_store_that_is_closed_right_after_such_rot_was_found_opens_without_a_repair() {
+    let disk = followed();
+    let store = disk.open_store(options()).unwrap();
+    disk.flip_bit(Path::new(SNAPSHOT), 100);
+    assert_eq!(store.reader().rehearse_opening(|| true).unwrap(), ["index"]);
+    store.close().unwrap();
+    open_checked(&disk).unwrap();
+}
+
+#[test]
+fn scrubs_that_are_each_stopped_early_come_to_the_end_of_the_store_too() {
+    let (world, disk) = (World::sized(0, 2_000, 100), SimFs::default());
+    let mut store = world.import(&disk, options());
+    store.write(&Proven::from_codes(vec![vec![9; 100].into()])).unwrap();
+    let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
+    let is_ours = |record: &Record| record.holds() == Holds::Code(keccak256([9; 100]));
+    let code = StoreFile::read(&disk, &last).records.into_iter().find(is_ours).unwrap();
+    disk.flip_bit(&last, code.at.end - 1);
+    let scrub_one_round = || {
+        let is_first = Cell::new(true);
+        store.reader().scrub(|| is_first.replace(false))
+    };
+    assert!((0..100).any(|_| matches!(scrub_one_round(), Err(Error::Damaged(_)))));
+}
+
+#[test]
+fn an_opening_removes_the_draft_of_a_snapshot_that_was_never_finished() {
+    let (disk, draft) = (followed(), Path::new("/state/index.draft"));
+    disk.replace(draft, Some(vec![1; 1_000]));
+    drop(disk.open_store(options()).unwrap());
+    assert!(!disk.files().contains(&draft.into()));
+}
