@@ -16,7 +16,10 @@ through all wanted blocks for each peer.
 ## Fix
 
 A node whose writer is busy with blocks for over four fifths of the time asks for no more peers (`sync/src/writer_load.rs`), and steps four times a second. The fetcher keeps a list
-of the blocks that it lacks. All 120 were then synced 164 s after the fault.
+of the blocks that it lacks.
+
+In three runs of the same case all 120 were then synced 129, 86 and 112 s after the fault. The machine's speed varied: the load before the fault was 50 to 67%.
+With the engine still stepping twenty times a second, one run took 164 s.
 
 The lab now waits for honest peers to come back from their faults, and fails the run if one does not.
 

@@ -1,0 +1,16 @@
+# Which of the admitted attacks can stop a node
+
+**Status: stands.** It is an argument from the code, except where it links to a bug. None of the joins in [the results](../docs/results/attacks.md) was timed again for it.
+
+**Problem.** [The bound](../docs/design/bound.md#what-it-does-not-cover) lists attacks that it does not cover. Bad peers may slow a node, but must not stop one.
+
+| attack | can it stop a node? |
+|---|---|
+| A flood of requests to a synced node | It could, and [is now limited](bug-flood-of-requests.md). |
+| Messages that are never finished | A peer could [avoid their charge](bug-unfinished-messages.md), or [take memory with their heads](bug-heads-of-large-frames.md). Both are fixed. |
+| A flood of the port | Yes, for as long as it fills the link. The bytes have used the link before the node sees them, so only the network in front of it can help. |
+| A gang that gets 83% of the dials | It slows. One honest peer is enough, fifty dials at that share are all bad one time in 11,000, and a node that is behind goes on swapping peers. |
+| Peers that pose as followers | They slow. No peer waits for its turn longer than a root interval, and a follower that is three roots behind looks for more peers. [Thin uplinks](bug-jam-on-thin-uplinks.md) can stop followers without any gang. |
+| True answers that come late | They slow. Each answers a request of ours, and state is asked for twice only while peers are idle and the link has room. |
+| False diffs | They slow. They draw on their sender's allowance, and a peer that has overdrawn it is asked for nothing. |
+| `siege` on a busy machine | It slowed. Both slow joins ended, at 1.26 and 1.28 times a plain copy. |
