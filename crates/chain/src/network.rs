@@ -155,6 +155,11 @@ impl Network {
         self.genesis.unwrap_or_default().hash
     }
 
+    /// The genesis that the headers on a node's disk must name. Without validators that is zero, for any.
+    pub fn signed_genesis(&self) -> B256 {
+        if self.validators.is_empty() { B256::ZERO } else { self.genesis_hash() }
+    }
+
     /// The term of office of its validators.
     pub fn epoch(&self) -> Epoch {
         let timestamp_ms = self.genesis.unwrap_or_default().timestamp_ms;

@@ -31,6 +31,12 @@ pub enum Error {
         /// The one asked for.
         expected: u64,
     },
+    /// The store is from before the network was reset, or the network file is.
+    #[error(
+        "it is of another genesis than the network file. If the network was reset, get its new file \
+         and delete this folder"
+    )]
+    OtherGenesis,
     /// The store was made by an incompatible version.
     #[error(
         "the store has format {found}, and this version reads format {expected}; it has not been \

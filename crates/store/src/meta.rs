@@ -36,8 +36,15 @@ pub(crate) struct Meta {
     /// Set in the commits of a heal over a held root. Nothing that such writes replace may leave
     /// the disk until a commit without this, so that the held root outlasts any crash.
     pub provisional: bool,
+    /// Set in provisional commits that must not outlast this opening unless a final one follows.
+    /// The next opening takes them back, with all provisional writes before them.
+    pub on_trial: bool,
+    /// Set from when damage has cost records until the store is complete again.
+    pub has_lost_records: bool,
     /// See [`Store::base`](crate::Store::base).
     pub base: Option<TrustedHeader>,
+    /// The header of the last block that was [replayed](crate::Store::replay) since the base.
+    pub replayed: Option<TrustedHeader>,
     /// See [`Store::next_block`](crate::Store::next_block).
     pub next_block: Option<NextBlock>,
 }
@@ -70,7 +77,10 @@ impl Default for Meta {
             unlisted: Gaps::default(),
             repairing: false,
             provisional: false,
+            on_trial: false,
+            has_lost_records: false,
             base: None,
+            replayed: None,
             next_block: None,
         }
     }

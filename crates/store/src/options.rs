@@ -1,10 +1,14 @@
 //! How a store behaves.
 
-/// How a store behaves. None of it is fixed by what is on disk, except the network.
+use alloy_primitives::B256;
+
+/// How a store behaves. None of it is fixed by what is on disk, except the network and its genesis.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The id of the network. Zero accepts a store of any.
     pub network: u64,
+    /// The hash of that network's genesis. Zero accepts a store of any.
+    pub genesis: B256,
     /// How many recent roots stay readable.
     pub retained_roots: u32,
     /// The memory that it may take to keep them so. Above it the oldest are given up early.
@@ -32,6 +36,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             network: 0,
+            genesis: B256::ZERO,
             retained_roots: 128,
             history_bytes: 512 << 20,
             read_only: false,

@@ -13,7 +13,7 @@ use crate::config::Config;
 use crate::event::{Action, Event, Job, Offence};
 use crate::jobs::{Verdict, Verified};
 use crate::peers::{Connection, Peers};
-use crate::phase::{Context, Submissions, Syncer};
+use crate::phase::{Carried, Context, Submissions, Syncer};
 use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
 use crate::task::{Assignment, Task};
@@ -41,8 +41,8 @@ pub struct Engine {
     requests: Scheduler,
     /// Present while the store is open.
     syncer: Option<Syncer>,
-    /// Blocks that were submitted while it was not.
-    early_submissions: Submissions,
+    /// What waits while it is not, such as blocks that were submitted meanwhile.
+    carried: Carried,
     /// How many times the store has been opened.
     openings: u64,
     recorder: Recorder,
@@ -69,7 +69,7 @@ impl Engine {
             requests: Scheduler::new(&config, chain.reader().clone()),
             chain,
             syncer: None,
-            early_submissions: Submissions::default(),
+            carried: Carried::default(),
             openings: 0,
             recorder: Recorder::default(),
             writer_load: WriterLoad::default(),
@@ -86,7 +86,7 @@ impl Engine {
 
     /// The newest trusted header that it has heard of.
     pub fn head(&self) -> Option<&TrustedHeader> {
-        self.chain.headers().newest()
+        self.chain.heard_head()
     }
 
     /// Takes in all that has happened since the last step, and returns what to do next.
@@ -103,6 +103,7 @@ impl Engine {
         }
         self.finish_submissions();
         self.review_claims();
+        self.chain.restore_own_headers();
         self.chain.restore_saved_blocks();
         self.advance_store();
         self.finish_submissions();
@@ -137,8 +138,8 @@ impl Engine {
 
     /// Whether it has anything to ask for, to wait for or to write.
     fn has_work(&self) -> bool {
-        let is_at_head =
-            self.syncer.as_ref().zip(self.head()).is_some_and(|(it, head)| it.is_at(head));
+        let head = self.chain.headers().newest();
+        let is_at_head = self.syncer.as_ref().zip(head).is_some_and(|(it, head)| it.is_at(head));
         !is_at_head || !self.requests.is_empty() || self.chain.claims() > 0
     }
 
@@ -160,8 +161,8 @@ impl Engine {
             (Event::Opened(resume), _) => {
                 self.openings += 1;
                 self.chain.on_opened(&resume);
-                let submissions = std::mem::take(&mut self.early_submissions);
-                self.syncer = Some(Syncer::new(resume, submissions, &self.config, &self.chain));
+                let carried = std::mem::take(&mut self.carried);
+                self.syncer = Some(Syncer::new(resume, carried, &self.config, &self.chain));
             }
             (Event::Closed, _) => self.on_closed(),
             (Event::Connected(peer, connection), _) => self.on_connected(peer, connection),
@@ -176,7 +177,12 @@ impl Engine {
             (Event::Verified(verified), Some(_)) => self.on_verified(verified),
             (Event::Sketched(sketches), _) if sketches.opening != self.openings => {}
             (Event::Sketched(sketches), Some(syncer)) => syncer.on_sketched(sketches),
-            (Event::Written(written), Some(syncer)) => syncer.on_written(written, now),
+            (Event::Written(written), Some(syncer)) => {
+                syncer.on_written(written, now);
+                if let Some(base) = syncer.base() {
+                    self.chain.on_declared(base);
+                }
+            }
             (Event::Checkpointed, Some(syncer)) => {
                 syncer.on_checkpointed();
                 self.recorder.on_checkpoint();
@@ -199,6 +205,7 @@ impl Engine {
         if let Some(syncer) = self.syncer.take() {
             self.requests.on_closed();
             self.recorder.on_closed(syncer.snap());
+            self.carried = syncer.close();
         }
     }
 
@@ -233,6 +240,9 @@ impl Engine {
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
+                    if let Some(roots) = &roots {
+                        self.chain.on_held_by_peer(*roots.end());
+                    }
                     self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
                     self.on_offers_changed();
                 }
@@ -281,7 +291,7 @@ impl Engine {
     }
 
     fn submissions(&mut self) -> &mut Submissions {
-        self.syncer.as_mut().map_or(&mut self.early_submissions, Syncer::submissions)
+        self.syncer.as_mut().map_or(&mut self.carried.submissions, Syncer::submissions)
     }
 
     /// Answers the validators whose blocks have been applied or rejected.

@@ -21,9 +21,11 @@ impl Backend for Node {
         let synced = self.readable().map(|(header, _)| header);
         let report = self.shared.report.lock().clone();
         let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
-        let reader = self.reader().filter(|reader| !reader.has_passed_held_roots());
-        let mut held = reader.map(|reader| reader.held()).unwrap_or_default();
-        while held.pop_if(|header| chain.is_abandoned(header, now_ms)).is_some() {}
+        let mut held = self.reader().map(|reader| reader.held()).unwrap_or_default();
+        // The earlier roots are not on the disk without the newest.
+        if held.last().is_some_and(|newest| chain.is_abandoned(newest, now_ms)) {
+            held.clear();
+        }
         let head = chain.head_number(synced.as_ref().ok(), now_ms);
         let equivocations = chain.equivocations();
         let liars = self.shared.offenders.lock().liars();
@@ -120,8 +122,10 @@ impl Backend for Node {
         self.shared.tell(Event::Submitted(submission));
         match self.wait_for(&answer)? {
             Ok(()) => self.save_handovers(),
-            // This very block may be among those that wait.
-            Err(busy @ Rejection::Busy) => Err(SubmitError::Undecided(busy.to_string())),
+            // This very block may be among those that wait, or be shown right by later ones.
+            Err(open @ (Rejection::Busy | Rejection::Unchecked(_))) => {
+                Err(SubmitError::Undecided(open.to_string()))
+            }
             Err(rejection) => {
                 if matches!(rejection, Rejection::Equivocation(_)) {
                     // The thread that saves the validators reports a failure, and tries again.

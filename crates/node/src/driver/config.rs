@@ -57,6 +57,7 @@ fn store(network: &Network, settings: &Settings) -> Options {
     let defaults = Options::default();
     Options {
         network: network.id,
+        genesis: network.signed_genesis(),
         retained_roots: settings.retained_roots.unwrap_or(network.retained_roots),
         history_bytes: (settings.memory_bytes / HISTORY_DIVISOR) as usize,
         heal_bytes: defaults.heal_bytes.min((settings.memory_bytes / BACKLOG_DIVISOR) as usize),

@@ -63,12 +63,6 @@ pub enum StartError {
         crate::units::time(*.0)
     )]
     FileFromFuture(Duration),
-    /// The store is from before the network was reset, or the network file is.
-    #[error(
-        "cannot use {0}: it is of another genesis than the network file. If the network was reset, \
-         get its new file and delete this folder"
-    )]
-    OtherGenesis(std::path::PathBuf),
     /// The port is in use, or a peer's address is wrong.
     #[error(transparent)]
     Network(#[from] larkspur_net::Error),
@@ -146,9 +140,6 @@ impl Node {
             started => started,
         };
         let supervisor = supervisor.map_err(|error| StartError::Store(datadir.state(), error))?;
-        if supervisor.store().is_some_and(|store| trust.is_of_other_genesis(store)) {
-            return Err(StartError::OtherGenesis(datadir.state()));
-        }
 
         let key = key.map_or_else(|| datadir.key(), Ok)?;
         let server = Arc::new(Server::new(shared.clone(), log));

@@ -181,11 +181,15 @@ impl Access {
         ready
     }
 
-    /// Takes the store away from everyone at once.
     pub(super) fn fail(&self, error: Error) {
+        self.end(Some(error));
+    }
+
+    /// Takes the store away from everyone at once.
+    pub(super) fn end(&self, failure: Option<Error>) {
         let mut state = self.state.write();
         if let Some(reader) = state.reader.take() {
-            state.failure = Some(error);
+            state.failure = failure;
             state.waiters.clear();
             // Dropping the last reader can wait for the disk, so the lock is released first.
             drop(state);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Epoch, Equivocation, Network, SignedHeader, ValidatorHistory};
-use larkspur_store::{FileSystem, Store};
+use larkspur_store::FileSystem;
 use larkspur_sync::{ChainReader, Rejection, Submission};
 use parking_lot::{Condvar, Mutex};
 use tracing::{info, warn};
@@ -92,14 +92,6 @@ impl Trust {
     /// The network file, with only those validators whom the node believes.
     pub fn network(&self) -> &Arc<Network> {
         &self.network
-    }
-
-    /// Whether `store` is from before the network was reset, or the network file is.
-    pub fn is_of_other_genesis(&self, store: &Store) -> bool {
-        // A root source's header names no genesis.
-        let base = store.base().filter(|base| !base.is_from_root_source());
-        !self.network.validators.is_empty()
-            && base.is_some_and(|base| self.network.check_chain(&base).is_err())
     }
 
     /// Checks a block that a validator hands in. The engine's answer will come from the receiver.

@@ -28,11 +28,10 @@ fn reads_go_on_over_skipped_blocks_of_one_branch_and_never_come_from_an_abandone
     assert_eq!(balance_at("0x2")["result"], "0x64");
 
     source.add(&[(0xb2, 0xa1, elsewhere), (0xb3, 0xb2, elsewhere)]);
-    assert_eq!(node.wait_until("B3", |status| status["head"] == 3)["number"], 1);
-    assert_eq!(
-        (&balance_at("0x1")["result"], &balance_at("0x2")["error"]["code"]),
-        (&json!("0x64"), &json!(-32001))
-    );
+    // The disk has A2, so not even its parent is read.
+    let status = node.wait_until("B3", |status| status["head"] == 3);
+    assert_eq!((&status["state"], &status["number"]), (&json!("syncing"), &json!(null)));
+    ["0x1", "0x2"].iter().for_each(|at| assert_eq!(balance_at(at)["error"]["code"], -32002));
     let a2 = node.call("eth_getBlockByHash", json!([B256::repeat_byte(0xa2), false]));
     assert!(a2["result"].is_null(), "{a2}");
 
@@ -91,7 +90,12 @@ fn an_abandoned_block_with_a_root_of_its_own_is_not_read_by_its_number() {
     ours.add(&[(0xa2, 0xa1, second)]);
     node.wait_for_block(2);
     ours.add(&[(0xb2, 0xa1, B256::repeat_byte(1))]);
-    node.wait_until("B2", |status| status["number"] == 1);
-    let read = node.call("eth_getBalance", json!([common::USER, "0x2"]));
-    assert_eq!(read["error"]["code"], -32001, "{read}");
+    node.wait_until("B2", |status| status["number"].is_null());
+    let read = || node.call("eth_getBalance", json!([common::USER, "0x2"]));
+    assert_eq!(read()["error"]["code"], -32002);
+
+    // B3 has A2's root again, and nobody ever had B2's.
+    ours.add(&[(0xb3, 0xb2, second)]);
+    node.wait_for_block(3);
+    assert_eq!(read()["error"]["code"], -32001);
 }

@@ -32,6 +32,12 @@ pub(crate) enum Name {
     Blocks,
     /// The next of those, until they are durable.
     BlocksDraft,
+    /// The newest block that a validator handed in.
+    Submitted,
+    /// The next of those, until it is durable.
+    SubmittedDraft,
+    /// What is to be left of a file of the log whose last writes are taken back.
+    LogDraft,
     /// There for a moment, to find out whether the device works.
     Probe,
 }
@@ -47,6 +53,9 @@ impl Name {
             "reserve" => Self::Reserve,
             "blocks" => Self::Blocks,
             "blocks.draft" => Self::BlocksDraft,
+            "submitted" => Self::Submitted,
+            "submitted.draft" => Self::SubmittedDraft,
+            "log.draft" => Self::LogDraft,
             "probe" => Self::Probe,
             _ => Self::Log(log_number(name)?),
         })
@@ -91,6 +100,9 @@ impl Folder {
             Name::Reserve => self.dir.join("reserve"),
             Name::Blocks => self.dir.join("blocks"),
             Name::BlocksDraft => self.dir.join("blocks.draft"),
+            Name::Submitted => self.dir.join("submitted"),
+            Name::SubmittedDraft => self.dir.join("submitted.draft"),
+            Name::LogDraft => self.dir.join("log.draft"),
             Name::Probe => self.dir.join("probe"),
         }
     }

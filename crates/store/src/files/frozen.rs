@@ -51,14 +51,15 @@ impl Frozen {
 
     pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
         let folder = Folder::new(fs.clone(), dir);
-        let mut logs = BTreeMap::new();
+        let mut logs: BTreeMap<u32, Arc<dyn File>> = BTreeMap::new();
         for _ in 0..TRIES {
             let Some((end, mark)) = find_end(&folder)? else { continue };
             let mut present = BTreeMap::new();
             for number in folder.log_numbers()?.into_iter().filter(|number| *number <= end.file) {
                 let file = match logs.remove(&number) {
-                    Some(file) => Some(file),
-                    None => folder.open(Name::Log(number))?,
+                    // The number of a file whose writes were taken back is used again.
+                    Some(file) if file.links()? > 0 => Some(file),
+                    _ => folder.open(Name::Log(number))?,
                 };
                 if let Some(file) = file {
                     present.insert(number, file);

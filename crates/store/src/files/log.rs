@@ -234,6 +234,10 @@ impl Log {
         Ok(())
     }
 
+    pub(super) fn replace_file(&self, number: u32, file: Arc<dyn File>) {
+        self.files.write().insert(number, file);
+    }
+
     /// Whether the file that `record` was written to has not been removed.
     pub(crate) fn has_file(&self, record: Location) -> bool {
         self.file(record.start.file).is_some()

@@ -3,6 +3,7 @@
 //! Nothing here knows what a page or a trie is.
 
 mod clone;
+mod cut;
 mod direct;
 mod folder;
 mod frozen;

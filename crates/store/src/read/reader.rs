@@ -36,8 +36,6 @@ struct Published {
     given_up: VecDeque<u64>,
     /// The local tree as it is, complete or not.
     working: View,
-    /// The number of the store's [base](crate::Store::base).
-    base: Option<u64>,
     disk_use: Option<DiskUse>,
     /// How far the files have been checked, and what share of them that is.
     checked: (Position, f64),
@@ -69,7 +67,6 @@ impl std::fmt::Debug for Reader {
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>, working: View) -> Self {
         let published = Published {
-            base: None,
             held: VecDeque::new(),
             given_up: VecDeque::new(),
             disk_use: None,
@@ -83,27 +80,15 @@ impl Reader {
         self.published.write().working = working;
     }
 
-    pub(crate) fn publish_base(&self, number: Option<u64>) {
-        self.published.write().base = number;
-    }
-
-    /// Whether blocks after its newest held root have been applied, over a heal that is unfinished.
-    /// Peers may still be served the held roots, but none of those is the state that it has reached.
-    pub fn has_passed_held_roots(&self) -> bool {
-        let Published { held, base, .. } = &*self.published.read();
-        held.back().is_some_and(|(newest, _)| Some(newest.number) < *base)
-    }
-
     /// Makes the working view readable as `header`'s root, and keeps `retained` roots at most.
     pub(crate) fn hold(&self, header: TrustedHeader, retained: u32) {
-        let Published { held, given_up, working, base, .. } = &mut *self.published.write();
+        let Published { held, given_up, working, .. } = &mut *self.published.write();
         // A root source's block that is not `header`'s parent has been reorganised away. Whether older
         // ones have is not known here, so readers must ask which of them lead to the head.
         let is_replaced = |old: &TrustedHeader| !header.is_signed() && old.contradicts(&header);
         let oldest = header.number.saturating_sub(u64::from(retained).max(1) - 1);
         held.retain(|(old, _)| (oldest..header.number).contains(&old.number) && !is_replaced(old));
         given_up.retain(|number| (oldest..header.number).contains(number));
-        *base = Some(header.number);
         held.push_back((header, working.clone()));
     }
 
@@ -180,12 +165,12 @@ impl Reader {
 
     /// Durably keeps the encoded blocks that wait to be applied, in place of those saved before.
     pub fn save_blocks(&self, bytes: &[u8]) -> Result<()> {
-        self.shared.log.folder().save_blocks(bytes)
+        self.shared.log.folder().save_blocks(Name::Blocks, Name::BlocksDraft, bytes)
     }
 
     /// What [`Self::save_blocks`] was last given. It may have rotted, so check it.
     pub fn saved_blocks(&self) -> Result<Vec<u8>> {
-        self.shared.log.folder().saved_blocks()
+        self.shared.log.folder().saved_blocks(Name::Blocks)
     }
 
     /// Reads every page and code of every root, so that damage is found before they are needed.

@@ -81,7 +81,8 @@ pub(crate) fn repair(
 ) -> Result<Repair> {
     let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
     refuse_to_drop_much(&replayed)?;
-    let Replayed { shared, meta, last_commit, debts, snapshot, .. } = replayed;
+    let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, .. } = replayed;
+    unfinished.take_back_if_unwanted(&shared.log)?;
     renew_mark(&shared.log, &options)?;
     let lone = prune(&mut shared.index.write());
 
@@ -110,7 +111,9 @@ pub(crate) fn repair(
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
-    if meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty() {
+    let is_complete = meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty();
+    meta.has_lost_records = !is_complete;
+    if is_complete {
         // The store is complete without these trees, so no heal will come that could take them back.
         let mut changes = Changes::default();
         writer.drop_orphans(&mut meta, &mut changes)?;

@@ -1,15 +1,16 @@
-//! A heal that was under way, over a held root, when the store was last closed or crashed.
+//! The provisional writes at the end of a log: a heal or a block in pieces that was under way, over a
+//! complete root, when the store was last closed or crashed.
 //!
-//! Its writes are *provisional*: they are durable, but so are all the records that they replaced.
-//! An opening first stops short of them, where the store is complete, and holds that root. Then it
-//! makes them again in memory, so that the heal goes on from where it was.
+//! They are durable, but so are all the records that they replaced. An opening first stops short of
+//! them, where the store is complete, and holds that root. If the last is on trial, it then cuts them
+//! all off the log. Otherwise it makes them again in memory, so that the heal goes on from where it was.
 
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
-use crate::files::{Location, Position};
+use crate::files::{Location, Log, Position};
 use crate::index::{Cell, rehash};
-use crate::meta::Commit;
+use crate::meta::{Commit, Meta};
 use crate::write::{Changes, Content, PageChange, Writer};
 use crate::{Error, Result};
 
@@ -23,11 +24,41 @@ pub(super) enum Logged {
 
 /// The provisional writes at the end of a log.
 #[derive(Default)]
-pub(crate) struct UnfinishedHeal(pub(super) Vec<Logged>);
+pub(crate) struct Unfinished {
+    pub(super) logged: Vec<Logged>,
+    /// Where the last write before them ends.
+    pub(crate) start: Position,
+    /// Whether they are to be taken back.
+    pub(super) is_unwanted: bool,
+}
 
-impl UnfinishedHeal {
+impl Unfinished {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.logged.is_empty()
+    }
+
+    /// Whether they are a heal that is to go on.
+    pub(crate) fn is_heal(&self) -> bool {
+        !self.is_empty() && !self.is_unwanted
+    }
+
+    /// The store's state after the last of them.
+    pub(super) fn last_meta(&self) -> Option<&Meta> {
+        self.logged.iter().rev().find_map(|logged| match logged {
+            Logged::Commit(_, commit) => Some(&commit.meta),
+            _ => None,
+        })
+    }
+
+    /// Cuts them off `log`, which was opened short of them, if they are unwanted.
+    pub(super) fn take_back_if_unwanted(&mut self, log: &Log) -> Result<()> {
+        if self.is_unwanted {
+            let is_in_last_file =
+                |it: &Logged| matches!(it, Logged::Commit(file, _) if *file == self.start.file);
+            log.cut(self.logged.iter().any(is_in_last_file))?;
+            *self = Self::default();
+        }
+        Ok(())
     }
 
     /// Makes the writes again, as versions after the one that `writer` has. Returns their size.
@@ -41,7 +72,7 @@ impl UnfinishedHeal {
             bytes += record.bytes() as usize;
             record.start.offset as usize..record.end() as usize
         };
-        for logged in self.0 {
+        for logged in self.logged {
             match logged {
                 Logged::Cell(tree, path, Cell::Page { node, stored }) => {
                     if !writer.shared().index.read().has_base_of(tree, &path, &stored) {

@@ -19,5 +19,6 @@ mod script;
 mod snapshots;
 mod space;
 mod syncs;
+mod trials;
 mod twins;
 mod world;

@@ -94,7 +94,7 @@ fn the_blocks_since_its_base_make_a_half_healed_store_whole_across_restarts() {
             drop(store);
             disks[1].cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
             store = disks[1].open_store(options.clone()).unwrap();
-            assert_eq!(store.base(), Some(base));
+            assert_eq!(store.tip(), Some(base));
             store.replay(&blocks, header.clone()).unwrap();
             world::assert_consistent(&store);
             base = header;

@@ -10,12 +10,12 @@ use crate::crashes::{CRASHES, crashed};
 use crate::layout::with_code;
 use crate::world::{self, World, options};
 
-fn small_writes() -> Options {
+pub(crate) fn small_writes() -> Options {
     Options { write_bytes: 10_000, heal_bytes: 20_000, ..options() }
 }
 
 /// A store, the state that it has, and the next state with its block: a few changes in each page.
-fn before_large_block() -> (SimFs, World, World, [Block; 1]) {
+pub(crate) fn before_large_block() -> (SimFs, World, World, [Block; 1]) {
     let (mut before, disk) = (World::sized(0, 50, 0), SimFs::default());
     before.large_block(2_000, 0, 0);
     before.import(&disk, options()).close().unwrap();
@@ -55,7 +55,7 @@ fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_repla
         world::assert_consistent(&store);
         before.state.assert_read_by(&store.reader().at(&before.state.root()).unwrap());
         let is_between = ![before.state.root(), after.state.root()].contains(&store.root());
-        if store.base() != Some(after.header()) {
+        if store.tip() != Some(after.header()) {
             store.replay(&blocks, after.header()).unwrap();
         }
         store.declare(after.header()).unwrap();

@@ -144,7 +144,7 @@ impl Summary {
             root: store.root(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             gaps: store.gaps().clone(),
-            base: store.base(),
+            base: store.tip(),
             stored_bytes: store.stored_bytes(),
         }
     }

@@ -14,4 +14,9 @@ impl Freshness {
     pub fn admits(self, header: &Header, unix_ms: u64) -> bool {
         Duration::from_millis(unix_ms.abs_diff(header.timestamp_ms)) <= self.0
     }
+
+    /// Whether there is no moment at which both are fresh.
+    pub(crate) fn are_far_apart(self, first: &Header, second: &Header) -> bool {
+        Duration::from_millis(first.timestamp_ms.abs_diff(second.timestamp_ms)) > self.0 * 2
+    }
 }

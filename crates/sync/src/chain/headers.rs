@@ -83,9 +83,9 @@ impl Headers {
             && self.fresh_head(unix_ms).is_some_and(|head| header.number > head.number)
     }
 
-    /// Whether the chain has left `header` behind, so that its state must not be read or built on.
-    /// Under a root source that is any header which is not known to lead to the head. Under
-    /// validators, so is a header that a root source gave in an earlier run.
+    /// Whether the chain has another header in the place of this one. Under a root source that is
+    /// any header which is not known to lead to the head. Under validators, so is a header that a
+    /// root source gave in an earlier run.
     pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         let is_same = self.get(header.number).map(|known| known.hash() == header.hash());
         if self.newest().is_some_and(|newest| !newest.is_signed() || header.is_from_root_source()) {
@@ -93,8 +93,18 @@ impl Headers {
         }
         let is_stale_beside_fresh_head =
             !self.freshness.admits(header, unix_ms) && self.fresh_head(unix_ms).is_some();
-        self.is_impossible(header, unix_ms)
-            || (is_stale_beside_fresh_head && is_same == Some(false))
+        is_stale_beside_fresh_head && is_same == Some(false)
+    }
+
+    /// Whether `header` cannot be in this chain, because epochs never fall as numbers rise.
+    pub(super) fn has_epochs_out_of_order_with(&self, header: &Header) -> bool {
+        let above = self.by_number.range(header.number..).next();
+        self.at_or_before(header.number).is_some_and(|below| below.epoch > header.epoch)
+            || above.is_some_and(|(_, above)| above.epoch < header.epoch)
+    }
+
+    pub(super) fn freshness(&self) -> Freshness {
+        self.freshness
     }
 
     /// Takes in a signed header. The first for a number stays, unless only the second is fresh, or

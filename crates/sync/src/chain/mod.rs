@@ -8,8 +8,10 @@ mod fetcher;
 mod freshness;
 mod gossip;
 mod headers;
+mod own;
 mod proofs;
 mod reader;
+mod standing;
 
 use std::time::Duration;
 
@@ -29,10 +31,10 @@ pub(crate) use self::gossip::{Announcer, Offer, proof_message};
 pub(crate) use self::headers::Headers;
 pub use self::reader::ChainReader;
 use self::reader::Snapshot;
+use self::standing::Standing;
 use crate::clock::Clock;
 use crate::config::Config;
 use crate::jobs::SavedBlock;
-use crate::phase::Resume;
 
 /// Blocks are applied together up to this size, which takes ten times as much memory to work out.
 pub(crate) const MERGED_BYTES: usize = MAX_BLOCK_BYTES;
@@ -63,8 +65,10 @@ pub(crate) struct Chain {
     reader: ChainReader,
     freshness: Freshness,
     claims: Claims,
-    /// The header that the store was opened at. A peer's header may contradict that too.
-    resumed: Option<TrustedHeader>,
+    /// The newest block that the node has confirmed to a validator.
+    confirmed: Option<(TrustedHeader, Bytes)>,
+    /// The headers that it has only from its own disk.
+    unheard: Vec<TrustedHeader>,
     /// The blocks that the store needs next: the one after its base, and the next to roll forward
     /// with.
     resumed_blocks: Vec<NextBlock>,
@@ -82,14 +86,16 @@ impl Chain {
         if let Some(equivocation) = validators.equivocation() {
             equivocations.add(equivocation);
         }
-        let known = Snapshot { headers, validators, equivocations, unix_ms: 0 };
+        let standing = Standing::default();
+        let known = Snapshot { headers, validators, equivocations, standing, unix_ms: 0 };
         Self {
             reader: ChainReader::new(blocks.clone(), freshness, known.clone()),
             known,
             blocks,
             freshness,
             claims: Claims::default(),
-            resumed: None,
+            confirmed: None,
+            unheard: Vec::new(),
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
             unannounced: Vec::new(),
@@ -110,7 +116,7 @@ impl Chain {
 
     /// How old the newest header is by its own timestamp. When it arrived is up to our peers.
     pub(crate) fn head_age(&self) -> Duration {
-        let signed_at_ms = self.headers().newest().map_or(0, |head| head.timestamp_ms);
+        let signed_at_ms = self.heard_head().map_or(0, |head| head.timestamp_ms);
         Duration::from_millis(self.known.unix_ms.saturating_sub(signed_at_ms))
     }
 
@@ -122,6 +128,16 @@ impl Chain {
     /// See [`ChainReader::is_abandoned`].
     pub(crate) fn is_abandoned(&self, header: &TrustedHeader) -> bool {
         self.known.is_abandoned(header, self.known.unix_ms)
+    }
+
+    /// See [`ChainReader::may_read`].
+    pub(crate) fn may_read(&self, header: &TrustedHeader) -> bool {
+        self.known.may_read(header, self.known.unix_ms)
+    }
+
+    /// The least number that the store may be taken to.
+    pub(crate) fn floor(&self) -> u64 {
+        self.known.floor(self.known.unix_ms)
     }
 
     /// Whether `header` would displace a fresh head without being fresh itself.
@@ -167,27 +183,10 @@ impl Chain {
         self.count_saved_rivals();
     }
 
-    /// Notes where a store stands that has just been opened.
-    pub(crate) fn on_opened(&mut self, resume: &Resume) {
-        self.saved_blocks = resume.saved_blocks.clone();
-        self.resumed = None;
-        self.resumed_blocks = Vec::from_iter(resume.held.next_block);
-        if let Some(base) = resume.base.clone().filter(TrustedHeader::is_signed) {
-            self.resumed_blocks.push(NextBlock::after(&base));
-            if self.known.validators.follows_from_file(&base) {
-                self.check_for_equivocation(&base);
-            }
-            self.known.validators.recall(&base, self.known.unix_ms);
-            self.recover_handover(&base);
-            self.reader.publish(self.known.clone());
-            self.resumed = Some(base);
-        }
-    }
-
     /// Checks and takes in the blocks that the store had saved. They wait until a peer has sent a
     /// header, or the node could take an old one of its own for the head, and begin to answer.
     pub(crate) fn restore_saved_blocks(&mut self) {
-        if !self.headers().newest().is_some_and(TrustedHeader::is_signed) {
+        if !self.heard_head().is_some_and(TrustedHeader::is_signed) {
             return;
         }
         for SavedBlock { signed, block } in std::mem::take(&mut self.saved_blocks) {
@@ -196,15 +195,6 @@ impl Chain {
             {
                 self.insert_block(header, block);
             }
-        }
-    }
-
-    /// A crash can come after a handover's block is durable and before the history of validators is.
-    /// The signatures are checked again, because the network file may have changed since.
-    fn recover_handover(&mut self, base: &TrustedHeader) {
-        let Snapshot { validators, unix_ms, .. } = &self.known;
-        if base.is_handover() && validators.verify(base.signed().clone(), *unix_ms).is_ok() {
-            self.admit(base);
         }
     }
 
@@ -218,7 +208,8 @@ impl Chain {
         peer: PeerId,
         signed: SignedHeader,
     ) -> Result<(), Untrusted> {
-        let Snapshot { headers, validators, equivocations, unix_ms } = &self.known;
+        self.on_heard(&signed.header);
+        let Snapshot { headers, validators, equivocations, unix_ms, .. } = &self.known;
         let header = &signed.header;
         let is_news = headers.is_news(header, *unix_ms) || self.may_show_two_chains(header);
         if !is_news || equivocations.contains(header) {
@@ -248,6 +239,7 @@ impl Chain {
     /// Returns whether the header is trusted and its time is possible.
     fn insert_header(&mut self, header: TrustedHeader, source: Source) -> bool {
         let unix_ms = self.known.unix_ms;
+        self.on_heard(&header);
         let is_sound = !header.is_signed() || self.admit(&header);
         if !header.is_signed() {
             self.known.headers.insert_vouched(header);
@@ -261,7 +253,7 @@ impl Chain {
             if let Some(parent) = parent {
                 self.known.headers.insert_signed(parent, unix_ms);
             }
-            self.blocks.retain(|header| !self.is_abandoned(header));
+            self.blocks.retain(|header| !self.is_abandoned(header) && !self.is_impossible(header));
         }
         self.reader.publish(self.known.clone());
         is_sound
@@ -273,6 +265,7 @@ impl Chain {
         let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
         if self.known.validators.newest_epoch() > epoch {
             self.check_against_handovers();
+            self.review_base();
         }
         match self.known.validators.equivocation().cloned() {
             Some(equivocation) => self.on_equivocation(equivocation),
@@ -293,8 +286,8 @@ impl Chain {
                 known.number == header.number || !self.known.equivocations.contains(known);
             known.is_signed() && known.contradicts(header) && is_news
         };
-        let resumed = self.resumed.iter().filter(|it| self.known.validators.follows_from_file(it));
-        if let Some(first) = near.chain(resumed).find(is_conflicting).cloned() {
+        let base = self.vouched_base();
+        if let Some(first) = near.chain(&base).find(is_conflicting).cloned() {
             self.on_equivocation(Equivocation { first, second: header.clone() });
         }
     }

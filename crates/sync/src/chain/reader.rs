@@ -8,6 +8,7 @@ use larkspur_wire::{Request, Response};
 use parking_lot::RwLock;
 
 use super::blocks::Blocks;
+use super::standing::Standing;
 use super::{Equivocations, Freshness, Headers};
 
 /// All that is known of the chain besides its blocks, at one moment.
@@ -16,18 +17,8 @@ pub(super) struct Snapshot {
     pub headers: Headers,
     pub validators: ValidatorHistory,
     pub equivocations: Equivocations,
+    pub standing: Standing,
     pub unix_ms: u64,
-}
-
-impl Snapshot {
-    /// See [`ChainReader::is_abandoned`].
-    pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
-        let head = self.headers.fresh_head(unix_ms).filter(|head| head.is_signed());
-        // A chain that the network file has ruled out may be the longer one, and still fresh.
-        let is_ruled_out = head.is_some_and(|head| head.number <= header.number)
-            && !self.validators.follows_from_file(header);
-        is_ruled_out || self.headers.is_abandoned(header, unix_ms)
-    }
 }
 
 /// A handle to the engine's knowledge of the chain. It is cheap to clone, and never waits for a step.
@@ -160,6 +151,12 @@ impl ChainReader {
     pub fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         self.snapshot.read().is_abandoned(header, unix_ms)
     }
+
+    /// Whether the store's newest root may be read: the network file or the root source vouches for
+    /// it, the chain has not left it behind, and no later block has been confirmed.
+    pub fn may_read(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        self.snapshot.read().may_read(header, unix_ms)
+    }
 }
 
 #[cfg(test)]
@@ -197,7 +194,8 @@ mod tests {
         }
         let validators = ValidatorHistory::new(Arc::new(network()));
         let equivocations = Equivocations::default();
-        let snapshot = Snapshot { headers, validators, equivocations, unix_ms: 0 };
+        let standing = Standing::default();
+        let snapshot = Snapshot { headers, validators, equivocations, standing, unix_ms: 0 };
         ChainReader::new(Blocks::default(), freshness, snapshot)
     }
 

@@ -25,9 +25,10 @@ pub(crate) enum Change {
     Blocks(Vec<Bytes>, TrustedHeader),
     /// Consecutive blocks, for a store that is not complete, and the one after them.
     RollForward(Vec<Bytes>, NextBlock),
-    /// The blocks after the base of a store that a heal left unfinished, or those that are too large for
-    /// one write, and the header of the last.
+    /// The blocks after the tip of a store that a heal left unfinished, and the header of the last.
     Replay(Vec<Bytes>, TrustedHeader),
+    /// A validator's block. It is all or nothing, if the store has its base.
+    Submitted(Bytes, TrustedHeader),
 }
 
 /// What a [`Write`] did.
@@ -45,8 +46,13 @@ pub(crate) struct Held {
     pub newest: Option<TrustedHeader>,
     /// The size of the state, if the store is complete now.
     pub stored_bytes: Option<u64>,
-    /// The number of the last header that it was complete at.
-    pub base: Option<u64>,
+    /// The last header that it was complete at, and whether it still has all of that state.
+    pub base: Option<TrustedHeader>,
+    pub has_base: bool,
+    /// See [`Store::has_lost_records`].
+    pub has_lost_records: bool,
+    /// The number of its [tip](Store::tip).
+    pub tip: Option<u64>,
     /// See [`Store::next_block`].
     pub next_block: Option<NextBlock>,
 }
@@ -58,7 +64,10 @@ impl Held {
             numbers: reader.held_numbers(),
             newest: reader.latest().map(|(header, _)| header),
             stored_bytes: store.head().map(|_| store.stored_bytes()),
-            base: store.base().map(|base| base.number),
+            base: store.base(),
+            has_base: store.has_base(),
+            has_lost_records: store.has_lost_records(),
+            tip: store.tip().map(|tip| tip.number),
             next_block: store.next_block(),
         }
     }
@@ -70,13 +79,14 @@ pub(crate) enum Outcome {
     Stored(larkspur_store::Written),
     /// The store is complete and durable at this header's root.
     Complete(TrustedHeader),
-    /// Blocks were replayed durably, and the store is now complete at the last one's root, or not yet.
-    Replayed { stored: larkspur_store::Written, complete: bool },
+    /// Blocks were replayed durably. If that made the store complete, the last one's header is declared.
+    Replayed { stored: larkspur_store::Written, declared: Option<TrustedHeader> },
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
-    /// reach that root.
-    WrongRoot,
-    /// These blocks change too much for one write, and were not applied. They can be replayed.
-    TooLarge(Vec<Bytes>, TrustedHeader),
+    /// reach that root. The store is still complete at this header.
+    WrongRoot(TrustedHeader),
+    /// Blocks were written and did not give their header's root. The store is opened again, which takes
+    /// back all since its base. Unless it was complete before them, a heal may be the cause.
+    TakenBack { base: TrustedHeader, was_complete: bool },
 }
 
 impl Write {
@@ -92,11 +102,9 @@ impl Write {
             Change::RollForward(blocks, next_block) => {
                 Outcome::Stored(store.roll_forward(&decode(&blocks), next_block)?)
             }
-            Change::Replay(blocks, header) => {
-                let stored = store.replay(&decode(&blocks), header.clone())?;
-                Outcome::Replayed { stored, complete: store.is_complete_at(header.root) }
-            }
-            Change::Blocks(blocks, header) => apply(blocks, header, store)?,
+            Change::Replay(blocks, header) => replay(&decode(&blocks), header, store)?,
+            Change::Blocks(blocks, header) => apply(&decode(&blocks), header, store)?,
+            Change::Submitted(block, header) => submit(block, header, store)?,
         };
         Ok(WriteResult { outcome, held: Held::of(store) })
     }
@@ -107,12 +115,71 @@ fn decode(blocks: &[Bytes]) -> Vec<Block> {
     blocks.iter().filter_map(|block| Block::decode(block).ok()).collect()
 }
 
-fn apply(blocks: Vec<Bytes>, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    let prepared = store.prepare(&decode(&blocks));
-    match prepared.and_then(|prepared| store.commit(prepared, header.clone())) {
-        Ok(()) => Ok(Outcome::Complete(header)),
-        Err(Error::Incomplete(_)) => Ok(Outcome::WrongRoot),
-        Err(Error::TooLarge) => Ok(Outcome::TooLarge(blocks, header)),
+fn base(store: &Store) -> TrustedHeader {
+    store.base().expect("blocks are applied only to a store that has been complete")
+}
+
+/// Applies blocks in one write, to a complete store. Returns nothing if they are too large for that.
+fn commit(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result<Option<Outcome>> {
+    match store.prepare(blocks).and_then(|prepared| store.commit(prepared, header.clone())) {
+        Ok(()) => Ok(Some(Outcome::Complete(header.clone()))),
+        Err(Error::Incomplete(_)) => Ok(Some(Outcome::WrongRoot(base(store)))),
+        Err(Error::TooLarge) => {
+            tracing::warn!("block {} changes so much that it is applied in pieces", header.number);
+            Ok(None)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Applies peers' blocks to a complete store. Their pieces are not on trial: the network has gone on
+/// with them, so if they fill the disk they must be able to take the place of the base.
+fn apply(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    if let Some(outcome) = commit(blocks, &header, store)? {
+        return Ok(outcome);
+    }
+    let outcome = replay(blocks, header, store)?;
+    if let Outcome::Replayed { declared: None, .. } = outcome {
+        store.take_back()?;
+        return Ok(Outcome::TakenBack { base: base(store), was_complete: true });
+    }
+    Ok(outcome)
+}
+
+fn replay(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    let stored = store.replay(blocks, header.clone())?;
+    if !store.is_complete_at(header.root) {
+        return Ok(Outcome::Replayed { stored, declared: None });
+    }
+    store.declare(header.clone())?;
+    Ok(Outcome::Replayed { stored, declared: Some(header) })
+}
+
+/// Applies a validator's block, and keeps it for peers if it is right.
+fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    let outcome = try_block(&decode(std::slice::from_ref(&block)), &header, store)?;
+    if store.base().as_ref() == Some(&header) {
+        let saved = SavedBlock { signed: header.signed().clone(), block };
+        match store.save_submitted(&alloy_rlp::encode(saved)) {
+            // Its state is durable, so peers can still heal to it.
+            Ok(()) | Err(Error::Full) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(outcome)
+}
+
+fn try_block(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result<Outcome> {
+    if !store.has_base() {
+        return replay(blocks, header.clone(), store);
+    }
+    let was_complete = store.head().is_some();
+    if was_complete && let Some(outcome) = commit(blocks, header, store)? {
+        return Ok(outcome);
+    }
+    match store.try_blocks(blocks, header.clone()) {
+        Ok(stored) => Ok(Outcome::Replayed { stored, declared: Some(header.clone()) }),
+        Err(Error::Incomplete(_)) => Ok(Outcome::TakenBack { base: base(store), was_complete }),
         Err(error) => Err(error),
     }
 }

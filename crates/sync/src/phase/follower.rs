@@ -1,7 +1,7 @@
 //! Following the chain by blocks, and deciding when to give up on them and heal instead.
 //!
-//! Blocks are applied to the store's *base*: the last header that it was complete at. A heal does not
-//! take the base away. If the blocks turn up after all, they are replayed over what it has written,
+//! Blocks are applied to the store's *tip*, which begins as the last header that it was complete at. A
+//! heal does not take the tip away. If the blocks turn up after all, they are replayed over what it has written,
 //! and the store is complete again once they reach the highest pivot that was healed to.
 
 use std::time::Duration;
@@ -25,9 +25,9 @@ pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(super) struct Follower {
     root_interval: Duration,
-    base: Option<TrustedHeader>,
+    tip: Option<TrustedHeader>,
     /// The highest pivot since the store was complete. After a restart in the middle of a heal that is
-    /// not known, until peers show how far the chain has come.
+    /// not known, until peers show how far the chain has come. So it never shows that a block is wrong.
     healed_to: Option<u64>,
     /// Since when the store has been complete at a root that is not the newest.
     behind_since: Option<Duration>,
@@ -43,35 +43,39 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    pub(super) fn new(root_interval: Duration, base: Option<TrustedHeader>) -> Self {
+    pub(super) fn new(
+        root_interval: Duration,
+        tip: Option<TrustedHeader>,
+        bad_block_after: Option<u64>,
+    ) -> Self {
         Self {
             root_interval,
-            base,
+            tip,
             healed_to: None,
             behind_since: None,
             least_lag: None,
-            bad_block_after: None,
+            bad_block_after,
             caught_up: false,
             served_at: None,
         }
     }
 
     /// The header after which blocks can be applied.
-    pub(super) fn base(&self) -> Option<&TrustedHeader> {
-        self.base.as_ref()
+    pub(super) fn tip(&self) -> Option<&TrustedHeader> {
+        self.tip.as_ref()
     }
 
-    /// Takes the `head` that the store is complete at, if it is, as the base. A base that the chain
+    /// Takes the `head` that the store is complete at, if it is, as the tip. A tip that the chain
     /// has abandoned is given up.
-    pub(super) fn review_base(&mut self, head: Option<&TrustedHeader>, chain: &Chain) {
+    pub(super) fn review_tip(&mut self, head: Option<&TrustedHeader>, chain: &Chain) {
         if head.is_some() {
-            self.base = head.cloned();
+            self.tip = head.cloned();
             self.healed_to = Some(0);
         } else {
             self.least_lag = None;
         }
-        if self.base.as_ref().is_some_and(|base| chain.is_abandoned(base)) {
-            self.base = None;
+        if self.tip.as_ref().is_some_and(|tip| chain.is_abandoned(tip)) {
+            self.tip = None;
         }
     }
 
@@ -83,20 +87,16 @@ impl Follower {
 
     /// Notes that the blocks up to `header` are being replayed.
     pub(super) fn on_replaying(&mut self, header: TrustedHeader) {
-        self.base = Some(header);
+        self.tip = Some(header);
     }
 
-    /// Takes in whether a replay left the store `complete`. Returns false if it should have and did
-    /// not. Then a block was wrong, and only healing can help.
-    pub(super) fn on_replayed(&mut self, complete: bool) -> bool {
-        if !complete
-            && let (Some(base), Some(healed_to)) = (&self.base, self.healed_to)
-            && base.number >= healed_to
+    /// Notes that a replay did not make the store complete. If it should have, only healing can help.
+    pub(super) fn on_replay_fell_short(&mut self) {
+        if let (Some(tip), Some(healed_to)) = (&self.tip, self.healed_to)
+            && tip.number >= healed_to
         {
-            self.base = None;
-            return false;
+            self.tip = None;
         }
-        true
     }
 
     /// How long the store has been waiting for its next block.
@@ -104,9 +104,9 @@ impl Follower {
         self.behind_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// The blocks to apply to the base, and the header of the last, if the next one is here.
+    /// The blocks to apply to the tip, and the header of the last, if the next one is here.
     pub(super) fn next_blocks(&self, blocks: &Blocks) -> Option<(Vec<Bytes>, TrustedHeader)> {
-        let head = self.base.as_ref()?;
+        let head = self.tip.as_ref()?;
         if self.bad_block_after == Some(head.number) {
             return None;
         }
@@ -126,8 +126,8 @@ impl Follower {
     /// have it start again for ever.
     pub(super) fn may_end_heal(&self, pivot: u64, blocks: &Blocks, now: Duration) -> bool {
         let is_served = self.served_at.is_some_and(|at| now < at + self.patience());
-        let base = self.base.as_ref().map_or(0, |base| base.number);
-        !is_served || (base..pivot).all(|before| blocks.contains(before + 1))
+        let tip = self.tip.as_ref().map_or(0, |tip| tip.number);
+        !is_served || (tip..pivot).all(|before| blocks.contains(before + 1))
     }
 
     fn patience(&self) -> Duration {
@@ -136,7 +136,7 @@ impl Follower {
 
     /// Whether a complete store should give up waiting for the next block.
     pub(super) fn must_heal(&mut self, chain: &Chain, peers: &Peers, now: Duration) -> bool {
-        let Some(head) = &self.base else {
+        let Some(head) = &self.tip else {
             self.behind_since.get_or_insert(now);
             return true;
         };
@@ -182,6 +182,11 @@ impl Follower {
     /// Notes that the blocks after `head` did not give their header's root.
     pub(super) fn on_bad_block(&mut self, head: &TrustedHeader) {
         self.bad_block_after = Some(head.number);
+    }
+
+    /// The number of the root whose next block did not give its header's root.
+    pub(super) fn bad_block_after(&self) -> Option<u64> {
+        self.bad_block_after
     }
 
     /// Notes that the store is not complete.

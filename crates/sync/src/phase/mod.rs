@@ -11,4 +11,4 @@ pub use self::readiness::Ready;
 pub use self::resume::Resume;
 pub(crate) use self::submissions::Submissions;
 pub use self::submissions::{Rejection, Submission};
-pub(crate) use self::syncer::{Context, Syncer};
+pub(crate) use self::syncer::{Carried, Context, Syncer};

@@ -11,12 +11,13 @@ use crate::jobs::{Held, SavedBlock};
 pub struct Resume {
     pub(super) root: B256,
     pub(super) head: Option<TrustedHeader>,
-    pub(crate) base: Option<TrustedHeader>,
+    pub(crate) tip: Option<TrustedHeader>,
     pub(crate) held: Held,
     pub(super) gaps: Gaps,
     pub(super) debts: Vec<(B256, Debt)>,
     pub(super) stored_bytes: u64,
     pub(crate) saved_blocks: Vec<SavedBlock>,
+    pub(crate) submitted: Option<Box<SavedBlock>>,
 }
 
 impl Resume {
@@ -26,12 +27,13 @@ impl Resume {
         Ok(Self {
             root: store.root(),
             head: store.head(),
-            base: store.base(),
+            tip: store.tip(),
             held: Held::of(store),
             gaps: store.gaps().clone(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
             saved_blocks: alloy_rlp::decode_exact(saved_blocks).unwrap_or_default(),
+            submitted: alloy_rlp::decode_exact(store.submitted()?).ok(),
         })
     }
 }

@@ -1,7 +1,8 @@
 //! Blocks that validators hand to this node, and the answers that they get.
 //!
-//! A submitted block succeeds only once it is durable in the store, and only then is it passed on to
-//! peers. So a block with a wrong root goes no further than the node that it was given to.
+//! A submitted block succeeds only once the store is complete, durable and declared at its root, and
+//! only then is it passed on to peers. So a block with a wrong root goes no further than the node that
+//! it was given to. A node that cannot check a root neither confirms the block nor blames it.
 
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Block, MAX_BLOCK_BYTES, TrustedHeader};
 
 use crate::chain::Chain;
+use crate::jobs::Held;
 
 /// How long a block waits for a parent that seems to be on its way from a peer.
 const PARENT_WAIT: Duration = Duration::from_secs(5);
@@ -29,6 +31,13 @@ pub enum Rejection {
     /// The store has never been complete, or only healing can make it so again.
     #[error("this node is still syncing, and has no state to apply the block to")]
     NoState,
+    /// A heal has replaced part of the store's last complete state. The block is replayed over that,
+    /// and the one with this number is needed next.
+    #[error(
+        "this node is still syncing: it was stopped in a large heal, and can check no root until it \
+         has had all blocks that the heal had reached, so it needs block {0} first"
+    )]
+    Unchecked(u64),
     /// The store is at this number, and the block is not the next.
     #[error("its parent is missing: this node is at block {0}, and needs the next one first")]
     MissingParent(u64),
@@ -87,7 +96,8 @@ impl Submission {
         match outcome {
             Ok(()) => {
                 chain.insert(self.header.clone());
-                chain.insert_block(self.header, self.block);
+                chain.insert_block(self.header.clone(), self.block.clone());
+                chain.on_confirmed(self.header, self.block);
             }
             Err(Rejection::Equivocation(_)) => chain.insert(self.header),
             Err(_) => {}
@@ -96,21 +106,64 @@ impl Submission {
         self.answer.send(outcome).ok();
     }
 
-    /// Its outcome, unless it is still to be applied to a store whose base is `base`.
-    fn settle(&self, base: &TrustedHeader, chain: &Chain) -> Option<Result<(), Rejection>> {
-        let (header, number) = (&self.header, self.header.number);
+    /// Its outcome, unless it is still to be applied to `target`.
+    fn settle(&self, target: &Target<'_>, chain: &Chain) -> Option<Result<(), Rejection>> {
+        let (header, number, base) = (&self.header, self.header.number, target.base);
         let known = chain.headers().get(number).filter(|known| known.is_signed());
         let known = if number == base.number { Some(base) } else { known }.map(TrustedHeader::hash);
         let is_next = base.number.checked_add(1) == Some(number);
         Some(Err(match known {
+            _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
             Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
+            _ if number <= base.number && !target.has_base => Rejection::NoState,
             Some(_) if number <= base.number => return Some(Ok(())),
             None if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
-            _ if is_next && chain.is_impossible(header) => Rejection::ImpossibleTime,
+            _ if target.is_parent_of(header) && chain.is_impossible(header) => {
+                Rejection::ImpossibleTime
+            }
             _ if chain.is_from_future(header) => Rejection::FromFuture,
             _ => return None,
         }))
+    }
+}
+
+/// What a submitted block can be applied to.
+pub(super) struct Target<'a> {
+    /// The last header that the store was complete at, and whether it still has all of that state.
+    base: &'a TrustedHeader,
+    has_base: bool,
+    /// The last header whose block it has applied, checked or not.
+    tip: &'a TrustedHeader,
+}
+
+impl<'a> Target<'a> {
+    /// That of a store which follows blocks from `tip`, unless only healing can make it complete.
+    pub(super) fn of(
+        held: &'a Held,
+        tip: Option<&'a TrustedHeader>,
+        chain: &Chain,
+    ) -> Option<Self> {
+        let base = held.base.as_ref().filter(|base| !chain.is_abandoned(base))?;
+        if held.has_base {
+            return Some(Self { base, has_base: true, tip: tip.unwrap_or(base) });
+        }
+        if held.has_lost_records {
+            return None;
+        }
+        Some(Self { base, has_base: false, tip: tip? })
+    }
+
+    fn is_parent_of(&self, header: &TrustedHeader) -> bool {
+        let is_parent = |parent: &TrustedHeader| {
+            parent.hash() == header.parent && parent.number.checked_add(1) == Some(header.number)
+        };
+        is_parent(self.base) || is_parent(self.tip)
+    }
+
+    /// The answer to a later block whose parent it does not have.
+    fn lacks_parent(&self) -> Rejection {
+        Rejection::MissingParent(if self.has_base { self.base.number } else { self.tip.number })
     }
 }
 
@@ -120,6 +173,8 @@ pub(crate) struct Submissions {
     /// Each with the time at which it came.
     waiting: Vec<(Submission, Duration)>,
     writing: Option<Submission>,
+    /// One that has the wrong root, until the store has been opened again without it.
+    taken_back: Option<Submission>,
     finished: Vec<(Submission, Result<(), Rejection>)>,
 }
 
@@ -136,36 +191,34 @@ impl Submissions {
         self.waiting.is_empty() && self.writing.is_none()
     }
 
-    /// Finishes those that cannot be applied, and returns the block after `base` if it is among the
-    /// rest. The caller must write it. `next_is_coming` says whether a peer has that block.
+    /// Finishes those that cannot be applied, and returns the next block of `target` if it is among
+    /// the rest. The caller must write it. `next_is_coming` says whether a peer has that block.
     pub(super) fn next(
         &mut self,
-        base: Option<&TrustedHeader>,
+        target: Option<Target<'_>>,
         chain: &Chain,
         next_is_coming: impl Fn() -> bool,
         now: Duration,
-    ) -> Option<(Vec<Bytes>, TrustedHeader)> {
+    ) -> Option<(Bytes, TrustedHeader)> {
         assert!(self.writing.is_none(), "one block is written at a time");
         self.waiting.sort_by_key(|(submission, _)| submission.header.number);
         for (submission, came) in std::mem::take(&mut self.waiting) {
-            let Some(base) = base else {
+            let Some(target) = &target else {
                 self.finished.push((submission, Err(Rejection::NoState)));
                 continue;
             };
-            let is_next = submission.header.number.checked_sub(1) == Some(base.number);
+            let is_next = target.is_parent_of(&submission.header);
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
-            match submission.settle(base, chain) {
+            match submission.settle(target, chain) {
                 Some(outcome) => self.finished.push((submission, outcome)),
                 None if self.writing.is_none() && is_next => self.writing = Some(submission),
                 None if self.writing.is_some() || may_wait() => {
                     self.waiting.push((submission, came))
                 }
-                None => {
-                    self.finished.push((submission, Err(Rejection::MissingParent(base.number))))
-                }
+                None => self.finished.push((submission, Err(target.lacks_parent()))),
             }
         }
-        self.writing.as_ref().map(|next| (vec![next.block.clone()], next.header.clone()))
+        self.writing.as_ref().map(|next| (next.block.clone(), next.header.clone()))
     }
 
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.
@@ -173,6 +226,25 @@ impl Submissions {
         let Some(submission) = self.writing.take() else { return false };
         self.finished.push((submission, outcome));
         true
+    }
+
+    /// Notes that a write of blocks is being taken back, and returns whether it was a submitted one.
+    /// Unless that `is_wrong`, it is tried again on the complete store.
+    pub(super) fn on_taken_back(&mut self, is_wrong: bool, now: Duration) -> bool {
+        let Some(submission) = self.writing.take() else { return false };
+        if is_wrong {
+            self.taken_back = Some(submission);
+        } else {
+            self.waiting.push((submission, now));
+        }
+        true
+    }
+
+    /// Notes that the store has been opened.
+    pub(super) fn on_opened(&mut self) {
+        if let Some(submission) = self.taken_back.take() {
+            self.finished.push((submission, Err(Rejection::WrongRoot)));
+        }
     }
 
     pub(crate) fn take_finished(&mut self) -> Vec<(Submission, Result<(), Rejection>)> {

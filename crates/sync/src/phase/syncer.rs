@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
-use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 use larkspur_store::NextBlock;
 use larkspur_trie::Proven;
@@ -15,7 +14,7 @@ use super::follower::{Follower, SHORT_PATIENCE};
 use super::pivot::{PivotInputs, PivotSelector};
 use super::readiness::{Readiness, Ready};
 use super::resume::Resume;
-use super::submissions::{Rejection, Submissions};
+use super::submissions::{Rejection, Submissions, Target};
 use crate::Subnet;
 use crate::chain::{Chain, Fetcher, Freshness, Headers};
 use crate::config::{Config, RollForward};
@@ -35,10 +34,10 @@ const LEAD_SECONDS: f64 = 1.0;
 ///
 /// ```text
 ///  Partial ──declare──▶ Committing ──▶ Complete ──blocks──▶ Committing
-///   ▲ │ ▲                                 │
-///   │ │ └──── the first healed write ─────┘
-///   │ └─blocks─▶ Replaying
-///   └────────────────┘
+///   ▲ │ ▲                               │  ▲                    │
+///   │ │ └──── the first healed write ───┘  │                    ▼
+///   │ └─blocks─▶ Replaying ────────────────┘                TakingBack
+///   └────────────┘    └─────────────────────────────────────────▲
 /// ```
 #[derive(Debug)]
 enum Mode {
@@ -49,12 +48,20 @@ enum Mode {
     /// A declaration or blocks are being written, which should leave it complete at a newer root.
     /// Nothing else is decided meanwhile.
     Committing {
-        /// The header that it was complete at before, if any.
-        from: Option<TrustedHeader>,
+        /// Whether it was complete before.
+        was_complete: bool,
     },
-    /// Blocks are being replayed over an unfinished heal, or in pieces because they were too large to
-    /// commit. Nothing else is decided meanwhile.
+    /// Blocks are being replayed over an unfinished heal. Nothing else is decided meanwhile.
     Replaying,
+    /// Blocks did not give their root, and the store is about to be opened again without them.
+    TakingBack,
+}
+
+/// What the engine keeps from one opening of the store for the next.
+#[derive(Debug, Default)]
+pub(crate) struct Carried {
+    pub submissions: Submissions,
+    bad_block_after: Option<u64>,
 }
 
 /// The parts of the engine that a [`Syncer`] consults and does not own.
@@ -92,13 +99,11 @@ pub(crate) struct Syncer {
 }
 
 impl Syncer {
-    pub(crate) fn new(
-        resume: Resume,
-        submissions: Submissions,
-        config: &Config,
-        chain: &Chain,
-    ) -> Self {
-        let Resume { root, head, base, held, gaps, debts, stored_bytes, saved_blocks } = resume;
+    pub(crate) fn new(resume: Resume, carried: Carried, config: &Config, chain: &Chain) -> Self {
+        let Resume { root, head, tip, held, gaps, debts, stored_bytes, saved_blocks, .. } = resume;
+        let Carried { mut submissions, bad_block_after } = carried;
+        submissions.on_opened();
+        let tip = tip.filter(|tip| chain.accepts_tip(tip));
         let rolls = config.roll_forward == RollForward::Always;
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
@@ -109,7 +114,7 @@ impl Syncer {
             last_roll_write: 0,
             fetcher: Fetcher::new(chain, config),
             submissions,
-            follower: Follower::new(config.network.root_interval, base),
+            follower: Follower::new(config.network.root_interval, tip, bad_block_after),
             backlog: Backlog::new(config.checkpoint_bytes, config.checkpoint_interval),
             waiting_blocks: WaitingBlocks::new(chain.blocks().clone(), &saved_blocks),
             held,
@@ -118,6 +123,14 @@ impl Syncer {
             readiness: Readiness::new(Freshness(config.max_age())),
             outbox: Outbox::default(),
         }
+    }
+
+    /// Ends it. After a failure nothing is carried, and whoever waits is told to submit again.
+    pub(crate) fn close(self) -> Carried {
+        if !matches!(self.mode, Mode::TakingBack) {
+            return Carried::default();
+        }
+        Carried { submissions: self.submissions, bad_block_after: self.follower.bad_block_after() }
     }
 
     pub(crate) fn snap(&self) -> &SnapSync {
@@ -141,8 +154,8 @@ impl Syncer {
     /// The permission to answer, at the step in which it is earned.
     pub(crate) fn update_readiness(&mut self, context: Context<'_>) -> Option<Ready> {
         let Context { chain, now, unix_ms, .. } = context;
-        let heard = chain.headers().newest().map(|header| &**header);
-        let held = self.held.newest.as_ref().filter(|held| !chain.is_abandoned(held));
+        let heard = chain.heard_head().map(|header| &**header);
+        let held = self.held.newest.as_ref().filter(|held| chain.may_read(held));
         let mut held = held.map(|held| &**held);
         // A join ends at its pivot, which may be some roots old. Clients should not see it start behind.
         if let (Some(ours), Some(head)) = (held, heard)
@@ -163,7 +176,7 @@ impl Syncer {
 
     /// Whether blocks are being applied to a complete store.
     pub(crate) fn is_applying_blocks(&self) -> bool {
-        matches!(self.mode, Mode::Committing { from: Some(_) })
+        matches!(self.mode, Mode::Committing { was_complete: true })
     }
 
     /// Whether the store is complete at `header`, and no submitted block is waiting.
@@ -179,7 +192,7 @@ impl Syncer {
 
     /// The last header that the store was complete at.
     pub(crate) fn base(&self) -> Option<&TrustedHeader> {
-        self.follower.base()
+        self.held.base.as_ref()
     }
 
     /// How much of the checkpoint limit is taken by data that has been verified.
@@ -217,13 +230,13 @@ impl Syncer {
         Some(Checkpoint { blocks: blocks_are_due.then(|| self.waiting_blocks.take(next)) })
     }
 
-    /// The first block that the node would fetch if it crashed now. It would try the base on disk
+    /// The first block that the node would fetch if it crashed now. It would try the tip on disk
     /// again, even one that the follower has given up.
     fn first_unapplied_block(&self, headers: &Headers) -> u64 {
-        let after_base = self.held.base.map(|base| base.saturating_add(1));
+        let after_tip = self.held.tip.map(|tip| tip.saturating_add(1));
         let after_pivot =
             self.snap.pivot().map_or(u64::MAX, |pivot| pivot.number.saturating_add(1));
-        match after_base {
+        match after_tip {
             Some(next) if next >= headers.oldest_number() => next,
             _ => self.held.next_block.map_or(after_pivot, |next| next.number),
         }
@@ -263,12 +276,16 @@ impl Syncer {
         now: Duration,
     ) -> bool {
         self.follower.on_served(now);
-        // Leaves from before the base would undo blocks that are never replayed again.
-        let is_before_base =
-            self.follower.base().is_some_and(|base| assignment.pivot.number < base.number);
+        // The write that is under way may make the store complete, and nothing may follow that.
+        if matches!(self.mode, Mode::Replaying | Mode::TakingBack) {
+            return false;
+        }
+        // Leaves from before the tip would undo blocks that are never replayed again.
+        let is_before_tip =
+            self.follower.tip().is_some_and(|tip| assignment.pivot.number < tip.number);
         // Only a peer that ignores the request's size sends more leaves than a crash may cost.
         let is_too_large = proven.bytes() > self.backlog.limit_bytes();
-        if (is_before_base || is_too_large) && !matches!(assignment.task, Task::ByteCodes(_)) {
+        if (is_before_tip || is_too_large) && !matches!(assignment.task, Task::ByteCodes(_)) {
             return false;
         }
         let write = self.outbox.write_for(assignment.pivot, &self.backlog);
@@ -313,39 +330,49 @@ impl Syncer {
     /// Takes in the result of the oldest write.
     pub(crate) fn on_written(&mut self, WriteResult { outcome, held }: WriteResult, now: Duration) {
         self.held = held;
-        match (outcome, &self.mode) {
-            (Outcome::Stored(stored), _) => self.on_stored(stored),
-            (Outcome::Replayed { stored, complete }, _) => {
+        match outcome {
+            Outcome::Stored(stored) => self.on_stored(stored),
+            Outcome::Replayed { stored, declared: None } => {
                 self.on_stored(stored);
-                let fits = self.follower.on_replayed(complete);
-                self.submissions.on_written(if fits { Ok(()) } else { Err(Rejection::WrongRoot) });
+                let next = self.held.tip.map_or(0, |tip| tip.saturating_add(1));
+                self.submissions.on_written(Err(Rejection::Unchecked(next)));
+                self.follower.on_replay_fell_short();
                 self.mode = Mode::Partial;
             }
-            (Outcome::Complete(header), _) => {
-                self.submissions.on_written(Ok(()));
-                self.follower.on_advanced();
-                self.on_complete(header, now);
+            Outcome::Replayed { stored, declared: Some(header) } => {
+                self.on_stored(stored);
+                self.on_advanced(header, now);
             }
-            (Outcome::WrongRoot, Mode::Committing { from: Some(head) }) => {
-                if !self.submissions.on_written(Err(Rejection::WrongRoot)) {
-                    tracing::warn!(
-                        "a signed block does not give its header's root; healing instead"
-                    );
-                    self.follower.on_bad_block(head);
-                }
-                self.on_complete(head.clone(), now);
-            }
-            (Outcome::TooLarge(blocks, last), _) => {
-                tracing::warn!(
-                    "block {} changes so much that it is applied in pieces",
-                    last.number
-                );
+            Outcome::Complete(header) => {
                 self.backlog.end_write(true);
-                self.mode = Mode::Partial;
-                self.replay(blocks, last, now);
+                self.on_advanced(header, now);
             }
-            (Outcome::WrongRoot, mode) => unreachable!("blocks were applied in {mode:?}"),
+            Outcome::WrongRoot(base) => {
+                self.backlog.end_write(true);
+                if !self.submissions.on_written(Err(Rejection::WrongRoot)) {
+                    self.on_bad_block(&base);
+                }
+                self.on_complete(base, now);
+            }
+            Outcome::TakenBack { base, was_complete } => {
+                self.backlog.end_write(true);
+                if !self.submissions.on_taken_back(was_complete, now) {
+                    self.on_bad_block(&base);
+                }
+                self.mode = Mode::TakingBack;
+            }
         }
+    }
+
+    fn on_bad_block(&mut self, base: &TrustedHeader) {
+        tracing::warn!("a signed block does not give its header's root; healing instead");
+        self.follower.on_bad_block(base);
+    }
+
+    fn on_advanced(&mut self, header: TrustedHeader, now: Duration) {
+        self.submissions.on_written(Ok(()));
+        self.follower.on_advanced();
+        self.on_complete(header, now);
     }
 
     fn on_stored(&mut self, stored: larkspur_store::Written) {
@@ -354,10 +381,10 @@ impl Syncer {
     }
 
     fn on_complete(&mut self, header: TrustedHeader, now: Duration) {
-        self.backlog.end_write(true);
         assert!(!self.backlog.is_writing(), "a commit is the last write handed out");
+        self.snap.cancel();
         self.snap.on_complete(header.root, self.held.stored_bytes);
-        if matches!(self.mode, Mode::Committing { from: None }) {
+        if !matches!(self.mode, Mode::Committing { was_complete: true }) {
             self.declared_at = Some(now);
         }
         self.mode = Mode::Complete(header);
@@ -367,66 +394,73 @@ impl Syncer {
     pub(crate) fn advance(&mut self, context: Context<'_>) {
         let Context { chain, peers, now, .. } = context;
         let head = match &self.mode {
-            Mode::Committing { .. } | Mode::Replaying => return,
+            Mode::Committing { .. } | Mode::Replaying | Mode::TakingBack => return,
             Mode::Complete(head) => Some(head.clone()),
             Mode::Partial => None,
         };
-        self.follower.review_base(head.as_ref(), chain);
-        let base = self.follower.base().map(|base| base.number);
-        // A store that has left its base may have to heal back to it, if a root source returns there.
-        let lowest = base.map_or(0, |base| base.saturating_add(head.is_some().into()));
+        self.follower.review_tip(head.as_ref(), chain);
+        let (tip, complete) = (self.follower.tip().map(|tip| tip.number), head.is_some());
+        // A store that has left its tip may have to heal back to it, if a root source returns there.
+        let lowest = tip.map_or(0, |tip| tip.saturating_add(complete.into())).max(chain.floor());
         let reached = self.reached(lowest, chain);
-        if head.is_some() {
-            self.fetcher.want_after(base, chain);
+        if complete {
+            self.fetcher.want_after(tip, chain);
         } else if let Some(header) = reached {
-            return self.commit(Change::Declare(header), None, now);
+            return self.commit(Change::Declare(header), now);
         }
-        match (self.next_blocks(context), head) {
-            (Some((blocks, last)), None) => self.replay(blocks, last, now),
-            (Some((blocks, last)), head) => self.commit(Change::Blocks(blocks, last), head, now),
-            (None, Some(_)) if !self.follower.must_heal(chain, peers, now) => {
-                self.snap.cancel();
-            }
-            (None, head) => match reached {
-                Some(header) => self.commit(Change::Declare(header), head, now),
-                None => self.sync(lowest, head.is_some(), context),
+        match self.next_blocks(context) {
+            Some((change, _)) if complete => self.commit(change, now),
+            Some((change, last)) => self.replay(change, last, now),
+            None if complete && !self.follower.must_heal(chain, peers, now) => self.snap.cancel(),
+            None => match reached {
+                Some(header) => self.commit(Change::Declare(header), now),
+                None => self.sync(lowest, complete, context),
             },
         }
     }
 
     /// The newest header from `lowest` on at whose root the store is complete, if there is one. That
-    /// may be a base that blocks were replayed to, and that is older than the window.
+    /// may be a tip that blocks were replayed to, and that is older than the window.
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
         let root = self.snap.settled_root(&self.backlog)?;
-        let mut headers = chain.headers().with_root(root).into_iter().chain(self.follower.base());
-        let header = headers.find(|header| header.root == root && header.number >= lowest)?;
+        let mut headers = chain.headers().with_root(root).into_iter().chain(self.follower.tip());
+        let header = headers.find(|header| {
+            header.root == root && header.number >= lowest && !chain.is_abandoned(header)
+        })?;
         // A heal's first writes may change nothing. To declare the base again would only end that heal.
-        let is_leaving = self.follower.base() == Some(header)
+        let is_leaving = self.follower.tip() == Some(header)
             && self.snap.pivot().is_some_and(|pivot| pivot != Pivot::of(header));
         if is_leaving { None } else { Some(header.clone()) }
     }
 
-    /// The blocks to apply to the base, from a validator or from peers, and the header of the last.
-    fn next_blocks(&mut self, context: Context<'_>) -> Option<(Vec<Bytes>, TrustedHeader)> {
+    /// The write of the next blocks, from a validator or from peers, and the header of the last.
+    fn next_blocks(&mut self, context: Context<'_>) -> Option<(Change, TrustedHeader)> {
         let Context { chain, peers, now, .. } = context;
-        let (base, fetched) = (self.follower.base(), self.follower.next_blocks(chain.blocks()));
+        let (tip, fetched) = (self.follower.tip(), self.follower.next_blocks(chain.blocks()));
         let is_coming = || {
-            let next = base.map_or(0, |base| base.number.saturating_add(1));
+            let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
         };
-        let submitted = self.submissions.next(base, chain, is_coming, now);
+        let target = Target::of(&self.held, tip, chain);
+        if let Some((block, header)) = self.submissions.next(target, chain, is_coming, now) {
+            return Some((Change::Submitted(block, header.clone()), header));
+        }
         let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
-        submitted.or(fetched.filter(|_| self.snap.pivot().is_none_or(may_end)))
+        let (blocks, last) = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
+        match self.mode {
+            Mode::Complete(_) => Some((Change::Blocks(blocks, last.clone()), last)),
+            _ => Some((Change::Replay(blocks, last.clone()), last)),
+        }
     }
 
-    /// Ends the heal pass, and applies the blocks after the base over what it has written.
-    fn replay(&mut self, blocks: Vec<Bytes>, last: TrustedHeader, now: Duration) {
+    /// Ends the heal pass, and applies the blocks up to `last` over what it has written.
+    fn replay(&mut self, change: Change, last: TrustedHeader, now: Duration) {
         if let Some(write) = self.snap.set_pivot(None, &self.backlog) {
             self.write(write, now);
         }
         self.reset_roller();
-        self.follower.on_replaying(last.clone());
-        self.write(NewWrite { change: Change::Replay(blocks, last), bytes: 0, pivot: None }, now);
+        self.follower.on_replaying(last);
+        self.write(NewWrite { change, bytes: 0, pivot: None }, now);
         self.mode = Mode::Replaying;
     }
 
@@ -438,7 +472,7 @@ impl Syncer {
             pivot: self.snap.pivot(),
             lowest,
             rolled_to: self.roller.as_ref().map_or(0, Roller::applied_to),
-            healed_from: self.follower.base().filter(|_| self.declared_at.is_some()),
+            healed_from: self.follower.tip().filter(|_| self.declared_at.is_some()),
             passes_lost: self.snap.passes_lost(),
             may_advance: !complete && self.may_advance_pivot(lead_bytes, context),
             seconds_left: self.snap.free_bytes() / peers.total_rate().max(1.0),
@@ -460,13 +494,13 @@ impl Syncer {
         }
         if !complete {
             self.follower.on_syncing();
-            let base = self.follower.base().map(|base| base.number);
+            let tip = self.follower.tip().map(|tip| tip.number);
             let replayable =
-                base.filter(|base| base.saturating_add(1) >= chain.headers().oldest_number());
+                tip.filter(|tip| tip.saturating_add(1) >= chain.headers().oldest_number());
             match (replayable, rolling) {
                 (None, Some(numbers)) => self.fetcher.want(numbers, chain),
                 (None, None) => self.fetcher.want_after(self.healing_pivot(), chain),
-                (base, _) => self.fetcher.want_after(base, chain),
+                (tip, _) => self.fetcher.want_after(tip, chain),
             }
         }
     }
@@ -537,12 +571,13 @@ impl Syncer {
         }
     }
 
-    fn commit(&mut self, change: Change, from: Option<TrustedHeader>, now: Duration) {
+    fn commit(&mut self, change: Change, now: Duration) {
         assert!(!self.backlog.is_writing(), "a commit must see every earlier write");
         self.snap.cancel();
         self.reset_roller();
+        let was_complete = matches!(self.mode, Mode::Complete(_));
         self.write(NewWrite { change, bytes: 0, pivot: None }, now);
-        self.mode = Mode::Committing { from };
+        self.mode = Mode::Committing { was_complete };
     }
 
     fn write(&mut self, NewWrite { change, bytes, pivot }: NewWrite, now: Duration) {

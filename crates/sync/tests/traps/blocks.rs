@@ -11,7 +11,11 @@ use larkspur_wire::{Encoding, Gossip, Request, Response};
 use crate::chain::{Chain, Contents, GIANT, SMALL, hashed};
 use crate::joiner::{Exchange, Joiner, options};
 
-fn submit(joiner: &mut Joiner, chain: &Chain, header: TrustedHeader) -> Result<(), Rejection> {
+pub(crate) fn submit(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    header: TrustedHeader,
+) -> Result<(), Rejection> {
     let block = chain.blocks[header.number as usize].clone();
     let (submission, answer) = Submission::new(header, block)?;
     joiner.handle(Event::Submitted(submission));
@@ -19,7 +23,11 @@ fn submit(joiner: &mut Joiner, chain: &Chain, header: TrustedHeader) -> Result<(
     answer.try_recv().expect("it is answered once the disk has done its work")
 }
 
-fn submit_real(joiner: &mut Joiner, chain: &Chain, number: usize) -> Result<(), Rejection> {
+pub(crate) fn submit_real(
+    joiner: &mut Joiner,
+    chain: &Chain,
+    number: usize,
+) -> Result<(), Rejection> {
     submit(joiner, chain, chain.headers[number].clone())
 }
 
@@ -68,7 +76,7 @@ fn a_node_that_is_synced_at_a_submitted_block_names_it_as_the_head_before_the_en
 }
 
 /// A node that is complete at block 0 and has no peers, and a chain that has gone on to block 4.
-fn left_behind() -> (Joiner, Chain) {
+pub(crate) fn left_behind() -> (Joiner, Chain) {
     let mut chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
@@ -85,7 +93,23 @@ fn left_behind() -> (Joiner, Chain) {
 /// The same, but the node has healed toward block 4 for `writes` changes of its root or debts.
 /// Nothing if that is enough to finish.
 fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
+    heal_for(writes, left_behind())
+}
+
+/// The same, for a node that has no memory to keep its root through a heal.
+fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
     let (mut joiner, chain) = left_behind();
+    joiner.options.heal_bytes = 0;
+    joiner.crash();
+    heal_for(writes, (joiner, chain))
+}
+
+/// Nodes at every point of both kinds of heal.
+fn all_half_healed() -> impl Iterator<Item = (Joiner, Chain)> {
+    (1..).map_while(half_healed).chain((1..).map_while(half_healed_for_good))
+}
+
+fn heal_for(writes: usize, (mut joiner, chain): (Joiner, Chain)) -> Option<(Joiner, Chain)> {
     joiner.connect(0);
     joiner.answers_per_turn = 1;
     let state = |joiner: &Joiner| (joiner.store().root(), joiner.store().debts().len());
@@ -101,10 +125,26 @@ fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
     Some((joiner, chain))
 }
 
+/// Submits a block to a half-healed node, which must take it. It confirms it exactly if it can check it.
+fn submit_after_heal(joiner: &mut Joiner, chain: &Chain, number: usize) {
+    let has_base = joiner.store().has_base();
+    let answer = submit_real(joiner, chain, number);
+    let header = &chain.headers[number];
+    assert_eq!(joiner.store().tip().as_ref(), Some(header));
+    if has_base || joiner.store().root() == header.root {
+        assert_eq!(answer, Ok(()));
+        assert_eq!(joiner.store().head().as_ref(), Some(header));
+        assert!(joiner.synced_at().is_none_or(|synced| synced == *header));
+    } else {
+        assert_eq!(answer, Err(Rejection::Unchecked(header.number + 1)));
+        assert!(joiner.synced_at().is_none() && joiner.store().reader().latest().is_none());
+    }
+}
+
 #[test]
 fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitted_blocks() {
-    let halves: Vec<_> = (1..).map_while(half_healed).collect();
-    assert!(halves.len() > 2, "the heal is over too soon to be interrupted");
+    let halves: Vec<_> = all_half_healed().collect();
+    assert!(halves.len() > 4, "the heal is over too soon to be interrupted");
     for (index, (mut joiner, chain)) in halves.into_iter().enumerate() {
         assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::MissingParent(0)));
         for number in 1..=4 {
@@ -112,7 +152,7 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
             if index % 2 == 0 {
                 joiner.crash();
             }
-            assert_eq!(submit_real(&mut joiner, &chain, number), Ok(()));
+            submit_after_heal(&mut joiner, &chain, number);
         }
         joiner.finish(&chain);
         assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
@@ -121,18 +161,23 @@ fn a_node_that_lost_its_peers_at_any_point_of_a_heal_reaches_the_head_by_submitt
 
 #[test]
 fn a_half_healed_node_is_never_synced_at_a_root_before_a_block_that_it_has_confirmed() {
-    for (mut joiner, chain) in (1..).map_while(half_healed) {
-        assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-        assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
+    for (mut joiner, chain) in all_half_healed() {
+        submit_after_heal(&mut joiner, &chain, 1);
         joiner.crash();
-        let reader = joiner.store().reader();
-        let holds_first = reader.latest().is_some_and(|(header, _)| header.number == 0);
-        assert!(!holds_first || reader.has_passed_held_roots());
+        assert!(joiner.store().reader().latest().is_none_or(|(header, _)| header.number == 1));
     }
 
+    let (mut joiner, chain) = in_small_heal();
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
+    joiner.crash();
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+}
+
+/// A node without peers that has begun to heal from block 0 to block 2, and still holds its root.
+pub(crate) fn in_small_heal() -> (Joiner, Chain) {
     let mut chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
-    // Few enough changes for the heal to keep its root.
     chain.change_every(40);
     chain.change_every(17);
     joiner.answers_per_turn = 1;
@@ -140,12 +185,7 @@ fn a_half_healed_node_is_never_synced_at_a_root_before_a_block_that_it_has_confi
     joiner.run(&chain, |_| true, |joiner| joiner.store().root() != before);
     [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
     assert_eq!(joiner.synced_at().unwrap().root, before);
-
-    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
-    assert!(joiner.synced_at().is_none_or(|header| header.number >= 1));
-    joiner.crash();
-    let reader = joiner.store().reader();
-    assert!(reader.at(&before).is_some() && reader.has_passed_held_roots());
+    (joiner, chain)
 }
 
 #[test]
@@ -184,7 +224,7 @@ fn blocks_that_are_too_large_for_one_write_are_applied_without_a_heal_however_th
 
 /// A node that has replayed four blocks over a heal, and has found that they do not give their root.
 fn replayed_wrongly() -> (Joiner, Chain) {
-    let (mut joiner, mut chain) = half_healed(2).unwrap();
+    let (mut joiner, mut chain) = (2..).map_while(half_healed_for_good).last().unwrap();
     // The validators sign block 3 with the changes of block 1, and so leave out its own.
     chain.blocks[3] = chain.blocks[1].clone();
     chain.headers[3] = chain.sign(chain.headers[3].with_block(&chain.blocks[3]));
@@ -192,13 +232,16 @@ fn replayed_wrongly() -> (Joiner, Chain) {
     joiner.crash();
     joiner.connect(0);
     joiner.run_for(&chain, Duration::from_millis(100), |_| false);
-    (1..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
-    assert_eq!(submit_real(&mut joiner, &chain, 4), Err(Rejection::WrongRoot));
+    // It cannot tell which block is wrong, so it confirms none and blames none.
+    for number in 1..=4 {
+        let answer = submit_real(&mut joiner, &chain, number);
+        assert_eq!(answer, Err(Rejection::Unchecked(number as u64 + 1)));
+    }
     (joiner, chain)
 }
 
 #[test]
-fn a_wrong_block_that_is_replayed_over_a_heal_is_reported_and_healed_away() {
+fn a_wrong_block_that_is_replayed_over_a_heal_is_not_confirmed_and_is_healed_away() {
     let (mut joiner, chain) = replayed_wrongly();
     joiner.finish(&chain);
 }

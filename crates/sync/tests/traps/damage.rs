@@ -8,10 +8,10 @@ use larkspur_wire::{Encoding, Request};
 use crate::chain::{Chain, GIANT};
 use crate::joiner::{Joiner, options};
 
-const PLACES: usize = 24;
+pub(crate) const PLACES: usize = 24;
 
 /// Flips the byte at the `place`th of evenly spread places in the store's log.
-fn rot(disk: &SimFs, place: usize) {
+pub(crate) fn rot(disk: &SimFs, place: usize) {
     let mut files = disk.files();
     files.retain(|file| file.extension().is_some_and(|kind| kind == "log"));
     let mut at =

@@ -7,7 +7,7 @@ use std::time::Duration;
 use alloy_primitives::B256;
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_simfs::{SimFs, Survives};
-use larkspur_store::{Options, Store};
+use larkspur_store::{Error, Options, Store};
 use larkspur_sync::{
     Action, Config, Connection, Engine, Event, Job, Now, PeerId, Ready, Reputation, Resume, Subnet,
 };
@@ -107,8 +107,9 @@ pub(crate) struct Joiner {
     for_disk: VecDeque<Action>,
     /// For the next restart.
     pub config: Config,
+    pub options: Options,
     store: Option<Store>,
-    disk: SimFs,
+    pub disk: SimFs,
 }
 
 impl Joiner {
@@ -140,6 +141,7 @@ impl Joiner {
             events: Vec::new(),
             for_disk: VecDeque::new(),
             config,
+            options: options(),
             store: None,
             disk: SimFs::default(),
         };
@@ -161,7 +163,8 @@ impl Joiner {
 
     /// Starts again from the disk, which has lost all that came after the last checkpoint.
     pub(crate) fn crash(&mut self) {
-        self.restart(|disk| disk.open_store(options()).unwrap());
+        let options = self.options.clone();
+        self.restart(|disk| disk.open_store(options).unwrap());
     }
 
     /// Cuts the power, and starts again on the store that `reopen` makes of the disk.
@@ -176,6 +179,23 @@ impl Joiner {
         for peer in Vec::from_iter(self.peers.keys().copied()) {
             self.connect(peer);
         }
+    }
+
+    /// Cleans the store as the supervisor does, and then finds room.
+    fn on_full_disk(&mut self) {
+        self.store = None;
+        self.disk.open_store(self.options.clone()).and_then(|mut store| store.reclaim()).ok();
+        self.disk.set_capacity(None);
+        self.reopen();
+    }
+
+    /// Opens the closed store again. The engine goes on.
+    fn reopen(&mut self) {
+        (self.for_disk, self.ready) = Default::default();
+        self.handle(Event::Closed);
+        self.store = Some(self.disk.open_store(self.options.clone()).unwrap());
+        self.handle(Event::Opened(Resume::of(self.store()).unwrap()));
+        self.handle(Event::FilesChecked);
     }
 
     pub(crate) fn connect(&mut self, peer: PeerId) {
@@ -222,6 +242,15 @@ impl Joiner {
             if send(&mut exchange) { self.deliver(exchange) } else { self.withheld.push(exchange) }
         }
         self.act(chain);
+    }
+
+    /// Lets a stalled disk do its oldest job.
+    pub(crate) fn do_one_disk_job(&mut self, chain: &Chain) {
+        if let Some(action) = self.for_disk.pop_front() {
+            self.disk_stalled = false;
+            self.perform(action, chain);
+            self.disk_stalled = true;
+        }
     }
 
     pub(crate) fn deliver(&mut self, exchange: Exchange) {
@@ -374,11 +403,18 @@ impl Joiner {
             Action::Blame(..) => {}
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Run(job) => {
-                let event = job.run(self.store.as_mut().unwrap()).unwrap();
+                let event = match job.run(self.store.as_mut().unwrap()) {
+                    Err(Error::Full) => return self.on_full_disk(),
+                    event => event.unwrap(),
+                };
                 if matches!(event, Event::Written(_)) {
                     self.assert_invariant(chain);
                 }
                 self.handle(event);
+                if self.store().must_reopen() {
+                    self.store.take().unwrap().close().unwrap();
+                    self.reopen();
+                }
             }
         }
     }

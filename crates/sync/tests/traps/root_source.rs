@@ -68,7 +68,7 @@ fn a_pivot_is_given_up_when_the_source_moves_to_a_head_that_is_not_linked_to_it(
 }
 
 #[test]
-fn reads_go_back_to_the_common_ancestor_at_once_and_forward_again_if_the_source_does() {
+fn reads_stop_while_the_disk_has_an_abandoned_root_and_go_on_if_the_source_returns_to_it() {
     let chain = chain();
     let (a2, b2) = (block(&chain, 0xa2, 0xa1, 1), block(&chain, 0xb2, 0xa1, 2));
     // The same state as its parent's, so that the store keeps holding both.
@@ -78,12 +78,12 @@ fn reads_go_back_to_the_common_ancestor_at_once_and_forward_again_if_the_source_
     reach(&mut joiner, &chain, &a2);
     reach(&mut joiner, &chain, &a3);
     tell(&mut joiner, &chain, &b3);
-    assert_eq!(joiner.synced_at(), Some(a2));
+    assert_eq!(joiner.synced_at(), None);
     tell(&mut joiner, &chain, &a3);
     joiner.run(&chain, |_| true, |joiner| joiner.store().head().as_ref() == Some(&a3));
     assert_eq!(joiner.synced_at(), Some(a3));
     tell(&mut joiner, &chain, &b2);
-    assert!(joiner.synced_at().is_none_or(|header| header.number == 1));
+    assert_eq!(joiner.synced_at(), None);
     reach(&mut joiner, &chain, &b2);
 }
 
@@ -113,4 +113,19 @@ fn a_node_that_restarts_on_a_longer_abandoned_branch_answers_nothing_until_it_ha
     joiner.run_for(&chain, A_WHILE, all_but(&b3));
     assert_eq!(joiner.synced_at(), None);
     reach(&mut joiner, &chain, &b3);
+}
+
+#[test]
+fn a_source_that_falls_back_to_an_old_block_stops_reads_and_costs_no_state() {
+    let chain = chain();
+    let mut joiner = at_a1(&chain);
+    joiner.unix_ms = 100_000;
+    let a5 = Header { timestamp_ms: joiner.unix_ms, ..*block(&chain, 0xa5, 0xa4, 5) };
+    let a5 = TrustedHeader::vouched(a5, B256::repeat_byte(0xa5));
+    reach(&mut joiner, &chain, &a5);
+
+    tell(&mut joiner, &chain, &block(&chain, 0xa0, 0, 2));
+    joiner.run_for(&chain, A_WHILE, |_| true);
+    assert_eq!((joiner.store().head(), joiner.synced_at()), (Some(a5.clone()), None));
+    reach(&mut joiner, &chain, &a5);
 }

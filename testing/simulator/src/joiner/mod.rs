@@ -267,16 +267,17 @@ impl Joiner {
         let (fs, network) = (Arc::new(self.disk.clone()), self.operator.network_file(env.chain));
         let trust =
             Trust::open(fs.clone(), disk::VALIDATORS.into(), network, env.setup.root_source);
+        let genesis = trust.0.network().signed_genesis();
         let folder = Folder {
             fs,
             path: SimFs::STORE.into(),
-            options: env.setup.store.clone(),
+            options: larkspur_store::Options { genesis, ..env.setup.store.clone() },
             room_bytes: env.setup.store.file_bytes,
         };
         let (own, seed, now) = (End::Joiner(self.index), env.time.rng().random(), env.time.now());
         let network = |needs_peers| SimNetwork::new(own, env.setup, needs_peers, seed, now);
         match Process::start(env.setup.engine(trust.0.network()), trust, folder, network) {
-            Ok(process) if process.disowns_store() => {
+            Err(larkspur_store::Error::OtherGenesis) => {
                 return Err(Violation::Stuck("it disowns its store".into()));
             }
             Ok(process) => self.process = Some(process),
@@ -427,6 +428,11 @@ impl Joiner {
             self.end_process(lasts, Some(survives), env)?;
         }
         let Some(process) = &mut self.process else { return Ok(()) };
+        if process.is_taking_back() {
+            env.time.count("writes taken back", 1);
+            process.close(env.time.now());
+            self.refetch.on_store_closed(env.time.now());
+        }
         let Some(failure) = process.access().failure() else { return Ok(()) };
         env.time.trace(format_args!("joiner {}: {failure}", self.index));
         process.close(env.time.now());

@@ -126,14 +126,14 @@ impl Process {
         &self.trust
     }
 
-    /// Whether a real node would have refused to start, and advised deleting its data.
-    pub(super) fn disowns_store(&self) -> bool {
-        self.supervisor.store().is_some_and(|store| self.trust.is_of_other_genesis(store))
-    }
-
     /// The store, while it is open and has not failed.
     pub(super) fn store(&self) -> Option<&Store> {
         self.supervisor.store().filter(|_| self.access.is_open())
+    }
+
+    /// Whether the store is to be opened again without a failure.
+    pub(super) fn is_taking_back(&self) -> bool {
+        self.access.failure().is_none() && self.supervisor.store().is_some_and(Store::must_reopen)
     }
 
     pub(super) fn tell(&self, event: Event) {

@@ -63,6 +63,13 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
+        let is_restarted = network.as_ref().is_some_and(|it| it.epoch().handover == parent.hash());
+        ensure!(
+            is_restarted || !store.is_healing_over_base(),
+            "this node was healing toward a block after {}, so the validators have signed the next \
+             number already. Let it catch up, submit the blocks that it lacks, or restart the network",
+            parent.number
+        );
         let block = changes.to_block(&state)?;
         Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))
     })?;

@@ -87,7 +87,7 @@ impl Life {
         }
         let store = opened.unwrap();
 
-        let base = store.base().map(|base| base.number);
+        let base = store.tip().map(|base| base.number);
         let may_have_lost = self.is_harmed && (has_warned || is_repaired || base.is_none());
         if may_have_lost {
             self.is_replayable = false;
@@ -101,7 +101,7 @@ impl Life {
                 self.held
             );
         }
-        if store.base().is_some_and(|base| base != self.chain.header(base.number)) {
+        if store.tip().is_some_and(|base| base != self.chain.header(base.number)) {
             // It has lost all that came after a twin's file, and is on another chain.
             assert!(may_have_lost, "it has silently become its twin");
             (self.disk, self.confirmed, self.held) = Default::default();

@@ -138,7 +138,7 @@ impl<'a> Session<'a> {
     /// Takes one step of a join or a heal.
     fn heal(&mut self) -> Result<()> {
         let Life { rng, chain, .. } = self.life;
-        let (tip, base) = (chain.tip(), self.store.base().map(|base| base.number));
+        let (tip, base) = (chain.tip(), self.store.tip().map(|base| base.number));
         if self.store.is_complete_at(chain.state(tip).root) {
             self.store.declare(chain.header(tip))?;
             (self.life.confirmed, self.life.is_replayable) = (Some(tip), true);

@@ -1,0 +1,39 @@
+//! Cutting the last writes off a log, so that no later opening or repair can find them.
+//!
+//! A crash at any step leaves some of those writes, in their order, and all that came before them.
+
+use super::folder::Name;
+use super::log::Log;
+use crate::{Error, Result};
+
+impl Log {
+    /// Removes all that lies after the end of a log that has just been opened. `is_in_last_file` says
+    /// whether the file in which it ends has whole writes after that.
+    pub(crate) fn cut(&self, is_in_last_file: bool) -> Result<()> {
+        // The mark must not name a file that is gone. On a full disk only those files have room for a new
+        // one, and a crash between the two steps then costs a repair, which loses nothing.
+        match self.make_mark() {
+            Ok(()) | Err(Error::Full) => {}
+            Err(error) => return Err(error),
+        }
+        let (folder, end) = (self.folder(), self.end());
+        for number in folder.log_numbers()?.into_iter().rev().take_while(|it| *it > end.file) {
+            folder.remove(Name::Log(number))?;
+            folder.sync()?;
+        }
+        self.make_mark()?;
+        let Some(last) = self.files().remove(&end.file).filter(|_| is_in_last_file) else {
+            return Ok(());
+        };
+        // A backup may share the file, so it is replaced and not shortened.
+        let draft = folder.create(Name::LogDraft)?;
+        if let Err(error) = folder.copy(&last, end.offset.into(), &*draft) {
+            folder.remove(Name::LogDraft)?;
+            return Err(error);
+        }
+        folder.rename(Name::LogDraft, Name::Log(end.file))?;
+        folder.sync()?;
+        self.replace_file(end.file, draft);
+        Ok(())
+    }
+}

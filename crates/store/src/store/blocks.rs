@@ -1,0 +1,112 @@
+//! Blocks whose root cannot be compared before they are written: those for a store that is not
+//! complete, and those that are too large for one write.
+//!
+//! None of this moves the base. A block *on trial* is all or nothing: unless it gives its root, the
+//! next opening takes back all that it wrote, whatever has failed meanwhile.
+
+use larkspur_chain::{Block, TrustedHeader};
+
+use super::{Store, Written};
+use crate::files::Name;
+use crate::meta::{Meta, NextBlock};
+use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, plan_blocks};
+use crate::{Error, Result};
+
+/// Blocks that are too large for one write are cut into this many, and those again if need be. Each
+/// attempt that fails has cost as much as the largest write.
+const PIECES: usize = 4;
+
+impl Store {
+    /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This
+    /// is durable at once, since a block may be larger than what is allowed to wait for a checkpoint.
+    /// `next_block` is the block that follows them.
+    ///
+    /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
+    /// from the stored leaves, so whatever this leaves wrong, healing finds.
+    pub fn roll_forward(&mut self, blocks: &[Block], next_block: NextBlock) -> Result<Written> {
+        let batch = Batch::of_blocks(blocks, self.gaps(), Some(self.writer.debts()));
+        let set = batch.write_set(StorageRoots::ComputedUnlessOwed);
+        self.write_blocks(&set, |meta| meta.next_block = Some(next_block))
+    }
+
+    /// Durably applies the blocks from [`Self::tip`] up to `header` to a store that a heal left
+    /// unfinished, or that are [too large](Error::TooLarge) to prepare, and makes `header` the tip.
+    ///
+    /// A heal changes only leaves that later blocks change too, and blocks overwrite them. So the
+    /// store is complete at `header` once that is no older than any root that was healed to.
+    pub fn replay(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
+        let batch = Batch::of_blocks(blocks, self.gaps(), None);
+        self.write_blocks(&batch.write_set(StorageRoots::Computed), |meta| {
+            meta.replayed = Some(header.clone());
+            meta.next_block = None;
+        })
+    }
+
+    /// Replays blocks on trial, over a store that [has its base](Self::has_base), and declares `header`.
+    ///
+    /// Fails with [`Error::Incomplete`] if they do not give all of that root. After any error the
+    /// store must be opened again, and is then complete at its base.
+    pub fn try_blocks(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
+        self.take_back()?;
+        let written = self.replay(blocks, header.clone())?;
+        self.declare(header)?;
+        Ok(written)
+    }
+
+    /// Has the next opening take back the provisional writes, and any that follow them.
+    /// The store must [have its base](Self::has_base).
+    pub fn take_back(&mut self) -> Result<()> {
+        assert!(self.has_base(), "there is a root to go back to");
+        // Whole files can be removed even from a full disk.
+        self.writer.start_file()?;
+        let meta = Meta { on_trial: true, ..self.writer.meta().clone() };
+        self.write_unchecked(Changes::default(), meta, Durability::Now, true).map(drop)
+    }
+
+    /// Whether it has writes that only an opening can take back.
+    pub fn must_reopen(&self) -> bool {
+        self.writer.meta().on_trial
+    }
+
+    /// Durably keeps the encoded block that a validator has handed in, in place of the one before.
+    pub fn save_submitted(&self, bytes: &[u8]) -> Result<()> {
+        self.writer.shared().log.folder().save_blocks(Name::Submitted, Name::SubmittedDraft, bytes)
+    }
+
+    /// What [`Self::save_submitted`] was last given. It may have rotted, so check it.
+    pub fn submitted(&self) -> Result<Vec<u8>> {
+        self.writer.shared().log.folder().saved_blocks(Name::Submitted)
+    }
+
+    /// Durably writes what blocks say, in pieces if it is too large for one write. `finish` notes in the
+    /// last piece that they are applied. After a crash before that, they can be applied again.
+    fn write_blocks(&mut self, set: &WriteSet<'_>, finish: impl Fn(&mut Meta)) -> Result<Written> {
+        let (mut start, mut len, mut debts) = (0, set.edits.len(), Vec::new());
+        let was_complete = self.head().is_some();
+        loop {
+            let end = set.edits.len().min(start + len);
+            let (changes, mut meta) = match plan_blocks(&self.writer, &set.piece(start..end)) {
+                Err(Error::TooLarge) => {
+                    len = (end - start).div_ceil(PIECES);
+                    continue;
+                }
+                planned => planned?,
+            };
+            let is_last = end == set.edits.len();
+            if is_last {
+                finish(&mut meta);
+            }
+            // Pieces take no more of the disk than one write would. So only their memory costs held
+            // roots, and they never cost the base.
+            let is_split = len < set.edits.len();
+            self.heal_bytes += if is_split { changes.reverts.len() } else { changes.bytes() };
+            let keeps_base = (is_split || was_complete) && self.has_base();
+            let mut written = self.write_unchecked(changes, meta, Durability::Now, keeps_base)?;
+            debts.append(&mut written.debts);
+            if is_last {
+                return Ok(Written { debts, ..written });
+            }
+            start = end;
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Provisional writes that are taken back: a block on trial, and the heal under it.
+
+use larkspur_chain::{Block, Header, TrustedHeader};
+use larkspur_simfs::{Errno, SimFs, StoreFile};
+use larkspur_store::{Error, Options, Result, Store};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed, is_log};
+use crate::pieces::{before_large_block, small_writes};
+use crate::world::{self, World, in_case};
+
+/// Pieces cost the held roots here.
+fn little_memory() -> Options {
+    Options { heal_bytes: 1_000, history_bytes: 1_000, ..small_writes() }
+}
+
+fn wrong_header(world: &World) -> TrustedHeader {
+    let header = Header { root: Default::default(), ..*world.header() };
+    TrustedHeader::vouched(header, header.hash())
+}
+
+fn assert_is_at(store: &Store, world: &World) {
+    assert_eq!(store.head(), Some(world.header()));
+    world::assert_consistent(store);
+    store.audit(|_| {}).unwrap();
+}
+
+/// Writes a provisional block, as a heal would, then fails a trial, and then opens the store again.
+fn fail_a_trial(disk: &SimFs, blocks: &[Block], after: &World) -> Result<Store> {
+    let mut store = disk.open_store(small_writes())?;
+    store.replay(&[], wrong_header(after))?;
+    match store.try_blocks(blocks, wrong_header(after)) {
+        Err(Error::Incomplete(_)) => assert!(store.must_reopen()),
+        tried => drop(tried?),
+    }
+    store.close()?;
+    disk.open_store(small_writes())
+}
+
+/// A disk whose last writes are all the pieces of a block that has failed its trial.
+fn with_pieces() -> (SimFs, World) {
+    let (disk, before, after, blocks) = before_large_block();
+    let mut store = disk.open_store(little_memory()).unwrap();
+    store.try_blocks(&blocks, wrong_header(&after)).unwrap_err();
+    (disk.copy(), before)
+}
+
+#[test]
+fn a_crash_at_any_call_of_a_trial_leaves_all_of_the_block_or_none() {
+    let (sound, before, after, blocks) = before_large_block();
+    let run = || sound.open_store(little_memory())?.try_blocks(&blocks, after.header());
+    let (tried, disks) = sound.record(run);
+    tried.unwrap();
+    disks.par_iter().enumerate().for_each(|(at, disk)| {
+        let mut store = crashed(disk, at % CRASHES.len(), at).open_store(little_memory()).unwrap();
+        if store.base() != Some(after.header()) {
+            assert_is_at(&store, &before);
+            store.try_blocks(&blocks, after.header()).unwrap();
+        }
+        assert_is_at(&store, &after);
+    });
+}
+
+#[test]
+fn a_crash_while_writes_are_taken_back_leaves_the_root_under_them() {
+    let (sound, before, after, blocks) = before_large_block();
+    let (store, disks) = sound.record(|| fail_a_trial(&sound, &blocks, &after).unwrap());
+    assert_is_at(&store, &before);
+    assert_eq!(store.tip(), Some(before.header()));
+    let last = disks.len() - 30;
+    disks[last..].par_iter().for_each(|disk| {
+        for way in 0..CRASHES.len() {
+            let mut store = crashed(disk, way, 0).open_store(small_writes()).unwrap();
+            before.state.assert_read_by(&store.reader().latest().unwrap().1);
+            store.try_blocks(&blocks, after.header()).unwrap();
+        }
+    });
+}
+
+#[test]
+fn the_failure_of_any_call_while_pieces_are_taken_back_loses_nothing() {
+    let (sound, before) = with_pieces();
+    let counted = sound.copy();
+    counted.open_store(little_memory()).unwrap();
+    (0..counted.calls()).into_par_iter().for_each(|calls| {
+        let disk = sound.copy();
+        disk.fail_after(calls, Errno::NOSPC);
+        let store = disk.open_store(little_memory()).or_else(|_| disk.open_store(little_memory()));
+        assert_eq!(store.unwrap().head(), Some(before.header()));
+    });
+}
+
+#[test]
+fn pieces_give_their_room_back_on_a_disk_that_they_have_filled() {
+    let (disk, before) = with_pieces();
+    let used_bytes = disk.used_bytes();
+    disk.set_capacity(Some(used_bytes));
+    assert_is_at(&disk.open_store(little_memory()).unwrap(), &before);
+    assert!(disk.used_bytes() + 20_000 < used_bytes);
+}
+
+#[test]
+fn damage_to_any_record_of_the_pieces_costs_nothing_of_the_state_before_them() {
+    let (sound, before) = with_pieces();
+    let clean = sound.copy();
+    drop(clean.open_store(little_memory()).unwrap());
+    let mut pieces = sound.files();
+    pieces.retain(|path| is_log(path) && !clean.files().contains(path));
+    assert!(!pieces.is_empty());
+    for path in pieces {
+        StoreFile::read(&sound, &path).records.into_par_iter().step_by(3).for_each(|record| {
+            in_case(format_args!("{path:?}, {:?}", record.at), || {
+                let disk = sound.copy();
+                disk.flip_bit(&path, record.at.end - 1);
+                disk.repair_store(little_memory()).unwrap();
+                assert_is_at(&disk.open_store(little_memory()).unwrap(), &before);
+            });
+        });
+    }
+}
+
+#[test]
+fn mending_never_makes_pieces_final() {
+    let (disk, before, after, blocks) = before_large_block();
+    let mut store = disk.open_store(little_memory()).unwrap();
+    store.try_blocks(&blocks, wrong_header(&after)).unwrap_err();
+    let last = disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
+    disk.flip_bit(&last, StoreFile::read(&disk, &last).records[0].at.end - 1);
+    store.reader().scrub(|| true).unwrap_err();
+    assert!(matches!(store.mend(), Err(Error::Damaged(_))));
+    drop(store);
+    disk.repair_store(little_memory()).unwrap();
+    assert_is_at(&disk.open_store(little_memory()).unwrap(), &before);
+}
+
+#[test]
+fn a_repair_keeps_the_complete_root_under_a_heal() {
+    let (disk, before, after, blocks) = before_large_block();
+    disk.open_store(small_writes()).unwrap().replay(&blocks, after.header()).unwrap();
+    disk.repair_store(small_writes()).unwrap();
+    assert_is_at(&disk.open_store(small_writes()).unwrap(), &before);
+}

@@ -1,0 +1,116 @@
+//! The headers that come from the node's own disk: its base, and the block that it last confirmed.
+//!
+//! They are headers like any other. If the network file vouches for them they are taken in and
+//! announced, since no peer may have them. But they say nothing of where the network is, so they are
+//! not the *heard* head until somebody else has shown them too.
+
+use alloy_primitives::Bytes;
+use larkspur_chain::{Header, TrustedHeader, Verdict};
+use larkspur_store::NextBlock;
+
+use super::Chain;
+use crate::jobs::SavedBlock;
+use crate::phase::Resume;
+
+impl Chain {
+    /// Notes where a store stands that has just been opened.
+    pub(crate) fn on_opened(&mut self, resume: &Resume) {
+        self.saved_blocks = resume.saved_blocks.clone();
+        self.resumed_blocks = Vec::from_iter(resume.held.next_block);
+        if let Some(tip) = resume.tip.as_ref().filter(|tip| tip.is_signed()) {
+            self.resumed_blocks.push(NextBlock::after(tip));
+        }
+        self.known.standing.base = None;
+        if let Some(base) = &resume.held.base {
+            self.known.standing.base = Some((base.clone(), self.known.validators.verdict(base)));
+        }
+        if let Some(base) = self.vouched_base() {
+            self.known.validators.recall(&base, self.known.unix_ms);
+            self.check_for_equivocation(&base);
+        }
+        // This also recovers a handover, if a crash came before the history of validators was saved.
+        self.restore_own_headers();
+        if let Some(SavedBlock { signed, block }) = resume.submitted.as_deref().cloned()
+            && let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
+            && header.names_block(&block)
+        {
+            self.on_confirmed(header, block);
+        }
+        self.reader.publish(self.known.clone());
+    }
+
+    /// Notes the store's base after a write.
+    pub(crate) fn on_declared(&mut self, header: &TrustedHeader) {
+        if self.known.standing.base.as_ref().is_some_and(|(base, _)| base == header) {
+            return;
+        }
+        // Only a tip from the disk has not been checked in this run.
+        let verdict = match self.headers().get(header.number) {
+            Some(known) if known == header => Verdict::Vouched,
+            _ => self.known.validators.verdict(header),
+        };
+        self.known.standing.base = Some((header.clone(), verdict));
+        self.reader.publish(self.known.clone());
+    }
+
+    /// Notes that a validator is told, or was before a restart, that its block is durable here.
+    pub(crate) fn on_confirmed(&mut self, header: TrustedHeader, block: Bytes) {
+        if header.number < self.known.standing.confirmed {
+            return;
+        }
+        self.known.standing.confirmed = header.number;
+        if self.headers().get(header.number) == Some(&header) {
+            self.blocks.insert(header.clone(), block.clone());
+        }
+        self.confirmed = Some((header, block));
+    }
+
+    /// Judges the base again, since other validators have become known.
+    pub(super) fn review_base(&mut self) {
+        if let Some((base, verdict)) = &mut self.known.standing.base {
+            *verdict = self.known.validators.verdict(base);
+        }
+    }
+
+    /// Whether blocks may go on from `tip`, which is from the disk.
+    pub(crate) fn accepts_tip(&self, tip: &TrustedHeader) -> bool {
+        self.known.validators.verdict(tip) != Verdict::Contradicted
+    }
+
+    pub(super) fn vouched_base(&self) -> Option<TrustedHeader> {
+        let (base, verdict) = self.known.standing.base.as_ref()?;
+        (*verdict == Verdict::Vouched && base.is_signed()).then(|| base.clone())
+    }
+
+    /// Takes in those of them that are missing. One that was stale beside a fresh head comes back
+    /// when that head is stale too.
+    pub(crate) fn restore_own_headers(&mut self) {
+        let base = self.vouched_base().map(|base| (base, Bytes::new()));
+        for (header, block) in self.confirmed.clone().into_iter().chain(base) {
+            let is_missing = self.headers().get(header.number).is_none()
+                && header.number >= self.headers().oldest_number();
+            if is_missing
+                && !self.is_impossible(&header)
+                && self.known.validators.signers(&header, self.known.unix_ms).is_ok()
+            {
+                self.insert_block(header.clone(), block);
+                self.unheard.push(header);
+            }
+        }
+    }
+
+    /// The newest trusted header that somebody else has shown us.
+    pub(crate) fn heard_head(&self) -> Option<&TrustedHeader> {
+        self.headers().window().rfind(|header| !self.unheard.contains(header))
+    }
+
+    /// Notes that a peer or a validator has `header`.
+    pub(super) fn on_heard(&mut self, header: &Header) {
+        self.unheard.retain(|own| **own != *header);
+    }
+
+    /// Notes that a peer's newest root has this number. A peer that has our header does not send it back.
+    pub(crate) fn on_held_by_peer(&mut self, number: u64) {
+        self.unheard.retain(|own| own.number != number);
+    }
+}

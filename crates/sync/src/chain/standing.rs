@@ -1,0 +1,85 @@
+//! How the store's own header stands to the chain that is known. This is the only place that decides
+//! whether a root may be read or built on, and how far back a heal may go.
+//!
+//! A node never goes back: the highest block that it has declared or confirmed is a *floor*, and only
+//! a contradiction lowers it. Being old, unlinked or ahead of all peers contradicts nothing. In doubt
+//! the node keeps its data, and says that it is syncing.
+
+use larkspur_chain::{TrustedHeader, Verdict};
+
+use super::reader::Snapshot;
+
+/// What the node itself has declared and confirmed.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Standing {
+    /// The store's base, and what the network file says of it.
+    pub base: Option<(TrustedHeader, Verdict)>,
+    /// The number of the newest block that a validator has been told is durable here.
+    pub confirmed: u64,
+}
+
+impl Snapshot {
+    /// The least number that the store may be taken to.
+    pub(super) fn floor(&self, unix_ms: u64) -> u64 {
+        let base = self.standing.base.as_ref().map(|(base, _)| base);
+        let base = base.filter(|base| !self.is_contradicted(base, unix_ms));
+        base.map_or(0, |base| base.number).max(self.standing.confirmed)
+    }
+
+    /// See [`ChainReader::is_abandoned`](super::ChainReader::is_abandoned).
+    pub(super) fn is_abandoned(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        self.headers.is_abandoned(header, unix_ms) || self.is_contradicted(header, unix_ms)
+    }
+
+    /// See [`ChainReader::may_read`](super::ChainReader::may_read).
+    pub(super) fn may_read(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        let is_vouched = self.has_root_source() || self.verdict(header) == Verdict::Vouched;
+        is_vouched
+            && header.number >= self.standing.confirmed
+            && !self.is_abandoned(header, unix_ms)
+    }
+
+    /// Whether `header` is shown to be of another chain, which need never reach its number. The loser
+    /// of two headers for one number is only abandoned, since the winner has that number too.
+    fn is_contradicted(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        if self.has_root_source() {
+            // A source that is syncing anew answers with old blocks of the same chain.
+            return self.headers.newest().is_some_and(|head| {
+                let is_current = self.headers.fresh_head(unix_ms).is_some()
+                    || head.timestamp_ms > header.timestamp_ms;
+                head.number < header.number && is_current
+            });
+        }
+        if header.is_from_root_source() {
+            return self.headers.newest().is_some();
+        }
+        match self.verdict(header) {
+            Verdict::Contradicted => true,
+            Verdict::Unknown if self.headers.has_epochs_out_of_order_with(header) => true,
+            _ => self.is_misnumbered(header, unix_ms),
+        }
+    }
+
+    /// Whether the chain goes on below `header`, at a time that no clocks within the limit explain.
+    /// That never costs a confirmed block, since an ancestor can be the one that is misdated.
+    fn is_misnumbered(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        self.headers.fresh_head(unix_ms).is_some_and(|head| {
+            (self.standing.confirmed..header.number).contains(&head.number)
+                && head.hash() != header.parent
+                && self.headers.freshness().are_far_apart(head, header)
+        })
+    }
+
+    /// Any header but the base has been verified under this network file, or else is a replayed one.
+    fn verdict(&self, header: &TrustedHeader) -> Verdict {
+        match &self.standing.base {
+            Some((base, verdict)) if base.hash() == header.hash() => *verdict,
+            _ if self.validators.follows_from_file(header) => Verdict::Vouched,
+            _ => Verdict::Unknown,
+        }
+    }
+
+    fn has_root_source(&self) -> bool {
+        self.headers.newest().is_some_and(|head| !head.is_signed())
+    }
+}

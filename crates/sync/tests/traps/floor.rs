@@ -1,0 +1,161 @@
+//! A node never goes back behind a block that it has confirmed, beside peers that have only older ones.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::B256;
+use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_store::Options;
+use larkspur_sync::Rejection;
+use larkspur_wire::{Encoding, Gossip, Request, Response};
+
+use crate::blocks::{left_behind, submit, submit_real};
+use crate::chain::Chain;
+use crate::joiner::{Joiner, options};
+
+/// Long enough for any heal here.
+const A_WHILE: Duration = Duration::from_secs(10);
+
+/// Connects a peer that is at block `number`, and knows of no later one.
+pub(crate) fn meet_peer_at(joiner: &mut Joiner, chain: &mut Chain, number: u64) {
+    let roots = Some(number..=number);
+    chain.window = number..=number;
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[number as usize].signed().clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots, blocks: None, state_bytes: None });
+    joiner.run_for(chain, A_WHILE, |_| true);
+}
+
+/// Gives the blocks from 1 on these times.
+fn date(chain: &mut Chain, times_ms: &[u64]) {
+    for (number, timestamp_ms) in (1..).zip(times_ms.iter().copied()) {
+        let parent = chain.headers[number - 1].hash();
+        chain.headers[number] =
+            chain.sign(Header { parent, timestamp_ms, ..*chain.headers[number] });
+    }
+}
+
+fn assert_keeps(joiner: &Joiner, header: &TrustedHeader) {
+    assert_eq!(joiner.store().head().as_ref(), Some(header));
+    assert!(joiner.synced_at().is_none_or(|synced| synced == *header));
+}
+
+#[test]
+fn a_node_that_has_just_restarted_refuses_a_stale_block_after_its_fresh_one() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[100_000, 0]);
+    joiner.unix_ms = 100_000;
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    joiner.crash();
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::ImpossibleTime));
+}
+
+#[test]
+fn a_confirmed_block_that_is_dated_before_its_parent_is_kept_when_only_that_is_fresh() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[105_000, 100_000, 109_000]);
+    joiner.unix_ms = 100_000;
+    (1..=2).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    joiner.unix_ms = 109_000;
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_keeps(&joiner, &chain.headers[2]);
+    assert_eq!(submit_real(&mut joiner, &chain, 3), Ok(()));
+}
+
+#[test]
+fn confirmed_blocks_are_kept_when_an_ancestor_from_the_future_becomes_fresh() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[900_000, 100_000, 100_000]);
+    joiner.unix_ms = 900_000;
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.unix_ms = 100_000;
+    (2..=3).for_each(|number| submit_real(&mut joiner, &chain, number).unwrap());
+    joiner.unix_ms = 900_000;
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_keeps(&joiner, &chain.headers[3]);
+}
+
+#[test]
+fn refusing_a_block_in_pieces_does_not_send_a_node_back_to_a_peer_that_is_behind() {
+    let (mut joiner, mut chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.options = Options { write_bytes: 5_000, ..options() };
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 0);
+    let wrong = chain.sign(Header { root: B256::repeat_byte(1), ..*chain.headers[2] });
+    assert_eq!(submit(&mut joiner, &chain, wrong), Err(Rejection::WrongRoot));
+    joiner.run_for(&chain, A_WHILE, |_| true);
+    assert_keeps(&joiner, &chain.headers[1]);
+}
+
+#[test]
+fn a_node_that_has_lost_its_handovers_keeps_the_blocks_after_them() {
+    let (mut joiner, mut chain) = left_behind();
+    Arc::make_mut(&mut joiner.config.network).trust_period = Some(Duration::from_secs(1_000));
+    joiner.crash();
+    let [first, heir] = [1, 2].map(|byte| SecretKey::from_secret_bytes([byte; 32]).unwrap());
+    let handover =
+        SignedHeader::sign_handover(*chain.headers[1], vec![address_of(&heir)], &[first]);
+    let after = handover.header.child(0, chain.headers[2].root, &chain.blocks[2]);
+    for signed in [handover, SignedHeader::sign(after, &[heir])] {
+        let header = joiner.engine.chain().validators().verify(signed, 0).unwrap();
+        submit(&mut joiner, &chain, header).unwrap();
+    }
+    // This keeps no history of validators.
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 0);
+    assert_eq!(joiner.store().head().map(|head| *head), Some(after));
+    assert_eq!(joiner.synced_at(), None);
+}
+
+#[test]
+fn a_confirmed_block_is_passed_on_after_a_restart() {
+    let (mut joiner, chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.crash();
+    joiner.connect_quietly(5);
+    joiner.turn(&chain, |_| false);
+    assert!(joiner.announced.contains(&(5, *chain.headers[1])));
+    let request = Request::GetBlocks { first: 1, count: 1, bytes: u64::MAX };
+    let block = (chain.headers[1].signed().clone(), chain.blocks[1].clone());
+    assert_eq!(
+        joiner.engine.chain().answer(&request),
+        Some(Response::blocks([block].into_iter(), 1, u64::MAX))
+    );
+}
+
+#[test]
+fn a_restarted_node_answers_once_a_peer_is_at_its_root_and_not_before() {
+    let chain = Chain::new();
+    let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    joiner.crash();
+    joiner.connect_quietly(5);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    assert!(joiner.announced.contains(&(5, **chain.head())));
+    assert_eq!(joiner.synced_at(), None);
+
+    joiner.gossip(5, &Gossip::Holding { roots: Some(0..=0), blocks: None, state_bytes: None });
+    joiner.turn(&chain, |_| true);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
+#[test]
+fn a_confirmed_block_whose_write_is_lost_to_damage_is_applied_again() {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.crash();
+    chain.blocks[1] = Block::default().encode();
+    let header = chain.sign(chain.headers[0].child(0, chain.headers[0].root, &chain.blocks[1]));
+    submit(&mut joiner, &chain, header.clone()).unwrap();
+    joiner.restart(|disk| {
+        let mut logs = disk.files();
+        logs.retain(|file| file.extension().is_some_and(|kind| kind == "log"));
+        disk.replace(logs.last().unwrap(), None);
+        disk.repair_store(options()).unwrap();
+        disk.open_store(options()).unwrap()
+    });
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.store().head(), Some(header));
+}
