@@ -15,5 +15,6 @@ intervals where there are no blocks, it passed 120 of 120. So these seeds find s
 **Left.** Of the first 600, two failed when they were added.
 
 - Seed 1000000000437 has no honest blocks, requests of 613 bytes, a round trip of 0.58 root intervals and a lag of two. Its heals end, but
-  those that were traced took seven intervals or more after that lag, so their roots were stale by then.
-- Seed 1000000000314 passes the bound on disk by 1%. It was not traced.
+  those that were traced took seven intervals or more after that lag, so their roots were stale by then. It fails with the honest peer alone too.
+- Seed 1000000000314 passes the bound on disk by 1%. Half of its folder is the file of blocks that wait for an earlier one, 197 kB
+  beside a slack of 142 kB. A real node fetches 8 MiB of blocks ahead, and has a slack of 128 MiB.
