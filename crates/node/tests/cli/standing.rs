@@ -1,5 +1,7 @@
 //! What commands and a start make of a store that is half healed, or is not this network's.
 
+use std::path::PathBuf;
+
 use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{Block, TrustedHeader};
 use larkspur_store::{Options, Store};
@@ -42,4 +44,24 @@ fn a_store_of_another_genesis_is_refused_and_left_alone_even_if_it_needs_a_repai
     let before = files(&place.path("data/state"));
     place.refuses(RUN, 1, &["another genesis"]);
     assert_eq!(files(&place.path("data/state")), before);
+}
+
+#[test]
+fn no_command_goes_by_an_earlier_block_when_damage_has_cost_a_confirmed_one() {
+    let (place, node) = network();
+    set_balance(&place, "data", KEPT, 10);
+    node.stop();
+    let node = place.start(RUN);
+    set_balance(&place, "data", KEPT, 20);
+    drop(node);
+    let state = place.path("data/state");
+    let is_log = |path: &PathBuf| path.extension() == Some("log".as_ref());
+    std::fs::remove_file(files(&state).into_keys().rfind(is_log).unwrap()).unwrap();
+    Store::repair(&state, Options::default(), || true).unwrap();
+
+    place.refuses("block changes.json --datadir data --key a.key", 1, &["block 2", "confirmed"]);
+    place.refuses("backup --datadir data --to copy", 1, &["block 2", "confirmed"]);
+    let node = place.start(RUN);
+    node.wait_until("block 2", |status| status["number"] == 2);
+    assert!(place.output("backup --datadir data --to copy").contains("block 2"));
 }

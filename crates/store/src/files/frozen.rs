@@ -41,7 +41,7 @@ impl Frozen {
         let _lock = folder.lock(true)?;
         let logs = folder.log_numbers()?.into_iter().map(Name::Log);
         let mut files = BTreeMap::new();
-        for name in logs.chain([Name::Mark, Name::Snapshot]) {
+        for name in logs.chain([Name::Mark, Name::Snapshot, Name::Submitted]) {
             if let Some(file) = folder.open(name)? {
                 files.insert(folder.path(name), file);
             }
@@ -52,6 +52,8 @@ impl Frozen {
     pub(crate) fn capture(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Self> {
         let folder = Folder::new(fs.clone(), dir);
         let mut logs: BTreeMap<u32, Arc<dyn File>> = BTreeMap::new();
+        // It comes first, so that it is never of a later block than the log has.
+        let submitted = folder.open(Name::Submitted)?;
         for _ in 0..TRIES {
             let Some((end, mark)) = find_end(&folder)? else { continue };
             let mut present = BTreeMap::new();
@@ -82,6 +84,9 @@ impl Frozen {
             }
             if let Some(snapshot) = snapshot {
                 files.insert(folder.path(Name::Snapshot), snapshot);
+            }
+            if let Some(submitted) = submitted {
+                files.insert(folder.path(Name::Submitted), submitted);
             }
             return Ok(Self { fs, dir: dir.into(), files, snapshot: folder.path(Name::Snapshot) });
         }

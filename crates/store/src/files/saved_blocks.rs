@@ -1,8 +1,7 @@
 //! Files for blocks: those that have been fetched and cannot be applied yet, and the newest that a
 //! validator handed in, which no peer may have.
 //!
-//! The store does not look into them, and they have no checksum: whoever reads one checks the blocks
-//! against their signatures again. The state depends on neither.
+//! Whoever reads one checks the blocks against their signatures again. The state depends on neither.
 
 use super::folder::{Folder, Name};
 use crate::{Error, Result};

@@ -7,7 +7,6 @@
 use larkspur_chain::{Block, TrustedHeader};
 
 use super::{Store, Written};
-use crate::files::Name;
 use crate::meta::{Meta, NextBlock};
 use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, plan_blocks};
 use crate::{Error, Result};
@@ -66,16 +65,6 @@ impl Store {
     /// Whether it has writes that only an opening can take back.
     pub fn must_reopen(&self) -> bool {
         self.writer.meta().on_trial
-    }
-
-    /// Durably keeps the encoded block that a validator has handed in, in place of the one before.
-    pub fn save_submitted(&self, bytes: &[u8]) -> Result<()> {
-        self.writer.shared().log.folder().save_blocks(Name::Submitted, Name::SubmittedDraft, bytes)
-    }
-
-    /// What [`Self::save_submitted`] was last given. It may have rotted, so check it.
-    pub fn submitted(&self) -> Result<Vec<u8>> {
-        self.writer.shared().log.folder().saved_blocks(Name::Submitted)
     }
 
     /// Durably writes what blocks say, in pieces if it is too large for one write. `finish` notes in the

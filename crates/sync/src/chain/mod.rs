@@ -67,8 +67,6 @@ pub(crate) struct Chain {
     claims: Claims,
     /// The newest block that the node has confirmed to a validator.
     confirmed: Option<(TrustedHeader, Bytes)>,
-    /// The headers that it has only from its own disk.
-    unheard: Vec<TrustedHeader>,
     /// The blocks that the store needs next: the one after its base, and the next to roll forward
     /// with.
     resumed_blocks: Vec<NextBlock>,
@@ -95,7 +93,6 @@ impl Chain {
             freshness,
             claims: Claims::default(),
             confirmed: None,
-            unheard: Vec::new(),
             resumed_blocks: Vec::new(),
             saved_blocks: Vec::new(),
             unannounced: Vec::new(),

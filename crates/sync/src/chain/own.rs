@@ -6,10 +6,9 @@
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{Header, TrustedHeader, Verdict};
-use larkspur_store::NextBlock;
+use larkspur_store::{NextBlock, Submitted};
 
 use super::Chain;
-use crate::jobs::SavedBlock;
 use crate::phase::Resume;
 
 impl Chain {
@@ -30,8 +29,9 @@ impl Chain {
         }
         // This also recovers a handover, if a crash came before the history of validators was saved.
         self.restore_own_headers();
-        if let Some(SavedBlock { signed, block }) = resume.submitted.as_deref().cloned()
-            && let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
+        if let Some(Submitted { header, block }) = resume.submitted.clone()
+            && let Ok(header) =
+                self.known.validators.verify(header.signed().clone(), self.known.unix_ms)
             && header.names_block(&block)
         {
             self.on_confirmed(header, block);
@@ -94,23 +94,32 @@ impl Chain {
                 && self.known.validators.signers(&header, self.known.unix_ms).is_ok()
             {
                 self.insert_block(header.clone(), block);
-                self.unheard.push(header);
+                self.known.standing.unheard.push(header);
+                self.reader.publish(self.known.clone());
             }
         }
     }
 
     /// The newest trusted header that somebody else has shown us.
     pub(crate) fn heard_head(&self) -> Option<&TrustedHeader> {
-        self.headers().window().rfind(|header| !self.unheard.contains(header))
+        self.known.heard_head()
     }
 
     /// Notes that a peer or a validator has `header`.
     pub(super) fn on_heard(&mut self, header: &Header) {
-        self.unheard.retain(|own| **own != *header);
+        self.count_as_heard(|own| own == header);
     }
 
     /// Notes that a peer's newest root has this number. A peer that has our header does not send it back.
     pub(crate) fn on_held_by_peer(&mut self, number: u64) {
-        self.unheard.retain(|own| own.number != number);
+        self.count_as_heard(|own| own.number == number);
+    }
+
+    fn count_as_heard(&mut self, is_heard: impl Fn(&Header) -> bool) {
+        let unheard = &mut self.known.standing.unheard;
+        if unheard.iter().any(|own| is_heard(own)) {
+            unheard.retain(|own| !is_heard(own));
+            self.reader.publish(self.known.clone());
+        }
     }
 }

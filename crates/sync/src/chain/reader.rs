@@ -60,8 +60,9 @@ impl ChainReader {
     /// A submitted block can be read a moment before the engine takes in its header. Until then the
     /// engine's head is older, or is a misdated header that the fresh one is about to displace.
     pub fn head_number(&self, synced: Option<&TrustedHeader>, unix_ms: u64) -> Option<u64> {
-        let headers = &self.snapshot.read().headers;
-        let head = if synced.is_some() { headers.fresh_head(unix_ms) } else { headers.newest() };
+        let known = self.snapshot.read();
+        let head =
+            if synced.is_some() { known.headers.fresh_head(unix_ms) } else { known.heard_head() };
         head.into_iter().chain(synced).map(|header| header.number).max()
     }
 

@@ -16,9 +16,16 @@ pub(super) struct Standing {
     pub base: Option<(TrustedHeader, Verdict)>,
     /// The number of the newest block that a validator has been told is durable here.
     pub confirmed: u64,
+    /// The headers that it has only from its own disk.
+    pub unheard: Vec<TrustedHeader>,
 }
 
 impl Snapshot {
+    /// The newest trusted header that somebody else has shown us.
+    pub(super) fn heard_head(&self) -> Option<&TrustedHeader> {
+        self.headers.window().rfind(|header| !self.standing.unheard.contains(header))
+    }
+
     /// The least number that the store may be taken to.
     pub(super) fn floor(&self, unix_ms: u64) -> u64 {
         let base = self.standing.base.as_ref().map(|(base, _)| base);

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{Block, TrustedHeader};
-use larkspur_store::{Error, NextBlock, Reader, Result, Store};
+use larkspur_store::{Error, NextBlock, Reader, Result, Store, Submitted};
 use larkspur_trie::{HealedSpan, Proven};
 
 use super::SavedBlock;
@@ -159,8 +159,7 @@ fn replay(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<
 fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     let outcome = try_block(&decode(std::slice::from_ref(&block)), &header, store)?;
     if store.base().as_ref() == Some(&header) {
-        let saved = SavedBlock { signed: header.signed().clone(), block };
-        match store.save_submitted(&alloy_rlp::encode(saved)) {
+        match store.save_submitted(&Submitted { header, block }) {
             // Its state is durable, so peers can still heal to it.
             Ok(()) | Err(Error::Full) => {}
             Err(error) => return Err(error),

@@ -2,7 +2,7 @@
 
 use alloy_primitives::B256;
 use larkspur_chain::TrustedHeader;
-use larkspur_store::{Debt, Gaps, Result, Store};
+use larkspur_store::{Debt, Gaps, Result, Store, Submitted};
 
 use crate::jobs::{Held, SavedBlock};
 
@@ -17,7 +17,7 @@ pub struct Resume {
     pub(super) debts: Vec<(B256, Debt)>,
     pub(super) stored_bytes: u64,
     pub(crate) saved_blocks: Vec<SavedBlock>,
-    pub(crate) submitted: Option<Box<SavedBlock>>,
+    pub(crate) submitted: Option<Submitted>,
 }
 
 impl Resume {
@@ -33,7 +33,7 @@ impl Resume {
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             stored_bytes: store.stored_bytes(),
             saved_blocks: alloy_rlp::decode_exact(saved_blocks).unwrap_or_default(),
-            submitted: alloy_rlp::decode_exact(store.submitted()?).ok(),
+            submitted: store.submitted()?,
         })
     }
 }

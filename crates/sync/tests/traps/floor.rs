@@ -135,7 +135,7 @@ fn a_restarted_node_answers_once_a_peer_is_at_its_root_and_not_before() {
     joiner.connect_quietly(5);
     joiner.run_for(&chain, Duration::from_secs(1), |_| true);
     assert!(joiner.announced.contains(&(5, **chain.head())));
-    assert_eq!(joiner.synced_at(), None);
+    assert_eq!((joiner.synced_at(), joiner.engine.chain().head_number(None, 0)), (None, None));
 
     joiner.gossip(5, &Gossip::Holding { roots: Some(0..=0), blocks: None, state_bytes: None });
     joiner.turn(&chain, |_| true);

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use larkspur::{DataDir, sync_name};
 use larkspur_store::Store;
 
-use crate::store::Source;
+use crate::store::{Source, ensure_has_confirmed};
 use crate::transactions;
 use crate::verify::audit;
 
@@ -28,6 +28,7 @@ pub(crate) fn main(args: &Args) -> Result<()> {
     let (state, name) = (DataDir::from(&args.to).state(), args.to.display());
     ensure!(!state.exists(), "{name} already has a store; name a new folder with --to");
     let head = args.source.with(|store| {
+        ensure_has_confirmed(store)?;
         let is_new = !args.to.exists();
         let copied = copy(store, &args.source.datadir(), &DataDir::from(&args.to));
         if copied.is_err() && is_new {

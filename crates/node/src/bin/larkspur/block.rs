@@ -15,7 +15,7 @@ use larkspur_chain::{MAX_BLOCK_BYTES, SignedHeader};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::store::Source;
+use crate::store::{Source, ensure_has_confirmed};
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -64,12 +64,16 @@ pub(crate) fn main(args: Args) -> Result<()> {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
         let is_restarted = network.as_ref().is_some_and(|it| it.epoch().handover == parent.hash());
-        ensure!(
-            is_restarted || !store.is_healing_over_base(),
-            "this node was healing toward a block after {}, so the validators have signed the next \
-             number already. Let it catch up, submit the blocks that it lacks, or restart the network",
-            parent.number
-        );
+        if !is_restarted {
+            ensure_has_confirmed(store)?;
+            ensure!(
+                !store.is_healing_over_base(),
+                "this node was healing toward a block after {}, so the validators have signed the \
+                 next number already. Let it catch up, submit the blocks that it lacks, or restart \
+                 the network",
+                parent.number
+            );
+        }
         let block = changes.to_block(&state)?;
         Ok((parent, store.prepare(std::slice::from_ref(&block))?.root(), block.encode()))
     })?;

@@ -7,7 +7,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use larkspur::DataDir;
 use larkspur_store::Store;
 use rustix::process::geteuid;
@@ -18,6 +18,15 @@ pub(crate) struct Source {
     /// The node's data folder
     #[arg(long, value_name = "DIR")]
     datadir: PathBuf,
+}
+
+/// Fails if the state is from before a block that the node has confirmed.
+pub(crate) fn ensure_has_confirmed(store: &Store) -> Result<()> {
+    let Some(number) = store.lost_block()? else { return Ok(()) };
+    bail!(
+        "damage has cost this node block {number}, which it had confirmed. Start the node, which \
+         applies that block again or fetches its state"
+    )
 }
 
 impl Source {

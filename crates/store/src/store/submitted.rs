@@ -1,0 +1,62 @@
+//! The newest block that a validator has handed in, which is kept beside the log.
+//!
+//! No peer may have it yet, so a restarted node passes it on from here. It also shows when damage has
+//! taken the store back behind a block that was confirmed.
+
+use alloy_primitives::Bytes;
+use alloy_rlp::{RlpDecodable, RlpEncodable};
+use larkspur_chain::TrustedHeader;
+
+use super::Store;
+use crate::Result;
+use crate::files::{Folder, Name};
+use crate::meta::digest;
+
+/// A block that has been confirmed to a validator.
+#[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
+pub struct Submitted {
+    /// Its header, as it was trusted under the network file of that time.
+    pub header: TrustedHeader,
+    /// The encoded block.
+    pub block: Bytes,
+}
+
+impl Store {
+    /// Durably keeps `submitted` in place of the one before.
+    pub fn save_submitted(&self, submitted: &Submitted) -> Result<()> {
+        let mut bytes = alloy_rlp::encode(submitted);
+        bytes.extend(digest(&bytes).to_le_bytes());
+        self.folder().save_blocks(Name::Submitted, Name::SubmittedDraft, &bytes)
+    }
+
+    /// What [`Self::save_submitted`] was last given, unless that has rotted or has been given up.
+    pub fn submitted(&self) -> Result<Option<Submitted>> {
+        let bytes = self.folder().saved_blocks(Name::Submitted)?;
+        let Some((body, sum)) = bytes.split_last_chunk() else { return Ok(None) };
+        if digest(body).to_le_bytes() != *sum {
+            return Ok(None);
+        }
+        Ok(alloy_rlp::decode_exact(body).ok())
+    }
+
+    /// The number of a confirmed block that is later than the base, as only damage can bring about.
+    pub fn lost_block(&self) -> Result<Option<u64>> {
+        let number = self.submitted()?.map(|submitted| submitted.header.number);
+        Ok(number.filter(|number| self.base().is_some_and(|base| base.number < *number)))
+    }
+
+    /// Gives the block up if `header` is to replace the base, and not to follow it.
+    pub(super) fn forget_submitted_if_replaced(&self, header: &TrustedHeader) -> Result<()> {
+        let is_replaced =
+            |base: TrustedHeader| header.number <= base.number && header.hash() != base.hash();
+        if self.base().is_some_and(is_replaced) && self.folder().open(Name::Submitted)?.is_some() {
+            self.folder().remove(Name::Submitted)?;
+            self.folder().sync()?;
+        }
+        Ok(())
+    }
+
+    fn folder(&self) -> &Folder {
+        self.writer.shared().log.folder()
+    }
+}
