@@ -92,7 +92,7 @@ impl Meter {
 mod tests {
     use std::time::Duration;
 
-    use tokio::time::{Instant, sleep};
+    use tokio::time::{Instant, sleep, timeout};
 
     use super::*;
 
@@ -141,6 +141,15 @@ mod tests {
         assert_eq!(seconds_for(meter(&cap, 0, 1), 8, 500).await, 0.0);
         let cap = Cap::new(Some(RATE as u64));
         assert_eq!(seconds_for(meter(&cap, 0, 1), 10_000, 500).await.round(), 5.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_that_end_while_they_wait_leave_no_debt_to_others() {
+        let cap = Cap::new(Some(RATE as u64));
+        for _ in 0..10_000 {
+            timeout(Duration::from_millis(1), meter(&cap, 0, 1).pay(RATE)).await.unwrap_err();
+        }
+        assert!(seconds_for(meter(&cap, 1, 1), 1, CREDIT_BYTES).await < 0.1);
     }
 
     #[test]

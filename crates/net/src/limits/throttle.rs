@@ -45,16 +45,30 @@ impl Throttle {
     /// Pays for `bytes` that have been moved, by waiting.
     pub(crate) async fn pay(&self, bytes: usize) {
         let Some(rate) = self.rate() else { return };
-        let now = Instant::now();
+        let (now, cost) = (Instant::now(), Duration::from_secs_f64(bytes as f64 / rate as f64));
         let paid_until = {
             let mut paid_until = self.paid_until.lock();
-            *paid_until =
-                (*paid_until).max(now) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            *paid_until = (*paid_until).max(now) + cost;
             *paid_until
         };
         if paid_until > now + BURST {
+            let refund = Refund { throttle: self, cost };
             sleep_until(paid_until - BURST).await;
+            std::mem::forget(refund);
         }
+    }
+}
+
+/// Gives back the time of a connection that ends while it waits. Otherwise connections that come and go
+/// could run up a debt without limit, and those who stay would have to wait it off.
+struct Refund<'a> {
+    throttle: &'a Throttle,
+    cost: Duration,
+}
+
+impl Drop for Refund<'_> {
+    fn drop(&mut self) {
+        *self.throttle.paid_until.lock() -= self.cost;
     }
 }
 
