@@ -10,6 +10,7 @@ use std::time::Duration;
 use larkspur_wire::Subnet;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use crate::bind;
 use crate::discv5::{Asker, Request, Response};
@@ -20,6 +21,10 @@ pub(super) const PROTOCOL: &[u8] = b"lark-dial-back";
 
 /// Two round trips, and short enough for the answer to arrive before the request times out.
 const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An attempt keeps its place for at least this long. Each costs a handshake, and a port that the kernel
+/// holds for a minute, so a near asker could otherwise take a core and all our ports.
+const MIN_DURATION: Duration = Duration::from_millis(250);
 
 /// Attempts that run at once.
 const MAX_ATTEMPTS: usize = 16;
@@ -63,11 +68,13 @@ impl Responder {
         self.subnets.push(subnet);
         let (listen, asker) = (self.listen, asker.clone());
         self.attempts.spawn(async move {
+            let earliest_end = Instant::now() + MIN_DURATION;
             let connected = contact.addr.ip() == sender
                 && matches!(
                     tokio::time::timeout(TIMEOUT, shake_hands(listen, contact)).await,
                     Ok(Ok(()))
                 );
+            sleep_until(earliest_end).await;
             (asker, connected)
         });
         true

@@ -230,3 +230,16 @@ fn two_nodes_of_one_subnet_that_ask_together_are_both_dialled_back() {
     let tried_in_vain = Response::Talk(alloy_rlp::encode(false).into());
     assert_eq!(response, Some(Message::Response(id, tried_in_vain)));
 }
+
+#[test]
+fn one_host_cannot_have_itself_dialled_back_as_fast_as_it_asks() {
+    let node = Node::start(Config { needs_peers: false, ..config() });
+    let mut stranger = Stranger::new(&node, 1);
+    // Nothing listens there, so each attempt fails at once.
+    let closed = SocketAddr::new(loopback(1).ip(), 1);
+    let url = Contact::new(stranger.key.public_key(), closed).to_string();
+    let request = Request::Talk { protocol: "lark-dial-back".into(), body: url.into() };
+    let start = Instant::now();
+    (0..4).for_each(|_| _ = stranger.ask(request.clone()));
+    assert!(start.elapsed() >= Duration::from_secs(1));
+}
