@@ -335,6 +335,7 @@ pub(super) mod tests {
         for source in [Source::Owner(sender), Source::Relayed(sender), Source::Saved] {
             let record = signed(&["10.0.0.1:7", "[2001:db8::1]:7"], None);
             assert_eq!(used(&record, source), [ipv6.clone(), ipv6.clone()]);
+            assert_eq!(Node::new(record, source, Families::Both).udp.len(), 1);
         }
         for source in [Source::Owner(PUBLIC), Source::Relayed(PUBLIC), Source::Saved] {
             let record = signed(&["192.0.2.1:7", "[::1]:7"], None);
