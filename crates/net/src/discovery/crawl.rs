@@ -31,6 +31,10 @@ use crate::order::{FIRST_FEW, SubnetOrder};
 /// A node is forgotten when it has failed to answer this many times in a row.
 const MAX_FAILURES: u32 = 3;
 
+/// A node that has answered nothing for this long is asked whether it is still there. Random queries
+/// would take days to go through a list that a gang has filled and left.
+const CHECK_INTERVAL: Duration = Duration::from_secs(600);
+
 /// One random query in this many goes to a bootnode, so that nodes which list only each other cannot
 /// become all that we know.
 const BOOTNODE_TURN: u32 = 3;
@@ -64,6 +68,8 @@ struct Entry {
     is_queried: bool,
     failures: u32,
     last_failure: Option<Duration>,
+    /// Set by the first look for due checks after it was inserted, or has answered.
+    next_check: Option<Duration>,
 }
 
 pub(super) struct Crawl {
@@ -142,6 +148,7 @@ impl Crawl {
                 is_queried: false,
                 failures: 0,
                 last_failure: None,
+                next_check: None,
             },
         );
         true
@@ -159,7 +166,23 @@ impl Crawl {
     }
 
     pub(super) fn on_answer(&mut self, id: NodeId) {
-        self.entries.entry(id).and_modify(|entry| entry.failures = 0);
+        self.entries.entry(id).and_modify(|entry| (entry.failures, entry.next_check) = (0, None));
+    }
+
+    /// At most `limit` silent nodes that are to be asked now: those that have been due for longest.
+    pub(super) fn take_due_checks(&mut self, now: Duration, limit: usize) -> Vec<Queryable> {
+        let mut due = Vec::new();
+        for entry in self.entries.values_mut() {
+            if *entry.next_check.get_or_insert(now + CHECK_INTERVAL) <= now {
+                due.push(entry);
+            }
+        }
+        due.sort_by_key(|entry| entry.next_check);
+        let take = |entry: &mut Entry| {
+            entry.next_check = Some(now + CHECK_INTERVAL);
+            entry.node.clone()
+        };
+        due.into_iter().take(limit).map(take).collect()
     }
 
     /// Takes note of a request that got no answer, and says whether the node counts as dead.
@@ -347,6 +370,28 @@ mod tests {
         crawl.insert(node.clone());
         assert!((0..10).all(|_| !crawl.on_timeout(Duration::ZERO, node.id())));
         assert!((1..MAX_FAILURES).any(|n| crawl.on_timeout(n * REQUEST_TIMEOUT, node.id())));
+    }
+
+    #[test]
+    fn nodes_that_have_left_are_no_longer_named_and_then_forgotten_without_any_query() {
+        let (mut crawl, honest) =
+            (Crawl::new(NodeId::random(), SubnetOrder(0), HashSet::new()), node_at("10.0.0.1"));
+        crawl.insert(honest.clone());
+        (1..=200).for_each(|subnet| _ = crawl.insert(node_at(&format!("10.0.{subnet}.1"))));
+        let mut run = |minutes: Range<u64>| {
+            for now in (60 * minutes.start..60 * minutes.end).map(Duration::from_secs) {
+                for node in crawl.take_due_checks(now, 1) {
+                    if node.id() == honest.id() {
+                        crawl.on_answer(node.id());
+                    } else {
+                        crawl.on_timeout(now, node.id());
+                    }
+                }
+            }
+            (crawl.live_nodes().count(), crawl.nodes().count())
+        };
+        assert_eq!(run(0..15), (1, 201));
+        assert_eq!(run(15..35), (1, 1));
     }
 
     #[test]

@@ -33,6 +33,9 @@ const MAX_REQUESTS: usize = 64;
 /// Lost nodes seldom answer, so their pings must leave most of those places to others.
 const LOST_PINGS_PER_TICK: usize = 2;
 
+/// The same for nodes in the crawl's list that have long been silent.
+const CHECKS_PER_TICK: usize = 2;
+
 /// After this much work, the connections that share our thread have a turn.
 const TURN: Duration = Duration::from_millis(2);
 
@@ -204,6 +207,9 @@ impl Service {
         for node in due {
             let ping = Request::Ping(self.local.snapshot().record.seq());
             self.protocol.request(now, node.target(), ping, Purpose::Ping(node));
+        }
+        for node in self.crawl.take_due_checks(now, CHECKS_PER_TICK) {
+            self.send_query(Query { node, requests: vec![vec![0]], sample: None });
         }
         if let Some((witness, us)) =
             self.local.take_dial_back(now, || self.table.random_larkspur_node())
