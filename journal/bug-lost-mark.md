@@ -31,4 +31,4 @@ The format changes. A sync makes two small writes to the mark where it made one,
 - `a_mark_that_a_power_cut_has_torn_still_vouches_for_every_block_that_was_confirmed`
 - `a_store_in_use_is_backed_up_while_its_mark_is_damaged_and_its_disk_is_full`
 - `a_mark_that_is_damaged_while_the_store_is_open_is_replaced`
-- The simulator has lost its two excuses for a damaged mark.
+- The simulator has lost its two excuses for a damaged mark. Damage to the mark or the snapshot alone no longer lets a node go back there.

@@ -5,9 +5,11 @@ use std::path::Path;
 
 use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::{AccountChange, Block};
-use larkspur_simfs::{SimFs, StoreFile};
+use larkspur_simfs::{Holds, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Result, Store};
+use larkspur_trie::Tree;
 
+use crate::crashes::is_log;
 use crate::harms::leaves;
 use crate::layout::{self, change, commit, commit_block, follow_until_cleaned, key, with_code};
 use crate::world;
@@ -113,7 +115,8 @@ fn a_file_of_a_twin_that_differs_only_in_its_code_is_not_replayed() {
 /// It has our hash and our base's, so it reads right. But replay goes by the place that it names.
 #[test]
 fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_moved() {
-    let (disk, path) = (SimFs::default(), Path::new("/state/00000002.log"));
+    const DELTA: u8 = 2;
+    let disk = SimFs::default();
     let open = || disk.open_store(layout::options()).unwrap();
     commit(
         &mut open(),
@@ -124,17 +127,20 @@ fn a_delta_of_a_twin_whose_base_lay_elsewhere_is_found_again_after_it_has_been_m
     );
     let mut store = open();
     commit(&mut store, [change(key(1), [key(0)], &[9])]);
+    let path = &disk.files().into_iter().rfind(|path| is_log(path)).unwrap();
     commit(&mut store, [change(key(3), (0..10_000).map(key), &[3; 32])]);
     store.close().unwrap();
     let mut file = StoreFile::read(&disk, path);
+    let delta = file.records.iter_mut().find(|record| record.payload[0] == DELTA).unwrap();
+    assert!(matches!(delta.holds(), Holds::Leaves(Tree::Storage(_), _)));
     // The location follows the kind, the tree, the path and the hash.
-    file.records[0].payload[1 + 33 + 1 + 33] ^= 1;
+    delta.payload[1 + 33 + 1 + 33] ^= 1;
     file.write(&disk, path);
     crate::snapshots::rebuilt(&disk, &layout::options()).audit(|_| {}).unwrap();
 
     let mut store = open();
     commit(&mut store, [AccountChange { key: key(3), ..AccountChange::default() }]);
-    follow_until_cleaned(&mut store, &disk, "/state/00000002.log");
+    follow_until_cleaned(&mut store, &disk, path.to_str().unwrap());
     drop(store);
     open().audit(|_| {}).unwrap();
 }

@@ -61,18 +61,23 @@ pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) ->
 }
 
 /// Harms one file: mostly by a flipped byte, and now and then by cutting it short or removing it.
-pub(super) fn rot(disk: &SimFs, rng: &mut SeededRng) {
+/// Returns which file.
+pub(super) fn rot(disk: &SimFs, rng: &mut SeededRng) -> Option<PathBuf> {
     let mut files = [files_in(disk, SimFs::STORE), files_in(disk, VALIDATORS)].concat();
     files.retain(|path| !path.ends_with("reserve") && !disk.read(path).is_empty());
-    let Some(path) = files.choose(rng) else { return };
+    let path = files.choose(rng)?;
     let mut bytes = disk.read(path);
     let at = rng.random_range(0..bytes.len());
     match rng.random_range(0..8) {
-        0 => return disk.replace(path, None),
+        0 => {
+            disk.replace(path, None);
+            return Some(path.clone());
+        }
         1 => bytes.truncate(at),
         _ => bytes[at] ^= rng.random_range(1..=u8::MAX),
     }
     disk.replace(path, Some(bytes));
+    Some(path.clone())
 }
 
 /// Makes some bytes of one file of the store unreadable, and returns which file.

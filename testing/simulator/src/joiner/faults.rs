@@ -1,5 +1,6 @@
 //! What is wrong with a joiner's machine, and until when.
 
+use std::path::Path;
 use std::time::Duration;
 
 use larkspur_simfs::Survives;
@@ -27,6 +28,8 @@ pub(super) struct ActiveFaults {
     /// One may lie in a record that only the next opening reads, so this is never taken back.
     has_bad_sectors: bool,
     rot: Rot,
+    /// Whether damage has ever struck another file than the mark and the snapshot.
+    has_harmed_data: bool,
 }
 
 /// Whether a disk may have rotten records, and by when a node must have found them.
@@ -78,6 +81,15 @@ impl ActiveFaults {
     /// Whether all of its disk can be read, and is as it was written.
     pub(super) fn is_sound(&self) -> bool {
         self.rot == Rot::None && !self.has_bad_sectors
+    }
+
+    pub(super) fn on_harmed(&mut self, file: &Path) {
+        self.has_harmed_data |= !file.ends_with("mark") && !file.ends_with("index");
+    }
+
+    /// Whether damage may cost it a root that it has held. That to the mark or the snapshot may not.
+    pub(super) fn may_lose_roots(&self) -> bool {
+        self.has_harmed_data && !self.is_sound()
     }
 
     /// What its wall clock shows.

@@ -333,7 +333,10 @@ impl Joiner {
         if let Some(repair) = process.take_repair() {
             env.time.trace(format_args!("joiner {} is repaired: {repair}", self.index));
             env.time.count("repairs", 1);
-            self.watch.on_repaired(&repair, had_rot)?;
+            Watch::on_repaired(&repair, had_rot)?;
+            if self.active_faults.may_lose_roots() {
+                self.watch.on_data_destroyed();
+            }
             if had_rot {
                 self.refetch.on_data_destroyed();
             }
@@ -403,6 +406,7 @@ impl Joiner {
                     disk: &self.disk,
                     known: process.engine().chain(),
                     is_sound,
+                    may_lose_roots: self.active_faults.may_lose_roots(),
                     synced,
                 },
                 env,
@@ -462,6 +466,9 @@ impl Joiner {
             Kind::ReadErrors(first, count) => self.disk.fail_reads(first..first + count),
             Kind::BadSector => {
                 let file = disk::break_sector(&self.disk, env.time.rng());
+                if let Some(file) = &file {
+                    self.active_faults.on_harmed(file);
+                }
                 // The loss of any other file shows in a repair.
                 if file.is_some_and(|it| it.ends_with("blocks")) {
                     self.refetch.on_data_destroyed();
@@ -538,10 +545,16 @@ impl Joiner {
 
     fn add_rot(&mut self, rot: Rot, env: &mut Env<'_>) {
         for _ in 0..env.time.rng().random_range(1..6) {
-            disk::rot(&self.disk, env.time.rng());
+            if let Some(file) = disk::rot(&self.disk, env.time.rng()) {
+                self.active_faults.on_harmed(&file);
+            }
         }
         self.active_faults.set_rot(rot.max(self.active_faults.rot()));
-        self.on_data_destroyed();
+        self.operator.on_data_destroyed();
+        self.refetch.on_data_destroyed();
+        if self.active_faults.may_lose_roots() {
+            self.watch.on_data_destroyed();
+        }
     }
 
     fn on_data_destroyed(&mut self) {

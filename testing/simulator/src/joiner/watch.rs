@@ -27,6 +27,8 @@ pub(super) struct Subject<'a> {
     pub(super) known: &'a ChainReader,
     /// Whether its disk has no rot, so that all of it can be read.
     pub(super) is_sound: bool,
+    /// Whether such rot may cost it a root that it has held.
+    pub(super) may_lose_roots: bool,
     /// The root at which it says that it is synced.
     pub(super) synced: Option<TrustedHeader>,
 }
@@ -51,10 +53,7 @@ impl Watch {
     }
 
     /// Promise 3: only rot costs data that was durable.
-    pub(super) fn on_repaired(&mut self, repair: &Repair, had_rot: bool) -> Verdict {
-        if had_rot {
-            self.on_data_destroyed();
-        }
+    pub(super) fn on_repaired(repair: &Repair, had_rot: bool) -> Verdict {
         promise(3, had_rot || repair.lost_bytes == 0, || {
             format!("a repair of a sound disk {repair}")
         })
@@ -65,7 +64,7 @@ impl Watch {
         (self.durable_bytes, self.undurable_since) = (store.stored_bytes(), None);
         self.latest = store.reader().latest().map(|(header, _)| header);
         self.was_complete = store.head().is_some();
-        if !is_sound || env.setup.timed.is_some() {
+        if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
         }
         // From a header that another has replaced, a node may go back on purpose.
@@ -77,6 +76,9 @@ impl Watch {
             promise(3, is_kept, || {
                 format!("it is back from {} at {:?}", name(confirmed), base.as_ref().map(name))
             })?;
+        }
+        if !is_sound {
+            return Ok(());
         }
         promises::is_consistent(store, env.chain)?;
         match &self.latest {
@@ -149,7 +151,7 @@ impl Watch {
             "roots reached by ranges and healing"
         };
         env.time.count(way, 1);
-        self.confirmed = is_sound.then(|| header.clone());
+        self.confirmed = (!it.may_lose_roots).then(|| header.clone());
         promises::is_real(&header, env.chain)?;
         // A full check takes longer than all else, so most roots get one only by chance.
         let odds = if was_complete { 16 } else { 4 };
