@@ -16,7 +16,7 @@ sends one a minute.
 ## Fix
 
 A node in the list that has answered nothing for ten minutes is asked for its record. One failure takes it out of the samples, and three out of the list.
-Two are asked at each tick, so a full list takes from 2 to 17 minutes more.
+Two are asked at each tick, so a full list takes from 2 to 17 minutes more. Twelve minutes after the same attack, the samples named the three servers and no other.
 
 Letting a node's standing expire without asking would cost no packets. But samples would then hold little more than the routing table, and [they are there to reach further](first-subnets.md).
 
