@@ -240,9 +240,6 @@ impl Engine {
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
-                    if let Some(roots) = &roots {
-                        self.chain.on_held_by_peer(*roots.end());
-                    }
                     self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
                     self.on_offers_changed();
                 }

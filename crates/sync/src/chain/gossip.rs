@@ -166,8 +166,13 @@ impl Announcer {
 
     /// Notes that `peer` has the header `number`, and so need not be sent those up to it. That holds
     /// only as far as our own newest: we may have refused what it sent, and it may need better.
+    ///
+    /// A peer that serves no roots is sent the header all the same. It may have just restarted with the
+    /// newest root of all, and serves that only once it has heard of a fresh one from somebody else.
     pub(crate) fn on_header(&mut self, peer: PeerId, number: Option<u64>, headers: &Headers) {
-        if let Some(listener) = self.listeners.get_mut(&peer) {
+        if let Some(listener) = self.listeners.get_mut(&peer)
+            && listener.theirs.roots.is_some()
+        {
             let shared = number.min(headers.newest().map(|newest| newest.number));
             listener.newest_header = listener.newest_header.max(shared);
         }

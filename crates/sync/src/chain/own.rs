@@ -107,18 +107,9 @@ impl Chain {
 
     /// Notes that a peer or a validator has `header`.
     pub(super) fn on_heard(&mut self, header: &Header) {
-        self.count_as_heard(|own| own == header);
-    }
-
-    /// Notes that a peer's newest root has this number. A peer that has our header does not send it back.
-    pub(crate) fn on_held_by_peer(&mut self, number: u64) {
-        self.count_as_heard(|own| own.number == number);
-    }
-
-    fn count_as_heard(&mut self, is_heard: impl Fn(&Header) -> bool) {
         let unheard = &mut self.known.standing.unheard;
-        if unheard.iter().any(|own| is_heard(own)) {
-            unheard.retain(|own| !is_heard(own));
+        if unheard.iter().any(|own| **own == *header) {
+            unheard.retain(|own| **own != *header);
             self.reader.publish(self.known.clone());
         }
     }

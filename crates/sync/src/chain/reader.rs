@@ -214,15 +214,19 @@ mod tests {
     }
 
     #[test]
-    fn a_header_of_validators_whom_the_file_rules_out_is_abandoned_unless_it_is_below_the_head() {
+    fn a_header_of_validators_who_do_not_follow_from_the_file_is_never_read() {
         let chain = chain();
         let reader = reader(&chain[..4]);
         assert!(chain.iter().all(|header| !reader.is_abandoned(header, 0)));
-        for (number, is_abandoned) in [(2, false), (3, true), (4, true)] {
+        for number in [2, 3] {
             let header = Header { number, epoch: 1, ..Header::default() };
             let ruled_out = TrustedHeader::vouched(header, header.hash());
-            assert_eq!(reader.is_abandoned(&ruled_out, 0), is_abandoned, "{number}");
+            assert!(reader.is_abandoned(&ruled_out, 0), "{number}");
         }
+        // Above the head a later epoch may be one that is not known yet. It is kept, and is not read.
+        let header = Header { number: 4, epoch: 1, ..Header::default() };
+        let unknown = TrustedHeader::vouched(header, header.hash());
+        assert!(!reader.is_abandoned(&unknown, 0) && !reader.may_read(&unknown, 0));
     }
 
     #[test]

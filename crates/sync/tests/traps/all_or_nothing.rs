@@ -97,7 +97,9 @@ fn after_a_kill_at_any_point_of_the_pieces_another_block_for_that_number_is_conf
 
 #[test]
 fn a_block_in_pieces_is_declared_by_the_time_that_it_is_confirmed() {
-    let (mut joiner, chain) = with_little_memory();
+    let (mut joiner, chain) = left_behind();
+    joiner.options.write_bytes = 5_000;
+    joiner.crash();
     let submitted = Submission::new(chain.headers[1].clone(), chain.blocks[1].clone());
     let (submission, answer) = submitted.unwrap();
     joiner.handle(Event::Submitted(submission));

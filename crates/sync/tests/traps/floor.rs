@@ -127,7 +127,7 @@ fn a_confirmed_block_is_passed_on_after_a_restart() {
 }
 
 #[test]
-fn a_restarted_node_answers_once_a_peer_is_at_its_root_and_not_before() {
+fn a_restarted_node_answers_once_a_peer_has_sent_its_header_back_and_not_before() {
     let chain = Chain::new();
     let mut joiner = Joiner::synced(&chain, Encoding::Packed);
     [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
@@ -137,7 +137,7 @@ fn a_restarted_node_answers_once_a_peer_is_at_its_root_and_not_before() {
     assert!(joiner.announced.contains(&(5, **chain.head())));
     assert_eq!((joiner.synced_at(), joiner.engine.chain().head_number(None, 0)), (None, None));
 
-    joiner.gossip(5, &Gossip::Holding { roots: Some(0..=0), blocks: None, state_bytes: None });
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
     joiner.turn(&chain, |_| true);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
@@ -158,4 +158,18 @@ fn a_confirmed_block_whose_write_is_lost_to_damage_is_applied_again() {
     });
     joiner.turn(&chain, |_| false);
     assert_eq!(joiner.store().head(), Some(header));
+}
+
+#[test]
+fn a_header_from_a_peer_that_serves_nothing_is_sent_back_to_it() {
+    for has_been_greeted in [false, true] {
+        let (mut joiner, chain) = left_behind();
+        joiner.connect_quietly(5);
+        if has_been_greeted {
+            joiner.turn(&chain, |_| false);
+        }
+        joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+        joiner.run_for(&chain, Duration::from_secs(2), |_| false);
+        assert!(joiner.announced.contains(&(5, **chain.head())));
+    }
 }

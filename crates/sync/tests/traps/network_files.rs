@@ -17,6 +17,7 @@ fn new_key() -> SecretKey {
 
 fn start_under(joiner: &mut Joiner, network: &Network) {
     joiner.config.network = Arc::new(network.clone());
+    joiner.announced.clear();
     joiner.crash();
 }
 
