@@ -21,7 +21,7 @@ might choose.
 ## Fix
 
 `DataDir` looks at a folder before anything is written to it. It refuses a `state` that is not a store's, and a `peers.txt`
-or `pace.json` in a folder that no node has used. An empty store is discarded only if it is a real folder with nothing but a
+or `pace.json` in a folder that no node has used, and there a `validators.rlp` that is not a sound one of ours. An empty store is discarded only if it is a real folder with nothing but a
 node's files in it. All drafts end in `.larkspur-draft`, and that of `--to` has a new random name. A backup refuses a target
 that has a node's `validators.rlp`.
 `init` takes back a table that it could not write whole.

@@ -15,7 +15,7 @@ use larkspur_trie::EMPTY_ROOT;
 use secp256k1::SecretKey;
 use tracing::warn;
 
-use crate::supervisor::MARKERS;
+use crate::supervisor::{MARKERS, two_copies};
 
 /// Ends the name of whatever is not finished yet. What a crash has left under such a name is removed
 /// unseen, so it must be one that no operator would choose.
@@ -130,6 +130,14 @@ impl DataDir {
         }
         if let Some(file) = [self.peers(), self.pace()].into_iter().find(|file| file.exists()) {
             return Err(DataDirError::InTheWay(file));
+        }
+        // A sound one may have been copied here, and a backup that was killed may leave half of one.
+        let validators = self.validators();
+        if validators.exists()
+            && !self.state_draft().exists()
+            && two_copies::read(&OsFileSystem, &validators).is_err()
+        {
+            return Err(DataDirError::InTheWay(validators));
         }
         make_folder_durably(&self.0).map_err(|error| DataDirError::Io(self.0.clone(), error))
     }

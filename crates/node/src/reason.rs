@@ -36,6 +36,8 @@ pub enum Reason {
     /// New roots keep arriving, and even the promptest was this late by our clock. A clock that is
     /// ahead and a steady delay look just the same, so neither is blamed.
     LateRoots(Duration),
+    /// Roots come as promptly as ever, and our clock has been set this far ahead of them.
+    ClockAhead(Duration),
     /// The newest root is dated this far in the future, which no delay can explain.
     ClockBehind(Duration),
     /// The newest validators that the node knows of have not been trusted for this long.
@@ -84,7 +86,7 @@ impl Reason {
             Self::UnsuitablePeers(_) => "unsuitable_peers",
             Self::HeadersRejected(_) => "headers_rejected",
             Self::NoFreshRoot { .. } | Self::LateRoots(_) => "no_fresh_root",
-            Self::ClockBehind(_) => "clock_off",
+            Self::ClockAhead(_) | Self::ClockBehind(_) => "clock_off",
             Self::TrustExpired(_) | Self::NoTrustPeriod => "trust_expired",
             Self::Equivocation(_) => "equivocation",
             Self::UnknownValidators(_) => "unknown_validators",
@@ -149,7 +151,9 @@ impl Reason {
                 "Check this machine's clock: timedatectl set-ntp true. If that is right, this \
                  machine, its link or its peers are overloaded."
             }
-            Self::ClockBehind(_) => "Set this machine's clock: timedatectl set-ntp true.",
+            Self::ClockAhead(_) | Self::ClockBehind(_) => {
+                "Set this machine's clock: timedatectl set-ntp true."
+            }
             Self::TrustExpired(_) | Self::NoTrustPeriod => {
                 "Replace the network file with a current one from someone whom you trust; the node \
                  takes it by itself. Any synced node writes one: larkspur network current."
@@ -217,6 +221,9 @@ impl fmt::Display for Reason {
                  network's",
                 units::time(*by)
             ),
+            Self::ClockAhead(by) => {
+                write!(f, "the clock is about {} ahead of the network's", units::time(*by))
+            }
             Self::ClockBehind(by) => {
                 write!(f, "the clock is about {} behind the network's", units::time(*by))
             }

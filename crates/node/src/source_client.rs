@@ -20,6 +20,8 @@ pub(crate) enum SourceError {
     Malformed(&'static str),
     #[error("answers {0} with more than a node passes on")]
     TooLarge(&'static str),
+    #[error("does not have block {0}")]
+    Lacks(u64),
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

@@ -4,7 +4,8 @@
 //! peer. Delay only ever makes a header later, so the header that was least late is the best
 //! evidence of the clock. The clock is suspected only if even that one was late, and if new headers
 //! have kept arriving for some time without improving on it, which rules out a queue of delayed
-//! ones. It is never more than a suspicion: headers that are all delayed alike look the same.
+//! ones. That is only a suspicion: headers that are all delayed alike look the same. It is proof if
+//! headers once came in time, and by the monotonic clock still come as promptly: the wall clock was set.
 
 use std::time::Duration;
 
@@ -34,6 +35,9 @@ struct Evidence {
     head_at: i64,
     /// The least that a header's arrival has exceeded its timestamp by, allowing for drift.
     least_lag: i64,
+    /// That excess for the newest header, and for the last that was in time by the wall clock.
+    lag: i64,
+    prompt_lag: Option<i64>,
     /// An estimate of the clock's error, and since when it has held.
     steady_error: i64,
     steady_since: i64,
@@ -55,7 +59,17 @@ impl ClockCheck {
         let least_lag = old.map_or(lag, |old| {
             lag.min(old.least_lag.saturating_add((head_at - old.head_at) / DRIFT_PARTS))
         });
-        let mut new = Evidence { head, head_at, least_lag, steady_error: 0, steady_since: head_at };
+        let is_prompt = now.unix_ms.abs_diff(head) <= self.root_interval.unsigned_abs();
+        let prompt_lag = if is_prompt { Some(lag) } else { old.and_then(|old| old.prompt_lag) };
+        let mut new = Evidence {
+            head,
+            head_at,
+            least_lag,
+            lag,
+            prompt_lag,
+            steady_error: 0,
+            steady_since: head_at,
+        };
         new.steady_error = new.error(now);
         if let Some(old) = old.filter(|old| self.still_holds(old, now, new.error(now))) {
             new.steady_error = old.steady_error;
@@ -75,6 +89,15 @@ impl ClockCheck {
             return None;
         }
         u64::try_from(error).ok().map(Duration::from_millis)
+    }
+
+    /// Whether the clock has been set ahead since headers last came in time. Delay alone cannot
+    /// make one over two root intervals late that is at most one later than a prompt one was.
+    pub(super) fn was_set_ahead(&self, now: Now) -> bool {
+        let Some(evidence) = self.evidence else { return false };
+        let is_as_prompt = |lag| evidence.lag.abs_diff(lag) <= self.root_interval.unsigned_abs();
+        evidence.prompt_lag.is_some_and(is_as_prompt)
+            && evidence.error(now) > 2 * self.root_interval
     }
 
     fn still_holds(&self, evidence: &Evidence, now: Now, error: i64) -> bool {
@@ -137,6 +160,35 @@ mod tests {
         assert_eq!(watch.deliver(5..20, |header| header), 0);
         watch.ahead = 30;
         assert_eq!(watch.deliver(20..30, |header| header), 30);
+    }
+
+    #[test]
+    fn only_a_clock_that_is_set_ahead_while_headers_come_in_time_is_known_to_be_off() {
+        // The headers before second 10 and after it: how far the clock is ahead, and their delay.
+        for (before, after, is_known) in [
+            ((0, 0), (60, 0), true),
+            ((60, 0), (60, 0), false),
+            ((0, 60), (0, 60), false),
+            ((0, 0), (0, 60), false),
+            ((0, 30), (30, 30), false),
+        ] {
+            let mut watch = Watch::new(before.0);
+            watch.deliver(0..10, |header| header + before.1);
+            watch.ahead = after.0;
+            watch.deliver(10..20, |header| header + after.1);
+            let now = watch.now(19 + after.1);
+            assert_eq!(watch.check.was_set_ahead(now), is_known, "{before:?}, then {after:?}");
+        }
+    }
+
+    #[test]
+    fn late_headers_after_a_suspension_do_not_prove_that_the_clock_was_set() {
+        let mut watch = Watch::new(0);
+        watch.deliver(0..10, |header| header);
+        // The monotonic clock misses a minute, and then the headers come 20 s late.
+        watch.ahead = 60;
+        watch.deliver(50..70, |header| header + 20 - 60);
+        assert!(!watch.check.was_set_ahead(watch.now(29)));
     }
 
     #[test]

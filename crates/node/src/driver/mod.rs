@@ -77,6 +77,21 @@ pub enum StartError {
     Thread(#[from] io::Error),
 }
 
+impl StartError {
+    /// Whether another network file could cure it. If not, it says nothing against this one.
+    pub fn is_of_network_file(&self) -> bool {
+        use larkspur_net::Error::{Listen, System};
+        match self {
+            Self::NoGenesis | Self::FileFromFuture(_) => true,
+            Self::Store(_, error) => {
+                matches!(error, Error::OtherNetwork { .. } | Error::OtherGenesis)
+            }
+            Self::Network(error) => !matches!(error, Listen { .. } | System(_)),
+            Self::DataDir(_) | Self::Advertise(_) | Self::RequestLog(_) | Self::Thread(_) => false,
+        }
+    }
+}
+
 /// A running node. It stops when it is dropped.
 pub struct Node {
     network: Arc<Network>,

@@ -79,8 +79,9 @@ fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
         return Some(Reason::ClockBehind(Duration::from_millis(early_ms)));
     }
     // A smaller error is ordinary latency, and explains too little of the head's age.
-    let by = shared.clock.lock().ahead_by(now).filter(|by| *by > shared.freshness.0 / 2)?;
-    Some(Reason::LateRoots(by))
+    let clock = shared.clock.lock();
+    let by = clock.ahead_by(now).filter(|by| *by > shared.freshness.0 / 2)?;
+    Some(if clock.was_set_ahead(now) { Reason::ClockAhead(by) } else { Reason::LateRoots(by) })
 }
 
 /// Why there are no peers, judged by the commonest way in which the latest connections ended.

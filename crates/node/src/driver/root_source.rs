@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use alloy_primitives::{B256, U64};
@@ -48,6 +48,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
         shared: shared.clone(),
         told: VecDeque::new(),
         window: network.retained_roots as usize,
+        interval,
         is_on_other_chain: false,
     };
     let watch = move || {
@@ -80,6 +81,8 @@ struct Watcher {
     /// The headers that the engine has been given, oldest first. The last is its head.
     told: VecDeque<TrustedHeader>,
     window: usize,
+    /// The time between polls.
+    interval: Duration,
     is_on_other_chain: bool,
 }
 
@@ -100,22 +103,27 @@ impl Watcher {
             return Ok(false);
         }
 
+        // Reads do not wait for the rest of a branch that turns out to be another chain's.
+        let check_chain = || {
+            let checked = self.source.check_chain();
+            if let Err(SourceError::OtherChain { .. }) = checked {
+                *self.shared.awaited_head.lock() = awaited_before;
+            }
+            checked
+        };
         let (checked, branch) = thread::scope(|scope| {
-            let checked = scope.spawn(|| self.source.check_chain());
+            let checked = scope.spawn(check_chain);
             let branch = self.branch(head);
             (checked.join().expect("a call does not panic"), branch)
         });
-        if let Err(SourceError::OtherChain { .. }) = checked {
-            self.is_on_other_chain = true;
-            *self.shared.awaited_head.lock() = awaited_before;
-        }
+        self.is_on_other_chain = matches!(checked, Err(SourceError::OtherChain { .. }));
         checked?;
         self.tell(branch);
         Ok(true)
     }
 
     /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
-    /// at the edge of the window, and at a block that the source does not give.
+    /// at the edge of the window, and at a block that the source keeps failing to give.
     fn branch(&self, head: TrustedHeader) -> Vec<TrustedHeader> {
         let (Some(oldest), Some(newest)) = (self.told.front(), self.told.back()) else {
             return vec![head];
@@ -127,13 +135,12 @@ impl Watcher {
             && child.number > lowest
             && !is_told(child.parent)
         {
-            let is_parent =
-                |it: &&TrustedHeader| it.hash() == child.parent && it.number < child.number;
-            if !fetched.iter().any(|it| is_parent(&it)) {
+            if parent_among(&fetched, child).is_none() {
                 fetched = self.fetch_before(child, lowest.max(newest.number.saturating_add(1)));
             }
-            let Some(parent) = fetched.iter().find(is_parent) else { break };
-            branch.push(parent.clone());
+            let parent = parent_among(&fetched, child).cloned();
+            let Some(parent) = parent.or_else(|| self.retry_parent(child)) else { break };
+            branch.push(parent);
         }
         branch.reverse();
         branch
@@ -152,6 +159,20 @@ impl Watcher {
         })
     }
 
+    /// Asks for the parent of `child` again, for a root interval and at least once. A gap would cost
+    /// every held root, or a join's pivot, and a rate limit or a backend that lags soon passes.
+    fn retry_parent(&self, child: &TrustedHeader) -> Option<TrustedHeader> {
+        let deadline = Instant::now() + self.interval * POLLS_PER_INTERVAL;
+        while Instant::now() < deadline && !self.shared.is_stopping() {
+            thread::sleep(self.interval);
+            let fetched = header(&self.source, "eth_getBlockByHash", json!(child.parent));
+            if let Some(parent) = parent_among(fetched.ok().as_slice(), child) {
+                return Some(parent.clone());
+            }
+        }
+        None
+    }
+
     fn tell(&mut self, branch: Vec<TrustedHeader>) {
         for header in branch {
             self.told.retain(|earlier| earlier.number < header.number);
@@ -160,6 +181,13 @@ impl Watcher {
         }
         self.told.drain(..self.told.len().saturating_sub(self.window));
     }
+}
+
+fn parent_among<'a>(
+    headers: &'a [TrustedHeader],
+    child: &TrustedHeader,
+) -> Option<&'a TrustedHeader> {
+    headers.iter().find(|it| it.hash() == child.parent && it.number < child.number)
 }
 
 #[derive(Deserialize)]

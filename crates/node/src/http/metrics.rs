@@ -77,7 +77,11 @@ fn gauges(report: &Report) -> Vec<(Opts, Option<f64>)> {
         ("trust_period_seconds", "The network's trust period.", status.trust_period_seconds),
         ("head_number", "The newest trusted header heard of.", status.head.and_then(count)),
         ("epoch", "How often the set of validators has changed.", count(status.epoch)),
-        ("stored_bytes", "Accounts, storage and code in the store.", count(progress.stored_bytes)),
+        (
+            "stored_bytes",
+            "Accounts, storage and code in the store.",
+            progress.stored_bytes.and_then(count),
+        ),
         ("remaining_bytes", "Estimated bytes to come.", progress.remaining_bytes.and_then(count)),
         ("undurable_bytes", "Verified data not yet synced to disk.", count(status.undurable_bytes)),
         ("debts", "Accounts whose storage or code is still to be fetched.", count(progress.debts)),

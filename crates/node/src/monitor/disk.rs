@@ -23,7 +23,7 @@ impl Disk {
     /// size limit.
     pub(super) fn room_bytes(&self, progress: &Progress) -> Option<i64> {
         let (free_bytes, store) = self.free_bytes.zip(self.store)?;
-        let flat_bytes = progress.stored_bytes.saturating_add(to_come_bytes(progress));
+        let flat_bytes = progress.stored_bytes.unwrap_or(0).saturating_add(to_come_bytes(progress));
         let limit_bytes = store.limit_bytes.max(Options::default().disk_limit_bytes(flat_bytes));
         let needed_bytes = limit_bytes.saturating_sub(store.bytes).saturating_add(SPARE_BYTES);
         free_bytes.checked_signed_diff(needed_bytes)
@@ -70,7 +70,7 @@ mod tests {
     const GB: u64 = 1_000_000_000;
 
     fn disk(free_bytes: u64, bytes: u64, progress: &Progress) -> Disk {
-        let limit_bytes = Options::default().disk_limit_bytes(progress.stored_bytes);
+        let limit_bytes = Options::default().disk_limit_bytes(progress.stored_bytes.unwrap_or(0));
         Disk { free_bytes: Some(free_bytes), store: Some(DiskUse { bytes, limit_bytes }) }
     }
 
@@ -88,7 +88,7 @@ mod tests {
     #[test]
     fn a_disk_of_the_advised_size_has_no_room_to_spare_however_much_of_it_is_garbage() {
         let progress =
-            Progress { phase: Phase::Follow, stored_bytes: 10 * GB, ..Progress::default() };
+            Progress { phase: Phase::Follow, stored_bytes: Some(10 * GB), ..Progress::default() };
         let advised_bytes = 15 * GB + (256 << 20);
         for bytes in [12 * GB, 15 * GB] {
             let disk = |all_bytes| disk(all_bytes - bytes, bytes, &progress);

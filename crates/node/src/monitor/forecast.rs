@@ -175,7 +175,7 @@ impl Forecast {
 
     /// The size of the state.
     fn whole_bytes(&self, progress: &Progress) -> Option<f64> {
-        let (stored, inherited) = (progress.stored_bytes as f64, self.inherited_bytes);
+        let (stored, inherited) = (progress.stored_bytes? as f64, self.inherited_bytes);
         let whole = match progress.remaining_bytes.map(|remaining| stored + remaining as f64) {
             Some(fresh) if inherited > 0.0 => {
                 let weight = (progress.verified_bytes as f64 / inherited / SAMPLE_SHARE).min(1.0);
@@ -192,9 +192,10 @@ impl Forecast {
         match progress.phase {
             _ if status.synced() => 1.0,
             _ if !is_open(status) => self.pace.done,
-            Phase::Download => self
-                .whole_bytes(progress)
-                .map_or(0.0, |whole| (1.0 - HEAL_SHARE) * progress.stored_bytes as f64 / whole),
+            Phase::Download => match (progress.stored_bytes, self.whole_bytes(progress)) {
+                (Some(stored), Some(whole)) => (1.0 - HEAL_SHARE) * stored as f64 / whole,
+                _ => 0.0,
+            },
             // A node that has only been away had no download, so its healing is all of its join.
             Phase::Heal if self.pace.seconds == 0.0 => self.healed.min(MAX_UNSYNCED_PROGRESS),
             Phase::Heal => (1.0 - HEAL_SHARE * (1.0 - self.healed)).min(MAX_UNSYNCED_PROGRESS),
@@ -210,7 +211,7 @@ impl Forecast {
         match status.progress.phase {
             _ if status.synced() => Some(0.0),
             Phase::Download if self.pace.rate >= 1.0 => {
-                let stored = status.progress.stored_bytes as f64;
+                let stored = status.progress.stored_bytes? as f64;
                 let download = (self.whole_bytes(&status.progress)? - stored) / self.pace.rate;
                 Some(download + (self.pace.seconds + download) * HEAL_SHARE)
             }
@@ -245,7 +246,7 @@ impl Forecast {
     fn download_range(&self, progress: &Progress, left: f64) -> Option<(f64, f64)> {
         let (likely, (least, most)) = progress.remaining_bytes.zip(progress.remaining_range)?;
         let Pace { rate, reply_rate, best_rate, seconds, .. } = self.pace;
-        let mean_rate = progress.stored_bytes as f64 / seconds;
+        let mean_rate = progress.stored_bytes? as f64 / seconds;
         // A rate that has been falling may fall as far again, and one that has risen may fall back.
         let mut slowest = mean_rate.min(rate * rate / mean_rate);
         // Small contracts pack well, and the giant that is still to come may not.
@@ -300,8 +301,9 @@ mod tests {
         fn download(&mut self, seconds: u32, rate: u64) {
             self.run(seconds, Reason::Downloading, |progress| {
                 progress.verified_bytes += rate;
-                progress.stored_bytes += rate;
-                progress.remaining_bytes = Some(100_000_000 - progress.stored_bytes);
+                let stored_bytes = progress.stored_bytes.get_or_insert(0);
+                *stored_bytes += rate;
+                progress.remaining_bytes = Some(100_000_000 - *stored_bytes);
             });
         }
 
@@ -362,8 +364,9 @@ mod tests {
         join.run(30, Reason::Downloading, |progress| {
             progress.verified_bytes += 1_000_000;
             progress.reply_bytes += 700_000;
-            progress.stored_bytes += 1_000_000;
-            let left = 100_000_000 - progress.stored_bytes;
+            let stored_bytes = progress.stored_bytes.get_or_insert(0);
+            *stored_bytes += 1_000_000;
+            let left = 100_000_000 - *stored_bytes;
             (progress.remaining_bytes, progress.remaining_range) = (Some(left), Some((left, left)));
         });
         join.assert_left(72.0);

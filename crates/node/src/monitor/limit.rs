@@ -143,7 +143,7 @@ impl Gauge {
         let received: f64 = self.rates.values().sum();
         let are_replaceable = self.limit()? != Limit::Peers
             && self.rates.values().all(|rate| *rate <= received * REPLACEABLE_SHARE);
-        let state_bytes = progress.stored_bytes + progress.remaining_bytes?;
+        let state_bytes = progress.stored_bytes.unwrap_or(0) + progress.remaining_bytes?;
         (*reason == Reason::Downloading && are_replaceable)
             .then_some((state_bytes / QUOTA_DIVISOR).max(MIN_QUOTA_BYTES))
     }

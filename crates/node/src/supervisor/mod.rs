@@ -21,7 +21,7 @@
 mod access;
 mod folder;
 mod trust;
-mod two_copies;
+pub(crate) mod two_copies;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -19,7 +19,7 @@ const PREFIX_BYTES: usize = 32 + 8;
 const SECTOR_BYTES: usize = 4096;
 
 /// The contents of the file at `path`, from the first copy that is sound.
-pub(super) fn read(fs: &dyn FileSystem, path: &Path) -> io::Result<Vec<u8>> {
+pub(crate) fn read(fs: &dyn FileSystem, path: &Path) -> io::Result<Vec<u8>> {
     let file = fs.open(path)?;
     let size = file.size()?;
     read_copy(&*file, 0, size).or_else(|first| {

@@ -107,7 +107,7 @@ fn a_node_that_cannot_start_again_after_a_reload_keeps_trying_and_heeds_signals(
         let max_age = begin_reload(&place, &node);
         node.wait_for_log("keeps trying");
         if is_mended {
-            // Otherwise the key could come between the tries of the new file and of the old.
+            // It outlasts a second trouble too.
             let mut taken = None;
             wait_until("the port is ours", || {
                 taken = UdpSocket::bind(node.status()["listen"].as_str().unwrap()).ok();
@@ -120,6 +120,28 @@ fn a_node_that_cannot_start_again_after_a_reload_keeps_trying_and_heeds_signals(
         }
         node.stop();
     }
+}
+
+#[test]
+fn one_failed_read_during_a_reload_is_not_held_against_the_new_file() {
+    let place = Place::new();
+    let node = place.start(RUN);
+    // The first read of the key finds a pipe with nothing in it, and the second finds the key.
+    let (key, aside) = (place.path("data/node.key"), place.path("aside"));
+    fs::rename(&key, &aside).unwrap();
+    rustix::fs::mkfifoat(CWD, &key, Mode::RUSR | Mode::WUSR).unwrap();
+    let max_age = begin_reload(&place, &node);
+    let mut pipe = None;
+    wait_until("it reads its key", || {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        pipe = rustix::fs::open(&key, flags, Mode::empty()).ok();
+        pipe.is_some()
+    });
+    fs::rename(&aside, &key).unwrap();
+    drop(pipe);
+    node.wait_for_log("is not a key");
+    assert!(!node.log().contains("keeps the network file"), "{}", node.log());
+    node.wait_until("the new file", |status| status["root_max_age_seconds"] == max_age);
 }
 
 #[test]

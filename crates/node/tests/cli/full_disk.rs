@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use larkspur_chain::Network;
 
 use crate::harness::Place;
+use crate::source::Source;
 use crate::{RUN, common};
 
 /// A small file system, which a place has as `disk`. It is mounted in a namespace of its own, and
@@ -52,6 +53,19 @@ fn status_finds_a_node_that_started_on_a_full_disk() {
     let node = place.start(&format!("{RUN} --datadir disk/data"));
     node.wait_for("disk_full");
     assert!(place.output("status --datadir disk/data --json").contains("disk_full"));
+}
+
+#[test]
+fn a_store_that_is_closed_is_not_said_to_be_empty() {
+    let place = Place::new();
+    let Some(_disk) = SmallDisk::mount(&place) else { return skip() };
+    place.output("key enode --datadir disk/data --at localhost:1");
+    let (root, source) = (common::genesis(&place.path("disk/data/state")).root(), Source::start());
+    source.add(&[(0xa1, 0xa0, root)]);
+    fill_disk(&place);
+    let node = place.start(&format!("{RUN} --datadir disk/data --root-source {}", source.url));
+    assert_eq!(node.wait_for("disk_full").get("stored_bytes"), Some(&serde_json::Value::Null));
+    assert!(place.output("status --datadir disk/data").contains("disk"));
 }
 
 #[test]

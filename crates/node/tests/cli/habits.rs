@@ -55,6 +55,18 @@ fn of_a_data_folder_and_an_address_the_one_from_the_higher_source_names_the_node
 }
 
 #[test]
+fn a_data_folder_and_an_address_that_are_both_flags_must_name_the_same_node() {
+    let place = Place::new();
+    let (first, second) = (place.start(RUN), place.start(&format!("{RUN} --datadir second")));
+    let line = format!("status --datadir second --http {}", first.http);
+    place.refuses(&line, 1, &["--http", &second.http.to_string()]);
+    let same = place.output(&format!("status --datadir second --http {}", second.http));
+    assert!(same.contains(&second.enode()));
+    second.stop();
+    place.refuses(&line, 1, &["no node is running in second"]);
+}
+
+#[test]
 fn an_export_whose_reader_has_gone_fails() {
     let (place, ..) = seeded();
     let (reader, output) = UnixStream::pair().unwrap();

@@ -45,6 +45,7 @@ fn a_folder_that_has_other_files_under_a_nodes_names_is_refused_and_left_as_it_i
         "data/state/20240101.log",
         "data/peers.txt",
         "data/pace.json",
+        "data/validators.rlp",
     ] {
         let place = place_with(&[name]);
         let before = files(&place.path("data"));

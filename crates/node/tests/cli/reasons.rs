@@ -213,6 +213,6 @@ fn a_node_says_that_it_is_starting_until_it_knows_how_much_it_has_stored() {
     for _ in 0..5 {
         let node = place.start(RUN);
         let status = node.wait_until("it has started", |it| it["reason_code"] != "starting");
-        assert_ne!(status["stored_bytes"], 0, "{status}");
+        assert!(status["stored_bytes"].as_u64() > Some(0), "{status}");
     }
 }

@@ -35,10 +35,21 @@ impl Sourced {
         place.write("network.toml", NETWORK);
         let root = common::genesis(&place.path("data/state")).root();
         source.add(&[(0xa1, 0xa0, root)]);
-        let flags = format!("--root-source {}/v3/SECRET --fresh-intervals 1000", source.url);
-        let node = place.start(&format!("{RUN} {flags}"));
+        let node = Self::run(&place, &source);
         node.wait_for_block(1);
         Self { node, source, place, root }
+    }
+
+    fn run(place: &Place, source: &Source) -> Running {
+        let flags = format!("--root-source {}/v3/SECRET --fresh-intervals 1000", source.url);
+        place.start(&format!("{RUN} {flags}"))
+    }
+
+    fn restart(self) -> Self {
+        self.node.stop();
+        let node = Self::run(&self.place, &self.source);
+        node.wait_for("following");
+        Self { node, ..self }
     }
 
     /// Adds one block, and waits until it is the node's latest.
@@ -348,13 +359,77 @@ fn no_block_of_an_abandoned_branch_is_read_wherever_the_new_head_is() {
         let skipped = (0xb2..head).map(|name| (name, parent(name), B256::repeat_byte(1)));
         it.source.add(&Vec::from_iter(skipped));
         it.reach(head, parent(head));
-        for abandoned in [0xa2, 0xa3] {
-            assert_eq!(it.balance_at(B256::repeat_byte(abandoned))["error"]["code"], -32001);
-            let number = abandoned & 0xf;
-            if number != head & 0xf {
-                assert_eq!(it.balance_at(U64::from(number))["error"]["code"], -32001);
+        let assert_refused = |it: &Sourced| {
+            for abandoned in [0xa2, 0xa3] {
+                assert_eq!(it.balance_at(B256::repeat_byte(abandoned))["error"]["code"], -32001);
+                let number = abandoned & 0xf;
+                if number != head & 0xf {
+                    assert_eq!(it.balance_at(U64::from(number))["error"]["code"], -32001);
+                }
+                // The source still has the block, as go-ethereum would.
+                let hash = B256::repeat_byte(abandoned);
+                let block = it.node.call("eth_getBlockByHash", json!([hash]));
+                assert_eq!(block.get("result"), Some(&Value::Null), "{head:x}: {block}");
             }
-        }
+        };
+        assert_refused(&it);
+        assert_eq!(it.balance_at("0x1")["result"], "0x64");
+        assert_refused(&it.restart());
+    }
+}
+
+#[test]
+fn a_parent_that_the_source_fails_to_give_once_is_asked_for_again() {
+    // A load balancer's backend may refuse, or may not have the block yet.
+    for reply in [json!({ "error": { "code": -32005 } }), json!({ "result": null })] {
+        let (it, calls) = (Sourced::start(), AtomicUsize::new(0));
+        it.source.set_fault(move |method, _| {
+            (method == "eth_getBlockByHash" && calls.fetch_add(1, SeqCst) == 0)
+                .then(|| reply.clone())
+        });
+        it.source.add(&[(0xa2, 0xa1, B256::repeat_byte(1)), (0xa3, 0xa2, it.root)]);
+        it.node.wait_for_block(3);
         assert_eq!(it.balance_at("0x1")["result"], "0x64");
     }
+}
+
+#[test]
+fn reads_do_not_wait_for_the_blocks_of_another_chain() {
+    let it = Sourced::start();
+    let (foreign, (_release, released)) =
+        (block((0xf9, 0xf8, it.root)), crossbeam_channel::bounded::<()>(0));
+    let asked = Arc::<AtomicUsize>::default();
+    let count = asked.clone();
+    it.source.set_fault(move |method, params| {
+        if method == "eth_chainId" {
+            return Some(json!({ "result": "0x8" }));
+        }
+        if method.starts_with("eth_getBlock") && params[0] != "latest" {
+            count.fetch_add(1, SeqCst);
+            released.recv().ok();
+        }
+        Some(json!({ "result": foreign }))
+    });
+    it.node.wait_until("the calls", |_| asked.load(SeqCst) > 0);
+    it.node.wait_for("following");
+    // That is logged once the calls have given up.
+    assert!(!it.node.log().contains("on chain 8"));
+}
+
+#[test]
+fn an_old_block_that_the_source_lacks_is_not_said_to_be_still_to_come() {
+    let it = Sourced::start();
+    it.source.set_fault(|_, params| (params[0] == "0x0").then(|| json!({ "result": null })));
+    let block = it.node.call("eth_getBlockByNumber", json!(["0x0"]));
+    assert_eq!(block["error"]["code"], -32603, "{block}");
+}
+
+#[test]
+#[should_panic(expected = "a mined transaction is denied")]
+fn known_issue_a_pinned_state_denies_a_transaction_of_an_earlier_block() {
+    let (it, line) = with_a_transaction();
+    it.reach(0xa3, 0xa2);
+    it.place.output("backup --datadir data --to backup");
+    let receipt = it.place.pin(&line).call("eth_getTransactionReceipt", json!([TRANSACTION]));
+    assert!(receipt.get("result") != Some(&Value::Null), "a mined transaction is denied");
 }

@@ -97,11 +97,32 @@ fn a_request_takes_a_few_times_its_size_however_it_is_nested() {
         (format!(r#"[["2.0",{nested}]]"#), -32600),
         (format!("[{}0]", "0,".repeat(8 << 20)), -32010),
     ] {
-        let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
-        let post = agent.post(format!("http://{}/", node.http)).content_type("application/json");
-        let answer: Value = post.send(&request).unwrap().body_mut().read_json().unwrap();
+        let answer = post(&node, &request);
         let peak_mib = node.peak_memory_mib();
         assert!(peak_mib < 256, "{peak_mib} MiB for {}", &request[..30]);
         assert_eq!(answer["error"]["code"], code, "{}", &request[..30]);
     }
+}
+
+#[test]
+fn a_request_takes_a_few_times_its_size_whatever_its_strings_hold() {
+    let place = Place::new();
+    let node = start_with_the_least_memory(&place);
+    // A parser's complaint quotes the string, and spells each of these in several bytes.
+    for character in ["\x7f", "\u{80}", "\\b"] {
+        let text = character.repeat((16 << 20) / character.len());
+        let call = r#"{"jsonrpc":"2.0","id":1,"method":"eth_getFilterChanges","params":["0x1"]}"#;
+        for part in [r#""2.0""#, "1", r#"["0x1"]"#, r#""0x1""#] {
+            let answer = post(&node, &call.replacen(part, &format!(r#""{text}""#), 1));
+            let peak_mib = node.peak_memory_mib();
+            assert!(peak_mib < 128, "{peak_mib} MiB for {character:?} in place of {part}");
+            assert_eq!(answer["error"]["code"], -32600);
+        }
+    }
+}
+
+fn post(node: &Running, request: &str) -> Value {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let post = agent.post(format!("http://{}/", node.http)).content_type("application/json");
+    post.send(request).unwrap().body_mut().read_json().unwrap()
 }

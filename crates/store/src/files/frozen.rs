@@ -16,6 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::folder::{Folder, Name};
+use super::header::HEADER_BYTES;
 use super::mark::MarkCopies;
 use super::record::Position;
 use super::system::{File, FileSystem, Lock};
@@ -109,6 +110,12 @@ fn find_end(folder: &Folder) -> Result<Option<(Position, MarkCopies)>> {
     Ok(Some((Position { file: number, offset }, mark)))
 }
 
+fn header_bytes(file: &dyn File) -> io::Result<[u8; HEADER_BYTES as usize]> {
+    let mut bytes = [0; HEADER_BYTES as usize];
+    file.read_at(&mut bytes, 0)?;
+    Ok(bytes)
+}
+
 fn read_only<T>() -> io::Result<T> {
     Err(io::ErrorKind::ReadOnlyFilesystem.into())
 }
@@ -153,12 +160,20 @@ impl FileSystem for Frozen {
     }
 
     /// Refuses to link the snapshot, since the writer may have replaced it under the same name. A clone
-    /// then copies the one that is open, as it does with a file of the log that has been removed.
+    /// then copies the one that is open, as it does with a file of the log that has been removed, or
+    /// whose name is now that of another store's file.
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
         if from == self.snapshot {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        self.fs.link(from, to)
+        let ours = header_bytes(&*self.open(from)?)?;
+        self.fs.link(from, to)?;
+        let linked = self.fs.open(to).and_then(|file| header_bytes(&*file));
+        if linked.is_ok_and(|linked| linked == ours) {
+            return Ok(());
+        }
+        self.fs.remove(to)?;
+        Err(io::ErrorKind::NotFound.into())
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {

@@ -78,6 +78,24 @@ fn a_store_in_use_can_be_audited_and_cloned_at_any_moment_however_its_files_come
 }
 
 #[test]
+fn a_clone_takes_no_file_of_a_store_that_has_replaced_the_one_that_was_opened() {
+    let temp = tempfile::tempdir().unwrap();
+    let (dir, copy) = (temp.path().join("state"), temp.path().join("copy"));
+    let fill = |seed| {
+        let mut world = World::new(seed);
+        let mut store = world.import_into(Store::open(&dir, options()).unwrap());
+        (0..3).for_each(|_| world.follow(&mut store).unwrap());
+        store.head().unwrap()
+    };
+    let head = fill(1);
+    let opened = Store::open_to_read(&dir).unwrap();
+    fs::rename(&dir, temp.path().join("aside")).unwrap();
+    fill(2);
+    opened.reader().clone_to(&copy).unwrap();
+    assert_eq!(Store::open(&copy, options()).unwrap().audit(|_| {}).unwrap().header, head);
+}
+
+#[test]
 fn a_view_reads_the_same_on_another_thread_while_its_files_are_cleaned_away() {
     let (mut world, dir) = (World::new(1), tempfile::tempdir().unwrap());
     let mut store = world.import_into(Store::open(dir.path(), options()).unwrap());

@@ -196,7 +196,7 @@ impl Recorder {
         };
         Progress {
             phase,
-            stored_bytes: snap.stored_bytes(),
+            stored_bytes: Some(snap.stored_bytes()),
             remaining_bytes: remaining.map(|[_, likely, _]| likely),
             remaining_range: remaining.map(|[least, _, most]| (least, most)),
             debts: snap.debts().len() as u64,

@@ -75,8 +75,9 @@ pub struct Progress {
     pub verified_slots: u64,
     /// The contracts' codes.
     pub verified_codes: u64,
-    /// Verified leaves and code in the store, those from before a restart included.
-    pub stored_bytes: u64,
+    /// Verified leaves and code in the store, those from before a restart included. It is not known
+    /// while the store is closed.
+    pub stored_bytes: Option<u64>,
     /// An estimate of the leaves and code still to download; none until there is a basis for one.
     pub remaining_bytes: Option<u64>,
     /// The least and the most that this may turn out to be.

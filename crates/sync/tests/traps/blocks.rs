@@ -358,5 +358,5 @@ fn the_size_that_is_reported_follows_the_blocks() {
     chain.change(|state| drop(state.remove(&crate::chain::GIANT)));
     joiner.finish(&chain);
     assert!(joiner.store().stored_bytes() < before);
-    assert_eq!(joiner.engine.report().progress.stored_bytes, joiner.store().stored_bytes());
+    assert_eq!(joiner.engine.report().progress.stored_bytes, Some(joiner.store().stored_bytes()));
 }

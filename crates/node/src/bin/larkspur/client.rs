@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use clap::parser::ValueSource;
 use clap::{ArgMatches, Command, FromArgMatches};
 use larkspur::http::PinnedStatus;
 use larkspur::{ADDRESS_PREFIX, CallError, Report, RpcClient, units};
@@ -25,8 +26,11 @@ pub(crate) const DEFAULT_HTTP: &str = "127.0.0.1:8545";
 const TIMEOUT: Duration = Duration::from_secs(35);
 
 /// Which running node a command is for. Of its two flags, the one from the higher source counts: the
-/// command line, then the environment, then the file.
-pub(crate) struct Target(TargetFlags);
+/// command line, then the environment, then the file. If both are on the command line, they must agree.
+pub(crate) struct Target {
+    flags: TargetFlags,
+    must_agree: bool,
+}
 
 #[derive(clap::Args)]
 struct TargetFlags {
@@ -42,10 +46,11 @@ struct TargetFlags {
 impl FromArgMatches for Target {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let mut flags = TargetFlags::from_arg_matches(matches)?;
-        if matches.value_source("datadir") > matches.value_source("http") {
+        let (datadir, http) = (matches.value_source("datadir"), matches.value_source("http"));
+        if datadir > http {
             flags.http = None;
         }
-        Ok(Self(flags))
+        Ok(Self { flags, must_agree: datadir == Some(ValueSource::CommandLine) })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
@@ -66,7 +71,15 @@ impl clap::Args for Target {
 
 impl Target {
     pub(crate) fn client(&self) -> Result<Client> {
-        match (self.0.http, &self.0.datadir) {
+        match (self.flags.http, &self.flags.datadir) {
+            (Some(addr), Some(datadir)) if self.must_agree => {
+                let (Client(found), name) = (Client::of_folder(datadir)?, datadir.display());
+                ensure!(
+                    found == reachable(addr),
+                    "the node in {name} is at {found}, and --http names {addr}; give only one of the two"
+                );
+                Ok(Client(found))
+            }
             (Some(addr), _) => Ok(Client(addr)),
             (None, Some(datadir)) => Client::of_folder(datadir),
             (None, None) => Ok(Client(DEFAULT_HTTP.parse()?)),
@@ -126,6 +139,16 @@ impl Client {
     }
 }
 
+/// Where this machine reaches a node that listens on `addr`.
+fn reachable(mut addr: SocketAddr) -> SocketAddr {
+    match addr.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => addr.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => addr.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
+    }
+    addr
+}
+
 /// A running node's address in its data folder, until this is dropped.
 pub(crate) struct AddressFile {
     _locked: File,
@@ -133,13 +156,8 @@ pub(crate) struct AddressFile {
 
 impl AddressFile {
     /// The caller must have the data folder to itself.
-    pub(crate) fn write(datadir: &Path, mut addr: SocketAddr) -> io::Result<Self> {
-        match addr.ip() {
-            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => addr.set_ip(Ipv4Addr::LOCALHOST.into()),
-            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => addr.set_ip(Ipv6Addr::LOCALHOST.into()),
-            _ => {}
-        }
-        let path = datadir.join(format!("{ADDRESS_PREFIX}{addr}"));
+    pub(crate) fn write(datadir: &Path, addr: SocketAddr) -> io::Result<Self> {
+        let path = datadir.join(format!("{ADDRESS_PREFIX}{}", reachable(addr)));
         // A disk can be too full even for a new empty file, so the last run's file is renamed.
         if let Some((old, _)) = Self::find(datadir)? {
             fs::rename(old, &path)?;

@@ -193,8 +193,8 @@ impl Launcher {
         }
     }
 
-    /// Starts a node under the `new` file, or else under the `old` one. It gives up only when the
-    /// process is to stop: what keeps both from starting is the machine's trouble, and may pass.
+    /// Starts a node under the `new` file, or under the `old` one if the new is at fault. It gives up
+    /// only when the process is to stop: anything else is the machine's trouble, and may pass.
     fn restart(&self, new: Network, old: &Network, signals: &Signals) -> Option<(Node, Network)> {
         let mut logged = String::new();
         while !signals.is_stopping() {
@@ -202,13 +202,11 @@ impl Launcher {
                 Ok(node) => return Some((node, new)),
                 Err(error) => error,
             };
-            // Reads that were under way keep the store locked for a moment, and the port may be in
-            // use for one. Neither says anything about the file.
+            // Reads that were under way keep the store locked for a moment.
             let is_locked = matches!(error, StartError::Store(_, Error::Locked));
-            let is_busy = is_locked
-                || matches!(error, StartError::Network(larkspur_net::Error::Listen { .. }));
+            let is_files_fault = error.is_of_network_file();
             let why = format!("{:#}", anyhow!(error));
-            if !is_busy && let Ok(node) = self.start_node(old) {
+            if is_files_fault && let Ok(node) = self.start_node(old) {
                 warn!("{why}; the node keeps the network file that it had");
                 return Some((node, old.clone()));
             }

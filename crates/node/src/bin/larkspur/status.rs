@@ -77,8 +77,10 @@ fn rows(report: &Report) -> Vec<(&'static str, String)> {
             ("holds", format!("blocks {oldest} to {number}")),
         ]);
     }
-    if let (State::Syncing, Some(remaining)) = (report.state, progress.remaining_bytes) {
-        let [stored, remaining] = [progress.stored_bytes, remaining].map(units::size);
+    if let (State::Syncing, Some(stored), Some(remaining)) =
+        (report.state, progress.stored_bytes, progress.remaining_bytes)
+    {
+        let [stored, remaining] = [stored, remaining].map(units::size);
         rows.push(("stored", format!("{stored}, and about {remaining} to come")));
     }
     let useful = status.peers.iter().filter(|peer| peer.reputation == Reputation::Useful).count();

@@ -66,7 +66,7 @@ function showHeadline(status) {
   const whole = status.remaining_bytes ? ` of ${size(status.stored_bytes + status.remaining_bytes)}` : "";
   const facts = synced
     ? { "Roots held": count(status.number - status.unbroken_from + 1), Served: size(status.served_bytes), Running: time(status.uptime_seconds) }
-    : { Stored: size(status.stored_bytes) + whole, Accounts: count(status.verified_accounts), Slots: count(status.verified_slots), Rate: `${size(status.rate)}/s`, "Limited by": LIMITS[status.limit] ?? "–" };
+    : { Stored: status.stored_bytes === null ? "–" : size(status.stored_bytes) + whole, Accounts: count(status.verified_accounts), Slots: count(status.verified_slots), Rate: `${size(status.rate)}/s`, "Limited by": LIMITS[status.limit] ?? "–" };
   Object.assign(facts, { Pivots: count(status.pivots), Healed: size(status.heal_bytes), "Lies caught": count(status.lies) });
   show("facts", ...Object.entries(facts).map(([name, value]) =>
     element("div", { title: MEANINGS[name] ?? "" }, element("dt", {}, name), element("dd", {}, value))));

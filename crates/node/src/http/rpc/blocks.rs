@@ -17,6 +17,9 @@ use super::params::{BlockId, Params};
 use super::source::StateSource;
 use crate::source_client::{SourceClient, SourceError};
 
+const BY_NUMBER: &str = "eth_getBlockByNumber";
+const BY_HASH: &str = "eth_getBlockByHash";
+
 /// Nothing is executed here, but a fork takes this as the limit for its own calls. It is mainnet's.
 const GAS_LIMIT: u64 = 60_000_000;
 
@@ -78,23 +81,45 @@ fn from_root_source(
     full_transactions: bool,
     oldest_held: u64,
 ) -> Result<Value, SourceError> {
-    let (method, name) = match id {
-        BlockId::Latest => ("eth_getBlockByNumber", json!("latest")),
-        BlockId::Safe => ("eth_getBlockByNumber", json!("safe")),
-        BlockId::Finalized => ("eth_getBlockByNumber", json!("finalized")),
-        BlockId::Number(number) => ("eth_getBlockByNumber", json!(U64::from(number))),
-        BlockId::Hash(hash) => ("eth_getBlockByHash", json!(hash)),
+    let name = match id {
+        BlockId::Latest => "latest",
+        BlockId::Safe => "safe",
+        BlockId::Finalized => "finalized",
+        BlockId::Number(number) => return old_block(root_source, number, full_transactions),
+        BlockId::Hash(hash) => {
+            return old_block_by_hash(root_source, hash, full_transactions, oldest_held);
+        }
     };
-    let block: Value = root_source.call(method, json!([name, full_transactions]))?;
+    root_source.call(BY_NUMBER, json!([name, full_transactions]))
+}
+
+/// A block that the chain has reached. A source that lags or has pruned it gives null.
+fn old_block(
+    root_source: &SourceClient,
+    number: u64,
+    full_transactions: bool,
+) -> Result<Value, SourceError> {
+    let block: Option<Map<String, Value>> =
+        root_source.call(BY_NUMBER, json!([U64::from(number), full_transactions]))?;
+    block.map(Value::from).ok_or(SourceError::Lacks(number))
+}
+
+/// A source also gives the blocks of branches that the chain has left. Those are null.
+fn old_block_by_hash(
+    root_source: &SourceClient,
+    hash: B256,
+    full_transactions: bool,
+    oldest_held: u64,
+) -> Result<Value, SourceError> {
+    let block: Value = root_source.call(BY_HASH, json!([hash, full_transactions]))?;
     if block.is_null() {
         return Ok(block);
     }
-    let number = U64::deserialize(&block["number"]).map_err(|_| SourceError::Malformed(method))?;
-    // Any newer block that is not held has not come yet, or is on a branch that the chain has left.
-    if matches!(id, BlockId::Hash(_)) && number >= U64::from(oldest_held) {
-        return Ok(Value::Null);
-    }
-    Ok(block)
+    let number = U64::deserialize(&block["number"]).map_err(|_| SourceError::Malformed(BY_HASH))?;
+    // Any newer block that is not held has not come yet, or is on such a branch.
+    let is_on_chain = number.to::<u64>() < oldest_held
+        && old_block(root_source, number.to(), false)?["hash"] == block["hash"];
+    Ok(if is_on_chain { block } else { Value::Null })
 }
 
 /// The header alone, as a subscription to `newHeads` gets it.
@@ -114,7 +139,7 @@ fn with_transactions(
     struct Body {
         transactions: Vec<Value>,
     }
-    let body: Body = root_source.call("eth_getBlockByHash", json!([hash, true]))?;
+    let body: Body = root_source.call(BY_HASH, json!([hash, true]))?;
     block.insert("transactions".into(), body.transactions.into());
     Ok(block.into())
 }

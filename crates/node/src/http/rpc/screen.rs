@@ -2,6 +2,8 @@
 //!
 //! jsonrpsee builds a tree of an `id` that is a list or an object before it refuses that, which takes
 //! sixty times the memory of its text. It also lists all of a batch before it counts the calls.
+//! And a parser's complaint quotes the string that it refuses, with up to six bytes for each of some
+//! characters. A call is large only for its hex digits, so it needs none of those.
 
 use jsonrpsee::types::error::reject_too_big_batch_request;
 use jsonrpsee::types::{ErrorCode, ErrorObjectOwned};
@@ -20,7 +22,8 @@ struct Call<'a> {
     id: Option<&'a RawValue>,
 }
 
-/// Passes a small request, and a large one in which every call is an object with a plain `id`.
+/// Passes a small request, and a large one in which every call is an object in plain text
+/// with a plain `id`.
 pub(super) fn screen(request: &[u8]) -> Result<(), ErrorObjectOwned> {
     if request.len() <= HARMLESS_BYTES {
         return Ok(());
@@ -40,7 +43,10 @@ pub(super) fn screen(request: &[u8]) -> Result<(), ErrorObjectOwned> {
 
 /// A small call that is wrong is passed too, so that it does not fail the rest of its batch.
 fn is_harmless(call: &str) -> bool {
+    if call.len() <= HARMLESS_BYTES {
+        return true;
+    }
+    let is_plain_text = call.bytes().all(|byte| byte <= b'~' && byte != b'\\');
     let has_plain_id = |call: Call| call.id.is_none_or(|id| !id.get().starts_with(['[', '{']));
-    call.len() <= HARMLESS_BYTES
-        || (call.starts_with('{') && serde_json::from_str(call).is_ok_and(has_plain_id))
+    is_plain_text && call.starts_with('{') && serde_json::from_str(call).is_ok_and(has_plain_id)
 }
