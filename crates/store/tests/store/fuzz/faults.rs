@@ -149,7 +149,7 @@ impl Life {
             commit(&mut twin, other, number)?;
             commit(&mut store, block, number)?;
         }
-        (self.confirmed, self.held) = (Some(last), Some(last));
+        (self.confirmed, self.declared, self.held) = (Some(last), Some(last), Some(last));
         if self.rng.random() {
             store.close().and(twin.close())?;
         }

@@ -23,7 +23,9 @@ pub(super) struct Life {
     pub steps_left: usize,
     /// The newest base that the store has called durable.
     pub confirmed: Option<u64>,
-    /// The newest root that it held when it stopped.
+    /// The newest root that had been declared or committed when it stopped.
+    pub declared: Option<u64>,
+    /// The newest root that it held then.
     pub held: Option<u64>,
     /// Whether its files may have damage that no repair has dropped.
     pub is_harmed: bool,
@@ -43,6 +45,7 @@ pub(super) fn live(seed: u64, features: Features) {
         rng,
         disk: SimFs::default(),
         confirmed: None,
+        declared: None,
         held: None,
         is_harmed: false,
         is_replayable: false,
@@ -92,7 +95,10 @@ impl Life {
         if may_have_lost {
             self.is_replayable = false;
         } else {
-            assert!(base >= self.confirmed, "it is back at {base:?} from {:?}", self.confirmed);
+            // A repair takes back blocks that were replayed provisionally, for the complete root under them.
+            let is_taken_back = is_repaired && store.head().is_some() && base >= self.declared;
+            let is_kept = base >= self.confirmed || is_taken_back;
+            assert!(is_kept, "it is back at {base:?} from {:?}", self.confirmed);
             let held = store.reader().latest().map(|(header, _)| header.number);
             // A repair takes the writes of an unfinished heal for final.
             assert!(
@@ -104,7 +110,7 @@ impl Life {
         if store.tip().is_some_and(|base| base != self.chain.header(base.number)) {
             // It has lost all that came after a twin's file, and is on another chain.
             assert!(may_have_lost, "it has silently become its twin");
-            (self.disk, self.confirmed, self.held) = Default::default();
+            (self.disk, self.confirmed, self.declared, self.held) = Default::default();
             return self.open(false);
         }
         self.confirmed = base;
@@ -147,6 +153,7 @@ impl Life {
             }
             errors = self.beside_readers(&mut store);
         }
+        self.declared = store.base().map(|base| base.number);
         self.held = store.reader().latest().map(|(header, _)| header.number);
         if errors.is_empty() && self.rng.random() {
             errors.extend(store.close().err());
