@@ -64,7 +64,11 @@ fn a_store_that_is_closed_is_not_said_to_be_empty() {
     source.add(&[(0xa1, 0xa0, root)]);
     fill_disk(&place);
     let node = place.start(&format!("{RUN} --datadir disk/data --root-source {}", source.url));
-    assert_eq!(node.wait_for("disk_full").get("stored_bytes"), Some(&serde_json::Value::Null));
+    // The figure from before the store was closed may be shown for a moment.
+    let status = node.wait_until("the store is closed", |status| {
+        status["reason_code"] == "disk_full" && status["stored_bytes"].as_u64() < Some(1)
+    });
+    assert_eq!(status.get("stored_bytes"), Some(&serde_json::Value::Null));
     assert!(place.output("status --datadir disk/data").contains("disk"));
 }
 
