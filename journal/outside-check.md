@@ -404,3 +404,41 @@ A second reader, who had written none of them either, went over the changes sinc
 | The simulator's excuse for blocks that went with the mark | **Looser, tightened.** The end of the log must now have been lost too. |
 | This check's 2 s, after a power cut | **Slightly looser.** It misses a loss that is smaller than what recent blocks removed: at most 25 kB in twelve crashes, where a write has 420 kB. |
 | This check's story of the deleted sibling | Yes. But such blocks no longer reach that defect, so the store's own test is what guards against it. |
+
+## Every promise by name
+
+At `6811c89` this check passed 33 of 33, while a stricter one found 26 of [the 66 promises](../testing/outside/PROMISES.md) broken. A good peer had always
+been near to heal a loss before a client saw it, and the judge excused too much. Someone who wrote none of the fixes closed each gap.
+
+| it used to excuse | now | failed at `6811c89` |
+|---|---|---|
+| A read at `latest` from any fresh root | Each node has a floor: the furthest block that it has confirmed or answered at. No read, `synced`, `backup`, `block` or `network restart` may be from before it. Damage does not lower it; only a change of chain does, or destroying the data on purpose. | `forward`, `commands` |
+| Every refusal, and any reason | A root that the node says it holds, just before and just after, must be given to clients and peers. Each `reason_code` is held against the faults in force. No honest peer may be counted as a liar. | `reason`. `willing` and `honest` fail only on a forged event |
+| The order, repeats and gaps of heads | All three are judged, for filters too. | `in order`, `no gaps` |
+| One chain, and all nodes at one block | The record says from when on a node may, and must, follow which chain. Network files are wrong, rehearsed, restarted and put back, each by a reload, by a restart, and by a reload and a crash. A root source changes branch under silent peers, a crash, and a stalled and a full disk. | `branch`, `revived`, `kept` |
+| Counting only leaves, from current peers | Code, trie nodes, diffs and blocks count too. A crashed joiner hears first from a peer that is behind. | `rolled` |
+| A confirmed block that stays on its node | It must reach a peer after a restart, and so must the proof of an equivocation. In `swarm`, blocks go to any node, all are harmed, and they know only a bootnode. | `spreads`, `twice` |
+| Logs on another disk, and no command during a start | A log on a stalled disk; a start, and the end of a full disk, during an `export`. | `unblocked` |
+
+Twelve trials are each made with no peer, and with only one that lags: a wrong root, two kinds of wrong date, a full disk, half a heal, five kinds of damage, and two kinds
+of block in pieces with a wrong root, a disk that fills and a crash. At `6811c89` they broke `refused`, `confirmed`, `forward` and `commands`.
+
+What the judge still allows:
+
+- A node has a second to act on a head of another branch, or on a new file once it has closed its connections, and ten to notice that a fault has ended.
+- The reasons that name work under way, `not_served` and `unknown_validators` are always taken to be true. So is `disk_stalled` during blocks of 100 MB, or just after the machine itself was late.
+- Refusals are not judged during a reload or a full disk, nor on a node whose disk has been damaged. Lies are not judged on a node that has met a liar.
+
+`make outside OUTSIDE="-only swarm"` plays some stories only. A claim that a known issue breaks is listed in `claims.go`: it runs and is reported, and fails the check only with `-strict`.
+
+### What it found in the fixes
+
+- A node that restarted with the newest block could wait for ever for a header from its only peer, which was behind and so sent none. Neither went on until the next block.
+  `spreading` showed it in three runs of six, and in none of 30 after the fix.
+- A node said `disk_stalled` for a moment while it saved the proof of an equivocation. That is fixed.
+- Once, a heal beside one liar and two peers that offer blocks and never send them took 37 s, where it had taken under 10. That is not explained.
+
+### By hand
+
+A second harness, which is not kept, gives each node its own network namespace and default flags, and strikes at random for three minutes: power cuts, kills, pauses, cut-offs, reloads,
+and full, stalled, failing, old and empty disks. It also has heals that are too large to keep a root, a source that reorganises at random, and a join of one giant from 50 peers that all fail in turn.

@@ -20,7 +20,7 @@ const (
 func age() {
 	c, genesis := newChain("ageing.toml", time.Hour, 300, 0)
 	n := founder(c, genesis, "aged", nil)
-	n.load(c)
+	n.load()
 	if n.deleteAfterCleaning() {
 		n.followThroughBackups()
 	}

@@ -30,6 +30,7 @@ type attacker struct {
 func attack(c *chain, n *node) {
 	a := &attacker{node: n, chain: c}
 	n.recovers(c, "its start")
+	n.begin("liars")
 	for _, step := range []struct {
 		what string
 		do   func()
@@ -49,7 +50,7 @@ func attack(c *chain, n *node) {
 		n.recovers(c, step.what)
 		n.until("alive", "it serves a newcomer despite "+step.what, func(status) bool {
 			p := n.dial(newIP())
-			return p != nil && n.askOnce(c, p) && p.Close() == nil
+			return p != nil && n.askOnce(p) && p.Close() == nil
 		})
 		n.weigh(step.what)
 		for _, conn := range a.held {
@@ -275,6 +276,8 @@ func (a *attacker) unfinishedFrames() {
 // so stay out of the record.
 func signNonsense(c *chain, n *node) {
 	n.fault("signed nonsense")
+	n.begin("misdated")
+	c.await(1)
 	first := c.all()[1]
 	h := first.header
 	for _, h.Number = range []uint64{1, 2, math.MaxInt64, math.MaxUint64 - 1, math.MaxUint64} {

@@ -8,11 +8,13 @@ import (
 	"crypto/ecdsa"
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/big"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -29,7 +31,6 @@ type hash = common.Hash
 const (
 	networkID  = 77
 	intervalMs = 1000
-	freshMs    = 8 * intervalMs
 	retained   = 12 // a join lasts several windows
 	epochSize  = 10 // blocks, so that every long outage spans a handover
 	accounts   = 30_000
@@ -50,23 +51,42 @@ type header struct {
 
 type block struct {
 	header
-	body []byte
+	id     hash
+	madeMs int64 // which its own time need not be
+	body   []byte
 	// The most that it takes from the flat size of any part of the state.
 	removedBytes int64
 }
 
 type chain struct {
-	file     string     // the name of its network file
-	halt     sync.Mutex // held while it stands still
-	restarts sync.Map   // the epoch that a restart began, by the hash of the header that it went on from
-	strays   sync.Map   // the numbers of misdated headers that its validators have signed
-	sets     sync.Map   // the validators' keys, by epoch
-	blobs    sync.Map   // trie nodes and code, by hash
-	mu       sync.Mutex
-	blocks   []block
+	name       string
+	file       string // the name of its network file
+	intervalMs int64
+	retained   uint64
+	bootnodes  []string
+	halt       sync.Mutex // held while it stands still
+	restarts   sync.Map   // the epoch that a restart began, by the hash of the header that it went on from
+	strays     sync.Map   // the numbers of misdated headers that its validators have signed
+	sets       sync.Map   // the validators' keys, by epoch
+	blobs      *sync.Map  // trie nodes and code, by hash
+	mu         sync.Mutex
+	blocks     []block
 	// The same as a block's, for the one that is being made.
 	removedBytes int64
 }
+
+var (
+	chains sync.Map // by name
+	forks  atomic.Int64
+)
+
+func chainNamed(name string) *chain {
+	found, _ := chains.Load(name)
+	c, _ := found.(*chain)
+	return c
+}
+
+func (c *chain) freshMs() int64 { return 8 * c.intervalMs }
 
 func address(i int) common.Address { return common.BigToAddress(big.NewInt(int64(i) + 1)) }
 func slot(i, j int) hash           { return common.BigToHash(big.NewInt(int64(i)<<32 | int64(j))) }
@@ -209,7 +229,8 @@ func (c *chain) write(state *trie.Trie, key hash, wipe bool, code []byte, slots 
 
 // newChain makes block 0, the network file, and the genesis from which `larkspur init` must get the same.
 func newChain(file string, trustPeriod time.Duration, accounts, largeTree int) (*chain, []byte) {
-	c := &chain{file: file}
+	c := &chain{name: file, file: file, intervalMs: intervalMs, retained: retained, blobs: &sync.Map{}}
+	chains.Store(c.name, c)
 	state, alloc := c.open(types.EmptyRootHash), types.GenesisAlloc{}
 	for i := range accounts {
 		entry, slots := types.Account{Nonce: 1, Storage: map[hash]hash{}}, map[hash][]byte{}
@@ -228,9 +249,29 @@ func newChain(file string, trustPeriod time.Duration, accounts, largeTree int) (
 	}
 	first := header{Network: networkID, TimeMs: uint64(now()), Root: c.commit(state), Block: keccak(encode([]any{}, []any{})), Size: 3}
 	first.Genesis = keccak(binary.BigEndian.AppendUint64(nil, networkID), binary.BigEndian.AppendUint64(nil, first.TimeMs), first.Root[:])
-	c.blocks = []block{{header: first}}
+	c.blocks = []block{{header: first, id: first.hash(), madeMs: now()}}
 	writeNetwork(c, file, trustPeriod)
 	return c, must(json.Marshal(map[string]any{"alloc": alloc}))
+}
+
+// newSlowChain is a small one for blocks that are made by hand. They stay fresh for eight intervals.
+func newSlowChain(name string, interval time.Duration) (*chain, []byte) {
+	c, genesis := newChain(name+".toml", time.Hour, 300, 0)
+	c.intervalMs = interval.Milliseconds()
+	writeNetwork(c, c.file, time.Hour)
+	return c, genesis
+}
+
+// fork makes a chain that has the same validators, and the same blocks up to `last`.
+func (c *chain) fork(last uint64) *chain {
+	f := &chain{name: fmt.Sprintf("%s, branch %d", c.file, forks.Add(1)), file: c.file, intervalMs: c.intervalMs, retained: c.retained,
+		blobs: c.blobs, blocks: slices.Clone(c.all()[:last+1])}
+	for epoch := range c.head().Epoch + 4 {
+		f.sets.Store(epoch, c.validators(epoch))
+	}
+	c.restarts.Range(func(from, epoch any) bool { f.restarts.Store(from, epoch); return true })
+	chains.Store(f.name, f)
+	return f
 }
 
 // child starts the header after parent. The last header of an epoch hands over to the next set.
@@ -259,6 +300,25 @@ func (c *chain) keepGrowing() {
 		defer c.halt.Unlock()
 		c.grow()
 	})
+}
+
+// extend adds so many blocks at once, and returns the last.
+func (c *chain) extend(count int) block {
+	for range count {
+		sleep(1) // no two blocks have one time
+		c.grow()
+	}
+	return c.head()
+}
+
+// amend changes the newest header, which no node may have seen yet.
+func (c *chain) amend(change func(*header)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.blocks = slices.Clone(c.blocks)
+	b := &c.blocks[len(c.blocks)-1]
+	change(&b.header)
+	b.id = b.hash()
 }
 
 // grow adds a block that makes, changes, wipes and deletes accounts, slots and code.
@@ -306,6 +366,6 @@ func (c *chain) add(state *trie.Trie, changes map[hash][]any, codes [][]byte) {
 	next.Root, next.Block, next.Size = c.commit(state), keccak(body), uint64(len(body))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.blocks = append(c.blocks, block{next, body, c.removedBytes})
+	c.blocks = append(c.blocks, block{next, next.hash(), int64(next.TimeMs), body, c.removedBytes})
 	c.removedBytes = 0
 }

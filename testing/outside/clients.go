@@ -8,36 +8,37 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
-	"os/exec"
-	"slices"
 	"strings"
-	"syscall"
-	"time"
+	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/rlp"
-	"github.com/ethereum/go-ethereum/trie"
 	"github.com/gorilla/websocket"
-	"github.com/holiman/uint256"
 )
 
 const latest, invented = -1, -1
 
-var lastKey = common.MaxHash
+// How long a message may lie in a socket or a queue of a healthy machine before it is acted on.
+const hearingMs = 1000
+
+var (
+	lastKey = common.MaxHash
+	streams atomic.Int64 // numbers the filters and subscriptions
+)
 
 type read struct {
 	Method  string
 	Address common.Address
 	Slot    hash
-	Block   int // a number, or latest
+	Block   int  // a number, or latest
+	ByHash  bool `json:",omitempty"`
 	reply
 }
 
 type head struct {
-	Number          hexutil.Uint64
-	Hash, StateRoot hash
+	Number    hexutil.Uint64
+	Hash      hash
+	StateRoot *hash `json:",omitempty"` // a filter gives only the hash
 }
 
 type served struct {
@@ -47,25 +48,52 @@ type served struct {
 	Answer         []byte
 }
 
-func (n *node) load(c *chain) {
-	go repeat(50, func() { n.status() })
-	go repeat(200, func() {
-		sent := now()
-		code, _ := n.fetch("/ready", nil)
-		record(event{Node: n.name, Kind: "ready", Sent: sent, Value: int64(code)})
-	})
-	go repeat(10, func() { n.readOnce(c) })
-	go repeat(200, n.hearHeads)
+func (n *node) load() {
+	each := func(pauseMs int, step func()) {
+		go func() {
+			for ; !over.Load() && !n.isRetired.Load(); sleep(pauseMs) {
+				step()
+			}
+		}()
+	}
+	each(50, func() { n.status() })
+	each(200, n.probe)
+	each(10, func() { n.readSome(1) })
+	each(500, func() { n.readSome(2 + rand.N(8)) })
+	each(200, n.hearHeads)
+	each(200, n.pollHeads)
 	ip := newIP()
-	go repeat(200, func() {
+	each(200, func() {
 		if p := n.dial(ip); p != nil {
 			defer p.Close()
-			for n.askOnce(c, p) {
+			for n.askOnce(p) {
 				sleep(20)
 			}
 			ip = newIP() // a node that is syncing bans an address that keeps asking
 		}
 	})
+}
+
+// probe asks in the other ways whether the node is synced, and whether it works.
+func (n *node) probe() {
+	ask := func(what string, saysSynced func() bool) {
+		sent := now()
+		record(event{Node: n.name, Kind: "ready", What: what, Sent: sent, Met: saysSynced()})
+	}
+	ask("/ready", func() bool { code, _ := n.fetch("/ready", nil); return code == 200 })
+	switch rand.N(4) {
+	case 0:
+		ask("eth_syncing", func() bool { return string(n.call("eth_syncing").Result) == "false" })
+	case 1:
+		ask("larkspur_synced", func() bool {
+			_, text := n.fetch("/metrics", nil)
+			return bytes.Contains(text, []byte("\nlarkspur_synced 1"))
+		})
+	case 2:
+		if code, text := n.fetch("/health", nil); code != 0 {
+			n.expect("alive", code == 200, "/health is 200: %s", text)
+		}
+	}
 }
 
 // hearHeads records the heads that one subscription gets, until its connection ends.
@@ -75,75 +103,117 @@ func (n *node) hearHeads() {
 		return
 	}
 	defer socket.Close()
-	sent := now()
+	stream := streams.Add(1)
 	socket.WriteMessage(websocket.TextMessage, request("eth_subscribe", "newHeads"))
 	for {
 		var message struct{ Params struct{ Result *head } }
+		sent := now()
 		if socket.ReadJSON(&message) != nil {
 			return
 		}
 		if message.Params.Result != nil {
-			record(event{Node: n.name, Kind: "head", Sent: sent, Head: message.Params.Result})
+			record(event{Node: n.name, Kind: "head", Sent: sent - hearingMs, Value: stream, Head: message.Params.Result})
 		}
 	}
 }
 
-// pin serves a backup that was made at block `claimed` or later, and reads from it.
-func (n *node) pin(backup string, claimed uint64) {
-	c, pinned := n.chain, &node{name: n.name, ip: newIP()}
-	command := func(root hash) *exec.Cmd {
-		cmd := exec.Command(*program, "pin", backup, "--root", root.Hex(), "--http", pinned.ip+":8511")
-		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		return cmd
+// pollHeads does the same for a filter. It ends when a poll may have taken heads that never arrived.
+func (n *node) pollHeads() {
+	made := now()
+	id, stream := n.call("eth_newBlockFilter").Result, streams.Add(1)
+	for polled := made; id != nil && !n.isRetired.Load(); sleep(pick(200, 200, 4000)) {
+		sent := now()
+		got := n.call("eth_getFilterChanges", id)
+		var hashes []hash
+		switch {
+		case got.Error != nil && got.Error.Code == -32000:
+			record(event{Node: n.name, Kind: "filter lost", Sent: made})
+			return
+		case got.Error != nil:
+			continue
+		case json.Unmarshal(got.Result, &hashes) != nil:
+			return
+		}
+		for _, hash := range hashes {
+			record(event{Node: n.name, Kind: "head", Sent: polled, Value: stream, Head: &head{Hash: hash}})
+		}
+		polled = sent
 	}
-	said, _ := n.commandOn(backup, "verify").CombinedOutput()
-	at := slices.IndexFunc(c.all(), func(b block) bool { return bytes.Contains(said, []byte(b.Root.Hex())) })
-	if n.expect("pinned", at >= int(claimed), "the backup is of block %d or later: %s", claimed, said); at < 1 {
-		return
-	}
-	wrong := command(c.all()[at-1].Root)
-	check(wrong.Start())
-	defer time.AfterFunc(20*time.Second, func() { wrong.Process.Kill() }).Stop()
-	wrong.Wait()
-	n.expect("pinned", wrong.ProcessState.ExitCode() == 1, "it is not pinned at another root")
-
-	right := command(c.all()[at].Root)
-	check(right.Start())
-	defer right.Wait()
-	defer right.Process.Kill()
-	n.until("pinned", "the pinned backup answers", func(status) bool { return pinned.call("eth_blockNumber").Result != nil })
-	for range 200 {
-		i := skewed(2 * accounts)
-		r := read{Method: "eth_getProof", Address: address(i), Slot: slot(i, skewed(2*slotsOf(i)))}
-		r.reply = pinned.call(r.Method, r.Address, []hash{r.Slot}, "latest")
-		n.expect("pinned", r.trueAt(c, c.all()[at].Root), "it reads account %d as of block %d", i, at)
-	}
-	code, _ := pinned.fetch("/ready", nil)
-	n.expect("pinned", code == 503, "it is never ready: %d", code)
 }
 
-func (n *node) readOnce(c *chain) {
+// someChain is mostly the one that the node must follow, and otherwise any that it has known.
+func (n *node) someChain() *chain {
+	return pick(n.current.Load(), n.current.Load(), pick(n.chains()...))
+}
+
+// newRead returns a read, and its parameters.
+func (n *node) newRead(c *chain) (read, []any) {
 	i, blocks := skewed(2*accounts), c.all()
 	r := read{Address: address(i), Slot: slot(i, skewed(2*slotsOf(i))), Block: latest,
-		Method: pick("eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof")}
-	var at any = "latest"
-	if rand.N(2) == 0 {
-		r.Block = max(0, len(blocks)-1-rand.N(2*retained))
-		at = pick[any](hexutil.Uint64(r.Block), blocks[r.Block].hash(), map[string]hash{"blockHash": blocks[r.Block].hash()})
+		Method: pick("eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof", "eth_getProof",
+			pick("eth_getAccount", "eth_getAccountInfo"), pick("eth_blockNumber", "eth_getBlockByNumber"))}
+	at := pick[any]("latest", "latest", "pending", "safe", "finalized")
+	if n.isSourced() {
+		at = "latest"
 	}
-	params, sent := []any{r.Address, at}, now()
+	// Under a root source, a block that is not held is the source's word.
+	isStateRead := r.Method != "eth_blockNumber" && r.Method != "eth_getBlockByNumber"
+	if rand.N(2) == 0 && (isStateRead || r.Method == "eth_getBlockByNumber" && !n.isSourced()) {
+		r.Block, r.ByHash = max(0, len(blocks)-1-rand.N(2*retained)), rand.N(3) > 0
+		if at = hexutil.Uint64(r.Block); r.ByHash {
+			at = pick[any](blocks[r.Block].id, map[string]hash{"blockHash": blocks[r.Block].id})
+		}
+	}
 	switch r.Method {
+	case "eth_blockNumber":
+		return r, nil
+	case "eth_getBlockByNumber":
+		if r.ByHash {
+			r.Method, at = "eth_getBlockByHash", blocks[r.Block].id
+		}
+		return r, []any{at, false}
 	case "eth_getStorageAt":
-		params = []any{r.Address, r.Slot, at}
+		return r, []any{r.Address, r.Slot, at}
 	case "eth_getProof":
-		params = []any{r.Address, []hash{r.Slot}, at}
+		return r, []any{r.Address, []hash{r.Slot}, at}
 	}
-	if r.reply = n.call(r.Method, params...); r.Result != nil || r.Error != nil {
-		record(event{Node: n.name, Kind: "read", Sent: sent, Read: &r})
+	return r, []any{r.Address, at}
+}
+
+// readSome makes one call, or a batch of more.
+func (n *node) readSome(count int) {
+	c, reads, calls := n.someChain(), make([]read, count), make([]json.RawMessage, count)
+	for i := range count {
+		var params []any
+		reads[i], params = n.newRead(c)
+		calls[i] = numberedRequest(i, reads[i].Method, params...)
+	}
+	body, sent := []byte(calls[0]), now()
+	if count > 1 {
+		body = must(json.Marshal(calls))
+	}
+	code, answer := n.fetch("/", body)
+	if count == 1 {
+		answer = fmt.Appendf(nil, "[%s]", answer)
+	}
+	var replies []struct {
+		ID int
+		reply
+	}
+	if code != 200 || json.Unmarshal(answer, &replies) != nil {
+		return
+	}
+	if count > 1 {
+		n.expect("http", len(replies) == count, "a batch of %d has %d answers", count, len(replies))
+	}
+	for _, got := range replies {
+		reads[got.ID].reply = got.reply
+		record(event{Node: n.name, Kind: "read", Sent: sent, Chain: c.name, Read: &reads[got.ID]})
 	}
 }
 
-func (n *node) askOnce(c *chain, p *peer) bool {
+func (n *node) askOnce(p *peer) bool {
+	c := n.someChain()
 	blocks := c.all()
 	s := served{Request: pick[byte](getAccountRange, getSlots, getNodes, getAccounts, getDiffs), First: hash(noise(32)),
 		Account: keccak(address(skewed(contracts)).Bytes()), Block: max(invented, len(blocks)-1-rand.N(2*retained))}
@@ -165,57 +235,10 @@ func (n *node) askOnce(c *chain, p *peer) bool {
 	}
 	var err error
 	if s.Answer, err = p.ask(s.Request, message); err == nil {
-		record(event{Node: n.name, Kind: "served", Sent: sent, Served: &s})
+		record(event{Node: n.name, Kind: "served", Sent: sent, Chain: c.name, Served: &s})
 	}
 	return err == nil
 }
 
 // path is two nibbles, in compact form.
 func (s *served) path() []byte { return []byte{0, s.First[0]} }
-
-// audit rebuilds the root of all that the node exports, and has it verify its disk. The node may be
-// up or down, and has claimed block `claimed`.
-func (n *node) audit(c *chain, claimed uint64) { n.auditFolder("stored", n.folder(), c, claimed) }
-
-// verify is the quick half of an audit, for a large state: the node's own rehash names a root of the chain.
-func (n *node) verify(claim string, claimed uint64) {
-	said, err := n.command("verify").CombinedOutput()
-	isNamed := func(b block) bool { return bytes.Contains(said, []byte(b.Root.Hex())) }
-	n.expect(claim, err == nil && slices.ContainsFunc(n.chain.all()[claimed:], isNamed), "verify passes at block %d or later: %s", claimed, bytes.TrimSpace(said))
-}
-
-func (n *node) auditFolder(claim, folder string, c *chain, claimed uint64) {
-	said, err := n.commandOn(folder, "verify").CombinedOutput()
-	n.expect(claim, err == nil, "verify passes: %s", bytes.TrimSpace(said))
-	dump, _ := n.commandOn(folder, "export").Output()
-	root, err := rootOf(dump)
-	found := false
-	for _, b := range c.all()[claimed:] {
-		found = found || b.Root == root
-	}
-	n.expect(claim, found, "its export is all of block %d or a later one: root %x, %v", claimed, root, err)
-}
-
-func rootOf(dump []byte) (root hash, err error) {
-	defer caught(&err)
-	state, codes := trie.NewEmpty(nil), map[hash]bool{types.EmptyCodeHash: true}
-	for _, text := range bytes.Split(bytes.TrimSpace(dump), []byte("\n"))[1:] {
-		line := struct {
-			Key, CodeHash hash
-			Nonce         uint64
-			Balance       string
-			Code          hexutil.Bytes
-			HashedStorage map[hash]string
-		}{CodeHash: types.EmptyCodeHash}
-		check(json.Unmarshal(text, &line))
-		if codes[keccak(line.Code)] = true; !codes[line.CodeHash] {
-			return root, fmt.Errorf("code %x is missing", line.CodeHash)
-		}
-		storage := trie.NewEmpty(nil)
-		for key, value := range line.HashedStorage {
-			check(storage.Update(key[:], must(rlp.EncodeToBytes(common.FromHex(value)))))
-		}
-		check(state.Update(line.Key[:], encode(line.Nonce, must(uint256.FromDecimal(line.Balance)), storage.Hash(), line.CodeHash)))
-	}
-	return state.Hash(), nil
-}

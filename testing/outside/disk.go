@@ -4,9 +4,11 @@ package main
 // fills up. That takes root. Without it a disk is a plain folder, and those faults are left out.
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,12 +25,19 @@ type disk struct {
 	own  bool
 }
 
+var saySkipped = sync.OnceFunc(func() {
+	fmt.Println("SKIPPED, as mounting a file system needs root: power loss, a stalled disk and a full disk.")
+})
+
 func run(command ...string) error { return exec.Command(command[0], command[1:]...).Run() }
 
 func newDisk(name string) *disk {
 	d := &disk{path: filepath.Join(work, name)}
 	check(os.Mkdir(d.path, 0o755))
 	d.own = run("mkfs.ext4", "-q", "-m0", "-b4096", d.path+".img", "600M") == nil && d.mount() == nil
+	if !d.own {
+		saySkipped()
+	}
 	atExit(func() {
 		unix.Unmount(d.path, unix.MNT_DETACH)
 		os.Remove(d.path + ".img")
@@ -71,6 +80,14 @@ func (d *disk) fill() {
 	for size := int64(1 << 29); size >= 4096; size /= 2 {
 		unix.Fallocate(int(file.Fd()), 0, must(file.Stat()).Size(), size)
 	}
+}
+
+// leaveRoom fills the disk but for so many bytes.
+func (d *disk) leaveRoom(bytes int64) {
+	d.fill()
+	ballast := filepath.Join(d.path, "ballast")
+	check(os.Truncate(ballast, max(0, size(ballast)-bytes)))
+	d.syncFolder()
 }
 
 // makeRoom syncs the folder, or the next power cut would bring the ballast back.

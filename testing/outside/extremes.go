@@ -86,7 +86,7 @@ func applyExtremes() {
 	l.joiner.start()
 	nodes := []*node{maker, follower, l.joiner}
 	for _, n := range nodes {
-		n.load(c)
+		n.load()
 	}
 	go c.keepGrowing()
 	go feed(c, maker)
@@ -128,7 +128,7 @@ func applyExtremes() {
 	for _, flag := range []string{"--roll-forward=never", "--plain-snap"} {
 		n := newNode(c, "joiner"+flag, flag, "--peer", follower.enode())
 		n.start()
-		n.load(c)
+		n.load()
 		nodes = append(nodes, n)
 	}
 	allGoOn(c, nodes, "applies", "extreme blocks")
@@ -139,6 +139,8 @@ func applyExtremes() {
 		stop(n)
 	}
 
+	maker.expectLargeBlocks()
+	follower.expectLargeBlocks()
 	fillPages(c, paths[0])
 	allGoOn(c, nodes[:2], "applies", "the largest blocks")
 	l = newJoiner(c, "bulk", "--peer", maker.enode(), "--peer", follower.enode())
@@ -147,6 +149,12 @@ func applyExtremes() {
 	rewritePages(c, paths[0], maker, follower)
 	stop(follower)
 	stop(maker)
+}
+
+// expectLargeBlocks allows for writes that take seconds, and for `syncing` while one is under way.
+func (n *node) expectLargeBlocks() {
+	n.begin("large block")
+	n.begin("disk_stalled")
 }
 
 // inGroup is a key of a group, with the given sixth nibble.
@@ -199,8 +207,9 @@ func rewritePages(c *chain, account hash, maker, follower *node) {
 // moment makes replies gather into such writes.
 func joinInBulk(n *node) {
 	c, direct := n.chain, 0
+	n.begin("disk_stalled")
 	n.start()
-	n.load(c)
+	n.load()
 	for round := range 8 {
 		if round > 0 && round%2 == 0 {
 			n.kill()

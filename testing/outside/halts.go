@@ -19,7 +19,7 @@ func haltAndRestart() {
 	first := founder(c, genesis, "first", nil)
 	nodes := []*node{first, founder(c, genesis, "second", []*node{first}), founder(c, genesis, "third", []*node{first})}
 	for _, n := range nodes {
-		n.load(c)
+		n.load()
 	}
 	go c.keepGrowing()
 	go feed(c, first)
@@ -28,9 +28,11 @@ func haltAndRestart() {
 
 	standStill(c, nodes)
 	first.fault("a second history")
+	beginFor(nodes, "equivocation")
 	proof := encode(c.afterRetiring(c.head().Epoch - 1))
 	(&attacker{node: first}).once(headers, proof)
 	restart(c, nodes, "equivocation")
+	beginFor(nodes, "liars") // under the new file it proves nothing
 	for _, n := range nodes {
 		(&attacker{node: n}).once(headers, proof)
 	}
@@ -45,6 +47,12 @@ func haltAndRestart() {
 	standStill(c, nodes)
 	for _, n := range nodes {
 		stop(n)
+	}
+}
+
+func beginFor(nodes []*node, cause string) {
+	for _, n := range nodes {
+		n.begin(cause)
 	}
 }
 
@@ -70,6 +78,7 @@ func misdate(c *chain, nodes []*node) {
 		}
 	}
 	c.await(3)
+	beginFor(nodes, "misdated")
 	standStill(c, nodes)
 	for _, n := range nodes {
 		n.stuck("no_fresh_root")
@@ -102,6 +111,7 @@ func signTwice(c *chain, nodes []*node) {
 		n.until("recovers", "it gets the last block", func(s status) bool { return number(s) == other.Number })
 	}
 	nodes[0].fault("two headers for one number")
+	beginFor(nodes, "equivocation")
 	(&attacker{node: nodes[0]}).once(headers, encode(c.sign(other)))
 	for _, n := range nodes {
 		n.until("twice", "it has heard of both", func(s status) bool { return s.Equivocations > 0 })
@@ -121,27 +131,110 @@ func standStill(c *chain, nodes []*node) {
 
 // restart writes a new network file from the folder of a node that has lost power. The others run on.
 func restart(c *chain, nodes []*node, code string) {
+	beginFor(nodes, "trust_expired")
 	for _, n := range nodes {
 		n.until("trust", "it says "+code, func(s status) bool { return s.State == "syncing" && s.Code == code })
 		n.expect("trust", n.call("eth_getBalance", address(0), "latest").Result == nil, "it refuses reads, having said %s", code)
 	}
-	chosen, head := nodes[len(nodes)-1], c.head()
+	chosen := nodes[len(nodes)-1]
 	chosen.losePower()
+	beginFor(nodes, "reload")
+	chosen.restartNetwork(c, c.file)
+	chosen.start()
+	c.halt.Unlock()
+	allGoOn(c, nodes, "revived", "a restart from "+code)
+	for _, n := range nodes {
+		for _, cause := range []string{"reload", "trust_expired", "equivocation"} {
+			n.finish(cause, noticeMs)
+		}
+	}
+}
+
+// restartNetwork writes the file under which new validators go on from the head of c, which the node must hold.
+func (n *node) restartNetwork(c *chain, file string) {
+	head := c.head()
 	heirs := math.MaxUint64 - head.Number // an epoch that has not been used
-	args := []string{"network", "restart", "--to", c.file}
+	args := []string{"network", "restart", "--to", file}
 	for _, address := range c.addresses(heirs) {
 		args = append(args, "--validator", address.Hex())
 	}
-	said, err := chosen.command(args...).CombinedOutput()
-	text := must(os.ReadFile(filepath.Join(work, c.file)))
+	said, err := n.command(args...).CombinedOutput()
+	text, _ := os.ReadFile(filepath.Join(work, file))
 	found := regexp.MustCompile(`\[epoch\]\s+number = (\d+)\s+handover = "` + head.hash().Hex()).FindSubmatch(text)
-	chosen.expect("revived", err == nil && found != nil, "the new file goes on from block %d: %s%s", head.Number, said, text)
+	n.expect("revived", err == nil && found != nil, "the new file goes on from block %d: %s%s", head.Number, said, text)
 	if found != nil {
 		epoch := must(strconv.ParseUint(string(found[1]), 10, 64))
 		c.sets.Store(epoch, c.validators(heirs))
 		c.restarts.Store(head.hash(), epoch)
 	}
-	chosen.start()
-	c.halt.Unlock()
-	allGoOn(c, nodes, "revived", "a restart from "+code)
+}
+
+func keepProofOfHeaders() {
+	keepProof("proof-of-headers", func(c *chain) []any { return c.sign(c.fork(c.head().Number - 1).extend(1).header) })
+}
+
+func keepProofOfHistories() {
+	keepProof("proof-of-histories", func(c *chain) []any { return c.afterRetiring(0) })
+}
+
+// keepProof shows an equivocation to a node that then restarts, and whose peer comes only afterwards.
+func keepProof(name string, equivocate func(*chain) []any) {
+	c, genesis := newSlowChain(name, slowInterval)
+	l, first := newJoiner(c, name+"-late"), founder(c, genesis, name+"-first", nil)
+	late := l.joiner
+	late.found(genesis)
+	nodes := []*node{first, late}
+	c.extend(epochSize + 2)
+	first.hand(c, 1)
+	late.hand(c, 1)
+	late.terminate()
+	beginFor(nodes, "equivocation")
+	first.fault("an equivocation")
+	(&attacker{node: first}).once(headers, encode(equivocate(c)))
+	first.until("twice", "it says equivocation", func(s status) bool { return s.Code == "equivocation" })
+	sleep(2000) // as long as anything verified may wait to be durable
+	first.restart()
+	first.offer(c, c.head())
+	l.relay(first, 0)
+	late.start()
+	for _, n := range nodes {
+		n.until("twice", "it says equivocation after a restart", func(s status) bool { return s.Code == "equivocation" })
+		n.expect("twice", n.call("eth_getBalance", address(0), "latest").Result == nil, "it refuses reads after a restart")
+	}
+	stop(first)
+	stop(late)
+}
+
+// holdTheLoser gives a node that is cut off a second block for one number. The chain goes on from the first.
+func holdTheLoser() {
+	c, genesis := newChain("loser.toml", time.Hour, 300, 0)
+	l, server := newJoiner(c, "loser"), founder(c, genesis, "loser-server", nil)
+	n, r := l.joiner, l.oneWay(server)
+	go c.keepGrowing()
+	go feed(c, server)
+	n.begin("equivocation")
+	n.start()
+	n.load()
+	for _, meanwhile := range []func(){func() {}, n.restart} {
+		n.recovers(c, "two headers for one number")
+		for standStill(c, []*node{n}); (c.head().Number+1)%epochSize == 0; standStill(c, []*node{n}) { // a second handover would be a second history
+			c.halt.Unlock()
+			sleep(intervalMs)
+		}
+		r.isDown.Store(true)
+		loser := c.fork(c.head().Number)
+		n.mayFollow(loser)
+		n.fault("a block that will lose")
+		n.hand(loser, loser.extend(1).Number)
+		c.extend(1)
+		c.halt.Unlock()
+		meanwhile()
+		r.isDown.Store(false)
+		allGoOn(c, []*node{n}, "twice", "it held the block that lost")
+		n.mustFollow(c, 0)
+	}
+	c.halt.Lock()
+	n.audit(c, n.held())
+	stop(n)
+	stop(server)
 }

@@ -20,7 +20,7 @@ func followHandovers(l *link, server *node) {
 	n.network = "short.toml"
 	writeNetwork(c, n.network, shortTrust)
 	n.start()
-	n.load(c)
+	n.load()
 	n.recovers(c, "its start")
 	old := n.backUp("old")
 	// By then nothing that the first validators signed, and nothing in the old backup, is within the period.
@@ -43,9 +43,11 @@ func followHandovers(l *link, server *node) {
 	check(os.WriteFile(filepath.Join(work, "current.toml"), current, 0o644))
 	for _, backup := range []string{old, filepath.Join(n.disk.path, "empty")} {
 		n.network = "short.toml"
+		n.begin("trust_expired")
 		n.restore(backup, 0)
 		n.refuses(c, "trust_expired")
 		n.losePower()
+		n.finish("trust_expired", 0)
 		n.network = "current.toml"
 		n.start()
 		n.losePowerWhenSynced(c, "a current network file")
@@ -91,6 +93,7 @@ func (c *chain) afterRetiring(epoch uint64) []any {
 func showSecondHistory(c *chain, n *node) {
 	n.catchUpByHand(c)
 	n.fault("a second history")
+	n.begin("equivocation")
 	(&attacker{node: n}).once(headers, encode(c.afterRetiring(c.all()[n.held()].Epoch-1)))
 	n.until("trust", "it says equivocation", func(s status) bool { return s.Code == "equivocation" })
 	sleep(2000) // as long as anything verified may wait to be durable

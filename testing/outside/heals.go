@@ -3,45 +3,15 @@ package main
 // Nodes that say `synced` while a heal writes over their root, and one that rolls a download forward.
 
 import (
-	"encoding/json"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
 	"slices"
-
-	"github.com/ethereum/go-ethereum/common/hexutil"
+	"time"
 )
-
-// serveRoots is an Ethereum endpoint that has the chain's headers. It returns its URL.
-func serveRoots(c *chain) string {
-	listener := must(net.Listen("tcp", newIP()+":0"))
-	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var call struct {
-			ID     any
-			Method string
-			Params []any
-		}
-		json.NewDecoder(r.Body).Decode(&call)
-		var result any
-		if call.Method == "eth_chainId" {
-			result = hexutil.Uint64(networkID)
-		}
-		for _, b := range slices.Backward(c.all()) {
-			if len(call.Params) > 0 && (call.Params[0] == "latest" || call.Params[0] == b.hash().Hex()) {
-				result = map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.hash(), "parentHash": b.Parent,
-					"stateRoot": b.Root, "timestamp": hexutil.Uint64(b.TimeMs / 1000)}
-				break
-			}
-		}
-		json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
-	}))
-	return "http://" + listener.Addr().String()
-}
 
 // followRootSource has a node that heals to every root.
 func followRootSource(l *link, server *node) {
-	l.joiner.flags = append(l.joiner.flags, "--root-source", serveRoots(l.chain))
+	l.joiner.withSource()
 	l.crashOverHeldRoots(server, 8)
 }
 
@@ -59,7 +29,7 @@ func (l *link) crashOverHeldRoots(server *node, rounds int) {
 	l.relay(server, 0)
 	l.relay(server, 4)
 	n.start()
-	n.load(c)
+	n.load()
 	for round := range rounds {
 		claimed := number(n.recovers(c, "a crash over a held root"))
 		l.barCode(round%2 == 0)
@@ -102,7 +72,7 @@ func rollForwardThroughCrashes(l *link, server *node) {
 	n := l.joiner
 	l.relay(server, 0) // the only one, so that no block overtakes another
 	n.start()
-	n.load(l.chain)
+	n.load()
 	fetches := func() []delivery {
 		from := len(l.deliveredBlocks())
 		n.until("rolled", "it fetches blocks", func(status) bool { return len(l.deliveredBlocks()) > from })
@@ -122,16 +92,67 @@ func rollForwardThroughCrashes(l *link, server *node) {
 		if len(had) == 0 || len(since) == 0 {
 			break
 		}
-		next, lost := since[0].number, ended
+		next := since[0].number
+		lost := lastDelivery(had, next, ended)
 		n.expect("rolled", next <= had[len(had)-1].number+1, "after block %d it goes on with %d", had[len(had)-1].number, next)
-		for _, d := range had {
-			if d.number == next {
-				lost = min(d.at, ended)
-			}
-		}
 		record(event{Node: n.name, Kind: "span", Claim: "rolled", What: "age of the oldest block lost in a crash, ms",
 			Sent: lost, Value: ended - lost, Limit: 2000})
 	}
 	n.losePowerWhenSynced(l.chain, "crashes while it rolled forward")
 	stop(n)
+}
+
+// meetLaggardAfterCrash lets a peer that is behind be the first that a crashed joiner hears from.
+func meetLaggardAfterCrash() {
+	c, genesis := newChain("laggard.toml", time.Hour, accounts, giant)
+	c.retained = 32 // so that the blocks which it could fetch again are still to be had
+	writeNetwork(c, c.file, time.Hour)
+	server, laggard := founder(c, genesis, "laggard-server", nil), founder(c, genesis, "laggard", nil)
+	l := newJoiner(c, "laggard-joiner", "--download-rate", "250KB")
+	n, current, behind := l.joiner, l.relay(server, 0), l.oneWay(laggard)
+	laggard.hand(c, c.extend(1).Number)
+	go c.keepGrowing()
+	go feed(c, server)
+	behind.isDown.Store(true)
+	n.start()
+	n.load()
+	fetchesPast := func(number uint64) {
+		n.until("rolled", "it fetches new blocks", func(s status) bool {
+			return s.Phase != "download" || slices.ContainsFunc(l.deliveredBlocks(), func(d delivery) bool { return d.number > number })
+		})
+	}
+	fetchesPast(4)
+	sleep(4000)
+	ended := now()
+	n.crashAtRandom()
+	had := l.deliveredBlocks()
+	current.isHeld.Store(true)
+	behind.isDown.Store(false)
+	n.start()
+	n.until("rolled", "it hears of the laggard's root", func(s status) bool { return behind.hasSentHeader.Load() })
+	sleep(2000)
+	current.isHeld.Store(false)
+	behind.isDown.Store(true)
+	fetchesPast(c.head().Number)
+	lost := ended
+	for _, again := range l.deliveredBlocks()[len(had):] {
+		lost = min(lost, lastDelivery(had, again.number, ended))
+	}
+	record(event{Node: n.name, Kind: "span", Claim: "rolled", What: "age of the oldest block lost beside a laggard, ms",
+		Sent: lost, Value: ended - lost, Limit: 2000})
+	n.losePowerWhenSynced(c, "a crash beside a laggard")
+	c.halt.Lock()
+	for _, n := range []*node{n, laggard, server} {
+		stop(n)
+	}
+}
+
+// lastDelivery is when a block was last passed on, or `ended` if that was later or never.
+func lastDelivery(had []delivery, number uint64, ended int64) int64 {
+	for _, d := range slices.Backward(had) {
+		if d.number == number {
+			return min(d.at, ended)
+		}
+	}
+	return ended
 }

@@ -1,9 +1,9 @@
 // Outside checks what the README and docs/ promise, from outside: it drives real `larkspur`
 // processes through their public interfaces, and shares no code with them or with the lab.
 //
-// It signs its own chain (chain.go), keeps clients busy on every node (clients.go), does harm
-// (stories.go, power.go, repairs.go, handovers.go, heals.go, ageing.go, halts.go, attacks.go,
-// extremes.go), writes all of it down (record.go), and then judges the record (judge.go).
+// It signs its own chains (chain.go), keeps clients busy on every node (clients.go, commands.go), does harm (the
+// stories that `play` lists), writes all of it down (record.go), and then holds the record against each claim
+// (claims.go, judge.go, history.go, answers.go). PROMISES.md says which claim guards which promise.
 package main
 
 import (
@@ -12,9 +12,11 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,9 +27,12 @@ import (
 )
 
 var (
-	program = flag.String("larkspur", "../../target/release/larkspur", "the program to check")
-	plant   = flag.String("plant", "", "more flags for every node, to break a promise on purpose")
-	keep    = flag.Bool("keep", false, "keep the record and the logs even if all is well")
+	program  = flag.String("larkspur", "../../target/release/larkspur", "the program to check")
+	plant    = flag.String("plant", "", "more flags for every node, to break a promise on purpose")
+	only     = flag.String("only", "", "play only the stories whose names match this regular expression")
+	patience = flag.Duration("patience", 90*time.Second, "after how long a wait counts as a hang")
+	strict   = flag.Bool("strict", false, "let the known issues fail the check too")
+	keep     = flag.Bool("keep", false, "keep the record and the logs even if all is well")
 
 	work     string // the folder of this run
 	began    = now()
@@ -57,19 +62,47 @@ func main() {
 	os.RemoveAll(work)
 }
 
+// A story has its own network and its own nodes.
+type story struct {
+	name string
+	play func()
+}
+
+// play takes the acts one after another, so that each has the whole machine, and the stories of an act side by side.
 func play() {
+	chosen := regexp.MustCompile(*only)
+	for _, act := range [][]story{
+		{{"network", playNetwork}, {"ageing", age}, {"emptied", deleteEverything}, {"halts", haltAndRestart},
+			{"laggard", meetLaggardAfterCrash}},
+		confirmations(),
+		slices.Concat(networkFiles(), []story{{"swarm", swarm}, {"branches", followBranches},
+			{"old-disk", startOnOldDisk}, {"no-period", startWithoutTrustPeriod}, {"loser", holdTheLoser},
+			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog}}),
+		piecewise(),
+		{{"extremes", applyExtremes}},
+	} {
+		var plays []func()
+		for _, s := range act {
+			if chosen.MatchString(s.name) {
+				plays = append(plays, s.play)
+			}
+		}
+		together(plays...)
+		release()
+	}
+}
+
+// playNetwork has some twenty nodes on one chain, each with its own troubles.
+func playNetwork() {
 	c, genesis := newChain("network.toml", time.Hour, accounts, giant)
 	found := func(name string, peers ...*node) *node {
 		n := founder(c, genesis, name, peers)
-		n.load(c)
+		n.load()
 		return n
 	}
 	anchor := found("anchor") // the one server to which nothing is done
 	go c.keepGrowing()
 	go feed(c, anchor)
-	if !anchor.disk.own {
-		fmt.Println("SKIPPED, as mounting a file system needs root: power loss, a stalled disk and a full disk.")
-	}
 	var crashed, rotted, attacked *node
 	together(
 		func() { crashed = found("crashed", anchor) },
@@ -98,9 +131,6 @@ func play() {
 		func() { followWithoutBlocks(newJoiner(c, "blockless"), anchor) },
 		func() { rollForwardThroughCrashes(newJoiner(c, "forward", "--download-rate", "250KB"), anchor) },
 		func() { joinAmongStallers(newJoiner(c, "stalled", "--download-rate", "1MB"), anchor) },
-		age,
-		deleteEverything,
-		haltAndRestart,
 		func() { signNonsense(c, founder(c, genesis, "lone", nil)) },
 	)
 	nodes := []*node{anchor, crashed, rotted, attacked, packed.joiner, plain.joiner, misled.joiner,
@@ -127,17 +157,25 @@ func play() {
 	c.halt.Unlock()
 	each(func(n *node) { n.audit(c, number(n.recovers(c, "the chain stood still"))) })
 	each(stop)
-	applyExtremes() // by itself, since it needs the whole machine
+	c.halt.Lock()
 }
 
 // writeNetwork writes a network file with the first validators.
 func writeNetwork(c *chain, name string, trustPeriod time.Duration) {
 	first := c.all()[0]
 	text := fmt.Appendf(nil, "id = %d\nroot_interval = \"%dms\"\nretained_roots = %d\nvalidators = %s\n",
-		networkID, intervalMs, retained, must(json.Marshal(c.addresses(0))))
+		networkID, c.intervalMs, c.retained, must(json.Marshal(c.addresses(0))))
+	text = fmt.Appendf(text, "bootnodes = %s\n", must(json.Marshal(append([]string{}, c.bootnodes...))))
 	text = fmt.Appendf(text, "trust_period = \"%dms\"\n[genesis]\nhash = %q\ntimestamp_ms = %d\n",
 		trustPeriod.Milliseconds(), first.Genesis.Hex(), first.TimeMs)
-	check(os.WriteFile(filepath.Join(work, name), text, 0o644))
+	replaceFile(name, text)
+}
+
+// replaceFile writes a file of the run in one step, since a node may be reading it.
+func replaceFile(name string, text []byte) {
+	path := filepath.Join(work, name)
+	check(os.WriteFile(path+".new", text, 0o644))
+	check(os.Rename(path+".new", path))
 }
 
 // founder starts a node on the first state.
@@ -146,11 +184,16 @@ func founder(c *chain, genesis []byte, name string, peers []*node) *node {
 	for _, peer := range peers {
 		n.flags = append(n.flags, "--peer", peer.enode())
 	}
+	n.found(genesis)
+	return n
+}
+
+func (n *node) found(genesis []byte) {
+	c := n.chain
 	load := n.command("init", "-")
 	load.Stdin = bytes.NewReader(genesis)
 	n.expect("root", bytes.Contains(must(load.Output()), []byte(c.all()[0].hash().Hex())), "init makes our header 0")
 	n.start()
-	return n
 }
 
 func (n *node) submit(signed []any, body []byte) reply {
@@ -158,13 +201,19 @@ func (n *node) submit(signed []any, body []byte) reply {
 }
 
 // offer hands a node one of the chain's blocks, and records it if the node confirms.
-func (n *node) offer(c *chain, b block) bool {
+func (n *node) offer(c *chain, b block) bool { return n.offerWith(web, c, b).Result != nil }
+
+func (n *node) offerWith(client *http.Client, c *chain, b block) (r reply) {
 	sent := now()
-	confirmed := string(n.submit(c.sign(b.header), b.body).Result) == fmt.Sprintf("%q", b.hash())
-	if confirmed {
-		record(event{Node: n.name, Kind: "confirmed", Sent: sent, Value: int64(b.Number)})
+	_, answer := n.fetchWith(client, "/", request("larkspur_submitBlock", hexutil.Bytes(encode(c.sign(b.header)...)), hexutil.Bytes(b.body)))
+	if json.Unmarshal(answer, &r); r.Error != nil {
+		record(event{Node: n.name, Kind: "not confirmed", What: r.Error.Message, Sent: sent, Value: int64(b.Number)})
 	}
-	return confirmed
+	if string(r.Result) != fmt.Sprintf("%q", b.hash()) {
+		return reply{Error: r.Error}
+	}
+	record(event{Node: n.name, Kind: "confirmed", Sent: sent, Chain: c.name, Value: int64(b.Number)})
+	return r
 }
 
 // feed hands each block to one node. All others must get it from there.
@@ -204,6 +253,11 @@ func atExit(step func()) {
 
 func cleanUp() {
 	over.Store(true)
+	release()
+}
+
+// release ends all nodes so far, and removes their disks.
+func release() {
 	cleaning.Lock()
 	defer cleaning.Unlock()
 	for _, step := range slices.Backward(cleanups) {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,14 +24,21 @@ import (
 )
 
 type node struct {
-	name, ip string
-	chain    *chain // the truth by which it is judged
-	network  string // the name of its network file
-	disk     *disk
-	flags    []string
-	id       []byte
-	process  atomic.Pointer[os.Process] // nil while it is meant to be down
-	ended    chan struct{}
+	name, ip           string
+	chain              *chain // the one that it begins on
+	network            string // the name of its network file
+	disk               *disk
+	flags              []string
+	id                 []byte
+	process            atomic.Pointer[os.Process] // nil while it is meant to be down
+	ended              chan struct{}
+	exitCode           int
+	logsOnItsDisk      bool
+	hasHung, isRetired atomic.Bool
+
+	current atomic.Pointer[chain] // the one that it must follow now
+	mu      sync.Mutex
+	known   []*chain
 }
 
 type status struct {
@@ -43,11 +51,17 @@ type status struct {
 	Stored               int64 `json:"stored_bytes"`
 	Lies, Equivocations  int
 	Epoch                uint64
+	Peers                []struct{}
 	Enode, Enr           string `json:",omitempty"`
+}
+
+func (s *status) isAt(other *status) bool {
+	return number(*s) == number(*other) && s.Head != nil && other.Head != nil && *s.Head == *other.Head
 }
 
 var (
 	web     = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{MaxIdleConnsPerHost: 8}}
+	patient = &http.Client{Timeout: 90 * time.Second} // for a block whose answer matters
 	subnet  = freeSubnet()
 	hosts   atomic.Uint32
 	hasHung atomic.Bool
@@ -73,7 +87,8 @@ func newIP() string {
 func newNode(c *chain, name string, flags ...string) *node {
 	n := &node{name: name, ip: newIP(), chain: c, network: c.file, disk: newDisk(name), flags: flags}
 	named.Store(name, n)
-	atExit(func() { n.disk.thaw(); n.end(syscall.SIGKILL) })
+	n.mustFollow(c, 0)
+	atExit(func() { n.isRetired.Store(true); n.disk.thaw(); n.end(syscall.SIGKILL) })
 	return n
 }
 
@@ -81,6 +96,15 @@ func (n *node) folder() string { return filepath.Join(n.disk.path, "data") }
 func (n *node) addr() string   { return n.ip + ":30311" }
 func (n *node) url() string    { return "http://" + n.ip + ":8511" }
 func (n *node) enode() string  { return fmt.Sprintf("enode://%x@%s", n.id, n.addr()) }
+
+func (n *node) isSourced() bool { return slices.Contains(n.flags, "--root-source") }
+
+func (n *node) logPath() string {
+	if n.logsOnItsDisk {
+		return filepath.Join(n.disk.path, "log")
+	}
+	return filepath.Join(work, n.name+".log")
+}
 
 func (n *node) command(args ...string) *exec.Cmd { return n.commandOn(n.folder(), args...) }
 
@@ -95,17 +119,19 @@ func (n *node) commandOn(folder string, args ...string) *exec.Cmd {
 
 // launch starts the process, and does not wait for it.
 func (n *node) launch() {
-	log := must(os.OpenFile(filepath.Join(work, n.name+".log"), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
+	log := must(os.OpenFile(n.logPath(), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644))
 	defer log.Close()
 	cmd := n.command(append([]string{"run"}, append(n.flags, strings.Fields(*plant)...)...)...)
 	cmd.Stdout, cmd.Stderr = log, log
 	record(event{Node: n.name, Kind: "start"})
+	n.finish("down", 0)
 	check(cmd.Start())
 	ended := make(chan struct{})
 	n.ended = ended
 	n.process.Store(cmd.Process)
 	go func() {
 		cmd.Wait()
+		n.exitCode = cmd.ProcessState.ExitCode()
 		untold := n.process.CompareAndSwap(cmd.Process, nil)
 		close(ended)
 		n.expect("alive", !untold, "it ends only when told to: %v", cmd.ProcessState)
@@ -144,7 +170,17 @@ func (n *node) weigh(after string) {
 
 func (n *node) kill() {
 	n.fault("kill")
+	n.begin("down")
 	n.end(syscall.SIGKILL)
+}
+
+// terminate stops the node as a service manager does, and times that.
+func (n *node) terminate() {
+	n.begin("down")
+	sent, wasUp := now(), n.process.Load() != nil
+	n.end(syscall.SIGTERM)
+	record(event{Node: n.name, Kind: "span", Claim: "folder", What: "from SIGTERM to the end, ms", Sent: sent, Value: now() - sent, Limit: 5000})
+	n.expect("folder", !wasUp || n.exitCode == 0, "SIGTERM ends it with status 0: %d", n.exitCode)
 }
 
 // losePower does not wait for the process to end before the disk goes, so a sync may be cut short.
@@ -153,6 +189,7 @@ func (n *node) losePower() {
 		n.kill()
 		return
 	}
+	n.begin("down")
 	if process := n.process.Swap(nil); process != nil {
 		process.Signal(syscall.SIGKILL)
 	}
@@ -199,13 +236,17 @@ func rotAt(path string, offset int64) {
 
 // fetch makes one HTTP request, a POST if there is a body. The code is 0 if nothing answered.
 func (n *node) fetch(path string, body []byte, header ...string) (int, []byte) {
+	return n.fetchWith(web, path, body, header...)
+}
+
+func (n *node) fetchWith(client *http.Client, path string, body []byte, header ...string) (int, []byte) {
 	request := must(http.NewRequest(map[bool]string{true: "GET", false: "POST"}[body == nil], n.url()+path, bytes.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
 	if header != nil {
 		request.Header.Set(header[0], header[1])
 		request.Host = request.Header.Get("Host")
 	}
-	response, err := web.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return 0, nil
 	}
@@ -225,8 +266,13 @@ type reply struct {
 	} `json:",omitempty"`
 }
 
-func request(method string, params ...any) []byte {
-	return must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": params}))
+// isRefusal tells a block that will never take effect from one of which that is not known yet.
+func (r reply) isRefusal() bool { return r.Error != nil && r.Error.Code == -32003 }
+
+func request(method string, params ...any) []byte { return numberedRequest(1, method, params...) }
+
+func numberedRequest(id int, method string, params ...any) []byte {
+	return must(json.Marshal(map[string]any{"jsonrpc": "2.0", "id": id, "method": method, "params": params}))
 }
 
 func (n *node) call(method string, params ...any) (r reply) {
@@ -250,8 +296,8 @@ func (n *node) status() (s status, ok bool) {
 // until waits for a status, and records a broken claim if none comes. The limit only tells a hang,
 // and is short once the run has failed anyway.
 func (n *node) until(claim, what string, holds func(status) bool) (last status) {
-	met, patienceMs := false, int64(90_000)
-	if hasHung.Load() {
+	met, patienceMs := false, patience.Milliseconds()
+	if hasHung.Load() || n.hasHung.Load() {
 		patienceMs = 10_000
 	}
 	for end := now() + patienceMs; !met && now() < end && n.process.Load() != nil; time.Sleep(20 * time.Millisecond) {
@@ -259,7 +305,10 @@ func (n *node) until(claim, what string, holds func(status) bool) (last status) 
 			last, met = s, holds(s)
 		}
 	}
-	hasHung.CompareAndSwap(false, !met)
+	if !met {
+		n.hasHung.Store(true)
+		hasHung.CompareAndSwap(false, knownIssueOf(n.name, claim) == nil && !*strict)
+	}
 	n.expect(claim, met, "%s (it says: %s)", what, last.Reason)
 	return last
 }

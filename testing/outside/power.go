@@ -45,6 +45,7 @@ func confirmThroughPowerCuts(c *chain, n *node) {
 			}
 			n.crashAtRandom()
 		})
+		n.expect("commands", n.askBlock(), "`block` finds a root after a crash")
 		if round%5 == 0 {
 			n.stumble()
 			n.audit(c, confirmed.Load())
@@ -60,20 +61,19 @@ func confirmThroughPowerCuts(c *chain, n *node) {
 
 func confirmOnBadDisks(c *chain, n *node) {
 	n.catchUpByHand(c)
-	n.fault("disk-stall")
-	n.disk.stall()
-	n.expect("confirmed", !n.offer(c, c.await(n.held()+1)), "a disk that takes no writes confirms nothing")
-	n.disk.thaw()
+	n.onStalledDisk(func() {
+		n.expect("confirmed", !n.offer(c, c.await(n.held()+1)), "a disk that takes no writes confirms nothing")
+	})
 
 	n.catchUpByHand(c)
-	n.fault("disk-full")
-	n.until("says why", "it says disk_full", func(s status) bool {
-		n.disk.fill()
-		n.offer(c, c.await(number(s)+1))
-		return s.Code == "disk_full"
+	n.onFullDisk(func() {
+		n.until("says why", "it says disk_full", func(s status) bool {
+			n.disk.fill()
+			n.offer(c, c.await(number(s)+1))
+			return s.Code == "disk_full"
+		})
+		n.losePower()
 	})
-	n.losePower()
-	n.disk.makeRoom()
 	n.start()
 }
 
@@ -100,7 +100,7 @@ func joinThroughPowerCuts(l *link, server *node, withBlocks bool) {
 	}
 	l.barred[getBlocks].Store(!withBlocks)
 	n.start()
-	n.load(c)
+	n.load()
 	for round := range 8 {
 		from := n.until("recovers", "it stores", func(s status) bool { return s.Stored > 0 }).Stored
 		enough := from + rand.N[int64](1_200_000)
@@ -181,6 +181,7 @@ func confirmWhileHealing(l *link) {
 		if !taken {
 			break
 		}
+		n.askCommands()
 		if s, ok := n.status(); ok && s.Number == nil {
 			halfHealed++
 		}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -22,6 +23,17 @@ type event struct {
 	Read         *read   `json:",omitempty"`
 	Served       *served `json:",omitempty"`
 	Head         *head   `json:",omitempty"`
+	Root         *hash   `json:",omitempty"` // that a command went by
+	Chain        string  `json:",omitempty"` // of the block that was named or confirmed
+	isForged     bool
+}
+
+// place is the block that a read or a peer's request named.
+func (e event) place() place {
+	if e.Read != nil {
+		return place{chainNamed(e.Chain), uint64(e.Read.Block)}
+	}
+	return place{chainNamed(e.Chain), uint64(e.Served.Block)}
 }
 
 func (e event) node() *node {
@@ -71,6 +83,53 @@ func (n *node) fault(what string) {
 func (n *node) harm(what string) {
 	n.fault(what)
 	record(event{Node: n.name, Kind: "harm"})
+	n.begin("repairing")
+}
+
+// damage is harm after which the node may hold less than it said, but may still not answer from an earlier block.
+func (n *node) damage(what string) {
+	n.fault(what)
+	record(event{Node: n.name, Kind: "damage"})
+	n.begin("repairing")
+}
+
+// How long a node may take to notice that a cause has gone.
+const noticeMs = 10_000
+
+// begin records that a cause is in force. Most causes are named as the `reason_code` that they make true.
+func (n *node) begin(cause string) { record(event{Node: n.name, Kind: "begin", What: cause}) }
+
+// finish records that a cause has gone, and for how long its effects may last.
+func (n *node) finish(cause string, lastsMs int64) {
+	record(event{Node: n.name, Kind: "end", What: cause, Value: lastsMs})
+}
+
+// mayFollow lets the node answer from one more chain.
+func (n *node) mayFollow(c *chain) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.begin(c.name)
+	if !slices.Contains(n.known, c) {
+		n.known = append(n.known, c)
+	}
+}
+
+// mustFollow lets it answer from no other, once it has had so long to hear of that.
+func (n *node) mustFollow(c *chain, withinMs int64) {
+	n.mayFollow(c)
+	for _, other := range n.chains() {
+		if other != c {
+			n.finish(other.name, withinMs)
+		}
+	}
+	n.current.Store(c)
+}
+
+// chains are all that the node has been allowed to follow.
+func (n *node) chains() []*chain {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.known
 }
 
 func (n *node) measure(what string, value int64) {

@@ -1,7 +1,7 @@
 package main
 
 // Joiners reach servers only through relays, which see every message in the clear. An honest relay
-// counts the leaves that it delivers twice; a lying one alters what passes.
+// counts what it delivers twice; a lying one alters what passes.
 
 import (
 	"bytes"
@@ -26,11 +26,12 @@ type link struct {
 	barred        [256]atomic.Bool  // by their id, the requests that do not pass
 	answers       [256]atomic.Int64 // by their request's id, the bytes of the answers that honest relays passed on
 
-	mu      sync.Mutex
-	outages int
-	seen    map[string]int // for each leaf, the number of outages before it was last delivered
-	again   int64          // bytes of leaves from before the last outage, delivered since
-	blocks  []delivery     // in the order in which relays passed them on
+	mu        sync.Mutex
+	outages   int
+	seen      map[string]int // for each item, the number of outages before it was last delivered
+	again     int64          // bytes of items from before the last outage, delivered since
+	announced map[hash]bool  // the headers that the joiner has sent
+	blocks    []delivery     // in the order in which relays passed them on
 }
 
 type delivery struct {
@@ -44,21 +45,45 @@ const stalls = -1
 // Such relays let go together, this often.
 const stallMs = 3000
 
-// relay adds a peer to the joiner's flags. It alters one answer in `lieEvery`, or none for 0.
-func (l *link) relay(server *node, lieEvery int) {
+// A relay is one peer of the joiner.
+type relay struct {
+	lieEvery       int
+	isOneWay       bool        // the server hears nothing of the joiner's blocks, and so stays behind
+	isDown, isHeld atomic.Bool // it hangs up; it lets messages wait
+	hasSentHeader  atomic.Bool
+}
+
+// oneWay adds an honest peer that does not learn from the joiner.
+func (l *link) oneWay(server *node) *relay { return l.add(server, &relay{isOneWay: true}) }
+
+// relay adds a peer that alters one message in `lieEvery`, or none for 0.
+func (l *link) relay(server *node, lieEvery int) *relay {
+	if lieEvery > 0 {
+		l.joiner.begin("liars")
+		server.begin("liars")
+	}
+	return l.add(server, &relay{lieEvery: lieEvery})
+}
+
+// add puts a relay among the joiner's flags.
+func (l *link) add(server *node, r *relay) *relay {
 	key, ip := newKey(), newIP()
 	listener := must(net.Listen("tcp", ip+":0"))
 	l.joiner.flags = append(l.joiner.flags, "--peer", fmt.Sprintf("enode://%x@%s", public(key), listener.Addr()))
 	serve := func(conn net.Conn) {
 		defer conn.Close()
+		if r.isDown.Load() {
+			return
+		}
 		up, err := server.greet(ip)
 		if err != nil {
 			return
 		}
 		defer up.Close()
 		if down, err := shake(conn, key, nil, hello(key)); err == nil {
-			go l.pass(down, up, lieEvery)
-			l.pass(up, down, lieEvery)
+			var codes sync.Map
+			go l.pass(down, up, r, true, &codes)
+			l.pass(up, down, r, false, &codes)
 		}
 	}
 	go func() {
@@ -66,18 +91,33 @@ func (l *link) relay(server *node, lieEvery int) {
 			go serve(must(listener.Accept()))
 		}
 	}()
+	return r
 }
 
-func (l *link) pass(from, to *peer, lieEvery int) {
+// pass carries one direction of a connection. `codes` has the hashes that each request for code named, by its id.
+func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 	defer to.Close()
+	lieEvery := r.lieEvery
 	for {
 		id, message, err := from.receive()
-		if err != nil {
+		if err != nil || r.isDown.Load() {
 			return
 		}
 		asks := id >= getBlocks && id%2 == 1
-		for l.cut.Load() {
+		for l.cut.Load() || r.isHeld.Load() {
 			sleep(10)
+		}
+		switch {
+		case id == headers && isJoiners:
+			l.noteHeaders(message)
+		case id == headers:
+			r.hasSentHeader.Store(true)
+		case id == getPackedCode:
+			fields := decode[[]rlp.RawValue](message)
+			codes.Store(string(fields[0]), decode[[]hash](fields[1]))
+		}
+		if r.isOneWay && isJoiners && (id == headers || id == holding) {
+			continue
 		}
 		if id == holding && l.hidesBlocks {
 			message = encode(decode[[]rlp.RawValue](message)[0], []uint64{})
@@ -100,7 +140,7 @@ func (l *link) pass(from, to *peer, lieEvery int) {
 			to.sendWithPause(id, message, func() { sleep(stallMs - int(now()%stallMs)) })
 			continue
 		case lieEvery == 0:
-			l.count(id, message)
+			l.count(id, message, codes)
 		}
 		to.send(id, message)
 	}
@@ -173,11 +213,52 @@ func leaves(id byte, message []byte) (names []string) {
 	return names
 }
 
+// others names the code, trie nodes, diffs and blocks of an answer, each by its bytes.
+func (l *link) others(id byte, message []byte, codes *sync.Map) (names []string) {
+	var fields []rlp.RawValue
+	if rlp.DecodeBytes(message, &fields) != nil {
+		return nil
+	}
+	switch id - 1 {
+	case getCode, getNodes, getDiffs, getBlocks:
+		for _, item := range decode[[]rlp.RawValue](fields[1]) {
+			names = append(names, string(item))
+		}
+	case getPackedCode:
+		// The answer is compressed. It has the first of the codes that were asked for, as far as its size goes.
+		asked, _ := codes.LoadAndDelete(string(fields[0]))
+		hashes, _ := asked.([]hash)
+		left := int(decode[uint64](fields[1]))
+		for _, h := range hashes {
+			if code := must(rlp.EncodeToBytes(l.chain.blob(h))); len(code) <= left {
+				names, left = append(names, string(code)), left-len(code)
+			}
+		}
+	}
+	return names
+}
+
+func (l *link) noteHeaders(message []byte) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, signed := range decode[[][3]rlp.RawValue](message) {
+		l.announced[keccak(signed[0])] = true
+	}
+}
+
+func (l *link) hasAnnounced(b block) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.announced[b.id]
+}
+
 func (l *link) noteBlocks(message []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, pair := range decode[[][2]rlp.RawValue](decode[[2]rlp.RawValue](message)[1]) {
-		l.blocks = append(l.blocks, delivery{decode[header](decode[[3]rlp.RawValue](pair[0])[0]).Number, now()})
+		number := decode[header](decode[[3]rlp.RawValue](pair[0])[0]).Number
+		l.blocks = append(l.blocks, delivery{number, now()})
+		record(event{Node: l.joiner.name, Kind: "block", Value: int64(number)})
 	}
 }
 
@@ -193,18 +274,24 @@ func (l *link) removedSince(ms int64) (bytes int64) {
 	return bytes
 }
 
-func (l *link) count(id byte, message []byte) {
+func (l *link) count(id byte, message []byte, codes *sync.Map) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if id > getBlocks && id%2 == 0 {
 		l.answers[id-1].Add(int64(len(message)))
 	}
-	for _, name := range leaves(id, message) {
+	see := func(name string, bytes int) {
 		if before, ok := l.seen[name]; ok && before < l.outages {
-			l.again += int64(len(name) + 7)
+			l.again += int64(bytes)
 		}
 		l.seen[name] = l.outages
+	}
+	for _, name := range leaves(id, message) {
+		see(name, len(name)+7)
 		l.delivered.Store(now())
+	}
+	for _, name := range l.others(id, message, codes) {
+		see(keccak([]byte(name)).Hex(), len(name))
 	}
 }
 

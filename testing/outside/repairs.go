@@ -30,7 +30,7 @@ func repairInPlace(l *link, server *node) {
 	n, c := l.joiner, l.chain
 	l.relay(server, 0) // the only one, so that no late request is copied to another
 	n.start()
-	n.load(c)
+	n.load()
 	n.losePowerWhenSynced(c, "its start")
 	stored := n.recovers(c, "its start").Stored
 
@@ -95,6 +95,7 @@ func followOnFullDisk(c *chain, n *node) {
 	n.kill()
 	n.harm("rot on a full disk")
 	n.rot("*.log")
+	n.begin("disk_full")
 	n.disk.fill()
 	n.start()
 	n.fillDisk()

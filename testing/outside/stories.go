@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 )
 
@@ -29,7 +28,7 @@ func (n *node) stuck(code string) {
 }
 
 func newJoiner(c *chain, name string, flags ...string) *link {
-	return &link{joiner: newNode(c, name, flags...), chain: c, seen: map[string]int{}}
+	return &link{joiner: newNode(c, name, flags...), chain: c, seen: map[string]int{}, announced: map[hash]bool{}}
 }
 
 // joinThroughFaults strikes a joiner each time that it has stored a little more.
@@ -41,7 +40,7 @@ func joinThroughFaults(l *link, checkpointBytes int64, sound, shaky *node) {
 		l.relay(sound, lieEvery)
 	}
 	n.start()
-	n.load(c)
+	n.load()
 	faults := []func(){
 		func() { l.crash(n.losePower) },
 		func() { l.crash(n.kill) },
@@ -105,9 +104,28 @@ func (l *link) crash(end func()) {
 }
 
 func (n *node) fillDisk() {
+	n.onFullDisk(func() {
+		n.until("says why", "it says disk_full", func(s status) bool { n.disk.fill(); return s.Code == "disk_full" })
+	})
+}
+
+// onFullDisk runs a step that fills the disk, and then makes room.
+func (n *node) onFullDisk(step func()) {
 	n.fault("disk-full")
-	n.until("says why", "it says disk_full", func(s status) bool { n.disk.fill(); return s.Code == "disk_full" })
+	n.begin("disk_full")
+	step()
 	n.disk.makeRoom()
+	n.finish("disk_full", noticeMs)
+}
+
+// onStalledDisk runs a step while every write blocks.
+func (n *node) onStalledDisk(step func()) {
+	n.fault("disk-stall")
+	n.begin("disk_stalled")
+	n.disk.stall()
+	step()
+	n.disk.thaw()
+	n.finish("disk_stalled", noticeMs)
 }
 
 // losePowerWhenSynced cuts the power the moment that the node claims a root, and audits the disk.
@@ -127,7 +145,7 @@ func joinAmongLiars(l *link, server *node) {
 	}
 	l.withheld.Store(true)
 	n.start()
-	n.load(l.chain)
+	n.load()
 	n.stuck("not_served")
 	l.withheld.Store(false)
 	n.until("recovers", "it catches liars", func(s status) bool { return s.Lies >= 10 })
@@ -145,7 +163,7 @@ func joinAmongStallers(l *link, server *node) {
 		l.relay(server, lieEvery)
 	}
 	n.start()
-	n.load(l.chain)
+	n.load()
 	for range 10 {
 		allGoOn(l.chain, []*node{n}, "stalled", "answers whose ends were held back")
 	}
@@ -159,7 +177,7 @@ func serveThroughCrashes(c *chain, n *node) {
 	copied := n.backUp("backup")
 	n.pin(copied, claimed)
 	if n.disk.own {
-		n.stallDisk(c)
+		n.onStalledDisk(func() { n.answerOnStalledDisk(c) })
 		n.losePowerWhenSynced(c, "a stalled disk")
 	}
 	n.pause(longOutageMs * time.Millisecond)
@@ -180,17 +198,14 @@ func serveThroughCrashes(c *chain, n *node) {
 	n.losePowerWhenSynced(c, "a wipe")
 }
 
-// stallDisk times pings, /status and the passing on of headers while every write blocks.
-func (n *node) stallDisk(c *chain) {
+// answerOnStalledDisk times pings, /status and the passing on of headers while every write blocks.
+func (n *node) answerOnStalledDisk(c *chain) {
 	teller, hearer := n.dial(newIP()), n.dial(newIP())
 	if n.expect("alive", teller != nil && hearer != nil, "it takes peers"); teller == nil || hearer == nil {
 		return
 	}
 	defer teller.Close()
 	defer hearer.Close()
-	n.fault("disk-stall")
-	n.disk.stall()
-	defer n.disk.thaw()
 	timed := func(what string, step func() bool) {
 		sent := now()
 		n.expect("alive", step(), "%s is answered on a stalled disk", what)
@@ -233,7 +248,7 @@ func serveThroughDamage(c *chain, n *node) {
 	second.Wait()
 	n.expect("folder", second.ProcessState.ExitCode() == 1, "a second node on its folder is refused")
 	// No check of the files follows these two: the clients' reads are what meets the damage.
-	n.end(syscall.SIGTERM)
+	n.terminate()
 	n.harm("rot with no unclean stop")
 	n.rot("*.log")
 	n.start()
@@ -279,8 +294,7 @@ func goStale(c *chain, n *node) {
 
 func stop(n *node) {
 	n.weigh("the run")
-	sent := now()
-	n.end(syscall.SIGTERM)
-	record(event{Node: n.name, Kind: "span", Claim: "folder", What: "from SIGTERM to the end, ms", Sent: sent, Value: now() - sent, Limit: 5000})
-	n.expect("alive", !bytes.Contains(must(os.ReadFile(filepath.Join(work, n.name+".log"))), []byte("panicked")), "its log has no panic")
+	n.terminate()
+	n.isRetired.Store(true)
+	n.expect("alive", !bytes.Contains(must(os.ReadFile(n.logPath())), []byte("panicked")), "its log has no panic")
 }

@@ -29,37 +29,57 @@ func proves(root, key hash, nodes []hexutil.Bytes) bool {
 	return err == nil || root == types.EmptyRootHash
 }
 
-func (r *read) trueAt(c *chain, root hash) bool {
+func (r *read) trueAt(p place) bool {
+	c, b := p.chain, p.block()
+	is := func(got json.RawMessage, want any) bool { return string(got) == fmt.Sprintf("%q", want) }
+	switch r.Method {
+	case "eth_blockNumber":
+		return is(r.Result, hexutil.Uint64(b.Number))
+	case "eth_getBlockByNumber", "eth_getBlockByHash":
+		var got struct {
+			Number                      hexutil.Uint64
+			Hash, ParentHash, StateRoot hash
+		}
+		return json.Unmarshal(r.Result, &got) == nil && uint64(got.Number) == b.Number && got.Hash == b.id && got.ParentHash == b.Parent && got.StateRoot == b.Root
+	}
+	root := b.Root
 	key, slotKey := keccak(r.Address[:]), keccak(r.Slot[:])
 	account := accountIn(c.open(root), key)
 	value, _, _ := rlp.SplitString(must(c.open(account.Root).Get(slotKey[:])))
-	is := func(got json.RawMessage, want any) bool { return string(got) == fmt.Sprintf("%q", want) }
-	balance, nonce := account.Balance.Hex(), hexutil.Uint64(account.Nonce)
+	balance, nonce, code := account.Balance.Hex(), hexutil.Uint64(account.Nonce), hexutil.Encode(c.blob(hash(account.CodeHash)))
 	switch r.Method {
 	case "eth_getBalance":
 		return is(r.Result, balance)
 	case "eth_getTransactionCount":
 		return is(r.Result, nonce)
 	case "eth_getCode":
-		return is(r.Result, hexutil.Encode(c.blob(hash(account.CodeHash))))
+		return is(r.Result, code)
 	case "eth_getStorageAt":
 		return is(r.Result, common.BytesToHash(value).Hex())
 	}
 	var got struct {
-		Balance, Nonce        json.RawMessage
-		CodeHash, StorageHash hash
-		AccountProof          []hexutil.Bytes
-		StorageProof          [1]struct {
+		Balance, Nonce, Code               json.RawMessage
+		CodeHash, StorageHash, StorageRoot hash
+		AccountProof                       []hexutil.Bytes
+		StorageProof                       [1]struct {
 			Value hexutil.Big
 			Proof []hexutil.Bytes
 		}
+	}
+	if json.Unmarshal(r.Result, &got) != nil || !is(got.Balance, balance) || !is(got.Nonce, nonce) {
+		return false
+	}
+	switch r.Method {
+	case "eth_getAccountInfo":
+		return is(got.Code, code)
+	case "eth_getAccount":
+		return got.CodeHash == hash(account.CodeHash) && got.StorageRoot == account.Root
 	}
 	hashes := [2]hash{hash(account.CodeHash), account.Root}
 	if account.Nonce == 0 {
 		hashes = [2]hash{} // absent
 	}
-	return json.Unmarshal(r.Result, &got) == nil && is(got.Balance, balance) && is(got.Nonce, nonce) &&
-		hashes == [2]hash{got.CodeHash, got.StorageHash} && bytes.Equal(got.StorageProof[0].Value.ToInt().Bytes(), value) &&
+	return hashes == [2]hash{got.CodeHash, got.StorageHash} && bytes.Equal(got.StorageProof[0].Value.ToInt().Bytes(), value) &&
 		proves(root, key, got.AccountProof) && proves(account.Root, slotKey, got.StorageProof[0].Proof)
 }
 
@@ -67,6 +87,19 @@ func (s *served) refused() bool {
 	var fields []rlp.RawValue
 	return rlp.DecodeBytes(s.Answer, &fields) == nil &&
 		!slices.ContainsFunc(fields[1:], func(f rlp.RawValue) bool { return len(f) > 1 })
+}
+
+// existsAt tells whether the root has anything of what was asked for. An answer of nothing looks like a refusal.
+func (s *served) existsAt(p place) bool {
+	state := p.chain.open(p.block().Root)
+	switch s.Request {
+	case getSlots:
+		return accountIn(state, s.Account).Root != types.EmptyRootHash
+	case getNodes:
+		node, _, _ := state.GetNode(s.path())
+		return len(node) > 0
+	}
+	return p.block().Root != types.EmptyRootHash
 }
 
 // checkAt panics unless the answer is the root's.

@@ -1,0 +1,87 @@
+package main
+
+// What an operator's own commands and log must not do to a node.
+
+import "time"
+
+// whileExporting runs a step while `export` has begun, and nobody reads its output.
+func (n *node) whileExporting(step func()) {
+	export := n.command("export")
+	out := must(export.StdoutPipe())
+	check(export.Start())
+	defer export.Wait()
+	defer export.Process.Kill()
+	n.fault("a slow export")
+	_, err := out.Read(make([]byte, 1))
+	n.expect("stored", err == nil, "export begins: %v", err)
+	step()
+}
+
+// blockWithCommands begins a command at the two times when the node's store is closed.
+func blockWithCommands() {
+	c, genesis := newSlowChain("blocked", slowInterval)
+	n := newNode(c, "blocked").ownFile()
+	n.found(genesis)
+	n.load()
+	takesBlock := func(when string) {
+		b := c.extend(1)
+		n.until("unblocked", "it takes a block "+when, func(status) bool { return n.offer(c, b) })
+	}
+	takesBlock("at first")
+	if n.disk.own {
+		n.fault("disk-full")
+		n.begin("disk_full")
+		n.until("says why", "it says disk_full", func(s status) bool {
+			if n.disk.fill(); n.offer(c, c.head()) {
+				c.extend(1)
+			}
+			return s.Code == "disk_full"
+		})
+		sleep(1500)
+		n.whileExporting(func() {
+			n.disk.makeRoom()
+			n.until("unblocked", "it goes on once there is room", func(status) bool { return n.offer(c, c.head()) })
+			n.finish("disk_full", noticeMs)
+			c.bootnodes = []string{n.enode()}
+			writeNetwork(c, c.file, time.Hour)
+			n.reload(readFile(c.file), atOnce)
+			n.terminate()
+		})
+		n.start()
+		n.hand(c, c.head().Number)
+	}
+	n.crashAtRandom()
+	n.whileExporting(func() {
+		n.start()
+		takesBlock("having started during an export")
+	})
+	stop(n)
+}
+
+// blockTheLog has a node log to a file beside its data. The disk stalls, and a stranger gives it something to log.
+func blockTheLog() {
+	c, genesis := newSlowChain("logging", slowInterval)
+	n := newNode(c, "logging")
+	if n.logsOnItsDisk = true; !n.disk.own {
+		return
+	}
+	n.found(genesis)
+	n.load()
+	n.hand(c, c.extend(1).Number)
+	n.begin("liars")
+	n.onStalledDisk(func() {
+		n.fault("a malformed message")
+		(&attacker{node: n}).once(getAccounts+1, []byte{0x80})
+		for range 3 {
+			sleep(500)
+			for _, path := range []string{"/status", "/metrics", "/health", "/ready"} {
+				code, _ := n.fetch(path, nil)
+				if n.expect("unblocked", code != 0, "%s is answered while the log cannot be written", path); code == 0 {
+					return
+				}
+			}
+		}
+	})
+	n.hand(c, c.extend(1).Number)
+	stop(n)
+}

@@ -1,0 +1,236 @@
+package main
+
+// A root source, and a node whose source leaves its branch while the node is harmed.
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// What a provider puts in the URL of its endpoint.
+const sourceKey = "the-key-to-the-source"
+
+// A source is an Ethereum endpoint that has a chain's headers, for one node.
+type source struct {
+	node                              *node
+	branch                            atomic.Pointer[chain]
+	isDown, isOnOtherChain, isAtFirst atomic.Bool
+	parentMs                          atomic.Int64 // how long it takes to give a block by its hash
+
+	mu          sync.Mutex
+	told, heard *chain // the branch of the last head that it gave, and of the last one that the node has surely got
+}
+
+// withSource adds a root source to the node's flags.
+func (n *node) withSource() *source {
+	s := &source{node: n, told: n.chain, heard: n.chain}
+	s.branch.Store(n.chain)
+	listener := must(net.Listen("tcp", newIP()+":0"))
+	go http.Serve(listener, s)
+	n.flags = append(n.flags, "--root-source", "http://"+listener.Addr().String()+"/"+sourceKey)
+	return s
+}
+
+func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var call struct {
+		ID     any
+		Method string
+		Params []any
+	}
+	if json.NewDecoder(r.Body).Decode(&call); s.isDown.Load() {
+		http.Error(w, "down", http.StatusBadGateway)
+		return
+	}
+	wanted := fmt.Sprint(append(call.Params, "")[0])
+	blocks := s.tell(wanted == "latest").all()
+	if s.isAtFirst.Load() {
+		blocks = blocks[:1]
+	}
+	var result any
+	switch {
+	case call.Method == "eth_chainId" && s.isOnOtherChain.Load():
+		result = hexutil.Uint64(networkID + 1)
+	case call.Method == "eth_chainId":
+		result = hexutil.Uint64(networkID)
+	case call.Method == "eth_getBlockByHash":
+		sleep(int(s.parentMs.Load()))
+	}
+	for _, b := range slices.Backward(blocks) {
+		if wanted == "latest" || wanted == b.id.Hex() {
+			result = map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.id, "parentHash": b.Parent,
+				"stateRoot": b.Root, "timestamp": hexutil.Uint64(b.TimeMs / 1000)}
+			break
+		}
+	}
+	json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
+}
+
+// tell returns the branch to answer a call from. A node that makes a call has got the answer to the one before.
+func (s *source) tell(isForHead bool) *chain {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heard != s.told {
+		s.heard = s.told
+		s.node.mustFollow(s.heard, hearingMs)
+	}
+	if branch := s.branch.Load(); isForHead && branch != s.told {
+		s.told = branch
+		s.node.mayFollow(branch)
+	}
+	return s.told
+}
+
+// Each branch has a server of its own, which follows it as a chain of the validators.
+type branches struct {
+	*link
+	source  *source
+	mu      sync.Mutex // held while a block is made
+	spare   []*node
+	servers map[*chain]*node
+}
+
+// grow adds blocks to a branch and hands them to its server. It then becomes the source's, if it was not.
+func (b *branches) grow(c *chain, count int) {
+	if b.servers[c] == nil {
+		b.servers[c], b.spare = b.spare[0], b.spare[1:]
+		b.servers[c].mustFollow(c, 0)
+	}
+	c.extend(count)
+	b.servers[c].hand(c, b.servers[c].held()+1)
+	b.source.branch.Store(c)
+}
+
+// reorganise replaces the newest `depth` blocks by `count` others, and returns the branch that was left.
+func (b *branches) reorganise(depth uint64, count int) (left *chain) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	left = b.source.branch.Load()
+	b.joiner.fault("a reorganisation")
+	b.grow(left.fork(left.head().Number-depth), count)
+	return left
+}
+
+func (b *branches) goBackTo(c *chain) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.joiner.fault("a reorganisation")
+	b.grow(c, 1)
+}
+
+func (b *branches) settles(after string) {
+	b.withheld.Store(false)
+	b.joiner.reaches(b.source.branch.Load(), "recovers", after)
+	b.joiner.backUpIfSynced()
+}
+
+// linger leaves the node to its clients for a few blocks, and backs it up whenever it says that it is synced.
+func (b *branches) linger() {
+	for range 8 {
+		sleep(hearingMs / 2)
+		b.joiner.backUpIfSynced()
+	}
+}
+
+func followBranches() {
+	c, genesis := newSlowChain("branches", 2*time.Second)
+	b := &branches{link: newJoiner(c, "branches"), servers: map[*chain]*node{}}
+	n := b.joiner
+	b.source = n.withSource()
+	c.extend(1)
+	for i := range 7 {
+		server := founder(c, genesis, fmt.Sprint("branches-server-", i), nil)
+		server.hand(c, 1)
+		b.oneWay(server)
+		b.spare = append(b.spare, server)
+		defer stop(server)
+	}
+	b.grow(c, 4)
+	go repeat(int(c.intervalMs), func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.grow(b.source.branch.Load(), 1)
+	})
+	n.start()
+	n.load()
+	b.settles("its start")
+	for _, tag := range []string{"safe", "finalized"} {
+		n.expect("branch", n.call("eth_getBalance", address(0), tag).Result == nil, "under a root source it reads no %s state", tag)
+	}
+	b.changeBranches()
+	b.troubleTheSource()
+	n.losePower()
+	n.audit(b.source.branch.Load(), 0)
+	stop(n)
+	n.expect("http", !bytes.Contains(must(os.ReadFile(n.logPath())), []byte(sourceKey)), "its log does not have the source's URL")
+	b.mu.Lock()
+}
+
+func (b *branches) changeBranches() {
+	n := b.joiner
+	b.linger() // so that it holds the common ancestor
+	b.withheld.Store(true)
+	b.reorganise(1, 1)
+	b.linger()
+	b.settles("a reorganisation while its peers were silent")
+
+	b.source.parentMs.Store(4000)
+	b.reorganise(2, 4)
+	b.linger()
+	b.source.parentMs.Store(0)
+	b.settles("a reorganisation by a slow source")
+
+	b.barCode(true)
+	left := b.reorganise(4, 3)
+	b.linger()
+	n.crashAtRandom()
+	n.start()
+	b.goBackTo(left)
+	b.barCode(false)
+	b.settles("a crash in the heal to a branch that was left again")
+
+	n.losePower()
+	b.reorganise(3, 1)
+	n.start()
+	b.settles("a reorganisation to a lower number while it was down")
+
+	if n.disk.own {
+		n.onStalledDisk(func() { b.reorganise(1, 2); sleep(3 * hearingMs) })
+		b.settles("a reorganisation on a stalled disk")
+		n.onFullDisk(func() { n.disk.fill(); b.reorganise(2, 2); sleep(3 * hearingMs) })
+		b.settles("a reorganisation on a full disk")
+	}
+}
+
+func (b *branches) troubleTheSource() {
+	n, s := b.joiner, b.source
+	n.fault("a source that is down, and then on another chain")
+	n.begin("root_source")
+	s.isDown.Store(true)
+	b.linger()
+	s.isOnOtherChain.Store(true)
+	s.isDown.Store(false)
+	n.stuck("root_source")
+	s.isOnOtherChain.Store(false)
+	n.finish("root_source", noticeMs)
+	b.settles("its source came back")
+
+	claimed := n.held()
+	n.fault("a source that has lost its blocks")
+	s.isAtFirst.Store(true)
+	b.linger()
+	n.crashAtRandom()
+	n.verify("kept", claimed)
+	s.isAtFirst.Store(false)
+	n.start()
+	b.settles("its source had lost its blocks")
+}

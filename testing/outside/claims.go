@@ -1,0 +1,76 @@
+package main
+
+// What is claimed, and which claims are known to be broken. PROMISES.md says which promise each one guards.
+
+import (
+	"slices"
+	"strings"
+)
+
+var claims = map[string]string{
+	"root":      "1, 2: a root that /status names is the chain's at that number",
+	"read":      "1, 2: a read gives exactly the network's value, or an error",
+	"stored":    "1, 2: all of a claimed root is on the disk, also after a power cut",
+	"recovers":  "2, 3: it gets to the head despite liars, and after every fault",
+	"confirmed": "1: a block that submitBlock confirmed is still there after any crash",
+	"forward":   "1: no answer is from before a block that it has confirmed or answered at",
+	"commands":  "1: nor does `backup`, `block` or `network restart` go by an earlier block",
+	"refused":   "1: a wrong block is refused and leaves the state whole, and a right one is not called wrong",
+	"branch":    "1: every answer is from the chain of its network file or its root source",
+	"kept":      "1: no restart takes it back behind a root that it had claimed",
+	"spreads":   "a confirmed block reaches its peers, also if it restarts first",
+	"repair":    "damage to the disk costs only what was damaged",
+	"heals":     "3: it heals by diffs and rolls forward through crashes, and can do without blocks",
+	"trust":     "4: it follows handovers, trusts a set for one period, and stops at two histories",
+	"held":      "1: a root that it answers at while it heals is whole on the disk",
+	"backup":    "1: the backup of a synced node verifies, at the root that it claimed or a later one",
+	"rolled":    "3: a crash while it rolls forward loses no block that it has had for 2 s",
+	"applies":   "no valid block stops it, however extreme it is and however cleaning has left its pages",
+	"heads":     "2: a filter or subscription gets only the chain's heads",
+	"in order":  "2: it gets them in order, each once, and a filter lasts until the node stops or reloads",
+	"no gaps":   "2: it gets every head that can be read",
+	"pinned":    "1: a pinned backup answers at its own root, and at no other",
+	"twice":     "4: it refuses reads while two headers for one number are fresh, and then goes on",
+	"stalled":   "2: it joins and follows though a third of its peers hold back the ends of their replies",
+	"bounded":   "its folder stays within 128 MiB and 1.5 times the state, though backups share it",
+	"misdated":  "4: a header with a wrong time is not applied, and halts nobody at a handover",
+	"revived":   "4: a halted network goes on from the chosen block under a new file, in the same processes",
+	"reloads":   "it takes a new network file as it runs, and keeps the old one if the new is of no use",
+	"refetch":   "3: an outage costs at most one checkpoint interval of leaves, code, nodes, diffs and blocks",
+	"durable":   "3: verified data waits at most 2 s to be durable",
+	"resumes":   "3: it downloads again within 3 s of a restart",
+	"fresh":     "4: `synced`, /ready, eth_syncing, the metric and reads only at a fresh root",
+	"says why":  "4: it gives the documented reason for being stuck",
+	"reason":    "4: the reason that it gives is true",
+	"signed":    "4: no head but what enough validators signed",
+	"served":    "5: a peer gets the named root's data, or a refusal",
+	"expired":   "5: roots that are expired or invented are refused",
+	"restarted": "5: after a restart it answers nobody until it holds a fresh root that it has heard of",
+	"willing":   "5: it refuses neither a client nor a peer a root that it says it holds",
+	"honest":    "no honest peer is counted as a liar",
+	"alive":     "no panic, no hang, and memory within bounds",
+	"unblocked": "neither a command nor a log that cannot be written holds it up",
+	"identity":  "it keeps its identity",
+	"http":      "the limits and errors of docs/running/rpc.md",
+	"folder":    "what docs/running/operating.md says of the data folder and of stopping",
+}
+
+// A knownIssue is a claim that is expected to fail on the nodes whose names begin with `node`. The story runs
+// and its failures are printed, but they do not fail the check, and neither does a pass.
+type knownIssue struct {
+	node   string
+	claims []string
+	why    string
+}
+
+// Each of these has a line under "Known issues" in the README.
+var knownIssues = []knownIssue{}
+
+func knownIssueOf(node, claim string) *knownIssue {
+	for i, issue := range knownIssues {
+		if !*strict && strings.HasPrefix(node, issue.node) && slices.Contains(issue.claims, claim) {
+			return &knownIssues[i]
+		}
+	}
+	return nil
+}
