@@ -30,6 +30,8 @@ pub(crate) struct Chain {
     pub(crate) oracle: Arc<Mutex<Oracle>>,
     /// The block of the newest header.
     pub(crate) head_block: Bytes,
+    /// The block of each header, by its hash.
+    blocks: BTreeMap<B256, Bytes>,
     /// The headers whose places others have taken.
     replaced: Vec<(TrustedHeader, State)>,
     /// When each header was really made.
@@ -104,6 +106,7 @@ impl Chain {
             headers: vec![first.clone()],
             oracle: Arc::new(oracle.into()),
             head_block: Bytes::new(),
+            blocks: BTreeMap::new(),
             replaced: Vec::new(),
             made_ms: BTreeMap::new(),
             signers: setup.signers,
@@ -176,13 +179,14 @@ impl Chain {
         }
     }
 
-    pub(crate) fn is_replaced(&self, header: &TrustedHeader) -> bool {
+    pub(crate) fn is_replaced(&self, header: &Header) -> bool {
         self.replaced.iter().any(|(real, _)| real.hash() == header.hash())
     }
 
-    /// Whether two headers have had this number.
-    pub(crate) fn has_rivals(&self, number: u64) -> bool {
-        self.replaced.iter().any(|(header, _)| header.number == number)
+    /// How many blocks have followed `header`, whatever number a root source gave it.
+    pub(crate) fn age(&self, header: &TrustedHeader) -> u64 {
+        let later = self.headers.iter().rev().position(|real| real.hash() == header.hash());
+        later.map_or(self.head().number.saturating_sub(header.number), |later| later as u64)
     }
 
     /// When a header of the chain was made, whatever time it names.
@@ -204,6 +208,20 @@ impl Chain {
 
     pub(crate) fn head(&self) -> &TrustedHeader {
         &self.headers[self.headers.len() - 1]
+    }
+
+    /// The header of this number and its block, if there are any yet.
+    pub(crate) fn block(&self, number: u64) -> Option<(TrustedHeader, Bytes)> {
+        let header = self.headers.get(number as usize)?;
+        Some((header.clone(), self.blocks.get(&header.hash())?.clone()))
+    }
+
+    /// A block that could follow the head, under a signed header that names another root.
+    pub(crate) fn wrong_block(&self, now_ms: u64, rng: &mut SeededRng) -> (TrustedHeader, Bytes) {
+        let state = self.shape.next(&self.states, false, rng);
+        let block = state.since(&self.states[self.states.len() - 1], rng).encode();
+        let root = rng.random::<[u8; 32]>().into();
+        (self.validators.next(self.head(), now_ms, root, &block), block)
     }
 
     pub(super) fn validators(&self) -> &Validators {
@@ -260,6 +278,7 @@ impl Chain {
             header = self.validators.sign(Header { timestamp_ms, ..*header });
         }
         self.made_ms.insert(header.hash(), timestamp_ms);
+        self.blocks.insert(header.hash(), self.head_block.clone());
         let honest = own(&mut self.honest);
         if is_rival {
             honest.replace_head(step.clone(), &header, self.head_block.clone())

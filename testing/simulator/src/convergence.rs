@@ -16,8 +16,8 @@ use crate::world::Env;
 /// Every joiner must have been seen synced at this many roots that were made in the calm.
 const CALM_ROOTS: usize = 4;
 
-/// If blocks can be had, all must also have been this near the head at this many new roots in a
-/// row. Without them a node waits four roots before each heal.
+/// All must also have been synced at this many new roots in a row, and this near the head. A node that
+/// waits in vain for blocks before each heal need only be synced.
 const NEAR_ROOTS: u64 = 3;
 const STEADY_ROOTS: u32 = 3;
 
@@ -29,6 +29,7 @@ const FOLLOWER_LAG_ROOTS: u64 = 2;
 pub(crate) struct Convergence {
     calm: Duration,
     by_blocks: bool,
+    must_be_near: bool,
     /// The numbers of the roots of the calm at which each joiner has been seen synced.
     calm_roots: Vec<BTreeSet<u64>>,
     steady_roots: u32,
@@ -38,10 +39,12 @@ pub(crate) struct Convergence {
 
 impl Convergence {
     pub(crate) fn new(setup: &Setup) -> Self {
+        // A node cannot be nearer to the head than its peers are.
+        let is_prompt = !setup.is_distant();
         Self {
             calm: setup.calm,
-            // A node cannot be nearer to the head than its peers are.
-            by_blocks: !setup.root_source && setup.peers[0].has_blocks && !setup.is_distant(),
+            by_blocks: is_prompt && !setup.root_source && setup.peers[0].has_blocks,
+            must_be_near: is_prompt && (setup.root_source || setup.peers[0].has_blocks),
             calm_roots: vec![BTreeSet::new(); setup.joiners.len()],
             steady_roots: 0,
             followed_roots: vec![0; setup.joiners.len()],
@@ -66,9 +69,9 @@ impl Convergence {
         let is_good = |peer: &usize| setup.peers[*peer].is_as_good_as(&setup.peers[0]);
         let good: Vec<_> = (0..setup.peers.len()).filter(is_good).map(End::Peer).collect();
         // Otherwise the peers that it keeps at random may all be of no use.
-        let must_find_good = good.len() * 3 >= setup.peers.len() * 2 && setup.max_peers >= 36;
+        let must_find_good = good.len() * 3 >= setup.peers.len() * 2;
         for (index, (joiner, roots)) in joiners.iter().zip(&mut self.followed_roots).enumerate() {
-            let lag = joiner.synced(now).map(|header| env.chain.head().number - header.number);
+            let lag = joiner.synced(now).map(|header| env.chain.age(&header));
             let has_good = must_find_good
                 || good.iter().any(|peer| env.links.joins(End::Joiner(index), *peer));
             if !self.by_blocks
@@ -101,10 +104,12 @@ impl Convergence {
         let is_near = |joiner: &Joiner| {
             let latest = joiner.store().and_then(|store| store.reader().latest());
             !joiner.may_be_rotten()
-                && latest
-                    .is_some_and(|(header, _)| header.number + NEAR_ROOTS > chain.head().number)
+                && latest.is_some_and(|(header, _)| chain.age(&header) < NEAR_ROOTS)
         };
-        let is_steady = now >= self.calm && (!self.by_blocks || joiners.iter().all(is_near));
+        let is_steady = |joiner: &Joiner| {
+            joiner.synced(now).is_some() && (is_near(joiner) || !self.must_be_near)
+        };
+        let is_steady = now >= self.calm && joiners.iter().all(is_steady);
         self.steady_roots = if is_steady { self.steady_roots + 1 } else { 0 };
     }
 }

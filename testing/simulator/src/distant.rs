@@ -8,9 +8,10 @@ use std::ops::Range;
 use larkspur_adversary::{Behaviour, spread};
 use rand::Rng;
 
+use crate::lonely::FIRST_LONELY_SEED;
 use crate::setup::{PeerSetup, Setup, own_rng};
 
-/// The networks of all seeds from this one on are distant.
+/// The networks of the seeds from this one up to the lonely ones are distant.
 pub(crate) const FIRST_DISTANT_SEED: u64 = 1_000_000_000_000;
 
 const STREAM: u64 = 13;
@@ -24,7 +25,7 @@ const MAX_LAG: f64 = 2.5;
 
 impl Setup {
     pub(crate) fn is_distant(&self) -> bool {
-        self.seed >= FIRST_DISTANT_SEED
+        (FIRST_DISTANT_SEED..FIRST_LONELY_SEED).contains(&self.seed)
     }
 
     /// Moves the first peer away, and may add a majority whose answers are true and of little use.

@@ -127,6 +127,9 @@ impl Setup {
         if setup.is_distant() {
             setup.make_distant();
         }
+        if setup.is_lonely() {
+            setup.make_lonely();
+        }
         // A source that renumbers its blocks needs peers that speak only snap/1, which has no numbers.
         setup.peers.iter_mut().for_each(|peer| peer.lark &= !setup.reorganises);
         setup

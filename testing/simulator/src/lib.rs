@@ -14,6 +14,7 @@ mod heap;
 pub mod ideal;
 mod joiner;
 mod links;
+mod lonely;
 mod peers;
 mod promises;
 pub mod search;

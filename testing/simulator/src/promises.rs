@@ -22,6 +22,8 @@ pub(crate) enum Violation {
     Promise(u8, String),
     #[error("the store's hashes or debts are not those of its leaves: {0}")]
     Invariant(String),
+    #[error("an answer to a validator does not hold: {0}")]
+    Submission(String),
     #[error("an honest peer was {0}")]
     Slander(&'static str),
     #[error("a follower has not kept up: {0}")]

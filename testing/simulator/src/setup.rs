@@ -65,6 +65,8 @@ pub(crate) struct Setup {
     pub(crate) signers: Signers,
     /// Whether the first joiner is handed each block.
     pub(crate) submits: bool,
+    /// The share of the numbers for which it is first handed a block with a wrong root.
+    pub(crate) wrong_roots: f64,
     pub(crate) store: Options,
     pub(crate) block_cache_bytes: usize,
     pub(crate) checkpoint_bytes: usize,
@@ -170,6 +172,12 @@ pub(crate) enum Kind {
     Restore,
     /// Its clock is ahead by so many milliseconds.
     WrongClock(i64),
+    /// Every honest peer is out of reach, from the first moment at which it is half healed.
+    HonestDownInHeal,
+    /// The honest peers get each block so much later.
+    PeersLag(Duration),
+    /// It is handed no blocks.
+    ValidatorAway,
 }
 
 impl Kind {
@@ -197,6 +205,9 @@ impl Kind {
             Self::Restore => "faults: restored from a backup",
             Self::Backup => "faults: backup",
             Self::WrongClock(_) => "faults: wrong clock",
+            Self::HonestDownInHeal => "faults: honest peers down in a heal",
+            Self::PeersLag(_) => "faults: honest peers lag",
+            Self::ValidatorAway => "faults: validator away",
         }
     }
 }
@@ -267,6 +278,7 @@ impl Setup {
             reorganises: false,
             signers: Signers::ONE,
             submits: false,
+            wrong_roots: 0.0,
             max_peers: 50,
             message_bytes: usize::MAX,
             unfinished_share: 0.0,
@@ -303,6 +315,7 @@ impl Setup {
             seed,
             features: Vec::new(),
             submits: false,
+            wrong_roots: 0.0,
             max_peers: 50,
             message_bytes: usize::MAX,
             unfinished_share: 0.0,

@@ -176,12 +176,6 @@ impl Shape {
         }
     }
 
-    /// Whether no block replaces more than a few small leaves.
-    pub(crate) fn changes_little(&self) -> bool {
-        let added = self.tide_leaves + self.busy_changes + self.growth_leaves;
-        self.upheavals == 0.0 && added == 0 && self.code_bytes == Self::EMPTY.code_bytes
-    }
-
     pub(crate) fn first(&self, rng: &mut SeededRng) -> State {
         let mut state = State::default();
         for index in 0..self.accounts {

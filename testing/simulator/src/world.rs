@@ -13,7 +13,7 @@ use crate::joiner::Joiner;
 use crate::links::{End, Links};
 use crate::peers::{Peers, REDIAL};
 use crate::promises::{Verdict, Violation};
-use crate::setup::{Kind, Setup};
+use crate::setup::{Fault, Kind, Setup};
 use crate::signers::abuse_keys;
 use crate::timeline::{Event, Timeline};
 
@@ -26,6 +26,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A dial that has to wait for its address's budget is looked at again after this long.
 const HANDSHAKE_RECHECK: Duration = Duration::from_millis(250);
+
+/// An event that waits for a joiner is looked at again after this long.
+const RECHECK: Duration = Duration::from_millis(2);
 
 /// What a joiner or a peer may touch besides itself.
 pub(crate) struct Env<'a> {
@@ -143,6 +146,11 @@ impl World {
             Event::Peers(event) => peers.handle(event, &mut env),
             Event::Links(event) => env.links.handle(event, env.time),
         }
+        let (mut env, _, joiners) = self.parts();
+        if let Some(first) = joiners.first_mut().filter(|_| env.setup.submits) {
+            first.take_answers(&mut env)?;
+            first.check_answers(&mut env)?;
+        }
         Ok(side)
     }
 
@@ -154,11 +162,22 @@ impl World {
     /// The earliest time at which the faults let `event` happen.
     fn possible_from(&self, event: &Event) -> Duration {
         match *event {
+            Event::Block if self.joiners[0].owes_refusal() => self.now() + RECHECK,
             Event::Block => self.chain_paused,
+            Event::Strike(fault) if self.waits_for_heal(fault) => self.now() + RECHECK,
             Event::Joiner(joiner, event) => self.joiners[joiner].possible_from(event),
             Event::Arrive(_, at, _) => self.reachable_from(at),
             _ => Duration::ZERO,
         }
+    }
+
+    /// Whether the fault of this index is to strike in a heal that has yet to begin. It waits for
+    /// half of its time at most.
+    fn waits_for_heal(&self, index: usize) -> bool {
+        let Fault { at, lasts, joiner, kind } = self.setup.faults[index];
+        kind == Kind::HonestDownInHeal
+            && self.now() < at + lasts / 2
+            && !self.joiners[joiner].is_half_healed()
     }
 
     fn reachable_from(&self, end: End) -> Duration {
@@ -179,9 +198,9 @@ impl World {
         chain.advance(time.now_ms(), time.now() >= setup.calm);
         let sending =
             Duration::from_secs(chain.head_block.len() as u64) / setup.peers[0].bytes_per_second;
-        let is_unserved = self.peers.reachable_from(0) + setup.root_interval >= time.now();
+        let is_unserved = self.peers.prompt_from() + setup.root_interval >= time.now();
         let is_odd = chain.head().number == number || chain.head().timestamp_ms != time.now_ms();
-        if is_odd || sending > setup.root_interval / 4 || is_unserved {
+        if is_odd || sending > setup.root_interval || is_unserved {
             convergence.on_disturbance();
         }
         let (mut env, peers, joiners) = self.parts();
@@ -205,6 +224,12 @@ impl World {
         match fault.kind {
             Kind::ChainPause => self.chain_paused = self.chain_paused.max(until),
             Kind::HonestDown => peers.take_honest_down(until, &mut env),
+            Kind::HonestDownInHeal => {
+                let is_half_healed = joiners[fault.joiner].is_half_healed();
+                env.time.count("nodes left alone in a heal", is_half_healed.into());
+                peers.take_honest_down(fault.at + fault.lasts, &mut env)
+            }
+            Kind::PeersLag(lag) => peers.let_honest_lag(lag, until),
             _ => return joiners[fault.joiner].strike(index, &mut env),
         }
         self.convergence.on_disturbance();

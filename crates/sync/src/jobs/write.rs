@@ -90,6 +90,11 @@ pub(crate) enum Outcome {
 }
 
 impl Write {
+    /// Whether it applies a validator's block.
+    pub fn is_submitted(&self) -> bool {
+        matches!(self.0, Change::Submitted(..))
+    }
+
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
         let outcome = match self.0 {

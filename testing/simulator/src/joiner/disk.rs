@@ -4,7 +4,6 @@ use std::path::{Path, PathBuf};
 
 use larkspur_adversary::{SeededRng, spread};
 use larkspur_simfs::{SimFs, Survives};
-use larkspur_store::Options;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
@@ -35,22 +34,9 @@ pub(super) fn is_durable(disk: &SimFs) -> bool {
 
 /// The bound on the store's folder, for a state that has had at most `flat_bytes`.
 pub(super) fn is_within_bound(disk: &SimFs, setup: &Setup, flat_bytes: usize) -> Verdict {
-    let options = &setup.store;
     let files = files_in(disk, SimFs::STORE);
     let bytes: usize = files.iter().map(|file| disk.size(file)).sum();
-    // The bound is for pages of a real node's size. Smaller ones make the index larger in proportion,
-    // and the folder has it up to three times: as a snapshot, as the next one, and in the reserve.
-    let snapshots = files.iter().filter(|file| file.file_stem() == Some("index".as_ref()));
-    let index_bytes = snapshots.map(|file| disk.size(file)).max().unwrap_or(0);
-    let real_index_bytes = index_bytes * options.page_bytes / Options::default().page_bytes;
-    // The bound is for writes that fit into the slack. A real download's take an eighth of it.
-    let logs = files.iter().filter(|file| file.extension() == Some("log".as_ref()));
-    let largest_bytes = logs.map(|file| disk.size(file)).max().unwrap_or(0);
-    let documented = largest_bytes.max(options.slack_bytes as usize) + flat_bytes * 3 / 2;
-    let for_index = 3 * (index_bytes - real_index_bytes);
-    // A store whose blocks change little has room to spare, and must fit that much of it into its slack.
-    let spare = if setup.shape.changes_little() { options.slack_bytes as usize / 2 } else { 0 };
-    let limit = documented + for_index.saturating_sub(spare).min(documented);
+    let limit = setup.store.slack_bytes as usize + flat_bytes * 3 / 2;
     if bytes > limit {
         let sizes = Vec::from_iter(files.iter().map(|file| (file, disk.size(file))));
         return Err(Violation::Bound(format!(

@@ -19,6 +19,7 @@ pub(super) struct ActiveFaults {
     flush_stalled: Duration,
     full: Duration,
     nearly_full: Duration,
+    validator_away: Duration,
     /// By how many milliseconds its clock is ahead, and until when.
     wrong_clock: (i64, Duration),
     /// The crash that its disk is set to cause: how long it lasts, and what the disk keeps.
@@ -54,6 +55,7 @@ impl ActiveFaults {
             Kind::FlushStall => extend(&mut self.flush_stalled),
             Kind::DiskFull => extend(&mut self.full),
             Kind::NearlyFull(_) => extend(&mut self.nearly_full),
+            Kind::ValidatorAway => extend(&mut self.validator_away),
             Kind::BadSector => self.has_bad_sectors = true,
             Kind::WrongClock(ahead_ms) => self.wrong_clock = (ahead_ms, now + fault.lasts),
             Kind::CrashInWrite(_, survives) => self.doom = Some((fault.lasts, survives)),
@@ -76,6 +78,10 @@ impl ActiveFaults {
 
     pub(super) fn is_nearly_full(&self, now: Duration) -> bool {
         now < self.nearly_full
+    }
+
+    pub(super) fn is_validator_away(&self, now: Duration) -> bool {
+        now < self.validator_away
     }
 
     /// Whether all of its disk can be read, and is as it was written.

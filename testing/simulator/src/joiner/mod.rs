@@ -9,6 +9,7 @@ mod network;
 mod operator;
 mod process;
 mod refetch;
+mod validator;
 mod waste;
 mod watch;
 
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur::supervisor::{Folder, Trust};
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::TrustedHeader;
 use larkspur_simfs::{Errno, SimFs, Survives};
 use larkspur_store::{Options, Store};
 use larkspur_sync::{Action, Now, PeerId, Progress, Reputation, TICK};
@@ -30,12 +31,12 @@ use self::network::SimNetwork;
 use self::operator::Operator;
 use self::process::{Process, Thread};
 use self::refetch::Refetch;
+use self::validator::Validator;
 use self::waste::Waste;
 use self::watch::{Subject, Watch};
 use crate::links::End;
 use crate::promises::{self, Verdict, Violation};
 use crate::setup::{Kind, Setup};
-use crate::signers::far_ahead;
 use crate::timeline::{Event, Timeline};
 use crate::world::Env;
 
@@ -49,6 +50,8 @@ pub(crate) enum JoinerEvent {
     /// Its disk is copied, for the rollback that is the fault of this index.
     Remember(usize),
     Inspect,
+    /// It is handed a block that does not give its root.
+    SubmitWrongRoot,
     Discover(End),
     /// A message of this size begins to arrive.
     FirstByte(PeerId, usize),
@@ -60,6 +63,7 @@ pub(crate) enum JoinerEvent {
     Poll,
 }
 
+#[derive(Default)]
 pub(crate) struct Joiner {
     index: usize,
     disk: SimFs,
@@ -68,6 +72,9 @@ pub(crate) struct Joiner {
     active_faults: ActiveFaults,
     watch: Watch,
     refetch: Refetch,
+    validator: Validator,
+    /// How many changes its disk had had when that was last held against its validator's answers.
+    checked_changes: u64,
     /// For each link to a bad peer.
     waste: BTreeMap<PeerId, Waste>,
     /// When its writer last had work.
@@ -91,32 +98,7 @@ impl Joiner {
                 time.at(fault.at / 2, Event::Joiner(index, JoinerEvent::Remember(number)));
             }
         }
-        let (
-            disk,
-            operator,
-            process,
-            active_faults,
-            watch,
-            refetch,
-            wrote_at,
-            poll_at,
-            copies,
-            backup,
-        ) = Default::default();
-        Self {
-            index,
-            disk,
-            operator,
-            process,
-            active_faults,
-            watch,
-            refetch,
-            waste: BTreeMap::new(),
-            wrote_at,
-            poll_at,
-            copies,
-            backup,
-        }
+        Self { index, ..Self::default() }
     }
 
     /// Gives it a disk to start from.
@@ -134,6 +116,15 @@ impl Joiner {
 
     pub(crate) fn store(&self) -> Option<&Store> {
         self.process.as_ref()?.store()
+    }
+
+    /// Whether it has had a complete root, and is on its way from that to another.
+    pub(crate) fn is_half_healed(&self) -> bool {
+        self.store().is_some_and(|store| store.base().is_some() && store.head().is_none())
+    }
+
+    fn has_validator(&self, setup: &Setup) -> bool {
+        setup.submits && self.index == 0
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {
@@ -181,6 +172,7 @@ impl Joiner {
                 self.think(env)
             }
             JoinerEvent::Think => self.think(env),
+            JoinerEvent::SubmitWrongRoot => self.submit_wrong_root(env),
             JoinerEvent::Discover(other) => {
                 self.discover(other, env);
                 Ok(())
@@ -207,29 +199,10 @@ impl Joiner {
 
     pub(crate) fn on_block(&mut self, env: &mut Env<'_>) -> Verdict {
         self.vouch(env);
-        if env.setup.submits && self.index == 0 {
-            let head = env.chain.head();
-            if env.setup.signers.misdate && !head.is_handover() && env.time.rng().random_ratio(1, 8)
-            {
-                let timestamp_ms = far_ahead(env.time.now_ms(), env.time.rng());
-                self.submit(&env.chain.validators().sign(Header { timestamp_ms, ..**head }), env);
-            }
-            self.submit(head, env);
+        if self.has_validator(env.setup) {
+            self.submit_head(env)?;
         }
         self.check(env, |_, it, env| Watch::inspect(it, env))
-    }
-
-    /// Hands it a header with the newest block, as a validator does.
-    fn submit(&self, header: &TrustedHeader, env: &mut Env<'_>) {
-        let Some(process) = &self.process else { return };
-        let (known, clock_ms) =
-            (process.engine().chain(), self.active_faults.clock_ms(env.time.now()));
-        let block = env.chain.head_block.clone();
-        if let Ok((submission, _)) =
-            process.trust().submission(known, header.signed().clone(), block, clock_ms)
-        {
-            self.tell(larkspur_sync::Event::Submitted(submission), env);
-        }
     }
 
     /// The last checks, and the count of what it has done.
@@ -336,8 +309,9 @@ impl Joiner {
             Watch::on_repaired(&repair, had_rot)?;
             if self.active_faults.may_lose_roots() {
                 self.watch.on_data_destroyed();
+                self.validator.on_data_destroyed();
             }
-            if had_rot {
+            if had_rot && (repair.lost_bytes > 0 || !repair.log_damage.is_empty()) {
                 self.refetch.on_data_destroyed();
             }
             if repair.has_read_all {
@@ -351,6 +325,9 @@ impl Joiner {
         let Some(process) = &mut self.process else { return Ok(()) };
         let (changes, writes) =
             (self.disk.changes(), thread == Thread::Writer && process.has_writes());
+        if thread == Thread::Writer && process.writes_for_peers() {
+            self.validator.on_peers_write();
+        }
         if process.run(thread, env.time.rng()) {
             self.plan(job_time(env), JoinerEvent::Run(thread), env);
         }
@@ -425,6 +402,12 @@ impl Joiner {
     /// Ends the process if the power has gone, and closes a store that has failed. A fault must account
     /// for that.
     fn after_disk_work(&mut self, env: &mut Env<'_>) -> Verdict {
+        if let Some(process) = self.process.as_mut().filter(|process| process.is_taking_back()) {
+            env.time.count("writes taken back", 1);
+            process.close(env.time.now());
+            self.active_faults.on_store_closed(env.time.now());
+            self.refetch.on_store_closed(env.time.now());
+        }
         if self.disk.is_dead()
             && let Some((lasts, survives)) = self.active_faults.take_doom()
         {
@@ -432,11 +415,6 @@ impl Joiner {
             self.end_process(lasts, Some(survives), env)?;
         }
         let Some(process) = &mut self.process else { return Ok(()) };
-        if process.is_taking_back() {
-            env.time.count("writes taken back", 1);
-            process.close(env.time.now());
-            self.refetch.on_store_closed(env.time.now());
-        }
         let Some(failure) = process.access().failure() else { return Ok(()) };
         env.time.trace(format_args!("joiner {}: {failure}", self.index));
         process.close(env.time.now());
@@ -532,7 +510,7 @@ impl Joiner {
             self.disk.cut_power(survives, env.time.rng());
         }
         env.links.close_all(End::Joiner(self.index), env.time);
-        Ok(())
+        self.check_disk(env)
     }
 
     /// Frees its process, which shows how much memory that had.
@@ -544,21 +522,27 @@ impl Joiner {
     }
 
     fn add_rot(&mut self, rot: Rot, env: &mut Env<'_>) {
-        for _ in 0..env.time.rng().random_range(1..6) {
-            if let Some(file) = disk::rot(&self.disk, env.time.rng()) {
-                self.active_faults.on_harmed(&file);
-            }
-        }
+        let count = env.time.rng().random_range(1..6);
+        let files =
+            Vec::from_iter((0..count).filter_map(|_| disk::rot(&self.disk, env.time.rng())));
+        files.iter().for_each(|file| self.active_faults.on_harmed(file));
         self.active_faults.set_rot(rot.max(self.active_faults.rot()));
         self.operator.on_data_destroyed();
-        self.refetch.on_data_destroyed();
         if self.active_faults.may_lose_roots() {
             self.watch.on_data_destroyed();
+            self.validator.on_data_destroyed();
+        }
+        // Any other loss shows in a repair. Without its mark a store cannot know what files it had.
+        let has = |name| files.iter().any(|file| file.ends_with(name));
+        let has_log = files.iter().any(|file| file.extension().is_some_and(|it| it == "log"));
+        if has("blocks") || (has("mark") && has_log) {
+            self.refetch.on_data_destroyed();
         }
     }
 
     fn on_data_destroyed(&mut self) {
         self.operator.on_data_destroyed();
+        self.validator.on_data_destroyed();
         self.watch.on_data_destroyed();
         self.refetch.on_data_destroyed();
     }

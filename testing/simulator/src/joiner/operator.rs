@@ -1,7 +1,7 @@
 //! A joiner's operator, who gets it a new network file when its trust has ended, and checks that it
 //! ended rightly.
 
-use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
+use larkspur_chain::{Distrust, Equivocation, Header, Network, TrustedHeader};
 
 use super::process::Process;
 use crate::chain::Chain;
@@ -46,7 +46,11 @@ impl Operator {
         if let Distrust::Equivocated(Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
             let are_real = [first, second].iter().all(|it| env.chain.state_of(it).is_some());
-            promise(4, are_real, || format!("it halts on {} and {}", name(first), name(second)))?;
+            let has_wrong_root =
+                env.setup.wrong_roots > 0.0 && Header { root: second.root, ..**first } == **second;
+            promise(4, are_real || has_wrong_root, || {
+                format!("it halts on {} and {}", name(first), name(second))
+            })?;
             return Ok(false);
         }
         let (period_ms, synced_ms) = (period.as_millis() as u64, self.synced_ms);

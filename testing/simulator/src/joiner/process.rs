@@ -186,6 +186,12 @@ impl Process {
         self.opening.as_ref().is_some_and(|opening| !opening.writes.is_empty())
     }
 
+    /// Whether its writer's next job is anything else than a validator's block.
+    pub(super) fn writes_for_peers(&self) -> bool {
+        let next = self.opening.as_ref().and_then(|opening| opening.writes.front());
+        next.is_some_and(|write| !write.is_submitted())
+    }
+
     /// Lets a thread do its next piece of work. Returns whether the writer, with nothing to write, has
     /// more of the store's own work to do.
     pub(super) fn run(&mut self, thread: Thread, rng: &mut SeededRng) -> bool {

@@ -12,9 +12,6 @@ use larkspur_wire::{Class, Raw, Request, Response};
 use crate::promises::{Verdict, promise};
 use crate::world::Env;
 
-/// A block that came this many checkpoint intervals before a stop has had time to become durable.
-const GRACE_INTERVALS: u32 = 2;
-
 /// A node may have given up on a bad peer's answer that takes longer.
 const PROMPT: Duration = Duration::from_secs(1);
 
@@ -27,7 +24,7 @@ pub(super) struct Refetch {
     asked: BTreeMap<(PeerId, u64), (Range<u64>, Duration)>,
     /// When each block first reached the running process, by its number and its header's hash.
     received: BTreeMap<(u64, B256), Duration>,
-    /// Those that the process before it should have made durable.
+    /// Those that any process before it should have made durable.
     kept: BTreeSet<(u64, B256)>,
 }
 
@@ -58,14 +55,8 @@ impl Refetch {
         if !(is_honest || (is_prompt && blocks.iter().zip(numbers.start..).all(is_true))) {
             return Ok(());
         }
-        // From a header whose time is impossible a node may go back to any fresh one, stopped or not.
-        if blocks.iter().any(|(signed, _)| signed.header.timestamp_ms > env.time.now_ms()) {
-            self.received.clear();
-            self.kept.clear();
-            return Ok(());
-        }
-        // Of two headers for one number a node keeps the first, and drops the other's block if it is stale.
-        for (signed, _) in blocks.iter().filter(|(it, _)| !env.chain.has_rivals(it.header.number)) {
+        // The block of a header that another has replaced is of no use.
+        for (signed, _) in blocks.iter().filter(|(it, _)| !env.chain.is_replaced(&it.header)) {
             let block @ (number, _) = (signed.header.number, signed.header.hash());
             promise(3, !self.kept.contains(&block), || format!("a stop has cost block {number}"))?;
             self.received.entry(block).or_insert(env.time.now());
@@ -86,9 +77,9 @@ impl Refetch {
 
     /// Its process ends. Nothing has held it or its disk up since `healthy_since`.
     pub(super) fn on_stopped(&mut self, healthy_since: Duration, env: &Env<'_>) {
-        let grace = env.setup.checkpoint_interval * GRACE_INTERVALS;
+        let grace = env.setup.checkpoint_interval + VERIFYING;
         self.received.retain(|_, at| healthy_since.max(*at) + grace < env.time.now());
         self.asked.clear();
-        self.kept = std::mem::take(&mut self.received).into_keys().collect();
+        self.kept.extend(std::mem::take(&mut self.received).into_keys());
     }
 }

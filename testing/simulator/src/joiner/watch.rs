@@ -67,16 +67,7 @@ impl Watch {
         if it.may_lose_roots || env.setup.timed.is_some() {
             return Ok(());
         }
-        // From a header that another has replaced, a node may go back on purpose.
-        if let Some(confirmed) = self.confirmed.as_ref().filter(|it| !env.chain.is_replaced(it)) {
-            let base = store.base();
-            let is_kept = base
-                .as_ref()
-                .is_some_and(|it| env.chain.made_ms(it) >= env.chain.made_ms(confirmed));
-            promise(3, is_kept, || {
-                format!("it is back from {} at {:?}", name(confirmed), base.as_ref().map(name))
-            })?;
-        }
+        self.is_not_back(store.base().as_ref(), env)?;
         if !is_sound {
             return Ok(());
         }
@@ -85,6 +76,19 @@ impl Watch {
             Some(held) => promises::reads_truly(&store.reader(), held, env.chain),
             None => Ok(()),
         }
+    }
+
+    /// Promise 3: it never goes back behind a root that it has held, running or after a stop. Only from a
+    /// header that another has replaced may it do so.
+    fn is_not_back(&self, base: Option<&TrustedHeader>, env: &Env<'_>) -> Verdict {
+        let Some(confirmed) = self.confirmed.as_ref().filter(|it| !env.chain.is_replaced(it))
+        else {
+            return Ok(());
+        };
+        let is_kept = base.is_some_and(|it| env.chain.made_ms(it) >= env.chain.made_ms(confirmed));
+        promise(3, is_kept, || {
+            format!("it is back from {} at {:?}", name(confirmed), base.map(name))
+        })
     }
 
     /// Promise 3, in time. Its checkpoints have gone through since `healthy_since`.
@@ -151,6 +155,7 @@ impl Watch {
             "roots reached by ranges and healing"
         };
         env.time.count(way, 1);
+        self.is_not_back(Some(&header), env)?;
         self.confirmed = (!it.may_lose_roots).then(|| header.clone());
         promises::is_real(&header, env.chain)?;
         // A full check takes longer than all else, so most roots get one only by chance.

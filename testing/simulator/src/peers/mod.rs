@@ -34,13 +34,16 @@ pub(crate) struct Peers {
     gangs: Gangs,
     /// Until then every honest peer is out of reach.
     honest_down: Duration,
+    /// How much later than usual the honest peers get each block, and until when.
+    honest_lag: (Duration, Duration),
 }
 
 impl Peers {
     pub(crate) fn new(setup: &Setup, time: &mut Timeline) -> Self {
         time.after(Duration::ZERO, Event::Peers(PeerEvent::Pester));
         let peers = setup.peers.iter().map(|peer| Peer::new(peer.clone(), time.rng().random()));
-        Self { peers: peers.collect(), gangs: Gangs::new(setup), honest_down: Duration::ZERO }
+        let (honest_down, honest_lag) = Default::default();
+        Self { peers: peers.collect(), gangs: Gangs::new(setup), honest_down, honest_lag }
     }
 
     /// The time from which a peer can be reached.
@@ -53,6 +56,15 @@ impl Peers {
         for peer in (0..self.peers.len()).filter(|peer| self.peers[*peer].is_honest()) {
             env.links.close_all(End::Peer(peer), env.time);
         }
+    }
+
+    pub(crate) fn let_honest_lag(&mut self, lag: Duration, until: Duration) {
+        self.honest_lag = (lag, until);
+    }
+
+    /// The time from which the first peer can be reached, and has each block as soon as usual.
+    pub(crate) fn prompt_from(&self) -> Duration {
+        self.reachable_from(0).max(self.honest_lag.1)
     }
 
     /// Has `peer` dial a joiner after `pause`, if it is one that does.
@@ -90,9 +102,12 @@ impl Peers {
 
     /// Lets each peer hear of the chain's newest block, when its time comes.
     pub(crate) fn on_block(&self, env: &mut Env<'_>) {
+        let (lag, until) = self.honest_lag;
+        let lag = lag.min(until.saturating_sub(env.time.now()));
         for (index, peer) in self.peers.iter().enumerate() {
+            let lag = if peer.is_honest() { peer.lag() + lag } else { peer.lag() };
             let heard = PeerEvent::Heard(index, env.chain.head().number);
-            env.time.after(peer.lag(), Event::Peers(heard));
+            env.time.after(lag, Event::Peers(heard));
         }
     }
 
