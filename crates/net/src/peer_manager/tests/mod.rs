@@ -137,16 +137,27 @@ fn a_liar_cannot_dial_its_way_around_its_back_off() {
     assert!(world.inbound(0).is_ok());
 }
 
-#[test]
-fn a_useful_peer_that_was_lost_is_back_within_two_seconds_of_its_return() {
+/// One of a joiner's three useful peers is gone for 40 s. The other nodes never show their worth.
+fn assert_lost_peer_is_back_in_two_seconds(others_claim_state: bool) {
     let mut world = World::new(3, true);
     world.discover(0..3, true);
     world.run(2, |_| Some(Useful));
-    world.discover(3..20, false);
+    world.discover(3..20, others_claim_state);
     let behaviour = |n| Some(if n < 3 { Useful } else { Unknown });
     world.run(40, |n| behaviour(n).filter(|_| n != 0));
     world.run(2, behaviour);
-    assert_eq!(world.connected(), [0, 1, 2].into());
+    assert_eq!(world.connected(), [0, 1, 2].into(), "it is not back");
+}
+
+#[test]
+fn a_useful_peer_that_was_lost_is_back_within_two_seconds_of_its_return() {
+    assert_lost_peer_is_back_in_two_seconds(false);
+}
+
+#[test]
+#[should_panic(expected = "it is not back")]
+fn known_issue_a_useful_peer_that_was_lost_is_back_as_soon_among_nodes_that_claim_state() {
+    assert_lost_peer_is_back_in_two_seconds(true);
 }
 
 #[test]
