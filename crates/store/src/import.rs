@@ -103,10 +103,12 @@ impl<'a> Import<'a> {
             batch.push_account(owner, PLACEHOLDER);
         }
         batch.set_codes(mem::take(&mut self.codes));
-        let (changes, mut meta) = plan(self.writer, &batch.write_set(StorageRoots::Computed))?;
+        let (mut changes, mut meta) = plan(self.writer, &batch.write_set(StorageRoots::Computed))?;
         meta.gaps = gaps;
         // Code may come long before the accounts that name it, so none counts as garbage.
         meta.released_code_bytes = 0;
+        meta.released_codes = 0;
+        changes.released_codes.clear();
         self.bytes = 0;
         self.writer.apply(changes, meta, Durability::Later)?;
         self.reader.publish(self.writer.view());

@@ -22,6 +22,8 @@ pub(crate) struct Meta {
     pub stored_bytes: u64,
     /// At most this much code has lost its last account since code was last collected.
     pub released_code_bytes: u64,
+    /// How many codes that is at most.
+    pub released_codes: u64,
     /// Code that has been collected since the last write, which takes it off `stored_bytes`. So
     /// maintenance changes nothing that the store says of its state.
     pub swept_code_bytes: u64,
@@ -72,6 +74,7 @@ impl Default for Meta {
             gaps: Gaps::all(),
             stored_bytes: 0,
             released_code_bytes: 0,
+            released_codes: 0,
             swept_code_bytes: 0,
             orphans: Vec::new(),
             unlisted: Gaps::default(),

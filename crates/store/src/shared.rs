@@ -17,6 +17,9 @@ pub(crate) const READ_TOGETHER: usize = 64;
 /// Pages that are shared out among the cores at a time, when all pages are read.
 const ROUND_PAGES: usize = 64 * READ_TOGETHER;
 
+/// The most that the record of a code takes beside the code.
+pub(crate) const CODE_FRAME_BYTES: u64 = 49;
+
 /// The open files and their index.
 pub(crate) struct Shared {
     pub log: Log,

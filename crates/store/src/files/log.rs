@@ -79,6 +79,10 @@ impl Log {
         &self.folder
     }
 
+    pub(crate) fn salt(&self) -> u64 {
+        self.salt
+    }
+
     pub(crate) fn network(&self) -> u64 {
         self.network
     }

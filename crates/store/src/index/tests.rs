@@ -46,7 +46,7 @@ fn an_old_version_reverts_the_newest_records_unless_its_page_was_replaced_since(
     let read = |version| {
         let root = index.root_at(TREE, version).unwrap();
         let Cell::Page { node, stored } = root.cells()[0] else { panic!("it is a page") };
-        (node.hash()[0], stored.base().start.file, root.reverts(0).collect::<Vec<_>>().concat())
+        (node.hash()[0], stored.base().start.file, index.reverts(&root, 0).concat())
     };
     assert_eq!(read(4), (5, 5, b"".to_vec()));
     assert_eq!(read(3), (4, 5, b"c".to_vec()));

@@ -164,6 +164,11 @@ impl Index {
         self.history.cells_at(id, cells, *latest, version)
     }
 
+    /// The changes that take the page at `nibble` of `children` back to their version, in order.
+    pub(crate) fn reverts(&self, children: &Children, nibble: usize) -> Vec<Vec<u8>> {
+        self.history.reverts(children, nibble)
+    }
+
     pub(crate) fn version(&self) -> Version {
         self.history.version()
     }

@@ -35,16 +35,13 @@ pub(super) struct RecentFlat {
 }
 
 impl RecentFlat {
-    pub(super) fn observe(&mut self, meta: &Meta) {
+    pub(super) fn observe(&mut self, meta: &Meta, flat_bytes: u64) {
         let period = meta.base.as_ref().map_or(0, |base| base.number / PERIOD_ROOTS);
         if period != self.period {
             let is_next = period == self.period + 1;
             self.peak_bytes = [0, if is_next { self.peak_bytes[0] } else { 0 }];
             self.period = period;
         }
-        // Code that may be unnamed is no part of the state. During a download none is known to be.
-        let unnamed_bytes = if meta.gaps.is_empty() { meta.released_code_bytes } else { 0 };
-        let flat_bytes = meta.stored_bytes.saturating_sub(unnamed_bytes + meta.swept_code_bytes);
         self.peak_bytes[0] = self.peak_bytes[0].max(flat_bytes);
     }
 

@@ -118,10 +118,11 @@ impl<'a> Cursor<'a> {
         let mut rest = Some(Span { first: *from, ..Span::ALL });
         while let Some(span) = rest {
             let (path, cell) = trail.read(&Path::new(&span.first, 64), &mut raw)?;
-            if cell != Cell::Empty
-                && !visit(PageLeaves::new(tree.kind(), &raw, trail.reverts(&path))?)?
-            {
-                break;
+            if cell != Cell::Empty {
+                let reverts = trail.reverts(&path);
+                if !visit(PageLeaves::new(tree.kind(), &raw, reverts.iter().map(Vec::as_slice))?)? {
+                    break;
+                }
             }
             rest = span.after(&path.span().last);
         }

@@ -79,7 +79,7 @@ impl<'a> Trail<'a> {
             };
             let mut page = raw.decode()?;
             for revert in self.reverts(&at) {
-                page.apply(revert)?;
+                page.apply(&revert)?;
             }
             self.page = Some(page);
         }
@@ -103,8 +103,14 @@ impl<'a> Trail<'a> {
     }
 
     /// The changes that take the page which was just read back to the trail's version.
-    pub(super) fn reverts(&self, page: &Path) -> impl Iterator<Item = &[u8]> {
-        self.levels[page.depth()].reverts(nibble_above(page, page.depth()))
+    pub(super) fn reverts(&self, page: &Path) -> Vec<Vec<u8>> {
+        let level = &self.levels[page.depth()];
+        let nibble = nibble_above(page, page.depth());
+        // Most pages have none, and need no lock.
+        if level.node_before_reverts(nibble).is_none() {
+            return Vec::new();
+        }
+        self.shared.index.read().reverts(level, nibble)
     }
 
     /// The cell at `path`, or the page or empty cell above it, and where that is.

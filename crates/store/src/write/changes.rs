@@ -71,8 +71,8 @@ pub(crate) struct Changes {
     /// The code that it adds, and that accounts begin or cease to name. A collection may begin
     /// between the plan and the write, so this is always listed.
     pub named_codes: Vec<B256>,
-    /// The size of the code that accounts stopped naming.
-    pub released_code_bytes: u64,
+    /// The code that may have no account after it, each with the size of its record.
+    pub released_codes: Vec<(B256, u64)>,
     /// Orphaned storage whose account is back.
     pub adopted: Vec<B256>,
     /// By how much the leaves and code grow.
@@ -136,7 +136,7 @@ impl Changes {
         self.branches.extend(other.branches);
         self.debts.extend(other.debts);
         self.named_codes.extend(other.named_codes);
-        self.released_code_bytes += other.released_code_bytes;
+        self.released_codes.extend(other.released_codes);
         self.adopted.extend(other.adopted);
         self.added_bytes += other.added_bytes;
         self.merges.extend(other.merges);

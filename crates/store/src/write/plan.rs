@@ -61,7 +61,12 @@ fn plan_with(
     }
     let added_bytes = changes.added_bytes - std::mem::take(&mut meta.swept_code_bytes) as i64;
     meta.stored_bytes = meta.stored_bytes.saturating_add_signed(added_bytes);
-    meta.released_code_bytes += changes.released_code_bytes;
+    // However many accounts let go of a code, it can be garbage only once.
+    changes.released_codes.sort_unstable();
+    changes.released_codes.dedup();
+    changes.released_codes.retain(|(hash, _)| !writer.has_released(hash));
+    meta.released_code_bytes += changes.released_codes.iter().map(|(_, bytes)| bytes).sum::<u64>();
+    meta.released_codes += changes.released_codes.len() as u64;
     meta.orphans.retain(|account| changes.adopted.binary_search(account).is_err());
     Ok((changes, meta))
 }
@@ -109,7 +114,7 @@ fn plan_codes(planner: &Planner<'_>, set: &WriteSet<'_>, changes: &mut Changes) 
             let mut waiting = planner.debts.waiting_for(*hash).peekable();
             // Code that nobody waits for may never be named at all. Its record can be many times its size.
             if waiting.peek().is_none() {
-                out.released_code_bytes += (out.records.len() - start) as u64;
+                out.released_codes.push((*hash, (out.records.len() - start) as u64));
             }
             for (account, debt) in waiting.filter(|(it, _)| touched.binary_search(it).is_err()) {
                 let debt = debt.owes_storage().then(|| Debt { code: None, ..debt.clone() });

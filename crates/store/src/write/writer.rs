@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use alloy_primitives::B256;
 use alloy_primitives::map::B256Set;
 use larkspur_trie::{EMPTY_ROOT, Path, Tree};
 
@@ -46,8 +47,10 @@ pub(crate) struct Writer {
     space: Space,
     /// The newest version, and those before it from the oldest that a view may still be reading.
     versions: VecDeque<Arc<Version>>,
-    /// While code is being collected, the code that accounts have been seen to name.
+    /// While code is being collected, the code that writes have named since that last took note.
     named_codes: Option<B256Set>,
+    /// The code that has been counted as released since the last collection began, in this opening.
+    released_codes: B256Set,
     /// The size of all writes since the store was opened, and of the last.
     written_bytes: u64,
     last_write_bytes: u64,
@@ -74,6 +77,7 @@ impl Writer {
             space,
             versions,
             named_codes: None,
+            released_codes: B256Set::default(),
             written_bytes: 0,
             last_write_bytes: 0,
         })
@@ -141,6 +145,16 @@ impl Writer {
         &mut self.named_codes
     }
 
+    /// Whether `code` is counted as released for the next collection.
+    pub(crate) fn has_released(&self, code: &B256) -> bool {
+        self.released_codes.contains(code)
+    }
+
+    /// Notes that a collection begins, so that any code can be released again.
+    pub(crate) fn forget_released(&mut self) {
+        self.released_codes = B256Set::default();
+    }
+
     /// Makes `changes`, after which the store's state is `meta`. Returns their changes to debts.
     pub(crate) fn apply(
         &mut self,
@@ -205,6 +219,7 @@ impl Writer {
         if let Some(named) = &mut self.named_codes {
             named.extend(&changes.named_codes);
         }
+        self.released_codes.extend(changes.released_codes.iter().map(|(hash, _)| hash));
         self.meta = commit.meta;
         self.versions.push_back(Arc::new(self.version() + 1));
     }
@@ -303,7 +318,7 @@ impl Writer {
 
 #[cfg(test)]
 mod tests {
-    use alloy_primitives::{B256, U256};
+    use alloy_primitives::U256;
     use larkspur_trie::EMPTY_CODE;
 
     use super::*;

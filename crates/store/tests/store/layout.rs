@@ -96,3 +96,27 @@ fn slots_that_lie_beside_their_accounts_do_not_make_a_page_grow_past_its_limit()
         assert!(sizes.max() < Some(2 * options().page_bytes));
     }
 }
+
+#[test]
+fn no_layout_of_the_trees_that_are_destroyed_makes_the_flat_size_drift() {
+    let mut store = SimFs::default().open_store(options()).unwrap();
+    let mut made_bytes = 0;
+    for round in 0..8 {
+        // Of 512 pages, every other one has a single leaf, and is mostly its heading.
+        let slots = |page: u64| {
+            let slot = move |slot| {
+                let mut key = key(page * 100 + slot);
+                key[..2].copy_from_slice(&((page as u16) << 4).to_be_bytes());
+                key
+            };
+            (0..if page.is_multiple_of(2) { 1 } else { 12 }).map(slot)
+        };
+        let tree = change(key(round), (0..512).flat_map(slots), &[1; 8]);
+        let before = store.stored_bytes();
+        commit_block(&mut store, Block { accounts: vec![tree], codes: Vec::new() });
+        made_bytes += store.stored_bytes() - before;
+        let gone = AccountChange { key: key(round), ..Default::default() };
+        commit_block(&mut store, Block { accounts: vec![gone], codes: Vec::new() });
+    }
+    assert!(store.stored_bytes() < made_bytes / 50, "{} of {made_bytes}", store.stored_bytes());
+}
