@@ -21,6 +21,7 @@
 //! | reading every file, to find damage early | `scrub` |
 //! | opening after a crash, auditing and repairing | `recovery` |
 
+mod code;
 mod codec;
 mod debts;
 mod error;

@@ -99,6 +99,8 @@ pub(crate) struct Commit {
     pub debts: Vec<AccountDebt>,
     /// The code that the write collected.
     pub dropped_codes: Vec<B256>,
+    /// A digest of all code after the write. It shows an opening whether it has found every small code.
+    pub codes_digest: u64,
     pub meta: Meta,
 }
 

@@ -1,12 +1,11 @@
 //! What the writer and all readers of a store share: the log, and the index of it.
 
-use std::ops::Range;
-
 use alloy_primitives::{B256, Bytes};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
-use crate::files::{Location, Log, RecordKind, Records};
+use crate::code::take_code;
+use crate::files::{Location, Log, RecordKind};
 use crate::index::{Index, IndexedPage, Walk};
 use crate::pages::RawPage;
 use crate::{Error, Result};
@@ -16,9 +15,6 @@ pub(crate) const READ_TOGETHER: usize = 64;
 
 /// Pages that are shared out among the cores at a time, when all pages are read.
 const ROUND_PAGES: usize = 64 * READ_TOGETHER;
-
-/// The most that the record of a code takes beside the code.
-pub(crate) const CODE_FRAME_BYTES: u64 = 49;
 
 /// The open files and their index.
 pub(crate) struct Shared {
@@ -80,22 +76,11 @@ impl Shared {
     fn read_code(&self, hash: &B256, location: Location) -> Result<Bytes> {
         let mut buffer = vec![0; location.bytes() as usize];
         let body = self.log.read(location, RecordKind::Code, &mut buffer)?;
-        if !buffer[body.clone()].starts_with(&hash.0) {
+        let (found, code) = take_code(&buffer[body])?;
+        if found != *hash {
             return Err(Error::replaced(location));
         }
-        Ok(Bytes::from(buffer).slice(body.start + hash.len()..))
+        let start = buffer.len() - code.len();
+        Ok(Bytes::from(buffer).slice(start..))
     }
-}
-
-/// Adds the record of a code: its hash, and then its bytes.
-pub(crate) fn put_code(hash: &B256, code: &[u8], records: &mut Records) -> Range<usize> {
-    records.push(RecordKind::Code, |out| {
-        out.extend_from_slice(&hash.0);
-        out.extend_from_slice(code);
-    })
-}
-
-/// The size of the code in the record at `location`.
-pub(crate) fn code_bytes(location: Location) -> u64 {
-    location.body_bytes().saturating_sub(32)
 }

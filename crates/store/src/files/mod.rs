@@ -27,5 +27,5 @@ pub(crate) use self::mark::{MARK_BYTES, MarkCopies};
 pub use self::os::OsFileSystem;
 pub use self::ownership::{is_store_file, is_store_folder};
 pub(crate) use self::record::{Location, Position, RecordKind, Records};
-pub(crate) use self::scan::{Found, Scanner};
+pub(crate) use self::scan::{Found, Scanner, read_scattered};
 pub use self::system::{File, FileSystem, Lock};

@@ -87,6 +87,8 @@ pub(crate) enum RecordKind {
     HeldDelta,
     /// Which of the records before it are live. Only a replay without a snapshot needs it.
     Inventory,
+    /// In a snapshot, where some small codes are.
+    SmallCodeLocations,
 }
 
 impl RecordKind {
@@ -103,6 +105,7 @@ impl RecordKind {
             HeldPage,
             HeldDelta,
             Inventory,
+            SmallCodeLocations,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }

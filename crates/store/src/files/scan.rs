@@ -11,6 +11,12 @@ use crate::Result;
 /// How much is read at a time.
 const WINDOW_BYTES: usize = 1 << 20;
 
+/// Scattered records that are asked for at a time, which keeps a device busy.
+const SCATTERED_TOGETHER: usize = 1024;
+
+/// Records that are no further apart than a block of the device are read as one.
+const NEAR_BYTES: u64 = 4 << 10;
+
 /// What comes next in a file.
 pub(crate) enum Found<'a> {
     Record(Location, RecordKind, &'a [u8]),
@@ -80,6 +86,37 @@ impl<'a> Scanner<'a> {
         self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
         self.folder.read_or_zeros(self.file, &mut self.window, self.window_start.into())
     }
+}
+
+/// Shows `visit` the kind and body of each of `records`, or none if it is not intact. They must ascend,
+/// in one file. Those that lie close together are read as one, and the device is asked for many at a time.
+pub(crate) fn read_scattered(
+    folder: &Folder,
+    file: &Arc<dyn File>,
+    salt: u64,
+    records: &[Location],
+    mut visit: impl FnMut(Location, Option<(RecordKind, &[u8])>),
+) -> Result<()> {
+    let span = |run: &[Location]| {
+        u64::from(run[0].start.offset)..run.iter().map(Location::end).max().unwrap_or(0)
+    };
+    let mut buffer = Vec::new();
+    for round in records.chunks(SCATTERED_TOGETHER) {
+        let runs = round.chunk_by(|a, b| a.end() + NEAR_BYTES >= b.start.offset.into());
+        for run in runs.clone() {
+            file.prefetch(span(run));
+        }
+        for run in runs {
+            let Range { start, end } = span(run);
+            buffer.resize((end - start) as usize, 0);
+            folder.read_or_zeros(file, &mut buffer, start)?;
+            for at in run {
+                let bytes = &buffer[(u64::from(at.start.offset) - start) as usize..];
+                visit(*at, record::open(salt, at.start, &bytes[..at.bytes() as usize]));
+            }
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -5,8 +5,9 @@ use std::hint::black_box;
 use std::mem;
 
 use alloy_primitives::B256;
-use alloy_primitives::map::{B256Map, HashMap};
+use alloy_primitives::map::{B256Map, B256Set, HashMap};
 use larkspur_trie::{EMPTY_ROOT, NodeRef, Path, Tree};
+use twox_hash::XxHash3_64;
 
 use super::cell::{BranchId, Cell};
 use super::history::{Children, History, Link, Version};
@@ -59,6 +60,8 @@ pub(crate) struct Index {
     free: Vec<BranchId>,
     history: History,
     codes: B256Map<Location>,
+    /// See [`Self::codes_digest`].
+    codes_digest: u64,
     /// See [`Meta::orphans`](crate::meta::Meta::orphans). Each has the first version whose readers
     /// see its tree, which is the last of all while it is an orphan.
     hidden: B256Map<Version>,
@@ -345,10 +348,26 @@ impl Index {
 
     /// Adds, moves or removes a code, and returns where it was.
     pub(crate) fn set_code(&mut self, hash: B256, location: Option<Location>) -> Option<Location> {
-        match location {
+        let old = match location {
             Some(location) => self.codes.insert(hash, location),
             None => self.codes.remove(&hash),
+        };
+        if old.is_some() != location.is_some() {
+            self.codes_digest ^= code_digest(&hash);
         }
+        old
+    }
+
+    /// A digest of which codes it has. The order in which they came does not matter.
+    pub(crate) fn codes_digest(&self) -> u64 {
+        self.codes_digest
+    }
+
+    /// What that will be once the codes `added`, and then those `dropped`, have been set.
+    pub(crate) fn codes_digest_after(&self, added: &B256Set, dropped: &B256Set) -> u64 {
+        let new = added.difference(dropped).filter(|hash| !self.codes.contains_key(*hash));
+        let gone = dropped.iter().filter(|hash| self.codes.contains_key(*hash));
+        new.chain(gone).fold(self.codes_digest, |digest, hash| digest ^ code_digest(hash))
     }
 
     /// Hides the storage of these accounts from readers.
@@ -363,6 +382,10 @@ impl Index {
             layer.shown.push(account);
         }
     }
+}
+
+fn code_digest(hash: &B256) -> u64 {
+    XxHash3_64::oneshot(&hash.0)
 }
 
 /// Which cell of its branch holds the first `depth` nibbles of `path`.

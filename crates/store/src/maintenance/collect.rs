@@ -16,9 +16,11 @@ use alloy_primitives::map::B256Set;
 use larkspur_trie::{Account, EMPTY_CODE};
 
 use crate::Result;
+use crate::code::code_bytes;
+use crate::files::Location;
 use crate::index::{Version, Walk};
 use crate::meta::Meta;
-use crate::shared::{CODE_FRAME_BYTES, READ_TOGETHER, code_bytes};
+use crate::shared::READ_TOGETHER;
 use crate::write::{Changes, Durability, Writer};
 
 /// Code is collected when what may be unnamed is a 64th of the store. A collection reads all
@@ -59,24 +61,28 @@ pub(super) struct Collection {
     /// Its part of [`Meta::released_code_bytes`] and of [`Meta::released_codes`].
     released_bytes: u64,
     released_codes: u64,
-    /// The code that it has not marked, each with its size, and the sum of those.
-    unnamed: BTreeMap<B256, u32>,
+    /// The code that it has not marked, each with the record that it had then.
+    unnamed: BTreeMap<B256, Location>,
+    /// The size of that code, and of those records.
     unnamed_bytes: u64,
+    pub record_bytes: u64,
 }
 
 impl Collection {
-    /// The room that its sweep will free.
-    pub(super) fn disk_bytes(&self) -> u64 {
-        self.unnamed_bytes + self.unnamed.len() as u64 * CODE_FRAME_BYTES
-    }
-
     fn memory_bytes(&self) -> u64 {
         self.unnamed.len() as u64 * CODE_MEMORY_BYTES
     }
 
+    fn insert(&mut self, hash: B256, record: Location) {
+        self.unnamed.insert(hash, record);
+        self.unnamed_bytes += code_bytes(record);
+        self.record_bytes += record.bytes();
+    }
+
     fn remove(&mut self, hash: &B256) {
-        if let Some(bytes) = self.unnamed.remove(hash) {
-            self.unnamed_bytes -= u64::from(bytes);
+        if let Some(record) = self.unnamed.remove(hash) {
+            self.unnamed_bytes -= code_bytes(record);
+            self.record_bytes -= record.bytes();
         }
     }
 }
@@ -195,8 +201,7 @@ impl Collector {
         let Marking { mut collection, flat_bytes, named, .. } = marking;
         for (hash, record) in writer.shared().index.read().codes() {
             if !named.contains(hash) && !self.waiting().any(|it| it.unnamed.contains_key(hash)) {
-                collection.unnamed.insert(*hash, code_bytes(*record) as u32);
-                collection.unnamed_bytes += code_bytes(*record);
+                collection.insert(*hash, *record);
             }
         }
         self.flat_bytes = flat_bytes.saturating_sub(collection.unnamed_bytes);
@@ -214,11 +219,11 @@ impl Collector {
             && let Some(collection) = self.waiting.front_mut().filter(|it| it.began_at <= oldest)
         {
             has_swept = true;
-            if let Some((hash, bytes)) = collection.unnamed.pop_first() {
-                collection.unnamed_bytes -= u64::from(bytes);
+            if let Some(hash) = collection.unnamed.keys().next().copied() {
+                collection.remove(&hash);
                 // Mending may have dropped it since.
-                if writer.shared().index.read().codes().contains_key(&hash) {
-                    meta.swept_code_bytes += u64::from(bytes);
+                if let Some(record) = writer.shared().index.read().codes().get(&hash) {
+                    meta.swept_code_bytes += code_bytes(*record);
                     dropped_codes.push(hash);
                 }
             } else {

@@ -16,4 +16,4 @@ mod snapshot_schedule;
 pub use self::bound::DiskUse;
 pub(crate) use self::inventory::Inventory;
 pub(crate) use self::schedule::Maintenance;
-pub(crate) use self::snapshot::{Snapshot, load_snapshot};
+pub(crate) use self::snapshot::{Loaded, Snapshot, load_snapshot};

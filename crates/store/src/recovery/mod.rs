@@ -6,6 +6,7 @@ pub(crate) mod mend;
 mod rehearsal;
 mod repair;
 mod replay;
+mod small_codes;
 mod tail;
 mod unfinished;
 

@@ -6,10 +6,10 @@ use alloy_primitives::B256;
 use larkspur_trie::{NodeRef, Path, Tree};
 
 use crate::DebtChange;
+use crate::code::put_code;
 use crate::files::{Location, Position, RecordKind, Records};
 use crate::index::{Cell, HeldPage};
 use crate::pages::{RawPage, Stored, put_clear};
-use crate::shared::put_code;
 
 /// What a path holds after a write. A `record` is a place in [`Changes::records`].
 #[derive(Clone, Debug)]

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use larkspur_trie::{Path, Tree};
 
+use crate::code::is_small_code;
 use crate::files::{Location, Log, Position};
 use crate::index::{Index, pages_under};
 use crate::pages::Stored;
@@ -40,8 +41,9 @@ impl FileUse {
 pub(crate) struct Space {
     files: BTreeMap<u32, FileUse>,
     live_bytes: u64,
-    /// How many pages and codes the index has.
+    /// How many pages and codes the index has, and how many of those are small codes.
     entries: u64,
+    small_codes: u64,
 }
 
 impl Space {
@@ -70,6 +72,7 @@ impl Space {
             return Err(Error::Damaged(format!("the record at {lost} is missing")));
         }
         space.entries = pages + index.codes().len() as u64;
+        space.small_codes = index.codes().values().filter(|it| is_small_code(**it)).count() as u64;
         space.look_for_clones(log)?;
         Ok(space)
     }
@@ -98,6 +101,10 @@ impl Space {
 
     pub(crate) fn entries(&self) -> u64 {
         self.entries
+    }
+
+    pub(crate) fn small_codes(&self) -> u64 {
+        self.small_codes
     }
 
     /// The size at which the head is ended.
@@ -137,11 +144,13 @@ impl Space {
     pub(super) fn add_code(&mut self, record: Location) {
         self.add(record);
         self.entries += 1;
+        self.small_codes += u64::from(is_small_code(record));
     }
 
     pub(super) fn release_code(&mut self, record: Location) {
         self.release(record);
         self.entries -= 1;
+        self.small_codes -= u64::from(is_small_code(record));
     }
 
     /// Notes that no version needs `record` any more.

@@ -178,10 +178,13 @@ impl Writer {
             account: change.account,
             debt: change.debt.clone(),
         };
+        let added = B256Set::from_iter(changes.codes.iter().map(|(hash, _)| *hash));
+        let dropped = B256Set::from_iter(changes.dropped_codes.iter().copied());
         let commit = Commit {
             previous: self.last_commit,
             debts: changes.debts.iter().filter(differs).map(debt).collect(),
             dropped_codes: changes.dropped_codes.clone(),
+            codes_digest: self.shared.index.read().codes_digest_after(&added, &dropped),
             meta,
         };
         let digest = commit.put(&mut records);

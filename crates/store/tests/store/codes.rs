@@ -2,9 +2,10 @@
 
 use alloy_primitives::{Bytes, keccak256};
 use larkspur_chain::Block;
-use larkspur_simfs::SimFs;
-use larkspur_store::{Options, Store};
+use larkspur_simfs::{Holds, SimFs, StoreFile};
+use larkspur_store::{Error, Options, Store};
 
+use crate::crashes::is_log;
 use crate::layout::{commit_block, key, with_code};
 use crate::world::options;
 
@@ -85,4 +86,63 @@ fn code_that_is_named_again_at_any_time_before_its_sweep_stays() {
         }
         store.audit(|_| {}).unwrap();
     }
+}
+
+/// An account for each of so many codes of `bytes`, in a store that has little slack.
+fn with_small_codes(disk: &SimFs, codes: u64, bytes: usize) -> (Store, Options) {
+    let options = Options { file_bytes: 16_000, slack_bytes: 200_000, ..Options::default() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    for first in (0..codes).step_by(100) {
+        let code = |number| Bytes::copy_from_slice(&key(number).repeat(17)[..bytes]);
+        set_codes(&mut store, (first..first + 100).map(|number| (number, code(number))));
+    }
+    (store, options)
+}
+
+#[test]
+fn a_state_of_small_codes_stays_within_its_size_limit() {
+    for (codes, bytes) in [(20_000, 45), (8_000, 150), (4_000, 511), (4_000, 512)] {
+        let disk = SimFs::default();
+        let (mut store, options) = with_small_codes(&disk, codes, bytes);
+        while store.maintain().unwrap() {}
+        let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
+        assert!(disk.used_bytes() <= limit_bytes, "{bytes}: {:?}", store.reader().sizes());
+        drop(store);
+        disk.open_store(options).unwrap().audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn an_opening_misses_no_small_code_that_has_rotted_and_a_repair_loses_only_that_one() {
+    let sound = SimFs::default();
+    let (store, options) = with_small_codes(&sound, 2_000, 45);
+    store.close().unwrap();
+    let (path, record) = sound
+        .files()
+        .into_iter()
+        .filter(|path| is_log(path))
+        .find_map(|path| {
+            let mut records = StoreFile::read(&sound, &path).records.into_iter();
+            Some((path, records.find(|record| matches!(record.holds(), Holds::Code(_)))?))
+        })
+        .unwrap();
+    let Holds::Code(hash) = record.holds() else { unreachable!() };
+    let lacks_only_that = |disk: &SimFs| {
+        let store = disk.open_store(options.clone()).unwrap();
+        assert_eq!(Vec::from_iter(store.debts().map(|(_, debt)| debt.code)), [Some(hash)]);
+    };
+
+    let disk = sound.copy();
+    disk.flip_bit(&path, record.at.end - 1);
+    assert!(matches!(disk.open_store(options.clone()), Err(Error::Damaged(_))));
+    disk.repair_store(options.clone()).unwrap();
+    lacks_only_that(&disk);
+
+    // Once it has been mended, the snapshot that still lists it does no harm.
+    let mut store = sound.open_store(options.clone()).unwrap();
+    sound.flip_bit(&path, record.at.end - 1);
+    store.reader().code(&hash).unwrap_err();
+    store.mend().unwrap();
+    drop(store);
+    lacks_only_that(&sound);
 }

@@ -100,7 +100,8 @@ fn slots_that_lie_beside_their_accounts_do_not_make_a_page_grow_past_its_limit()
 #[test]
 fn no_layout_of_the_trees_that_are_destroyed_makes_the_flat_size_drift() {
     let mut store = SimFs::default().open_store(options()).unwrap();
-    let mut made_bytes = 0;
+    commit(&mut store, [change(B256::ZERO, (0..30_000).map(key), &[1; 8])]);
+    let (first_bytes, mut made_bytes) = (store.stored_bytes(), 0);
     for round in 0..8 {
         // Of 512 pages, every other one has a single leaf, and is mostly its heading.
         let slots = |page: u64| {
@@ -118,5 +119,6 @@ fn no_layout_of_the_trees_that_are_destroyed_makes_the_flat_size_drift() {
         let gone = AccountChange { key: key(round), ..Default::default() };
         commit_block(&mut store, Block { accounts: vec![gone], codes: Vec::new() });
     }
-    assert!(store.stored_bytes() < made_bytes / 50, "{} of {made_bytes}", store.stored_bytes());
+    let drift_bytes = store.stored_bytes().abs_diff(first_bytes);
+    assert!(drift_bytes < made_bytes / 50, "{drift_bytes} of {made_bytes}");
 }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::path::Path;
 
-use alloy_primitives::B256;
+use alloy_primitives::{B256, keccak256};
 use larkspur_trie::Tree;
 use twox_hash::XxHash3_64;
 
@@ -118,6 +118,7 @@ impl Record {
                 let key = B256::right_padding_from(&path[1..][..depth.div_ceil(2)]);
                 Holds::Leaves(tree, larkspur_trie::Path::new(&key, depth))
             }
+            [4, small @ ..] if small.len() < 512 => Holds::Code(keccak256(small)),
             [4, rest @ ..] => Holds::Code(B256::from_slice(&rest[..32])),
             [5, ..] => Holds::Commit,
             _ => Holds::Locations,
