@@ -51,7 +51,7 @@ pub enum Error {
     /// The store was asked to hold, or build on, a root that it does not have in full.
     #[error("the store is not complete at root {0}")]
     Incomplete(B256),
-    /// Blocks change more than [one write may](crate::Options::write_bytes). The store is unchanged,
+    /// Blocks change more than [one write may](crate::Options::write_bytes), or than the disk has room for. The store is unchanged,
     /// and [`Store::replay`](crate::Store::replay) can apply them in pieces.
     #[error("the blocks change too much for one write")]
     TooLarge,

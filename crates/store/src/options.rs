@@ -27,7 +27,7 @@ pub struct Options {
     /// What a heal may write, and keep in memory to undo it, while the roots from before it stay
     /// held. Nothing is cleaned meanwhile. One that needs more gives them up.
     pub heal_bytes: usize,
-    /// The memory that one write of blocks may take, for its pages and for undoing it. A change of a few
+    /// The memory that one write may take, for its pages and for undoing it. A change of a few
     /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.
     pub write_bytes: usize,
 }
@@ -57,6 +57,11 @@ impl Options {
     /// four times as large, which is enough for a billion accounts.
     pub(crate) fn page_limit(&self, depth: usize) -> usize {
         self.page_bytes * if depth < 5 { 1 } else { 4 }
+    }
+
+    /// The room that is kept for the next write, which may be far larger than any before: 64 MiB.
+    pub(crate) fn usual_write_bytes(&self) -> u64 {
+        self.slack_bytes / 2
     }
 
     /// The size below which the pages of a branch become one again. It is half of the size at which they

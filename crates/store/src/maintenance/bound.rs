@@ -72,9 +72,9 @@ pub(super) struct Needs {
 }
 
 impl Needs {
-    /// All of it. Half of the slack is kept for the next write, which may be far larger than any before.
+    /// All of it.
     pub(super) fn bytes(&self, options: &Options) -> u64 {
-        let write_bytes = (2 * self.write_bytes).max(options.slack_bytes / 2);
+        let write_bytes = (2 * self.write_bytes).max(options.usual_write_bytes());
         write_bytes + self.cleaning_bytes + self.snapshot_bytes
     }
 

@@ -7,13 +7,9 @@
 use larkspur_chain::{Block, TrustedHeader};
 
 use super::{Store, Written};
+use crate::Result;
 use crate::meta::{Meta, NextBlock};
-use crate::write::{Batch, Changes, Durability, StorageRoots, WriteSet, plan_blocks};
-use crate::{Error, Result};
-
-/// Blocks that are too large for one write are cut into this many, and those again if need be. Each
-/// attempt that fails has cost as much as the largest write.
-const PIECES: usize = 4;
+use crate::write::{Batch, Changes, Durability, StorageRoots};
 
 impl Store {
     /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This
@@ -25,25 +21,32 @@ impl Store {
     pub fn roll_forward(&mut self, blocks: &[Block], next_block: NextBlock) -> Result<Written> {
         let batch = Batch::of_blocks(blocks, self.gaps(), Some(self.writer.debts()));
         let set = batch.write_set(StorageRoots::ComputedUnlessOwed);
-        self.write_blocks(&set, |meta| meta.next_block = Some(next_block))
+        self.write_in_pieces(&set, |meta| meta.next_block = Some(next_block))
     }
 
     /// Durably applies the blocks from [`Self::tip`] up to `header` to a store that a heal left
-    /// unfinished, or that are [too large](Error::TooLarge) to prepare, and makes `header` the tip.
+    /// unfinished, or that are [too large](crate::Error::TooLarge) to prepare, and makes `header` the tip.
     ///
     /// A heal changes only leaves that later blocks change too, and blocks overwrite them. So the
     /// store is complete at `header` once that is no older than any root that was healed to.
     pub fn replay(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
         let batch = Batch::of_blocks(blocks, self.gaps(), None);
-        self.write_blocks(&batch.write_set(StorageRoots::Computed), |meta| {
+        self.write_in_pieces(&batch.write_set(StorageRoots::Computed), |meta| {
             meta.replayed = Some(header.clone());
             meta.next_block = None;
         })
     }
 
+    /// Whether the disk has room to [try](Self::try_blocks) these blocks, after cleaning if need be.
+    /// That changes nothing of the state.
+    pub fn make_room_to_try(&mut self, blocks: &[Block]) -> Result<bool> {
+        let batch = Batch::of_blocks(blocks, self.gaps(), None);
+        self.make_room_for(&batch.write_set(StorageRoots::Computed))
+    }
+
     /// Replays blocks on trial, over a store that [has its base](Self::has_base), and declares `header`.
     ///
-    /// Fails with [`Error::Incomplete`] if they do not give all of that root. After any error the
+    /// Fails with [`Error::Incomplete`](crate::Error::Incomplete) if they do not give all of that root. After any error the
     /// store must be opened again, and is then complete at its base.
     pub fn try_blocks(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
         self.take_back()?;
@@ -65,37 +68,5 @@ impl Store {
     /// Whether it has writes that only an opening can take back.
     pub fn must_reopen(&self) -> bool {
         self.writer.meta().on_trial
-    }
-
-    /// Durably writes what blocks say, in pieces if it is too large for one write. `finish` notes in the
-    /// last piece that they are applied. After a crash before that, they can be applied again.
-    fn write_blocks(&mut self, set: &WriteSet<'_>, finish: impl Fn(&mut Meta)) -> Result<Written> {
-        let (mut start, mut len, mut debts) = (0, set.edits.len(), Vec::new());
-        let was_complete = self.head().is_some();
-        loop {
-            let end = set.edits.len().min(start + len);
-            let (changes, mut meta) = match plan_blocks(&self.writer, &set.piece(start..end)) {
-                Err(Error::TooLarge) => {
-                    len = (end - start).div_ceil(PIECES);
-                    continue;
-                }
-                planned => planned?,
-            };
-            let is_last = end == set.edits.len();
-            if is_last {
-                finish(&mut meta);
-            }
-            // Pieces take no more of the disk than one write would. So only their memory costs held
-            // roots, and they never cost the base.
-            let is_split = len < set.edits.len();
-            self.heal_bytes += if is_split { changes.reverts.len() } else { changes.bytes() };
-            let keeps_base = (is_split || was_complete) && self.has_base();
-            let mut written = self.write_unchecked(changes, meta, Durability::Now, keeps_base)?;
-            debts.append(&mut written.debts);
-            if is_last {
-                return Ok(Written { debts, ..written });
-            }
-            start = end;
-        }
     }
 }

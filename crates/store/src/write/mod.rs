@@ -24,7 +24,7 @@ mod writer;
 pub(crate) use self::changes::{Changes, Content, PageChange};
 pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::loss::plan_loss;
-pub(crate) use self::plan::{plan, plan_blocks};
+pub(crate) use self::plan::{plan, plan_piece};
 pub(crate) use self::set::{Batch, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};
 pub(crate) use self::writer::{Durability, Writer};

@@ -20,9 +20,9 @@ pub(crate) fn plan(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta
     plan_with(writer.options().merge_limit(), usize::MAX, writer, set)
 }
 
-/// The same for blocks, which fail with [`Error::TooLarge`](crate::Error::TooLarge) as soon as they
-/// have taken the memory that one write may. The least piece, a slot and its account, never does.
-pub(crate) fn plan_blocks(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
+/// The same for a set that can be cut. It fails with [`Error::TooLarge`](crate::Error::TooLarge) as soon as it
+/// has taken the memory that one write may. The least piece, a slot and its account, never does.
+pub(crate) fn plan_piece(writer: &Writer, set: &WriteSet<'_>) -> Result<(Changes, Meta)> {
     let options = writer.options();
     let limit_bytes = if set.edits.len() > 2 { options.write_bytes } else { usize::MAX };
     plan_with(options.merge_limit(), limit_bytes, writer, set)

@@ -50,13 +50,14 @@ impl<'a> WriteSet<'a> {
         Self { edits, codes, roots: StorageRoots::Named }
     }
 
-    /// The edits `at` these indexes of a set of blocks. An edit of storage needs that of its account, which
+    /// The edits `at` these indexes. In blocks an edit of storage needs that of its account, which
     /// gets a new storage root. All code goes with them, since unnamed code may be collected at any time.
     pub(crate) fn piece(&self, at: Range<usize>) -> Self {
         let chosen = &self.edits[at.clone()];
         let owns_chosen = |account: &Edit<'_>| {
             let storage = Tree::Storage(account.span.first);
-            account.tree == Tree::Accounts
+            self.roots != StorageRoots::Named
+                && account.tree == Tree::Accounts
                 && chosen.binary_search_by_key(&storage, |edit| edit.tree).is_ok()
         };
         let owners = self.edits[..at.start].iter().filter(|edit| owns_chosen(edit));

@@ -49,7 +49,8 @@ fn accounts_that_let_go_of_shared_code_cost_no_held_root_and_do_not_lower_the_si
 }
 
 #[test]
-fn codes_that_nothing_names_are_kept_by_the_memory_that_they_take_and_not_by_the_size_of_the_store() {
+fn codes_that_nothing_names_are_kept_by_the_memory_that_they_take_and_not_by_the_size_of_the_store()
+{
     let options = Options { retained_roots: 128, history_bytes: 200_000, ..options() };
     let mut store = SimFs::default().open_store(options).unwrap();
     set_codes(&mut store, [(0, Bytes::from(vec![1; 4_000_000]))]);

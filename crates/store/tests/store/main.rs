@@ -16,6 +16,7 @@ mod model;
 mod outages;
 mod pieces;
 mod recovery;
+mod room;
 mod script;
 mod snapshots;
 mod space;

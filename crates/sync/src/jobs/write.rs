@@ -84,6 +84,9 @@ pub(crate) enum Outcome {
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
     /// reach that root. The store is still complete at this header.
     WrongRoot(TrustedHeader),
+    /// A submitted block does not fit on the disk beside the state before it. The store is still
+    /// complete at this header.
+    NoRoom(TrustedHeader),
     /// Blocks were written and did not give their header's root. The store is opened again, which takes
     /// back all since its base. Unless it was complete before them, a heal may be the cause.
     TakenBack { base: TrustedHeader, was_complete: bool },
@@ -144,7 +147,7 @@ fn apply(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<O
         return Ok(outcome);
     }
     let outcome = replay(blocks, header, store)?;
-    if let Outcome::Replayed { declared: None, .. } = outcome {
+    if matches!(outcome, Outcome::Replayed { declared: None, .. }) && store.has_base() {
         store.take_back()?;
         return Ok(Outcome::TakenBack { base: base(store), was_complete: true });
     }
@@ -180,6 +183,14 @@ fn try_block(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Res
     let was_complete = store.head().is_some();
     if was_complete && let Some(outcome) = commit(blocks, header, store)? {
         return Ok(outcome);
+    }
+    if !store.make_room_to_try(blocks)? {
+        if was_complete {
+            return Ok(Outcome::NoRoom(base(store)));
+        }
+        // It may fit in the room that the heal has taken.
+        store.take_back()?;
+        return Ok(Outcome::TakenBack { base: base(store), was_complete });
     }
     match store.try_blocks(blocks, header.clone()) {
         Ok(stored) => Ok(Outcome::Replayed { stored, declared: Some(header.clone()) }),

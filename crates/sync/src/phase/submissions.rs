@@ -61,6 +61,11 @@ pub enum Rejection {
         "this node does not need it: it is already at block {0}, and no longer has that header"
     )]
     Passed(u64),
+    /// The pages that it writes again do not fit on the disk beside the old ones.
+    #[error(
+        "there is not enough room on this node's disk to check it: free some, or submit it to another node"
+    )]
+    NoRoom,
     /// Too many wait already.
     #[error("too many blocks are waiting for this node's disk")]
     Busy,

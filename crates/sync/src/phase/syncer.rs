@@ -354,6 +354,11 @@ impl Syncer {
                 }
                 self.on_complete(base, now);
             }
+            Outcome::NoRoom(base) => {
+                self.backlog.end_write(true);
+                self.submissions.on_written(Err(Rejection::NoRoom));
+                self.on_complete(base, now);
+            }
             Outcome::TakenBack { base, was_complete } => {
                 self.backlog.end_write(true);
                 if !self.submissions.on_taken_back(was_complete, now) {

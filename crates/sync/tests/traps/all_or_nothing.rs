@@ -70,6 +70,18 @@ fn a_disk_that_fills_during_the_pieces_leaves_the_state_before_them() {
 }
 
 #[test]
+fn a_block_that_does_not_fit_on_the_disk_is_refused_and_is_taken_once_there_is_room() {
+    let (mut joiner, chain) = left_behind();
+    joiner.options = Options { slack_bytes: 10_000, ..options() };
+    joiner.crash();
+    joiner.disk.set_capacity(Some(joiner.disk.used_bytes() + 20_000));
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Err(Rejection::NoRoom));
+    assert_is_at(&joiner, &chain.headers[0]);
+    joiner.disk.set_capacity(None);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+}
+
+#[test]
 fn after_a_kill_at_any_point_of_the_pieces_another_block_for_that_number_is_confirmed_and_whole() {
     let (mut joiner, mut chain) = with_little_memory();
     let (answer, kills) = joiner.disk.clone().record(|| submit_real(&mut joiner, &chain, 1));

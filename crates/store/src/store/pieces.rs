@@ -1,0 +1,161 @@
+//! Writes that are too large for the memory, or for the room on the disk, and so are made in pieces.
+//!
+//! Pieces of blocks are provisional, so nothing that they replace is cleaned until the last. If the disk
+//! cannot hold both, they take the place of the base, and the store cleans between them. Pieces on trial
+//! never do that.
+
+use super::{Store, Written};
+use crate::meta::Meta;
+use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
+use crate::{Error, Result};
+
+/// A write that is too large is cut into this many, and those again if need be. Each
+/// attempt that fails has cost as much as the largest write.
+const PIECES: usize = 4;
+
+/// The part of a write set that is to be written next.
+struct Piece {
+    start: usize,
+    len: usize,
+    /// How many edits the whole set has.
+    all: usize,
+}
+
+impl Piece {
+    fn whole(set: &WriteSet<'_>) -> Self {
+        Self { start: 0, len: set.edits.len(), all: set.edits.len() }
+    }
+
+    fn end(&self) -> usize {
+        self.all.min(self.start + self.len)
+    }
+
+    fn is_last(&self) -> bool {
+        self.end() == self.all
+    }
+
+    fn is_whole(&self) -> bool {
+        self.len == self.all
+    }
+
+    /// Makes it and those after it smaller. Returns false if it is a single edit.
+    fn shrink(&mut self) -> bool {
+        let len = self.end() - self.start;
+        if len > 1 {
+            self.len = len.div_ceil(PIECES);
+        }
+        len > 1
+    }
+}
+
+impl Store {
+    /// Writes `set`, in pieces if need be, and has `finish` change the state after the last. Blocks are
+    /// durable at once, and can be applied again after a crash. Each proven span is true by itself.
+    pub(super) fn write_in_pieces(
+        &mut self,
+        set: &WriteSet<'_>,
+        finish: impl Fn(&mut Meta),
+    ) -> Result<Written> {
+        let is_proven = set.roots == StorageRoots::Named;
+        let was_complete = self.head().is_some();
+        let mut piece = Piece::whole(set);
+        let mut debts = Vec::new();
+        // The size of the pieces so far whose old pages cannot be cleaned yet.
+        let mut provisional_bytes = 0;
+        loop {
+            let (changes, mut meta) = self.plan_next(set, &mut piece)?;
+            let bytes = changes.records.len() as u64;
+            if !self.fits(bytes, provisional_bytes) && !self.must_reopen() {
+                if self.writer.meta().provisional {
+                    self.give_up_base()?;
+                    provisional_bytes = 0;
+                    continue;
+                }
+                // Cleaning moves pages, and the plan is then void.
+                let version = self.writer.version();
+                self.maintenance.make_room(&mut self.writer, bytes)?;
+                if self.writer.version() != version || (!self.fits(bytes, 0) && piece.shrink()) {
+                    continue;
+                }
+            }
+            if piece.is_last() {
+                finish(&mut meta);
+            }
+            let mut written = if is_proven {
+                self.write_proven(changes, meta)?
+            } else {
+                self.write_of_blocks(changes, meta, was_complete || !piece.is_whole())?
+            };
+            debts.append(&mut written.debts);
+            if piece.is_last() {
+                return Ok(Written { debts, ..written });
+            }
+            if self.writer.meta().provisional {
+                provisional_bytes += bytes;
+            }
+            piece.start = piece.end();
+        }
+    }
+
+    /// Plans `piece`, which it first shrinks until it fits the memory.
+    fn plan_next(&self, set: &WriteSet<'_>, piece: &mut Piece) -> Result<(Changes, Meta)> {
+        loop {
+            let planned = if piece.is_whole() {
+                plan_piece(&self.writer, set)
+            } else {
+                plan_piece(&self.writer, &set.piece(piece.start..piece.end()))
+            };
+            if !matches!(planned, Err(Error::TooLarge)) || !piece.shrink() {
+                return planned;
+            }
+        }
+    }
+
+    fn write_proven(&mut self, changes: Changes, meta: Meta) -> Result<Written> {
+        let is_bulk = changes.records.len() >= self.writer.options().bulk_bytes();
+        let durability = if is_bulk { Durability::LaterInBulk } else { Durability::Later };
+        self.heal_bytes += changes.bytes();
+        self.write_unchecked(changes, meta, durability, false)
+    }
+
+    /// With `is_large` it stands for blocks that one checked write would have applied, had it fitted. It
+    /// takes no more of the disk than that, so only its memory costs held roots, and it keeps the base.
+    fn write_of_blocks(&mut self, changes: Changes, meta: Meta, is_large: bool) -> Result<Written> {
+        self.heal_bytes += if is_large { changes.reverts.len() } else { changes.bytes() };
+        let keeps_base = is_large && self.has_base();
+        self.write_unchecked(changes, meta, Durability::Now, keeps_base)
+    }
+
+    /// Whether `bytes` may be written after `provisional_bytes`. A usual write is always tried: if that
+    /// fills the disk, something else has taken its room, and the node waits for more.
+    pub(super) fn fits(&self, bytes: u64, provisional_bytes: u64) -> bool {
+        provisional_bytes + bytes <= self.writer.options().usual_write_bytes()
+            || bytes <= self.maintenance.room_bytes(&self.writer)
+    }
+
+    /// Makes the provisional writes final, so that what they have replaced can be cleaned.
+    fn give_up_base(&mut self) -> Result<()> {
+        self.reader.drop_held_roots();
+        let meta = self.writer.meta().clone();
+        self.write_unchecked(Changes::default(), meta, Durability::Now, false).map(drop)
+    }
+
+    /// Whether all of `set` fits on the disk beside what it replaces. It cleans if that helps.
+    pub(super) fn make_room_for(&mut self, set: &WriteSet<'_>) -> Result<bool> {
+        // Only a block that may not fit is worth planning twice.
+        let most_bytes = set.edits.len() * 2 * self.writer.options().page_limit(usize::MAX);
+        if self.fits(most_bytes as u64, 0) {
+            return Ok(true);
+        }
+        let mut piece = Piece::whole(set);
+        let mut bytes = 0;
+        while piece.start < piece.all {
+            bytes += self.plan_next(set, &mut piece)?.0.records.len() as u64;
+            piece.start = piece.end();
+        }
+        if !self.fits(bytes, 0) {
+            self.maintenance.make_room(&mut self.writer, bytes)?;
+        }
+        Ok(self.fits(bytes, 0))
+    }
+}

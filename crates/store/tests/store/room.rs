@@ -1,0 +1,171 @@
+//! A small block that has every page written again, on a disk of the advised size.
+
+use alloy_primitives::B256;
+use larkspur_chain::{Block, TrustedHeader};
+use larkspur_simfs::{Holds, SimFs, StoreFile};
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Proven, Span, Tree, verify_range};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed, is_log};
+use crate::layout::{change, commit, key, next_header};
+use crate::world;
+
+const CONTRACTS: u64 = 200;
+
+fn options() -> Options {
+    Options { page_bytes: 8_000, file_bytes: 16_000, slack_bytes: 100_000, ..world::options() }
+}
+
+/// Contracts of one page each, none of whose keys starts with the nibble f.
+fn before() -> (SimFs, Store) {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    let slots = || (0..).map(key).filter(|key| key[0] < 0xf0).take(120);
+    for first in (0..CONTRACTS).step_by(2) {
+        commit(&mut store, (first..first + 2).map(|it| change(key(it), slots(), &[1; 32])));
+    }
+    (disk, store)
+}
+
+/// The block that gives every `step`th of them a slot that does, and its header.
+fn large_block(store: &Store, step: usize) -> ([Block; 1], TrustedHeader) {
+    let add = |contract| change(key(contract), [B256::repeat_byte(0xff)], &[1]);
+    let mut accounts = Vec::from_iter((0..CONTRACTS).step_by(step).map(add));
+    accounts.sort_by_key(|change| change.key);
+    let blocks = [Block { accounts, codes: Vec::new() }];
+    let header = next_header(store, store.prepare(&blocks).unwrap().root());
+    (blocks, header)
+}
+
+fn advised_bytes(store: &Store) -> u64 {
+    options().disk_limit_bytes(store.stored_bytes()) + options().slack_bytes
+}
+
+#[test]
+fn a_block_that_writes_more_than_the_advised_disk_has_free_is_applied_with_cleaning_between_its_pieces()
+ {
+    for write_bytes in [usize::MAX, 200_000, 20_000] {
+        let (disk, store) = before();
+        let (blocks, header) = large_block(&store, 1);
+        disk.set_capacity(Some(advised_bytes(&store)));
+        drop(store);
+        let mut store = disk.open_store(Options { write_bytes, ..options() }).unwrap();
+        assert_eq!(store.prepare(&blocks).err(), Some(Error::TooLarge));
+        store.replay(&blocks, header.clone()).unwrap();
+        store.declare(header).unwrap();
+        store.audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn after_a_crash_while_pieces_replace_the_base_the_block_can_be_applied_again() {
+    let (sound, mut store) = before();
+    let (blocks, header) = large_block(&store, 1);
+    let capacity = Some(advised_bytes(&store));
+    sound.set_capacity(capacity);
+    let (_, disks) = sound.record(|| store.replay(&blocks, header.clone()).unwrap());
+    disks.par_iter().enumerate().step_by(disks.len() / 40).for_each(|(at, disk)| {
+        let disk = crashed(disk, at % CRASHES.len(), at);
+        disk.set_capacity(capacity);
+        let mut store = disk.open_store(options()).unwrap();
+        store.replay(&blocks, header.clone()).unwrap();
+        store.declare(header.clone()).unwrap();
+        store.audit(|_| {}).unwrap();
+    });
+}
+
+#[test]
+fn a_block_that_fits_once_the_store_is_cleaned_costs_no_held_root() {
+    let (disk, mut store) = before();
+    let (blocks, header) = large_block(&store, 8);
+    store.replay(&blocks, header.clone()).unwrap();
+    store.declare(header).unwrap();
+    let (blocks, header) = large_block(&store, 7);
+    let base = store.base().unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + 400_000));
+    assert!(store.make_room_to_try(&blocks).unwrap());
+    store.try_blocks(&blocks, header).unwrap();
+    assert!(store.reader().at(&base.root).is_some());
+}
+
+#[test]
+fn a_block_that_does_not_fit_beside_the_base_is_found_out_before_it_is_tried() {
+    let (disk, mut store) = before();
+    let (blocks, _) = large_block(&store, 1);
+    let held = store.reader().held();
+    disk.set_capacity(Some(advised_bytes(&store)));
+    assert!(!store.make_room_to_try(&blocks).unwrap());
+    assert_eq!(store.reader().held(), held);
+    assert!(store.head().is_some() && !store.must_reopen());
+}
+
+/// The size of the largest write in the log.
+fn largest_write_bytes(disk: &SimFs) -> usize {
+    let mut largest = 0;
+    for path in disk.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(disk, &path).records;
+        for write in records.split_inclusive(|it| it.holds() == Holds::Commit) {
+            largest = largest.max(write.iter().map(|record| record.at.len()).sum());
+        }
+    }
+    largest
+}
+
+/// What proves the leaf at `key` in `source`.
+fn proven(source: &Store, tree: Tree, key: B256) -> Proven {
+    let view = source.reader().working();
+    let root = match tree {
+        Tree::Accounts => source.root(),
+        Tree::Storage(account) => view.account(&account).unwrap().unwrap().storage_root,
+    };
+    let mut cursor = view.cursor();
+    let leaves = [(key, cursor.get(tree, &key).unwrap().unwrap())].into_iter().collect();
+    verify_range(tree, root, Span::only(key), leaves, &cursor.prove(tree, &[key]).unwrap()).unwrap()
+}
+
+#[test]
+fn a_heal_past_such_a_block_is_cut_into_pieces_too() {
+    let (disk, store) = before();
+    let (blocks, header) = large_block(&store, 1);
+    drop(store);
+    let mut source = disk.copy().open_store(options()).unwrap();
+    source.commit(source.prepare(&blocks).unwrap(), header.clone()).unwrap();
+    let mut healed = Vec::new();
+    for account in (0..CONTRACTS).map(key) {
+        healed.push(proven(&source, Tree::Accounts, account));
+        healed.push(proven(&source, Tree::Storage(account), B256::repeat_byte(0xff)));
+    }
+
+    let roomy = Options { write_bytes: 200_000, slack_bytes: 1 << 30, ..options() };
+    let mut store = disk.open_store(roomy).unwrap();
+    let written = store.write_all(&healed).unwrap();
+    assert!(largest_write_bytes(&disk) <= 200_000);
+    let last = |account| written.debts.iter().rfind(|change| change.account == account);
+    assert!((0..CONTRACTS).all(|it| last(key(it)).is_none_or(|change| change.debt.is_none())));
+    store.declare(header).unwrap();
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_a_block_that_writes_every_page_again_keeps_the_folder_within_its_size_limit() {
+    let (disk, mut store) = before();
+    let (blocks, header) = large_block(&store, 1);
+    let (_, moments) = disk.record(|| store.commit(store.prepare(&blocks).unwrap(), header));
+    let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+    let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
+    assert!(is_within, "the folder has passed its size limit");
+}
+
+#[test]
+#[should_panic(expected = "the block has cost far more than its size")]
+fn known_issue_what_a_block_writes_is_in_proportion_to_its_size() {
+    let (disk, mut store) = before();
+    let (blocks, header) = large_block(&store, 1);
+    let (_, moments) = disk.record(|| store.commit(store.prepare(&blocks).unwrap(), header));
+    let largest_file = |disk: &SimFs| disk.files().iter().map(|it| disk.read(it).len()).max();
+    let written_bytes = moments.iter().take(20).filter_map(largest_file).max().unwrap();
+    let is_in_proportion = written_bytes < 30 * blocks[0].encode().len();
+    assert!(is_in_proportion, "the block has cost far more than its size");
+}
