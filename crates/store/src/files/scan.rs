@@ -7,6 +7,7 @@ use super::folder::Folder;
 use super::record::{self, FRAME_BYTES, Location, Position, RecordKind};
 use super::system::File;
 use crate::Result;
+use crate::error::unless_damaged;
 
 /// How much is read at a time.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -109,10 +110,16 @@ pub(crate) fn read_scattered(
         for run in runs {
             let Range { start, end } = span(run);
             buffer.resize((end - start) as usize, 0);
-            folder.read_or_zeros(file, &mut buffer, start)?;
+            let has_all = unless_damaged(folder.read(file, &mut buffer, start))?.is_some();
             for at in run {
-                let bytes = &buffer[(u64::from(at.start.offset) - start) as usize..];
-                visit(*at, record::open(salt, at.start, &bytes[..at.bytes() as usize]));
+                let offset = u64::from(at.start.offset);
+                let bytes = &mut buffer[(offset - start) as usize..(at.end() - start) as usize];
+                // A bad sector must cost only the records that are in it.
+                if has_all || unless_damaged(folder.read(file, bytes, offset))?.is_some() {
+                    visit(*at, record::open(salt, at.start, bytes));
+                } else {
+                    visit(*at, None);
+                }
             }
         }
     }

@@ -13,13 +13,15 @@ use crate::world::options;
 const BALANCE: &[u8] = b"a balance";
 const SMALL_TREE_SLOT: &[u8] = b"a slot of a small tree";
 const LARGE_TREE_SLOT: &[u8] = b"a slot of a large tree";
-const CODE: &[u8] = b"the code of a contract";
+const CODE: &[u8] = &[b'c'; 600];
+const SMALL_CODE: &[u8] = b"the code of a small contract";
 
 fn sound_store() -> SimFs {
     let disk = SimFs::default();
     let mut store = disk.open_store(options()).unwrap();
     let mut import = store.import();
     import.code(CODE).unwrap();
+    import.code(SMALL_CODE).unwrap();
     let [user, small, large] = [1, 2, 3].map(B256::repeat_byte);
     import.account(user, 0, U256::from_be_slice(BALANCE), EMPTY_CODE).unwrap();
     import.slot(small, B256::ZERO, SMALL_TREE_SLOT).unwrap();
@@ -61,4 +63,11 @@ fn a_wrong_account_slot_or_code_under_a_valid_checksum_fails_the_audit() {
         assert!(store.reader().scrub(|| true).expect(&what), "every checksum fits");
         assert!(matches!(store.audit(|_| {}), Err(Error::Damaged(_))), "{what} went unnoticed");
     }
+}
+
+#[test]
+fn a_wrong_small_code_under_a_valid_checksum_fails_the_opening() {
+    let disk = sound_store();
+    forge(&disk, SMALL_CODE);
+    assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))));
 }

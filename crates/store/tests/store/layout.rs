@@ -99,7 +99,7 @@ fn slots_that_lie_beside_their_accounts_do_not_make_a_page_grow_past_its_limit()
 
 #[test]
 fn no_layout_of_the_trees_that_are_destroyed_makes_the_flat_size_drift() {
-    let mut store = SimFs::default().open_store(options()).unwrap();
+    let mut store = SimFs::default().open_store(crate::world::options()).unwrap();
     commit(&mut store, [change(B256::ZERO, (0..30_000).map(key), &[1; 8])]);
     let (first_bytes, mut made_bytes) = (store.stored_bytes(), 0);
     for round in 0..8 {

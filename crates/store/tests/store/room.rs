@@ -51,7 +51,8 @@ fn a_block_that_writes_more_than_the_advised_disk_has_free_is_applied_with_clean
         disk.set_capacity(Some(advised_bytes(&store)));
         drop(store);
         let mut store = disk.open_store(Options { write_bytes, ..options() }).unwrap();
-        assert_eq!(store.prepare(&blocks).err(), Some(Error::TooLarge));
+        let committed = store.prepare(&blocks).and_then(|it| store.commit(it, header.clone()));
+        assert_eq!(committed, Err(Error::TooLarge));
         store.replay(&blocks, header.clone()).unwrap();
         store.declare(header).unwrap();
         store.audit(|_| {}).unwrap();
