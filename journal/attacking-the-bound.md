@@ -1,6 +1,6 @@
 # The bound was attacked by someone who had not built it
 
-**Status: partly replaced.** The excuse for replies after an outage [is gone](fewer-mechanisms.md#deleted), since a late true reply is
+**Status: partly replaced.** [Small codes](bug-small-codes.md) and [the drift of the flat size](bug-flat-size-drifts.md) have been fixed since. The excuse for replies after an outage [is gone](fewer-mechanisms.md#deleted), since a late true reply is
 no longer charged at all. Both finds under "Found and left" were [taken up later](fewer-mechanisms.md#two-finds-that-were-left).
 
 **The question.** Can a third of the peers, who collude and have read the code, keep a node behind, get honest peers

@@ -170,3 +170,18 @@ fn known_issue_what_a_block_writes_is_in_proportion_to_its_size() {
     let is_in_proportion = written_bytes < 30 * blocks[0].encode().len();
     assert!(is_in_proportion, "the block has cost far more than its size");
 }
+
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_trees_that_have_lost_nearly_all_their_slots_fit_the_size_limit() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    for first in (0..2_000).step_by(20) {
+        let contracts = || (first..first + 20).map(key);
+        commit(&mut store, contracts().map(|it| change(it, (0..20).map(key), &[1; 32])));
+        commit(&mut store, contracts().map(|it| change(it, (1..20).map(key), &[])));
+    }
+    while store.maintain().unwrap() {}
+    let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
+    assert!(disk.used_bytes() <= limit_bytes, "the folder has passed its size limit");
+}
