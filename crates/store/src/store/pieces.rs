@@ -6,6 +6,7 @@
 
 use super::{Store, Written};
 use crate::meta::Meta;
+use crate::pages::Edit;
 use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
 
@@ -142,9 +143,12 @@ impl Store {
 
     /// Whether all of `set` fits on the disk beside what it replaces. It cleans if that helps.
     pub(super) fn make_room_for(&mut self, set: &WriteSet<'_>) -> Result<bool> {
-        // Only a block that may not fit is worth planning twice.
-        let most_bytes = set.edits.len() * 2 * self.writer.options().page_limit(usize::MAX);
-        if self.fits(most_bytes as u64, 0) {
+        // Only a block that may not fit is worth planning twice. It writes a page for each edit at
+        // most, and little more than the whole state.
+        let pages_bytes = set.edits.len() * 2 * self.writer.options().page_limit(usize::MAX);
+        let new_bytes: usize = set.edits.iter().map(Edit::bytes).sum();
+        let state_bytes = 2 * (self.writer.space().live_bytes() + new_bytes as u64);
+        if self.fits(state_bytes.min(pages_bytes as u64), 0) {
             return Ok(true);
         }
         let mut piece = Piece::whole(set);
