@@ -12,7 +12,7 @@ Undoing a branch copied the reverts of all its sixteen pages, for all versions.
 
 ## Fix
 
-It notes where they are, and copies those of one page when that is read.@OLD
+It notes where they are, and copies those of one page when that is read. The same reads take the node from 138 to 227 MiB.
 
 ## Cost
 
