@@ -21,3 +21,6 @@ None.
 ## Test
 
 `a_node_that_has_just_restarted_refuses_a_stale_block_after_its_fresh_one` in `crates/sync/tests/traps/floor.rs`.
+
+The story that first showed it takes its block for the head of the chain even when that is refused, and then finds no fresh root for the node to be at. With the
+refused block left out of its chain it passes, and still fails on the old code.
