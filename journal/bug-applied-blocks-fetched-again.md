@@ -16,7 +16,7 @@ The old root became the pivot, and the number of the next block went back with i
 No pivot is chosen before the last block that was applied. Two things keep that from stopping a join. Fresh roots below it still
 get votes, and if one wins, the node waits for those peers; otherwise a peer that is ahead could keep the limit out of their reach
 for ever. And the limit goes once a header below it is signed later than the block was known to be applied, as after a restart of
-the network.
+the network. That time goes back with the clock: one that was ahead at the start used to keep the limit for as long as it had been ahead.
 
 Counting the first pivot as applied was tried, and let a peer that only claimed a root stop the join. After a restart the store
 does not tell the two apart, so there the chain must get as far as that pivot.
@@ -27,4 +27,5 @@ A restarted download takes nothing from peers that are behind its last block, un
 
 ## Test
 
-`a_first_peer_that_is_far_behind_costs_no_blocks_that_were_applied_before_a_crash` in `crates/sync/tests/traps/live_chain.rs`.
+`a_first_peer_that_is_far_behind_costs_no_blocks_that_were_applied_before_a_crash` and
+`a_clock_that_was_ahead_does_not_keep_a_download_waiting_after_the_network_has_restarted`, in `crates/sync/tests/traps/live_chain.rs`.

@@ -19,7 +19,9 @@ where contracts crowd a few keys, so at twice the limit ranges that arrive are d
 
 The same join now has at most 105,832 debts, and a peak of 594 MiB.
 
-Accounts that a heal brings are not under this limit. They take turns with the debts, as before.
+A heal took turns with the debts, and opened them faster than they were paid. At the limit it now gets only the peers that can pay no debt.
+It is not stopped, since it is what confirms debts at a new pivot. So the accounts of a heal that are on their way, which the checkpoint limit bounds, can come on top:
+with a limit of 50, heals of 3,200 and 6,400 contracts had at most 769 and 795 debts, against 2,636 and 5,166 without it.
 
 ## Cost
 
@@ -30,3 +32,4 @@ fast link; it was not measured.
 
 `accounts_that_are_on_their_way_to_the_store_count_toward_the_limit_on_debts` and
 `contracts_that_crowd_a_few_keys_open_little_more_than_twice_the_limit_on_debts`, in `crates/sync/tests/traps/debts.rs`.
+For a heal, `a_heal_that_brings_many_contracts_waits_for_their_debts_to_be_paid` in the same file.

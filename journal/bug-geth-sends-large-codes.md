@@ -14,11 +14,16 @@ It sends any code that it has begun, whatever was asked for. An answer of over t
 
 An answer to snap/1's request for code may be as large as any message. Requests in lark/1 keep their limit.
 
+Such a code was still given up on 20 s after it was late, and so never arrived over a thin link. A peer that speaks only snap/1 now has ten minutes
+for any code. A time that followed from its measured rate was tried first: small answers had made that rate far too high.
+
 ## Cost
 
 A bad peer that is asked for code by snap/1 can have one message of the largest size read before it is banned. Such a code is not
-expected, so it may be late and be asked of other peers too, and it must arrive within the 20 s that any late reply gets.
+expected, so it may be late and be asked of other peers too. A snap/1 peer that never answers a request for code is asked for nothing else
+for those ten minutes, unless it is replaced.
 
 ## Test
 
-`a_snap_peer_may_send_a_large_code_to_a_request_that_has_no_room_for_it` in `crates/sync/tests/traps/debts.rs`.
+`a_snap_peer_may_send_a_large_code_to_a_request_that_has_no_room_for_it` and `a_large_code_from_a_snap_peer_may_take_a_minute_to_arrive`,
+in `crates/sync/tests/traps/debts.rs`.

@@ -10,7 +10,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(8);
 
 /// A peer that keeps us waiting this long, for a reply or for a root, may as well be replaced.
-pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A peer that has failed this many times in a row is useless.
 const USELESS_FAILURES: u32 = 2;

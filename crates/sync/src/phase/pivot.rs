@@ -150,7 +150,9 @@ impl PivotSelector {
     /// gone back below it, as a restarted network does, nor under a root source, which has no blocks.
     fn floor(&mut self, inputs: PivotInputs<'_>) -> u64 {
         let known = self.rolled_to.filter(|(number, _)| *number == inputs.rolled_to);
-        let (number, since_ms) = known.unwrap_or((inputs.rolled_to, inputs.unix_ms));
+        // The clock may have been set back since.
+        let since_ms = known.map_or(inputs.unix_ms, |(_, since_ms)| since_ms.min(inputs.unix_ms));
+        let number = inputs.rolled_to;
         self.rolled_to = Some((number, since_ms));
         let Some(head) = inputs.headers.newest().filter(|head| head.is_signed()) else { return 0 };
         let has_gone_back = head.number < number && head.timestamp_ms >= since_ms;

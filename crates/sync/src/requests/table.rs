@@ -28,6 +28,8 @@ pub(super) struct Request {
     pub sent: Duration,
     /// When it is late by this peer's own usual speed. Its attempt may be late sooner.
     pub late_at: Duration,
+    /// When its reply is no longer taken.
+    pub expires_at: Duration,
     /// Whether it no longer counts as keeping its peer busy, though its reply is still taken.
     pub is_set_aside: bool,
     /// Whether it was for a store that has been closed since, so that its reply is dropped.

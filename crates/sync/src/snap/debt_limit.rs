@@ -37,6 +37,11 @@ impl DebtLimit {
         debts + self.unwritten_debts() + (expected as usize) < self.max_debts
     }
 
+    /// Whether the store has so many `debts` to pay that nothing else should go before them.
+    pub(super) fn is_reached(&self, debts: usize) -> bool {
+        debts >= self.max_debts
+    }
+
     /// Whether accounts that have arrived may be written.
     pub(super) fn may_accept(&self, debts: usize) -> bool {
         debts + self.unwritten_debts() < self.max_debts * DROP_FACTOR

@@ -390,8 +390,11 @@ impl SnapSync {
     /// Work for `peer`. Accounts come last, so that debts stay few.
     pub(crate) fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let pivot = self.pivot.filter(|pivot| peer.holds(*pivot))?;
+        // A heal opens debts faster than its turns let them be paid. At the limit it gets only the peers
+        // that can pay none. It cannot be stopped, since it is what confirms debts at a new pivot.
+        let is_heals_turn = self.is_heals_turn && !self.debt_limit.is_reached(self.debts.payable());
         let (heal, debts) = (&mut self.heal, &mut self.debts);
-        let assignment = match self.is_heals_turn {
+        let assignment = match is_heals_turn {
             true => heal.take(peer.urgent_bytes).or_else(|| debts.take(peer)),
             false => debts.take(peer).or_else(|| heal.take(peer.urgent_bytes)),
         };

@@ -1,11 +1,12 @@
 //! A join is resumed with debts that the chain has changed or made void meanwhile.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_sync::Reputation;
 use larkspur_trie::Tree;
-use larkspur_wire::{Encoding, Request, Response};
+use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::chain::{Chain, Contents, GIANT, hashed};
 use crate::joiner::{ENCODINGS, Exchange, Joiner};
@@ -164,4 +165,49 @@ fn a_snap_peer_may_send_a_large_code_to_a_request_that_has_no_room_for_it() {
         true
     });
     assert!(!joiner.has_judged(Reputation::Liar));
+}
+
+#[test]
+fn a_large_code_from_a_snap_peer_may_take_a_minute_to_arrive() {
+    let large = Contents { code: Some(200), ..Contents::default() };
+    let chain = Chain::with(|state| drop(state.insert(hashed(1_000), large)));
+    let mut joiner = Joiner::with(&chain, 0, |_| {});
+    joiner.connect_snap(0);
+    joiner.connect_quietly(1);
+    joiner.gossip(1, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    let mut send = |exchange: &mut Exchange| {
+        let Request::GetByteCodes { hashes, .. } = exchange.request.clone() else { return true };
+        let roomy = Request::GetByteCodes { hashes, bytes: 1 << 20 };
+        exchange.response = chain.answer(&roomy, exchange.encoding);
+        exchange.response.bytes() < 600_000
+    };
+    joiner.run(&chain, &mut send, |joiner| !joiner.withheld.is_empty());
+    joiner.run_for(&chain, Duration::from_secs(60), &mut send);
+    let first = joiner.withheld.remove(0);
+    joiner.deliver(first);
+    joiner.finish_with(&chain, &mut send);
+}
+
+/// The most debts that a node has while a heal brings it 3,200 contracts.
+fn most_debts_in_a_heal(max_debts: usize) -> usize {
+    let all = |contents: Contents| (0..3_200).map(move |at| (hashed(at), contents.clone()));
+    let mut chain = Chain::with(|state| state.extend(all(Contents::default())));
+    let mut joiner = Joiner::with(&chain, 1, |config| config.max_debts = max_debts);
+    joiner.finish(&chain);
+    chain.change(|state| state.extend(all(Contents::contract(20))));
+    let most = Cell::new(0);
+    let is_done = |joiner: &Joiner| {
+        most.set(most.get().max(joiner.store().debts().len()));
+        joiner.store().head().as_ref() == Some(chain.head())
+    };
+    joiner.run(&chain, |_| true, is_done);
+    most.get()
+}
+
+#[test]
+fn a_heal_that_brings_many_contracts_waits_for_their_debts_to_be_paid() {
+    let [limited, control] = [50, 10_000].map(most_debts_in_a_heal);
+    println!("{limited} debts, and {control} without the limit");
+    // The answers that are on their way can bring about 800 accounts, however many there are.
+    assert!(limited < 1_000 && control > 2_000);
 }

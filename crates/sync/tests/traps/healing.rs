@@ -1,9 +1,9 @@
 //! A store that has all its ranges is taken to another root.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::B256;
-use larkspur_sync::{Event, Job, Phase, Resume};
+use larkspur_sync::{Event, Job, Phase, Reputation, Resume};
 use larkspur_trie::{Path, Span, Tree};
 use larkspur_wire::{Encoding, Request, Response};
 
@@ -271,20 +271,40 @@ fn a_sketch_that_was_asked_for_before_the_store_was_reopened_is_not_used() {
 }
 
 /// The only peer contradicts the first node of a heal, as it would if our copy of that were wrong.
-#[test]
-fn a_node_with_one_peer_comes_to_doubt_itself() {
-    let mut chain = Chain::new();
-    let mut joiner = Joiner::with(&chain, 1, |config| config.packed = false);
-    joiner.finish(&chain);
-    chain.change_every(10);
+fn contradict_until_it_doubts(joiner: &mut Joiner, chain: &Chain) {
     let passes = |joiner: &Joiner| joiner.engine.report().progress.heal_passes;
-    let before = passes(&joiner);
+    let before = passes(joiner);
     let contradict = |exchange: &mut Exchange| {
         if let Response::TrieNodes(nodes) = &mut exchange.response {
             nodes[0] = vec![0xc2, 0x20, 0x01].into();
         }
         true
     };
-    joiner.run(&chain, contradict, |joiner| passes(joiner) > before + 1);
+    joiner.run(chain, contradict, |joiner| passes(joiner) > before + 1);
+}
+
+#[test]
+fn a_node_with_one_peer_comes_to_doubt_itself() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 1, |config| config.packed = false);
+    joiner.finish(&chain);
+    chain.change_every(10);
+    contradict_until_it_doubts(&mut joiner, &chain);
     joiner.finish_with(&chain, |_| true);
+}
+
+/// A flipped bit in a hash that the node asks for would make its honest peers' answers look like these.
+#[test]
+#[should_panic(expected = "two peers stay blamed")]
+fn known_issue_no_peer_stays_blamed_for_an_answer_that_made_a_node_doubt_itself() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 3, |config| config.packed = false);
+    joiner.finish(&chain);
+    chain.change_every(10);
+    contradict_until_it_doubts(&mut joiner, &chain);
+    joiner.finish_with(&chain, |_| true);
+    let verdicts = BTreeMap::from_iter(joiner.judged);
+    let liars = verdicts.values().filter(|it| **it == Reputation::Liar).count();
+    assert_ne!(liars, 2, "two peers stay blamed");
+    assert_eq!(liars, 0);
 }
