@@ -442,3 +442,26 @@ What the judge still allows:
 
 A second harness, which is not kept, gives each node its own network namespace and default flags, and strikes at random for three minutes: power cuts, kills, pauses, cut-offs, reloads,
 and full, stalled, failing, old and empty disks. It also has heals that are too large to keep a root, a source that reorganises at random, and a join of one giant from 50 peers that all fail in turn.
+
+## Loosened tests, restored
+
+| check | now |
+|---|---|
+| The simulator's bound on the disk | Restored, with no allowance. A rare seed fails it for the exceptions that store.md names. |
+| Its lost blocks | One interval and 100 ms, where it was two, and over any number of stops. A misdated header excuses nothing, a second header only the loser's block, and damage only a loss that a repair reports or cannot see. |
+| Its three roots | Restored under a root source. Without blocks a node waits before each heal and fails it, so there it must be synced at three roots in a row. |
+| Its follower that keeps up | Only a block that takes a whole interval to send disturbs it, where a quarter did. With few slots it must find good peers too. A fault still suspends the rule. |
+| Its node that goes back | Judged while it runs too. Seed 47438 was no false alarm: the node went from a misdated header 3 to header 2, which the check saw only if the store failed at that moment. |
+| The lab's read between two `syncing` statuses | Accepted only at a root that was reached during the visit, and was fresh when that very call was sent. The old rule cannot come back, as a node can rightly be synced for a moment. |
+| The lab's probes of a syncing node | Restored, from 16 addresses. |
+| The lab's `unbroken_from` | A process cannot take back a root that it has said it holds. |
+| The lab's measuring of folders; the short siege's sybils | Restored. |
+| `a_useful_peer_that_was_lost…` | Restored, and [fails](bug-lost-peer-waits-for-a-swap.md). |
+| The lab's 0.5 to 4 s for replies in flight | **Not restored.** A request is sized to take up to 2 s, so a fixed second would charge a node with replies that never reached it. |
+| The block that aborted a node; the laggard | **Not restored.** A fuzzer whose pages changed size at each opening did not find that block in 92 seeds. The store's own test guards against it. |
+
+The lonely seeds were tried against four planted bugs. Pieces that are not on trial, a commit that is not synced, and a success for a block whose root
+was not checked were each found within 500 seeds. A floor of zero was not found in 20 s.
+
+Of the failures that were never explained, the store's fuzzer with no readable file has the marks of a defect that was mended later: bad sectors under all
+of a small store's files were taken for a dead device.

@@ -28,7 +28,7 @@ pub enum Statement {
     /// The node had caught up to this header when it served a peer, and the same follows.
     Served(u64),
     /// The node answered between two statuses that said syncing. So this header, its newest, was
-    /// fresh when the visit began and stale when it ended.
+    /// fresh when it was last asked, and stale when the visit ended.
     Lapsed {
         /// The header's number.
         number: u64,

@@ -3,7 +3,7 @@
 //! A rule errs on the node's side wherever the record leaves room for doubt, so a violation is
 //! always one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use alloy_primitives::B256;
@@ -56,6 +56,10 @@ struct Case {
     noted_ms: u64,
     /// Whether its files have rotted, which entitles it to fail a read.
     rotted: bool,
+    /// The blocks of its window that this process has said it holds. It cannot take that back.
+    had: BTreeSet<u64>,
+    /// Whether this process has been cut off, and so may lack the headers that lead back to those.
+    was_cut_off: bool,
 }
 
 /// Judges the visits to all nodes.
@@ -107,12 +111,16 @@ impl Judge {
             Note::Started => {
                 (case.started_ms, case.heard, case.serves) = (Some(now_ms), false, false);
                 case.head_at_start = self.findings.head;
+                (case.had, case.was_cut_off) = Default::default();
             }
             Note::Struck(action) if action.kills() => {
                 case.started_ms = None;
                 case.rotted |= action == Action::BitRot;
             }
-            Note::Struck(action) => case.faults.push(action),
+            Note::Struck(action) => {
+                case.was_cut_off |= matches!(action, Action::Cut | Action::Pause);
+                case.faults.push(action);
+            }
             Note::Lifted(action) => {
                 if let Some(at) = case.faults.iter().position(|fault| *fault == action) {
                     case.faults.remove(at);
@@ -225,6 +233,9 @@ impl VisitCheck<'_> {
         for status in visit.statuses() {
             if let (Some(number), Some(root)) = (status.number, status.root) {
                 self.judge.roots.insert(number, root);
+                let had = &mut self.judge.cases[self.node].had;
+                had.extend(status.unbroken_from.unwrap_or(number)..=number);
+                had.retain(|had| Some(*had) >= status.oldest);
                 self.claim(Statement::Root { first: number, last: number, root }, 0);
             } else if status.state == State::Synced {
                 self.broke(1, "says that it is synced, at no root".into());
@@ -246,16 +257,19 @@ impl VisitCheck<'_> {
         let lowest = match (visit.synced_at().min(), &visit.after) {
             (Some(lowest), _) => {
                 self.claim(Statement::Synced(lowest), visit.sent_ms);
+                if let Some(number) = visit.after.as_ref().and(visit.newest()) {
+                    self.claim(Statement::Synced(number), visit.answered_ms);
+                }
                 lowest
             }
             (None, Some(after)) if answered || visit.ready == Some(true) => {
                 // A node that reaches a root just before it goes stale is synced for a moment.
-                let Some(number) = after.number else {
-                    return self
-                        .broke(4, "answered at no root while it said that it is syncing".into());
+                let before = visit.before.as_ref().and_then(|status| status.number);
+                let Some(number) = after.number.filter(|number| Some(*number) > before) else {
+                    return self.broke(4, "answered while it said that it is syncing".into());
                 };
                 let before_ms = visit.ended_ms.saturating_sub(self.judge.fresh_ms);
-                self.claim(Statement::Lapsed { number, before_ms }, visit.sent_ms);
+                self.claim(Statement::Lapsed { number, before_ms }, visit.answered_ms);
                 number
             }
             (None, _) => return,
@@ -285,7 +299,8 @@ impl VisitCheck<'_> {
         if let Some(request) = probe.mismatch() {
             self.broke(5, format!("answered {request:?} with data of another root, or none"));
         }
-        let owed = self.case().serves && !self.case().rotted && visit.surely_held(number);
+        let Case { serves, rotted, had, .. } = self.case();
+        let owed = *serves && !rotted && visit.surely_held(number, had);
         if owed && probe.refused() {
             self.broke(1, format!("holds block {number}, but refused its root"));
         }
@@ -320,7 +335,11 @@ impl VisitCheck<'_> {
                 self.count("reads_refused_not_held");
                 let owed = match read.at {
                     At::Latest => true,
-                    At::Number(number) | At::Hash(_, number) => self.visit.surely_held(number),
+                    At::Number(number) | At::Hash(_, number) => {
+                        let (case, none) = (self.case(), BTreeSet::new());
+                        let linked = if case.was_cut_off { &none } else { &case.had };
+                        self.visit.surely_held(number, linked)
+                    }
                     At::Invented(_) => false,
                 };
                 if owed && !self.case().rotted {

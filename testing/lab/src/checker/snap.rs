@@ -50,9 +50,10 @@ impl Router {
 }
 
 impl Prober {
-    /// It calls from the loopback address: a checker is on the machine of its nodes.
-    pub(super) fn start() -> Result<Self, Error> {
-        let mut config = Config::new(random_key(), NETWORK_ID, (Ipv4Addr::LOCALHOST, 0).into());
+    /// It calls from the `nth` loopback address: a checker is on the machine of its nodes.
+    pub(super) fn start(nth: u8) -> Result<Self, Error> {
+        let address = Ipv4Addr::new(127, 0, 0, nth + 1);
+        let mut config = Config::new(random_key(), NETWORK_ID, (address, 0).into());
         (config.max_peers, config.needs_peers) = (0, false);
         let router = Arc::new(Mutex::new(Router::default()));
         let events = router.clone();
@@ -88,24 +89,18 @@ pub(super) struct Call<'a> {
 }
 
 impl Call<'_> {
-    /// Sends each request after the last one's answer, until one gets none. Unless it is to be
-    /// thorough, it also stops if the first is refused.
+    /// Sends each request after the last one's answer, until one gets none.
     pub(super) fn ask(
         &mut self,
         requests: Vec<Request>,
         encoding: Encoding,
-        is_thorough: bool,
     ) -> Vec<(Request, Response)> {
         let mut exchanges = Vec::new();
         for request in requests {
             self.next_id += 1;
             self.network.send(self.peer, request.encode(self.next_id, encoding));
             let Some(response) = self.answer() else { break };
-            let is_refused = exchanges.is_empty() && response.is_refusal();
             exchanges.push((request, response));
-            if is_refused && !is_thorough {
-                break;
-            }
         }
         exchanges
     }

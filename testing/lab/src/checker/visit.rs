@@ -3,6 +3,8 @@
 //! A node moves on while it is asked, and an answer at `latest` does not say which block that was.
 //! So a visit asks for the node's status and newest number both before and after its other calls.
 
+use std::collections::BTreeSet;
+
 use alloy_primitives::B256;
 use larkspur_wire::{Request, Response};
 use serde::Deserialize;
@@ -71,6 +73,8 @@ pub(super) struct Visit {
     pub named: Option<(u64, B256)>,
     pub reads: Vec<(Read, Answer)>,
     pub last: Option<u64>,
+    /// When the last call was sent that it answered as only a synced node may.
+    pub answered_ms: u64,
     pub probes: Vec<Probe>,
     pub after: Option<Status>,
     /// When that came. All answers are earlier.
@@ -94,12 +98,14 @@ impl Visit {
     }
 
     /// Whether block `number` was so far inside its window, before and after, that it cannot have
-    /// left meanwhile.
-    pub(super) fn surely_held(&self, number: u64) -> bool {
+    /// left meanwhile. A heal skips roots, but none that the node is known to have `had`.
+    pub(super) fn surely_held(&self, number: u64, had: &BTreeSet<u64>) -> bool {
         let holds = |status: &Status| match (status.oldest, status.number) {
             (Some(oldest), Some(newest)) => {
                 let inside = oldest.midpoint(newest).saturating_add(1);
-                (inside.max(status.unbroken_from.unwrap_or(oldest))..=newest).contains(&number)
+                let is_skipped = status.unbroken_from.is_some_and(|from| number < from)
+                    && !had.contains(&number);
+                (inside..=newest).contains(&number) && !is_skipped
             }
             _ => false,
         };

@@ -38,9 +38,8 @@ const EAGER_VISITS: u32 = 60;
 /// One visit in so many also calls as a peer, which costs a handshake.
 const PROBE_EVERY: u32 = 4;
 
-/// A node that has not synced bans an address that asks it too much. So when it refuses a root, only
-/// one probe in so many goes on to the other kinds of request.
-const THOROUGH_EVERY: u32 = 16;
+/// A node that has not synced bans an address that asks it too much. So it is called from so many, by chance.
+const PROBERS: u8 = 16;
 
 /// Why the checker cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -65,7 +64,7 @@ struct Shared {
     nodes: Vec<Node>,
     genesis: Genesis,
     judge: Mutex<Judge>,
-    prober: Prober,
+    probers: Vec<Prober>,
     client_reads: bool,
     seed: u64,
 }
@@ -89,7 +88,7 @@ impl Checker {
             nodes: targets.iter().map(node).collect::<Result<_, Error>>()?,
             genesis: judge.model.genesis().clone(),
             judge: Mutex::new(judge),
-            prober: Prober::start()?,
+            probers: (0..PROBERS).map(Prober::start).collect::<Result<_, _>>()?,
             client_reads: scenario.client_reads,
             seed: scenario.seed,
         });
@@ -189,7 +188,9 @@ impl Shared {
         let window = Window { oldest: visit.oldest(), newest: status.number.unwrap_or(0) };
 
         visit.first = client.number();
+        let ready_ms = now_ms();
         visit.ready = client.ready();
+        visit.answered_ms = if visit.ready == Some(true) { ready_ms } else { visit.sent_ms };
         if status.state == State::Synced {
             let number = window.any(rng);
             visit.named = client.hash(number).map(|hash| (number, hash));
@@ -204,7 +205,11 @@ impl Shared {
             reads.truncate(2);
         }
         for read in reads {
+            let sent_ms = now_ms();
             let answer = client.call(read.method.name(), &read.params(&self.genesis));
+            if matches!(answer, Answer::Result(_)) {
+                visit.answered_ms = sent_ms;
+            }
             visit.reads.push((read, answer));
             if matches!(visit.reads.last(), Some((_, Answer::Lost))) {
                 break;
@@ -230,7 +235,6 @@ impl Shared {
         window: Window,
         rng: &mut SplitMix,
     ) -> Vec<Probe> {
-        let is_thorough = status.state == State::Synced || rng.below(THOROUGH_EVERY) == 0;
         let mut plans = Vec::new();
         {
             let judge = self.judge.lock();
@@ -244,20 +248,17 @@ impl Shared {
                 held.into_iter().chain(newest_before(window.oldest)).chain([invented])
             {
                 let leaf = plan::leaf(&judge.model, window, rng);
-                let mut requests = ranges::requests(&judge.model, leaf, root, number.unwrap_or(0));
-                if !is_thorough {
-                    // Each of the three kinds that name a root takes its turn as the one that is always sent.
-                    requests.insert(0, requests[rng.below(3) as usize].clone());
-                }
+                let requests = ranges::requests(&judge.model, leaf, root, number.unwrap_or(0));
                 plans.push((number, root, requests));
             }
         }
-        let Some(mut call) = self.prober.call(contact) else { return Vec::new() };
+        let prober = &self.probers[rng.below(PROBERS.into()) as usize];
+        let Some(mut call) = prober.call(contact) else { return Vec::new() };
         let encoding = if rng.below(2) == 0 { Encoding::Snap } else { Encoding::Packed };
         let probe = |(number, root, requests)| Probe {
             number,
             root,
-            exchanges: call.ask(requests, encoding, is_thorough),
+            exchanges: call.ask(requests, encoding),
         };
         plans.into_iter().map(probe).collect()
     }

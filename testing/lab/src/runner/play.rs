@@ -239,13 +239,10 @@ impl Rounds {
         if now_ms >= self.measure_ms {
             self.measure_ms = now_ms + MEASURE_MS;
             measure(local_run)?;
-            if local_run.part.run.machines == 1 {
-                measure_folders(local_run);
-            }
+            measure_folders(local_run);
         }
         if now_ms >= self.save_ms && local_run.part.run.machines > 1 {
             self.save_ms = now_ms + SAVE_MS;
-            measure_folders(local_run);
             local_run.save()?;
         }
         Ok(())

@@ -131,7 +131,10 @@ fn withstand(name: &str, misbehaviours: &[&str]) -> Value {
 
 #[test]
 fn many_identities_on_a_few_addresses_neither_shut_a_joiner_out_nor_surround_it() {
-    withstand("siege", &["places by dialling", "places by being dialled"]);
+    withstand(
+        "siege",
+        &["places by dialling", "places by being dialled", "answers at 1 kB a second"],
+    );
 }
 
 #[test]

@@ -267,14 +267,37 @@ fn an_answer_between_two_statuses_that_say_syncing_breaks_promise_4_unless_its_r
     let node = Node::new();
     let read = node.altered_slot();
     let reads = vec![(read, Answer::Result(node.value(&read, 12)))];
-    let answering = Visit { reads, ..node.syncing(12) };
-    for visit in [answering, Visit { ready: Some(true), ..node.syncing(12) }] {
+    let arriving = Visit { sent_ms: 19_000, before: node.syncing(11).before, ..node.syncing(12) };
+    for visit in [Visit { reads, ..arriving.clone() }, Visit { ready: Some(true), ..arriving }] {
         // Block 12 is fresh until second 20.
-        let during = |sent_ms, ended_ms| node.broken(&Visit { sent_ms, ended_ms, ..visit.clone() });
+        let during =
+            |answered_ms, ended_ms| node.broken(&Visit { answered_ms, ended_ms, ..visit.clone() });
         assert_eq!(during(20_000, 20_001), [0u8; 0]);
         assert_eq!(during(19_000, 20_000), [4]);
         assert_eq!(during(20_001, 21_000), [4]);
+        let before = node.syncing(12).before;
+        let all_along = Visit { answered_ms: 20_000, ended_ms: 20_001, before, ..visit };
+        assert_eq!(node.broken(&all_along), [4]);
     }
+}
+
+#[test]
+fn an_answer_that_was_asked_for_after_the_root_went_stale_breaks_promise_4() {
+    let node = Node::new();
+    assert_eq!(node.broken(&Visit { answered_ms: 20_000, ..node.visit(12) }), [0u8; 0]);
+    assert_eq!(node.broken(&Visit { answered_ms: 20_001, ..node.visit(12) }), [4]);
+}
+
+#[test]
+fn a_node_cannot_say_that_it_skipped_a_root_which_it_has_said_it_holds() {
+    let node = Node::new();
+    let mut failed = node.reading(Read { at: At::Number(11), ..node.altered_slot() }, not_held());
+    failed.before.iter_mut().chain(&mut failed.after).for_each(|it| it.unbroken_from = Some(12));
+    assert_eq!(node.broken(&failed), [0u8; 0], "a heal may have skipped it");
+    let mut judge = node.judge();
+    judge.hear(0, &node.visit(11));
+    judge.hear(0, &failed);
+    assert_eq!(node.verdict(&judge), [1]);
 }
 
 #[test]
