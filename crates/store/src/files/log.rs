@@ -41,6 +41,7 @@ pub(crate) struct Log {
     suspects: Mutex<BTreeSet<Position>>,
     /// Whether the scrub has found damage that an opening would meet, and the writer has yet to learn.
     has_damage_in_replay: AtomicBool,
+    has_had_snapshot: AtomicBool,
     _lock: Lock,
 }
 
@@ -71,6 +72,7 @@ impl Log {
             names: Mutex::default(),
             suspects: Mutex::default(),
             has_damage_in_replay: AtomicBool::new(false),
+            has_had_snapshot: AtomicBool::new(false),
             _lock: lock,
         }
     }
@@ -279,6 +281,16 @@ impl Log {
     /// Where reads have met damage since this was last called.
     pub(crate) fn take_suspects(&self) -> BTreeSet<Position> {
         std::mem::take(&mut self.suspects.lock())
+    }
+
+    /// Notes that the folder has a snapshot, so that it is damage if there is none later.
+    pub(crate) fn note_snapshot(&self) {
+        self.has_had_snapshot.store(true, Relaxed);
+    }
+
+    /// Whether that has been done.
+    pub(crate) fn has_had_snapshot(&self) -> bool {
+        self.has_had_snapshot.load(Relaxed)
     }
 
     /// Asks the writer for a snapshot, since an opening would meet damage in the last or after it.

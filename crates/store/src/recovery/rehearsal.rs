@@ -30,11 +30,12 @@ pub(crate) fn rehearse_opening(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Ve
 fn find_damage(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Option<String>> {
     let end = log.durable();
     let numbers = Vec::from_iter(log.files().into_keys().filter(|number| *number <= end.file));
+    // This is asked first, since the writer may finish the first snapshot at any moment.
+    let has_had_snapshot = log.has_had_snapshot();
     let start = match log.folder().open(Name::Snapshot)? {
         Some(file) => check_snapshot(log, &file, go_on)?,
-        // Files are removed only once there is a snapshot.
-        None if numbers.iter().copied().eq(1..=end.file) => Some(Snapshot::NONE.position),
-        None => None,
+        None if has_had_snapshot => None,
+        None => Some(Snapshot::NONE.position),
     };
     let Some(start) = start else { return Ok(go_on().then(|| "index".into())) };
     for number in numbers.into_iter().filter(|number| *number >= start.file) {

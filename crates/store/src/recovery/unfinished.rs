@@ -8,7 +8,7 @@
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
-use crate::files::{Location, Log, Position};
+use crate::files::{Location, Log, Name, Position};
 use crate::index::{Cell, rehash};
 use crate::meta::{Commit, Meta};
 use crate::write::{Changes, Content, PageChange, Writer};
@@ -55,7 +55,15 @@ impl Unfinished {
         if self.is_unwanted {
             let is_in_last_file =
                 |it: &Logged| matches!(it, Logged::Commit(file, _) if *file == self.start.file);
-            log.cut(self.logged.iter().any(is_in_last_file))?;
+            let is_in_last_file = self.logged.iter().any(is_in_last_file);
+            match log.cut(is_in_last_file) {
+                // Until they are gone the store can be neither opened nor cleaned.
+                Err(Error::Full) => {
+                    log.folder().remove(Name::Reserve)?;
+                    log.cut(is_in_last_file)?;
+                }
+                cut => cut?,
+            }
             *self = Self::default();
         }
         Ok(())

@@ -90,6 +90,8 @@ impl Changes {
 
     /// Drops all that is under a path.
     pub(crate) fn clear(&mut self, tree: Tree, path: Path) {
+        // Twice, so that one flipped bit cannot bring the pages back and so cost a sound root.
+        put_clear(tree, &path, &mut self.records);
         put_clear(tree, &path, &mut self.records);
         self.pages.push(PageChange { tree, path, content: Content::Empty, revert: None });
     }

@@ -18,6 +18,7 @@ mod pieces;
 mod recovery;
 mod room;
 mod script;
+mod single_faults;
 mod snapshots;
 mod space;
 mod syncs;

@@ -1,0 +1,156 @@
+//! One fault that touches nothing which a complete root needs does not cost that root, whatever is under way.
+
+use std::path::{Path, PathBuf};
+
+use larkspur_simfs::{Holds, SimFs, StoreFile};
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::Tree;
+use rayon::prelude::*;
+
+use crate::crashes::is_log;
+use crate::layout::next_header;
+use crate::world::{World, in_case, open_checked, options};
+
+const SNAPSHOT: &str = "/state/index";
+
+/// Files that take a few blocks each.
+fn large_files() -> Options {
+    Options { file_bytes: 60_000, ..options() }
+}
+
+/// A store that was stopped in a heal over the root of this state. The heal begins in the file of the last block.
+fn stopped_in_a_heal(stop: impl FnOnce(Store)) -> (SimFs, World) {
+    let (mut before, disk) = (World::sized(0, 2_000, 100), SimFs::default());
+    drop(before.import(&disk, large_files()));
+    let mut store = disk.open_store(large_files()).unwrap();
+    before.follow(&mut store).unwrap();
+    let mut after = before.clone();
+    after.block();
+    let source = after.import(&SimFs::default(), options());
+    store.write(&after.heal(&source, &store)).unwrap();
+    assert!(store.is_healing_over_base());
+    stop(store);
+    (disk.copy(), before)
+}
+
+fn last_file(disk: &SimFs) -> PathBuf {
+    disk.files().into_iter().rfind(|path| is_log(path)).unwrap()
+}
+
+#[test]
+fn the_loss_of_the_mark_or_of_a_header_does_not_cost_the_root_under_a_heal() {
+    let (sound, before) = stopped_in_a_heal(|store| store.close().unwrap());
+    let (mark, last) = (Path::new("/state/mark"), &last_file(&sound));
+    for harm in 0..4 {
+        let disk = sound.copy();
+        match harm {
+            0 => disk.replace(mark, None),
+            1 => disk.flip_bit(last, 20),
+            2 => disk.replace(last, None),
+            _ => {
+                disk.make_unreadable(mark, 0..disk.size(mark));
+                disk.replace(last, Some([disk.read(last), b"a torn write".to_vec()].concat()));
+            }
+        }
+        assert!(matches!(disk.open_store(options()), Err(Error::Damaged(_))), "harm {harm}");
+        disk.repair_store(options()).unwrap();
+        assert_eq!(open_checked(&disk).unwrap().head(), Some(before.header()), "harm {harm}");
+    }
+}
+
+/// That write may have declared a later root, from which a node must not go back.
+#[test]
+fn a_heal_is_not_taken_back_if_a_later_write_is_lost() {
+    let (disk, _) = stopped_in_a_heal(drop);
+    let mut store = disk.open_store(large_files()).unwrap();
+    store.declare(next_header(&store, store.root())).unwrap();
+    let (root, last) = (store.root(), last_file(&disk));
+    drop(store);
+    for is_removed in [false, true] {
+        let disk = disk.copy();
+        disk.replace(&last, (!is_removed).then(|| disk.read(&last)[..48].to_vec()));
+        disk.repair_store(large_files()).unwrap();
+        assert_eq!(open_checked(&disk).unwrap().root(), root);
+    }
+}
+
+#[test]
+fn a_heal_is_taken_back_in_the_room_of_the_reserve() {
+    let (disk, before) = stopped_in_a_heal(drop);
+    let last = last_file(&disk);
+    let records = StoreFile::read(&disk, &last).records;
+    disk.flip_bit(&last, records[records.len() - 2].at.end - 1);
+    disk.set_capacity(Some(disk.used_bytes()));
+    disk.repair_store(large_files()).unwrap();
+    assert_eq!(open_checked(&disk).unwrap().head(), Some(before.header()));
+}
+
+/// Only the snapshot knows what a repair has dropped, and the debts that it has opened.
+#[test]
+fn a_page_that_a_repair_has_dropped_does_not_come_back_unnoticed_when_the_snapshot_is_lost() {
+    let options = Options { file_bytes: 1 << 20, ..options() };
+    let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
+    let contract = world.large_block(100, 0, 0).accounts[0].key;
+    drop(world.import(&disk, options.clone()));
+    let file = Path::new("/state/00000001.log");
+    let is_first_page = |holds| match holds {
+        Holds::Leaves(tree, path) => tree == Tree::Storage(contract) && path.first_key().is_zero(),
+        _ => false,
+    };
+    let records = StoreFile::read(&disk, file).records;
+    let page = records.iter().rfind(|record| is_first_page(record.holds())).unwrap();
+    // A flipped bit in a cable or in the memory is gone after a restart.
+    disk.flip_bit(file, page.at.end - 1);
+    disk.repair_store(options.clone()).unwrap();
+    disk.flip_bit(file, page.at.end - 1);
+
+    // All slots of that page have gone from the network's state, so the heal has nothing to write there.
+    world.large_block(0, 0, 0x10);
+    let source = world.import(&SimFs::default(), options.clone());
+    let mut store = disk.open_store(options.clone()).unwrap();
+    store.write(&world.heal(&source, &store)).unwrap();
+    store.declare(world.header()).unwrap();
+    drop(store);
+
+    disk.replace(Path::new(SNAPSHOT), None);
+    if let Err(Error::Damaged(_)) = disk.open_store(options.clone()) {
+        disk.repair_store(options.clone()).unwrap();
+    }
+    let store = disk.open_store(options).unwrap();
+    assert_eq!(store.head(), Some(world.header()));
+    world.state.assert_read_by(&store.reader().latest().unwrap().1);
+}
+
+#[test]
+fn a_flipped_bit_in_a_record_that_cleared_pages_does_not_cost_the_root() {
+    const CLEAR: u8 = 3;
+    let (mut world, sound) = (World::sized(0, 60, 100), SimFs::default());
+    let mut store = world.import(&sound, options());
+    (0..12).for_each(|_| world.follow(&mut store).unwrap());
+    let mut clears = Vec::new();
+    for path in sound.files().into_iter().filter(|path| is_log(path)) {
+        let records = StoreFile::read(&sound, &path).records.into_iter();
+        clears.extend(records.filter(|it| it.payload[0] == CLEAR).map(|it| (path.clone(), it.at)));
+    }
+    assert!(!clears.is_empty());
+    clears.par_iter().for_each(|(path, at)| {
+        in_case(format_args!("{path:?}, {at:?}"), || {
+            let disk = sound.copy();
+            disk.flip_bit(path, at.end - 1);
+            disk.repair_store(options()).unwrap();
+            assert_eq!(open_checked(&disk).unwrap().head(), store.head());
+        });
+    });
+}
+
+#[test]
+fn a_snapshot_that_is_lost_under_an_open_store_is_replaced_though_no_file_has_been_cleaned() {
+    let (world, disk) = (World::sized(0, 20, 0), SimFs::default());
+    drop(world.import(&disk, options()));
+    disk.repair_store(options()).unwrap();
+    let store = disk.open_store(options()).unwrap();
+    disk.replace(Path::new(SNAPSHOT), None);
+    assert_eq!(store.reader().rehearse_opening(|| true).unwrap(), ["index"]);
+    store.close().unwrap();
+    assert_eq!(open_checked(&disk).unwrap().head(), Some(world.header()));
+}
