@@ -16,7 +16,7 @@ Each code had its hash in its record, in the snapshot and in the next snapshot, 
 A code of under 512 bytes is stored without its hash. The snapshot has only its place, in about two bytes, and an opening reads and hashes it. So does every other read.
 
 The snapshot may list a record that has since been moved, dropped or mended away, so one that cannot be read is not yet a loss. Each commit has a digest of all code, which
-shows after the replay whether any is missing. The joiner above now joins, in a folder of 530 MB, and the smaller state takes 207 MiB.
+shows after the replay whether any is missing. The joiner above now joins, in 97 s on three cores that it shares with its server, and in a folder of 533 MB, and the smaller state takes 207 MiB.
 
 - *A smaller reserve, and no hash in the record.* By calculation that fits these two states, but only thanks to the fixed 128 MiB, and not larger ones. Not built.
 - *Short hashes as keys.* Twelve bytes in the record, two snapshots and the reserve are still too many. Not built.
