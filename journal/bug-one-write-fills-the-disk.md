@@ -23,7 +23,7 @@ A block that fits the memory has its root compared before any of that. The follo
 
 ## Cost
 
-A follower whose pieces replace its root loses its held roots, and says `syncing` until the last piece. If that block is also too large for the memory and has a wrong root, it has to heal.
+A follower whose pieces replace its root loses its held roots, and says `syncing` until the last piece. If that block is also too large for the memory, the follower [heals instead](bug-wrong-block-replaces-the-base.md).
 A validator's node needs room for all pages that a block rewrites. A large submitted block that may not fit is planned twice.
 
 ## Test

@@ -84,7 +84,7 @@ pub(crate) enum Outcome {
     /// Signed blocks did not give their header's root, and were not applied. Healing can still
     /// reach that root. The store is still complete at this header.
     WrongRoot(TrustedHeader),
-    /// A submitted block does not fit on the disk beside the state before it. The store is still
+    /// Blocks that cannot be checked first do not fit on the disk beside the state before them. The store is still
     /// complete at this header.
     NoRoom(TrustedHeader),
     /// Blocks were written and did not give their header's root. The store is opened again, which takes
@@ -127,24 +127,40 @@ fn base(store: &Store) -> TrustedHeader {
     store.base().expect("blocks are applied only to a store that has been complete")
 }
 
-/// Applies blocks in one write, to a complete store. Returns nothing if they are too large for that.
-fn commit(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result<Option<Outcome>> {
-    match store.prepare(blocks).and_then(|prepared| store.commit(prepared, header.clone())) {
-        Ok(()) => Ok(Some(Outcome::Complete(header.clone()))),
-        Err(Error::Incomplete(_)) => Ok(Some(Outcome::WrongRoot(base(store)))),
+/// What became of blocks that were to be applied in one write.
+enum Commit {
+    Done(Outcome),
+    /// They need pieces. If that is only for lack of room on the disk, their root has been compared.
+    TooLarge {
+        is_checked: bool,
+    },
+}
+
+/// Applies blocks in one write, to a complete store.
+fn commit(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result<Commit> {
+    let prepared = store.prepare(blocks);
+    let is_checked = prepared.is_ok();
+    match prepared.and_then(|prepared| store.commit(prepared, header.clone())) {
+        Ok(()) => Ok(Commit::Done(Outcome::Complete(header.clone()))),
+        Err(Error::Incomplete(_)) => Ok(Commit::Done(Outcome::WrongRoot(base(store)))),
         Err(Error::TooLarge) => {
             tracing::warn!("block {} changes so much that it is applied in pieces", header.number);
-            Ok(None)
+            Ok(Commit::TooLarge { is_checked })
         }
         Err(error) => Err(error),
     }
 }
 
 /// Applies peers' blocks to a complete store. Their pieces are not on trial: the network has gone on
-/// with them, so if they fill the disk they must be able to take the place of the base.
+/// with them, so if they fill the disk they must be able to take the place of the base. That is not
+/// begun for a root that may be wrong. A heal gets there too, and only if the root is real.
 fn apply(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    if let Some(outcome) = commit(blocks, &header, store)? {
-        return Ok(outcome);
+    match commit(blocks, &header, store)? {
+        Commit::Done(outcome) => return Ok(outcome),
+        Commit::TooLarge { is_checked: false } if !store.make_room_to_try(blocks)? => {
+            return Ok(Outcome::NoRoom(base(store)));
+        }
+        Commit::TooLarge { .. } => {}
     }
     let outcome = replay(blocks, header, store)?;
     if matches!(outcome, Outcome::Replayed { declared: None, .. }) && store.has_base() {
@@ -181,7 +197,7 @@ fn try_block(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Res
         return replay(blocks, header.clone(), store);
     }
     let was_complete = store.head().is_some();
-    if was_complete && let Some(outcome) = commit(blocks, header, store)? {
+    if was_complete && let Commit::Done(outcome) = commit(blocks, header, store)? {
         return Ok(outcome);
     }
     if !store.make_room_to_try(blocks)? {

@@ -179,7 +179,7 @@ impl Follower {
         self.behind_since = None;
     }
 
-    /// Notes that the blocks after `head` did not give their header's root.
+    /// Notes that the blocks after `head` did not give their header's root, or cannot be checked.
     pub(super) fn on_bad_block(&mut self, head: &TrustedHeader) {
         self.bad_block_after = Some(head.number);
     }

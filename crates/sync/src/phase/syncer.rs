@@ -356,7 +356,10 @@ impl Syncer {
             }
             Outcome::NoRoom(base) => {
                 self.backlog.end_write(true);
-                self.submissions.on_written(Err(Rejection::NoRoom));
+                if !self.submissions.on_written(Err(Rejection::NoRoom)) {
+                    tracing::warn!("the disk has no room to check that block; healing instead");
+                    self.follower.on_bad_block(&base);
+                }
                 self.on_complete(base, now);
             }
             Outcome::TakenBack { base, was_complete } => {

@@ -192,3 +192,25 @@ fn a_node_that_has_lost_records_neither_confirms_nor_blames_a_block_until_it_has
     joiner.finish(&chain);
     assert_eq!(submit(&mut joiner, &chain, right), Ok(()));
 }
+
+#[test]
+fn a_peers_block_whose_pieces_do_not_fit_costs_the_base_only_if_its_root_is_served() {
+    for is_right in [false, true] {
+        let (mut joiner, mut chain) = with_little_memory();
+        joiner.options.slack_bytes = 10_000;
+        joiner.crash();
+        joiner.disk.set_capacity(Some(joiner.disk.used_bytes() + 20_000));
+        if !is_right {
+            chain.headers[1] = with_wrong_root(&chain, 1);
+        }
+        chain.headers.truncate(2);
+        chain.offers_blocks = true;
+        chain.window = 0..=is_right.into();
+        joiner.connect_quietly(5);
+        joiner.gossip(5, &Gossip::Headers(vec![chain.headers[1].signed().clone()]));
+        let (roots, blocks) = (Some(1..=1), Some(1..=1));
+        joiner.gossip(5, &Gossip::Holding { roots, blocks, state_bytes: None });
+        joiner.run_for(&chain, Duration::from_secs(20), |_| true);
+        assert_is_at(&joiner, &chain.headers[usize::from(is_right)]);
+    }
+}

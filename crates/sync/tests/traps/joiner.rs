@@ -378,7 +378,13 @@ impl Joiner {
             if actions.is_empty() {
                 return;
             }
-            actions.into_iter().for_each(|action| self.perform(action, chain));
+            for action in actions {
+                // The jobs of an opening end with it.
+                let is_closed = self.events.iter().any(|event| matches!(event, Event::Closed));
+                if !(is_closed && matches!(action, Action::Run(_))) {
+                    self.perform(action, chain);
+                }
+            }
         }
     }
 
