@@ -154,3 +154,18 @@ fn a_snapshot_that_is_lost_under_an_open_store_is_replaced_though_no_file_has_be
     store.close().unwrap();
     assert_eq!(open_checked(&disk).unwrap().head(), Some(world.header()));
 }
+
+#[test]
+#[should_panic(expected = "every page is sound, and it holds no root")]
+fn known_issue_a_flipped_bit_in_the_last_commit_does_not_cost_the_root() {
+    let (mut world, disk) = (World::sized(0, 30, 0), SimFs::default());
+    let mut store = world.import(&disk, large_files());
+    world.follow(&mut store).unwrap();
+    drop(store);
+    let last = last_file(&disk);
+    disk.flip_bit(&last, disk.size(&last) - 1);
+    disk.repair_store(options()).unwrap();
+    let store = open_checked(&disk).unwrap();
+    assert!(store.is_complete_at(world.state.root()));
+    assert_eq!(store.head(), Some(world.header()), "every page is sound, and it holds no root");
+}
