@@ -18,7 +18,7 @@ A history counts only if it has the file's validators for the file's epoch, or w
 
 Any other is set aside in the same record, and the log says so. Up to eight are kept, those with handovers first. Throwing one away
 would let a wrong file destroy handovers that only this node has. It counts again when its file is put back, or when handovers lead to its
-first set. Until then a header on disk that only such a history knows is contradicted.
+first set. Until then a header on disk that only such a history knows is not read, and is [contradicted once that is shown](bug-older-file-costs-blocks.md).
 
 If several histories descend from the file, one with a proof of equivocation is chosen, then one that was used under this very file, and
 only then the longest: a thief of retired keys can make his as long as he likes. A file's time is no longer copied into the history.

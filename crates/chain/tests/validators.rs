@@ -308,7 +308,12 @@ fn a_history_from_a_wrong_file_counts_under_no_other_and_its_headers_are_contrad
         assert_eq!(has_set_aside, is_first_run);
         assert_eq!(known.current_network().validators, network().validators);
         assert!(known.verify(forged.clone(), 60).is_err());
-        assert_eq!(known.verdict(&on_disk(&forged, 9)), Verdict::Contradicted);
+        // It could be a later file of this chain, until the first validators are seen after its time.
+        let mut later = known.clone();
+        for (time, verdict) in [(19, Verdict::Unknown), (21, Verdict::Contradicted)] {
+            later.record(&on_disk(&header(Header::default(), time, 1, None), 1), 60, DRIFT);
+            assert_eq!(later.verdict(&on_disk(&forged, 9)), verdict);
+        }
     }
 }
 

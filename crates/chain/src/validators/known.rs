@@ -80,6 +80,12 @@ impl Known {
         self.genesis == network.genesis_hash() && descends && (has_proof || !is_overruled)
     }
 
+    /// Whether both have the same validators for `epoch`, appointed by the same handover.
+    pub(super) fn agrees_on(&self, epoch: u64, other: &Self) -> bool {
+        let set = |known: &Self| known.validators(epoch).map(|(by, set)| (by, sorted(set)));
+        set(self) == set(other)
+    }
+
     pub(super) fn was_used_under(&self, network: &Network) -> bool {
         self.files.contains(&File::of(network))
     }

@@ -44,12 +44,24 @@ impl ValidatorHistory {
         Ok((Self { network, known, set_aside: Arc::new(histories) }, chosen != Some(0)))
     }
 
-    /// Whether `header` is of an epoch that only a history which is set aside has.
-    pub(super) fn is_set_aside(&self, header: &Header) -> bool {
-        let has_its_epoch = |known: &Known| {
+    /// Whether `header` is of an epoch that only a history which is set aside has, and that history
+    /// cannot be ours. Being set aside is not enough: it may be from a later file of the same chain.
+    pub(super) fn is_of_another_line(&self, header: &Header) -> bool {
+        let has_its_epoch = |known: &&Known| {
             known.validators(header.epoch).is_some_and(|(handover, _)| handover == header.handover)
         };
-        header.epoch > self.newest_epoch() && self.set_aside.iter().any(has_its_epoch)
+        header.epoch > self.newest_epoch()
+            && self.set_aside.iter().filter(has_its_epoch).any(|other| self.rules_out(other))
+    }
+
+    /// Whether `other`, which goes further, has other validators for our newest epoch, or has them
+    /// retired at a time when they were still in office.
+    fn rules_out(&self, other: &Known) -> bool {
+        let epoch = self.newest_epoch();
+        match other.retired_ms(epoch) {
+            Some(retired_ms) => !other.agrees_on(epoch, &self.known) || retired_ms < self.seen_ms(),
+            None => other.first_since_ms < self.seen_ms(),
+        }
     }
 
     /// Takes what the histories that are set aside know of the set that was just appointed, and of

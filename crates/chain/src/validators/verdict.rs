@@ -39,7 +39,7 @@ impl ValidatorHistory {
             let is_first = header.number == 0 && genesis.hash == header.genesis;
             return if is_first { Verdict::Vouched } else { Verdict::Unknown };
         }
-        if self.is_set_aside(header) {
+        if self.is_of_another_line(header) {
             return Verdict::Contradicted;
         }
         let Some((handover, validators)) = self.known.validators(header.epoch) else {

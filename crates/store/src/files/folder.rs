@@ -137,6 +137,14 @@ impl Folder {
         }
     }
 
+    /// The same, for writing over its bytes. No clone may share the file.
+    pub(super) fn open_to_overwrite(&self, name: Name) -> Result<Option<Arc<dyn File>>> {
+        match self.fs.open_to_overwrite(&self.path(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            opened => Ok(Some(opened?)),
+        }
+    }
+
     /// Makes a new, empty file. An old one is removed and not overwritten: a clone may share it.
     pub(crate) fn create(&self, name: Name) -> Result<Arc<dyn File>> {
         self.remove(name)?;

@@ -14,6 +14,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::folder::{Folder, Name};
 use super::header::HEADER_BYTES;
@@ -182,6 +183,10 @@ impl FileSystem for Frozen {
 
     fn random(&self) -> u64 {
         self.fs.random()
+    }
+
+    fn pause(&self, time: Duration) {
+        self.fs.pause(time);
     }
 }
 

@@ -32,6 +32,13 @@ impl MarkFile {
         Ok(Self { file, next: 0 })
     }
 
+    /// Durably moves the mark of an earlier opening, if there is one, to the position of `header`.
+    pub(super) fn overwrite(folder: &Folder, header: Header) -> Result<()> {
+        let Some(file) = folder.open_to_overwrite(Name::Mark)? else { return Ok(()) };
+        let mut mark = Self { file, next: 0 };
+        (0..COPIES / 2).try_for_each(|_| mark.advance(header))
+    }
+
     /// Durably moves it on to the position of `header`.
     pub(super) fn advance(&mut self, header: Header) -> Result<()> {
         for copy in [self.next, self.next + 2] {

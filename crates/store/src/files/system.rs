@@ -35,7 +35,7 @@ pub trait FileSystem: Send + Sync {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
 
     /// Opens a file for writing over its bytes, which takes no more room on most file systems. The
-    /// store never does that to its own files.
+    /// store does that only to its mark.
     fn open_to_overwrite(&self, _path: &Path) -> io::Result<Arc<dyn File>> {
         Err(io::ErrorKind::Unsupported.into())
     }

@@ -78,7 +78,7 @@ pub(crate) fn drop_lost(writer: &mut Writer, repair: &Repair) -> Result<()> {
     let (mut changes, root) = plan_loss(writer, &lost)?;
     changes.dropped_codes.clone_from(&repair.lost_codes);
     let mut meta = Meta { root, repairing: true, provisional: false, ..writer.meta().clone() };
-    meta.has_lost_records = true;
+    meta.has_lost_records |= repair.lost_bytes > 0;
     // What those records held cannot be measured any more, and is about as large as they were.
     meta.stored_bytes = meta.stored_bytes.saturating_sub(repair.lost_bytes);
     writer.apply(changes, meta.clone(), Durability::Later)?;

@@ -196,7 +196,8 @@ impl Victim {
         let mut store = open_checked(&disk).unwrap();
         world::assert_consistent(&store);
         if !held.contains(&Holds::Commit) {
-            assert!(*store.gaps() == self.summary.gaps && store.tip() == self.summary.base);
+            assert!(*store.gaps() == self.summary.gaps && store.tip() == self.summary.tip);
+            assert_eq!(store.base(), self.summary.base);
         }
         if store.head().is_some_and(|head| Some(head) != self.summary.base) {
             // The last commit is lost, and the store is whole at the root before it. To be so it

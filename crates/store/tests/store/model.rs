@@ -78,7 +78,7 @@ fn the_blocks_since_its_base_make_a_half_healed_store_whole_across_restarts() {
         let options = Options { heal_bytes: [4 << 10, 96 << 20][seed as usize % 2], ..options() };
         let mut source = world.import(&disks[0], options.clone());
         let mut store = world.import(&disks[1], options.clone());
-        let (mut base, mut missed) = (world.header(), Vec::new());
+        let (base, mut tip, mut missed) = (world.header(), world.header(), Vec::new());
         for _ in 0..8 {
             let blocks = [world.block()];
             source.commit(source.prepare(&blocks).unwrap(), world.header()).unwrap();
@@ -94,12 +94,12 @@ fn the_blocks_since_its_base_make_a_half_healed_store_whole_across_restarts() {
             drop(store);
             disks[1].cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
             store = disks[1].open_store(options.clone()).unwrap();
-            assert_eq!(store.tip(), Some(base));
+            assert_eq!((store.base().as_ref(), store.tip()), (Some(&base), Some(tip)));
             store.replay(&blocks, header.clone()).unwrap();
             world::assert_consistent(&store);
-            base = header;
+            tip = header;
         }
-        store.declare(base).unwrap();
+        store.declare(tip).unwrap();
         world.state.assert_read_by(&store.reader().latest().unwrap().1);
     }
 }

@@ -54,6 +54,7 @@ fn a_crash_between_pieces_leaves_the_root_before_them_and_the_block_can_be_repla
         let mut store = crashed(&disk, way, 0).open_store(small_writes()).unwrap();
         world::assert_consistent(&store);
         before.state.assert_read_by(&store.reader().at(&before.state.root()).unwrap());
+        assert_eq!(store.base(), Some(before.header()));
         let is_between = ![before.state.root(), after.state.root()].contains(&store.root());
         if store.tip() != Some(after.header()) {
             store.replay(&blocks, after.header()).unwrap();

@@ -6,6 +6,7 @@ use larkspur_store::{Error, Options, Result, Store};
 use rayon::prelude::*;
 
 use crate::crashes::{CRASHES, crashed, is_log};
+use crate::harms::leaves;
 use crate::pieces::{before_large_block, small_writes};
 use crate::world::{self, World, in_case};
 
@@ -100,6 +101,19 @@ fn pieces_give_their_room_back_on_a_disk_that_they_have_filled() {
 }
 
 #[test]
+fn pieces_are_taken_back_without_a_repair_on_a_disk_that_stays_full_whenever_it_crashes() {
+    let (full, before) = with_pieces();
+    full.set_capacity(Some(0));
+    let (store, disks) = full.record(|| full.open_store(little_memory()));
+    assert_is_at(&store.unwrap(), &before);
+    for disk in disks.iter().chain([&full]) {
+        for way in 0..CRASHES.len() {
+            assert_is_at(&crashed(disk, way, 0).open_store(little_memory()).unwrap(), &before);
+        }
+    }
+}
+
+#[test]
 fn damage_to_any_record_of_the_pieces_costs_nothing_of_the_state_before_them() {
     let (sound, before) = with_pieces();
     let clean = sound.copy();
@@ -139,4 +153,49 @@ fn a_repair_keeps_the_complete_root_under_a_heal() {
     disk.open_store(small_writes()).unwrap().replay(&blocks, after.header()).unwrap();
     disk.repair_store(small_writes()).unwrap();
     assert_is_at(&disk.open_store(small_writes()).unwrap(), &before);
+}
+
+#[test]
+fn a_trial_does_not_outlast_the_mending_of_a_read_that_failed_only_once() {
+    let (disk, before, after, blocks) = before_large_block();
+    let mut store = disk.open_store(little_memory()).unwrap();
+    store.try_blocks(&blocks, wrong_header(&after)).unwrap_err();
+    disk.fail_reads(0..1);
+    assert!(matches!(leaves(&store), Err(Error::Damaged(_))));
+    assert!(matches!(store.mend(), Err(Error::Io(_))));
+    drop(store);
+    assert_is_at(&disk.open_store(little_memory()).unwrap(), &before);
+}
+
+/// A store that has followed some blocks, holds their roots, and has begun to heal.
+fn healing_over_held_roots() -> (SimFs, Store, World) {
+    let (mut world, disk) = (World::sized(0, 20, 60), SimFs::default());
+    let mut store = world.import(&disk, world::options());
+    (0..3).for_each(|_| world.follow(&mut store).unwrap());
+    let mut later = world.clone();
+    store.replay(&[later.block()], wrong_header(&later)).unwrap();
+    (disk, store, world)
+}
+
+#[test]
+fn damage_during_a_heal_costs_the_base_only_if_that_needs_the_record() {
+    let (sound, _store, world) = healing_over_held_roots();
+    for path in sound.files().into_iter().filter(|path| is_log(path)) {
+        StoreFile::read(&sound, &path).records.into_par_iter().for_each(|record| {
+            in_case(format_args!("{path:?}, {:?}", record.at), || {
+                let (disk, mut store, _) = healing_over_held_roots();
+                disk.flip_bit(&path, record.at.end - 1);
+                let repaired = disk.copy();
+                if store.reader().scrub(|| true).is_ok() {
+                    return;
+                }
+                let Ok(mended) = store.mend() else { return };
+                // Blocks can still finish a heal that has lost none of its own records.
+                assert_eq!(store.has_lost_records(), mended.lost_bytes > 0);
+                repaired.repair_store(world::options()).unwrap();
+                let head = repaired.open_store(world::options()).unwrap().head();
+                assert!(store.has_base() || head != Some(world.header()), "a repair keeps it");
+            });
+        });
+    }
 }

@@ -135,6 +135,7 @@ pub(crate) struct Summary {
     pub debts: Vec<(B256, Debt)>,
     pub gaps: Gaps,
     pub base: Option<TrustedHeader>,
+    pub tip: Option<TrustedHeader>,
     stored_bytes: u64,
 }
 
@@ -144,7 +145,8 @@ impl Summary {
             root: store.root(),
             debts: store.debts().map(|(account, debt)| (*account, debt.clone())).collect(),
             gaps: store.gaps().clone(),
-            base: store.tip(),
+            base: store.base(),
+            tip: store.tip(),
             stored_bytes: store.stored_bytes(),
         }
     }

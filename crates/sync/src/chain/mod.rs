@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use alloy_primitives::Bytes;
 use larkspur_chain::{
-    Equivocation, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted, ValidatorHistory,
+    Equivocation, Header, MAX_BLOCK_BYTES, SignedHeader, TrustedHeader, Untrusted,
+    ValidatorHistory, Verdict,
 };
 use larkspur_store::NextBlock;
 use larkspur_wire::PeerId;
@@ -262,6 +263,8 @@ impl Chain {
         let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
         if self.known.validators.newest_epoch() > epoch {
             self.check_against_handovers();
+            self.review_base();
+        } else if matches!(self.known.standing.base, Some((_, Verdict::Unknown))) {
             self.review_base();
         }
         match self.known.validators.equivocation().cloned() {

@@ -65,7 +65,7 @@ impl Chain {
         self.confirmed = Some((header, block));
     }
 
-    /// Judges the base again, since other validators have become known.
+    /// Judges the base again, since more is known of the validators.
     pub(super) fn review_base(&mut self) {
         if let Some((base, verdict)) = &mut self.known.standing.base {
             *verdict = self.known.validators.verdict(base);

@@ -56,9 +56,10 @@ pub enum Rejection {
     /// The header is dated later than any fresh one can be.
     #[error("its timestamp is in the future: check the clocks of this node and of its maker")]
     FromFuture,
-    /// The store is at this number, and no longer knows the header of the block's.
+    /// The store is at this number, and knows no headers that lead from there to the block.
     #[error(
-        "this node does not need it: it is already at block {0}, and no longer has that header"
+        "this node does not need it: it is already at block {0}, and no longer has the headers that \
+         would link the two"
     )]
     Passed(u64),
     /// The pages that it writes again do not fit on the disk beside the old ones.
@@ -121,8 +122,9 @@ impl Submission {
             _ if number <= base.number && !chain.may_read(base) => Rejection::NoState,
             Some(hash) if hash != header.hash() => Rejection::Equivocation(hash),
             _ if number <= base.number && !target.has_base => Rejection::NoState,
-            Some(_) if number <= base.number => return Some(Ok(())),
-            None if number <= base.number => Rejection::Passed(base.number),
+            // A header that was only heard of may have a wrong root, or be of another branch.
+            _ if chain.headers().links(header, base) => return Some(Ok(())),
+            _ if number <= base.number => Rejection::Passed(base.number),
             _ if is_next && header.parent != base.hash() => Rejection::WrongParent(base.hash()),
             _ if target.is_parent_of(header) && chain.is_impossible(header) => {
                 Rejection::ImpossibleTime

@@ -431,7 +431,9 @@ impl Syncer {
     /// may be a tip that blocks were replayed to, and that is older than the window.
     fn reached(&self, lowest: u64, chain: &Chain) -> Option<TrustedHeader> {
         let root = self.snap.settled_root(&self.backlog)?;
-        let mut headers = chain.headers().with_root(root).into_iter().chain(self.follower.tip());
+        // A tip from the disk may be of a chain that was given up, and the base is then still needed.
+        let tip = self.follower.tip().filter(|tip| chain.may_read(tip));
+        let mut headers = chain.headers().with_root(root).into_iter().chain(tip);
         let header = headers.find(|header| {
             header.root == root && header.number >= lowest && !chain.is_abandoned(header)
         })?;

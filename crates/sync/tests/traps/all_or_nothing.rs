@@ -214,3 +214,17 @@ fn a_peers_block_whose_pieces_do_not_fit_costs_the_base_only_if_its_root_is_serv
         assert_is_at(&joiner, &chain.headers[usize::from(is_right)]);
     }
 }
+
+#[test]
+fn a_refused_block_is_not_confirmed_once_the_node_has_healed_past_its_number() {
+    let (mut joiner, chain) = left_behind();
+    let wrong = with_wrong_root(&chain, 1);
+    assert_eq!(submit(&mut joiner, &chain, wrong.clone()), Err(Rejection::WrongRoot));
+    joiner.unix_ms = 100_000;
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![wrong.signed().clone()]));
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: Some(4..=4), blocks: None, state_bytes: None });
+    joiner.finish(&chain);
+    assert_eq!(submit(&mut joiner, &chain, wrong), Err(Rejection::Passed(4)));
+}

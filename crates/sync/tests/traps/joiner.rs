@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use alloy_primitives::B256;
-use larkspur_chain::{Header, TrustedHeader};
+use larkspur_chain::{Header, TrustedHeader, ValidatorHistory};
 use larkspur_simfs::{SimFs, Survives};
 use larkspur_store::{Error, Options, Store};
 use larkspur_sync::{
@@ -108,6 +108,8 @@ pub(crate) struct Joiner {
     /// For the next restart.
     pub config: Config,
     pub options: Options,
+    /// The record of validators that it is to find, if any.
+    pub validators: Option<Vec<u8>>,
     store: Option<Store>,
     pub disk: SimFs,
 }
@@ -142,6 +144,7 @@ impl Joiner {
             for_disk: VecDeque::new(),
             config,
             options: options(),
+            validators: None,
             store: None,
             disk: SimFs::default(),
         };
@@ -172,7 +175,12 @@ impl Joiner {
         self.store = None;
         self.disk.cut_power(Survives::None, &mut StdRng::seed_from_u64(0));
         self.store = Some(reopen(&self.disk));
-        self.engine = Engine::new(self.config.clone());
+        let network = self.config.network.clone();
+        let validators = match &self.validators {
+            Some(record) => ValidatorHistory::restore(network, record).unwrap().0,
+            None => ValidatorHistory::new(network),
+        };
+        self.engine = Engine::with_validators(validators, self.config.clone());
         (self.asked, self.events, self.for_disk, self.ready) = Default::default();
         self.handle(Event::Opened(Resume::of(self.store()).unwrap()));
         self.handle(Event::FilesChecked);

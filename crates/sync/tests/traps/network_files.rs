@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use larkspur_chain::{Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, address_of};
+use larkspur_chain::{
+    Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, ValidatorHistory, address_of,
+};
 use larkspur_sync::Reputation;
 use larkspur_wire::Gossip;
 
 use crate::blocks::{in_small_heal, left_behind, submit, submit_real};
 use crate::chain::Chain;
-use crate::joiner::Joiner;
+use crate::floor::meet_peer_at;
+use crate::joiner::{Joiner, options};
 
 fn new_key() -> SecretKey {
     SecretKey::from_secret_bytes([2; 32]).unwrap()
@@ -82,4 +85,51 @@ fn a_network_can_be_restarted_from_a_node_that_was_stopped_in_a_heal() {
     let first = sign(&network, network.child(last, 0, last.root, &chain.blocks[1]));
     assert_eq!(submit(&mut joiner, &chain, first.clone()), Ok(()));
     assert_eq!(joiner.synced_at(), Some(first));
+}
+
+#[test]
+fn a_network_can_be_restarted_from_a_node_that_was_killed_before_it_declared_a_peers_block() {
+    let (mut joiner, mut chain) = left_behind();
+    joiner.restart(|disk| {
+        let mut store = disk.open_store(options()).unwrap();
+        let block = Block::decode(&chain.blocks[1]).unwrap();
+        store.replay(&[block], chain.headers[1].clone()).unwrap();
+        store
+    });
+    let network = restarted_at(&chain, 0);
+    start_under(&mut joiner, &network);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| false);
+    chain.blocks[1] = Block::default().encode();
+    let last = &chain.headers[0];
+    let first = sign(&network, network.child(last, 0, last.root, &chain.blocks[1]));
+    assert_eq!(submit(&mut joiner, &chain, first.clone()), Ok(()));
+    assert_eq!(joiner.synced_at(), Some(first));
+}
+
+#[test]
+fn an_older_file_of_the_same_chain_costs_no_confirmed_block_beside_a_peer_that_is_behind() {
+    let (mut joiner, mut chain) = left_behind();
+    let older = Network { trust_period: Some(Duration::from_secs(1_000)), ..chain.network.clone() };
+    let first_key = SecretKey::from_secret_bytes([1; 32]).unwrap();
+    let heirs = vec![address_of(&new_key())];
+    let handover = SignedHeader::sign_handover(*chain.headers[1], heirs, &[first_key]);
+    let handover = older.trust(handover).unwrap();
+    let mut history = ValidatorHistory::new(Arc::new(older.clone()));
+    history.record(&handover, 0, Duration::ZERO);
+    let newer = history.current_network();
+    start_under(&mut joiner, &older);
+    submit(&mut joiner, &chain, handover.clone()).unwrap();
+
+    // As a node that has joined under the newer file, it has never had that handover.
+    start_under(&mut joiner, &newer);
+    let second = sign(&newer, handover.child(0, chain.headers[2].root, &chain.blocks[2]));
+    submit(&mut joiner, &chain, second.clone()).unwrap();
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    start_under(&mut joiner, &older);
+    meet_peer_at(&mut joiner, &mut chain, 0);
+    assert_eq!((joiner.store().head().as_ref(), joiner.synced_at()), (Some(&second), None));
+
+    joiner.gossip(5, &Gossip::Headers(vec![handover.signed().clone(), second.signed().clone()]));
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.synced_at(), Some(second));
 }

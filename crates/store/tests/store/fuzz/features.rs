@@ -93,6 +93,8 @@ pub(super) struct Features {
     pub restart: Chance,
     /// Harm to the files while the store is open. Only [`Features::draw_with_rot`] has it.
     pub rot: Option<Chance>,
+    /// Blocks on trial, and heals that are taken back. Only [`Features::draw_with_trials`] has them.
+    pub trial: Option<Chance>,
 
     // At each opening.
     pub power_cut: Chance,
@@ -141,6 +143,7 @@ impl Features {
             keep_view: Chance::draw(rng, ANY),
             restart: Chance(pick(rng, &[0.0, 0.02, 0.05, 0.2])),
             rot: None,
+            trial: None,
             power_cut: Chance::draw(rng, OFTEN),
             failing_call: Chance::draw(rng, ANY),
             read_outage: Chance::draw(rng, ANY),
@@ -164,6 +167,15 @@ impl Features {
         rng.set_stream(3);
         let rot = Some(Chance(pick(rng, &[0.02, 0.1, 0.2])));
         Self { rot, mend: Chance(1.0), ..Self::draw(seed) }
+    }
+
+    /// Either of those, for a store that is given blocks on trial.
+    pub(super) fn draw_with_trials(seed: u64) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(4);
+        let rest =
+            if rng.random_ratio(1, 4) { Self::draw_with_rot(seed) } else { Self::draw(seed) };
+        Self { trial: Some(Chance(pick(rng, ANY))), ..rest }
     }
 }
 

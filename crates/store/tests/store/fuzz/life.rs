@@ -21,7 +21,7 @@ pub(super) struct Life {
     pub chain: Chain,
     pub disk: SimFs,
     pub steps_left: usize,
-    /// The newest base that the store has called durable.
+    /// The newest tip that the store has called durable.
     pub confirmed: Option<u64>,
     /// The newest root that had been declared or committed when it stopped.
     pub declared: Option<u64>,
@@ -90,15 +90,16 @@ impl Life {
         }
         let store = opened.unwrap();
 
-        let base = store.tip().map(|base| base.number);
-        let may_have_lost = self.is_harmed && (has_warned || is_repaired || base.is_none());
+        let [base, tip] = [store.base(), store.tip()].map(|it| it.map(|header| header.number));
+        let may_have_lost = self.is_harmed && (has_warned || is_repaired || tip.is_none());
         if may_have_lost {
             self.is_replayable = false;
         } else {
             // A repair takes back blocks that were replayed provisionally, for the complete root under them.
-            let is_taken_back = is_repaired && store.head().is_some() && base >= self.declared;
-            let is_kept = base >= self.confirmed || is_taken_back;
-            assert!(is_kept, "it is back at {base:?} from {:?}", self.confirmed);
+            let is_taken_back = is_repaired && store.head().is_some();
+            let is_kept = tip >= self.confirmed || is_taken_back;
+            assert!(is_kept, "it is back at {tip:?} from {:?}", self.confirmed);
+            assert!(base >= self.declared, "its base is back at {base:?} from {:?}", self.declared);
             let held = store.reader().latest().map(|(header, _)| header.number);
             // A repair takes the writes of an unfinished heal for final.
             assert!(
@@ -113,7 +114,8 @@ impl Life {
             (self.disk, self.confirmed, self.declared, self.held) = Default::default();
             return self.open(false);
         }
-        self.confirmed = base;
+        assert!(!store.must_reopen(), "a trial has outlasted an opening");
+        self.confirmed = tip;
         self.is_harmed &= !(is_repaired || scrubs);
         if !self.is_harmed {
             world::assert_consistent(&store);
@@ -130,25 +132,45 @@ impl Life {
             let reader = copy.open_store(options.clone()).unwrap().reader();
             reader.rehearse_opening(|| true).unwrap().is_empty()
         };
-        // A scan loses all 4 KiB around a bad sector, as reads through Linux do. Here other reads do not.
+        if store.head().is_some() && !self.has_bad_sector() && is_sound() {
+            assert_eq!(snapshots::rebuilt(&self.disk, options).head(), store.head());
+        }
+    }
+
+    /// A scan or a copy loses all 4 KiB around a bad sector, as reads through Linux do. Here other
+    /// reads do not.
+    fn has_bad_sector(&self) -> bool {
+        let copy = self.disk.copy();
         let is_readable = |path: &PathBuf| {
             let mut bytes = vec![0; copy.size(path)];
             copy.open(path).unwrap().read_at(&mut bytes, 0).is_ok()
         };
-        if store.head().is_some() && self.files().iter().all(is_readable) && is_sound() {
-            assert_eq!(snapshots::rebuilt(&self.disk, options).head(), store.head());
-        }
+        !self.files().iter().all(is_readable)
     }
 
     /// Takes steps until the store stops or fails. Returns whether it said that it is damaged.
     fn run(&mut self, mut store: Store) -> bool {
         let is_faulty = self.plan_faults();
-        let is_damage = |error: &Error| matches!(error, Error::Damaged(_));
         let mut errors = self.beside_readers(&mut store);
+        while errors.is_empty() && store.must_reopen() && self.rng.random_ratio(3, 4) {
+            self.declared = store.base().map(|base| base.number);
+            let frozen = (!self.has_bad_sector()).then(|| self.freeze(&store));
+            store = match self.take_back(store) {
+                Ok(store) => store,
+                Err(error) => return self.end(&[error], is_faulty),
+            };
+            errors = self.beside_readers(&mut store);
+            if let Some(frozen) = frozen {
+                errors.extend(frozen.and_then(|frozen| self.check_frozen(&frozen)).err());
+            }
+        }
         while errors.first().is_some_and(is_damage) && self.features.mend.hits(&mut self.rng) {
             assert!(is_faulty || self.is_harmed, "{errors:?}");
             if let Err(error) = self.mend(&mut store, is_faulty) {
-                errors = vec![error];
+                // A store on trial is only opened again, and any damage is then met again.
+                if !(store.must_reopen() && matches!(error, Error::Io(_))) {
+                    errors = vec![error];
+                }
                 break;
             }
             errors = self.beside_readers(&mut store);
@@ -160,7 +182,12 @@ impl Life {
         } else {
             drop(store);
         }
-        for error in &errors {
+        self.end(&errors, is_faulty)
+    }
+
+    /// Ends an opening that has met these errors, and returns whether any says that the store is damaged.
+    fn end(&mut self, errors: &[Error], is_faulty: bool) -> bool {
+        for error in errors {
             assert!(is_faulty || (self.is_harmed && is_damage(error)), "{error}");
         }
         self.stop(errors.contains(&Error::Full));
@@ -170,6 +197,7 @@ impl Life {
     fn mend(&mut self, store: &mut Store, is_faulty: bool) -> Result<()> {
         let (root, was_replayable) = (store.root(), std::mem::take(&mut self.is_replayable));
         let lost_bytes = store.mend()?.lost_bytes;
+        assert!(!store.must_reopen(), "a trial has outlasted a mending");
         assert!(self.is_harmed || (lost_bytes == 0 && store.root() == root), "it lost sound data");
         self.is_replayable = was_replayable && lost_bytes == 0;
         if is_faulty {
@@ -202,6 +230,10 @@ impl Life {
             [written].into_iter().chain(read).filter_map(Result::err).collect()
         })
     }
+}
+
+fn is_damage(error: &Error) -> bool {
+    matches!(error, Error::Damaged(_))
 }
 
 /// Ends the readers' threads when it is dropped, so also when the writer panics.

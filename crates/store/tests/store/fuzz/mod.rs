@@ -17,6 +17,7 @@ mod life;
 mod rot;
 mod state;
 mod steps;
+mod trials;
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -43,6 +44,11 @@ fn whatever_features_are_combined_every_held_root_reads_as_the_model_does() {
 #[test]
 fn whatever_rots_while_the_store_is_open_every_held_root_reads_as_the_model_does() {
     run_seeds(Features::draw_with_rot);
+}
+
+#[test]
+fn whatever_is_tried_and_taken_back_every_held_root_reads_as_the_model_does() {
+    run_seeds(Features::draw_with_trials);
 }
 
 fn run_seeds(draw: fn(u64) -> Features) {

@@ -56,7 +56,7 @@ impl<'a> Session<'a> {
             if features.scrub.hits(rng) {
                 self.store.reader().check_files(|| true)?;
             }
-            if features.restart.hits(rng) {
+            if features.restart.hits(rng) || self.store.must_reopen() {
                 break;
             }
         }
@@ -76,7 +76,11 @@ impl<'a> Session<'a> {
 
     fn step(&mut self) -> Result<()> {
         let Life { rng, chain, features, .. } = self.life;
+        let has_base = self.store.has_base();
         match self.store.head() {
+            _ if has_base && features.trial.is_some_and(|trial| trial.hits(rng)) => {
+                self.life.try_blocks(self.store)?;
+            }
             Some(_) if features.heal.hits(rng) => {
                 (0..rng.random_range(1..4)).for_each(|_| chain.grow());
                 self.unruly_steps = pick(rng, &[0, 2, 8]);
@@ -86,7 +90,7 @@ impl<'a> Session<'a> {
             None => self.heal()?,
         }
         let Life { rng, features, .. } = self.life;
-        if features.reclaim.hits(rng) {
+        if features.reclaim.hits(rng) && !self.store.must_reopen() {
             self.store.reclaim()?;
         }
         if features.idle.hits(rng) {
