@@ -12,7 +12,7 @@ The reason went by whether the store was open, and the figures by the engine's l
 
 ## Fix
 
-A node is `starting` until the engine has reported with the store open.
+A node is `starting` until the engine has reported with the store open. Until then `stored_bytes` is what the store had when it was opened: `null` there broke a client that compared it with a number.
 
 ## Cost
 

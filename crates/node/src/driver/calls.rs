@@ -1,5 +1,6 @@
 //! What a running node answers to its operator and to the HTTP interface.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,11 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 impl Backend for Node {
     fn status(&self) -> Status {
         let synced = self.readable().map(|(header, _)| header);
-        let report = self.shared.report.lock().clone();
+        let has_reported_store = self.shared.has_reported_store.load(SeqCst);
+        let mut report = self.shared.report.lock().clone();
+        if !has_reported_store {
+            report.progress.stored_bytes = self.first_stored_bytes;
+        }
         let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
         let mut held = self.reader().map(|reader| reader.held()).unwrap_or_default();
         // The earlier roots are not on the disk without the newest.

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use larkspur_chain::Network;
 use larkspur_serve::RequestLog;
-use larkspur_store::{Error, OsFileSystem};
+use larkspur_store::{Error, OsFileSystem, Store};
 use larkspur_sync::{Engine, Freshness, Now};
 use larkspur_wire::Class;
 use parking_lot::Mutex;
@@ -99,6 +99,8 @@ pub struct Node {
     shared: Arc<Shared>,
     server: Arc<Server>,
     trust: Arc<Trust>,
+    /// The size of the state, for until the engine has reported on the store.
+    first_stored_bytes: Option<u64>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -174,6 +176,7 @@ impl Node {
             shared,
             server,
             trust: Arc::new(trust),
+            first_stored_bytes: supervisor.store().map(Store::stored_bytes),
             threads: Mutex::default(),
         };
         node.spawn("store-writer", move |shared, _| store_writer::run(&shared, supervisor))?;

@@ -212,6 +212,7 @@ fn a_node_says_that_it_is_starting_until_it_knows_how_much_it_has_stored() {
     common::genesis(&place.path("data/state"));
     for _ in 0..5 {
         let node = place.start(RUN);
+        assert!(node.status()["stored_bytes"].as_u64() > Some(0));
         let status = node.wait_until("it has started", |it| it["reason_code"] != "starting");
         assert!(status["stored_bytes"].as_u64() > Some(0), "{status}");
     }
