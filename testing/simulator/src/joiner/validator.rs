@@ -192,8 +192,10 @@ impl Joiner {
         }
         match why {
             Rejection::WrongRoot => self.submit_missing(block.header.number, env),
-            Rejection::MissingParent(last) => self.submit_missing(last + 1, env),
             // A store that has lost its state gets nowhere by the same block again.
+            Rejection::MissingParent(last) if last + 1 != block.header.number => {
+                self.submit_missing(last + 1, env)
+            }
             Rejection::Unchecked(next) if next > block.header.number => {
                 self.submit_missing(next, env)
             }
