@@ -436,7 +436,10 @@ What the judge still allows:
 - A node that restarted with the newest block could wait for ever for a header from its only peer, which was behind and so sent none. Neither went on until the next block.
   `spreading` showed it in three runs of six, and in none of 30 after the fix.
 - A node said `disk_stalled` for a moment while it saved the proof of an equivocation. That is fixed.
-- Once, a heal beside one liar and two peers that offer blocks and never send them took 37 s, where it had taken under 10. That is not explained.
+- Once, a heal beside one liar and two peers that offer blocks and never send them took 37 s. A new peer that sat on its first request for blocks counted as busy for that long. That is fixed.
+- [A lost file can cost more than it had](bug-lost-file-costs-more.md), as it could before. That is open.
+
+On five cores, all 45 claims held at `3ed9224` and `71038a3`, and 44 at `64bdcc8`, where that file failed one. A run takes five to six minutes, and had at most 2.3 GB on disk.
 
 ### By hand
 
@@ -465,3 +468,4 @@ was not checked were each found within 500 seeds. A floor of zero was not found 
 
 Of the failures that were never explained, the store's fuzzer with no readable file has the marks of a defect that was mended later: bad sectors under all
 of a small store's files were taken for a dead device.
+All eight of its stories held at `64bdcc8`. An earlier run of one was spoiled by the harness, whose validator dropped each confirmation that took over 300 ms.

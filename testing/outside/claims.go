@@ -55,20 +55,22 @@ var claims = map[string]string{
 	"folder":    "what docs/running/operating.md says of the data folder and of stopping",
 }
 
-// A knownIssue is a claim that is expected to fail on the nodes whose names begin with `node`. The story runs
-// and its failures are printed, but they do not fail the check, and neither does a pass.
+// A knownIssue is a claim that is expected to fail on the nodes whose names begin with `node`, in the events that
+// speak of `what`. The story runs and its failures are printed, but they do not fail the check, and neither does a pass.
 type knownIssue struct {
-	node   string
-	claims []string
-	why    string
+	node, what string
+	claims     []string
+	why        string
 }
 
 // Each of these has a line under "Known issues" in the README.
-var knownIssues = []knownIssue{}
+var knownIssues = []knownIssue{
+	{"mended", "the loss of the oldest file", []string{"repair"}, "the loss of a file of the log can cost more than that file had"},
+}
 
-func knownIssueOf(node, claim string) *knownIssue {
+func knownIssueOf(node, claim, what string) *knownIssue {
 	for i, issue := range knownIssues {
-		if !*strict && strings.HasPrefix(node, issue.node) && slices.Contains(issue.claims, claim) {
+		if !*strict && strings.HasPrefix(node, issue.node) && strings.Contains(what, issue.what) && slices.Contains(issue.claims, claim) {
 			return &knownIssues[i]
 		}
 	}

@@ -106,7 +106,7 @@ func (v *verdict) report() (failed int) {
 	for _, claim := range slices.SortedFunc(maps.Keys(claims), func(a, b string) int { return cmp.Compare(claims[a], claims[b]) }) {
 		var unexpected []event
 		for _, e := range v.broken[claim] {
-			if issue := knownIssueOf(e.Node, claim); issue != nil {
+			if issue := knownIssueOf(e.Node, claim, e.What); issue != nil {
 				known[issue] = append(known[issue], e)
 			} else {
 				unexpected = append(unexpected, e)

@@ -307,7 +307,7 @@ func (n *node) until(claim, what string, holds func(status) bool) (last status) 
 	}
 	if !met {
 		n.hasHung.Store(true)
-		hasHung.CompareAndSwap(false, knownIssueOf(n.name, claim) == nil && !*strict)
+		hasHung.CompareAndSwap(false, knownIssueOf(n.name, claim, what) == nil && !*strict)
 	}
 	n.expect(claim, met, "%s (it says: %s)", what, last.Reason)
 	return last
