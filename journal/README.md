@@ -57,6 +57,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [Late work goes to random peers, so that no gang can hold a task](bounded-harm.md) (partly replaced)
 - [The worst gang is searched for, not scripted](searching-for-gangs.md)
 - [The bound was attacked by someone who had not built it](attacking-the-bound.md) (partly replaced)
+- [Which of the admitted attacks can stop a node](slowing-or-stopping.md)
 - [Each special case of the scheduler was switched off and measured](fewer-mechanisms.md)
 - [A slow link is left to a few peers](slow-links.md)
 - [Healing fetches single nodes, not small ranges](healing-by-nodes.md) (partly replaced)
@@ -73,7 +74,8 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 ### The chain
 
 - [Whether a root is the chain's is asked at each read](abandoned-roots.md)
-- [Blocks are replayed over an unfinished heal](replaying-blocks.md)
+- [Where a store stands](where-a-store-stands.md)
+- [Blocks are replayed over an unfinished heal](replaying-blocks.md) (partly replaced)
 - [A block is offered to one follower at a time](offering-blocks-in-turn.md)
 - [The largest block is 8 MiB, and nobody is sent one by surprise](largest-block.md)
 - [A header names its genesis, and a fresh header beats a higher one](wrong-headers.md)
@@ -144,6 +146,7 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 - [The simulator: small, awkward states, and checks that were made to fail](simulator.md) (partly replaced)
 - [Each seed draws its own features, and the simulator runs the node's own policy](swarm.md) (partly replaced)
 - [Cheap seeds, and what the sweep finds when a fix is taken out](trusting-the-sweep.md)
+- [Seeds whose honest peer is far away and late](distant-seeds.md)
 - [Each trap is staged by hand, beside the simulator](traps-staged-by-hand.md)
 - [Fuzzers that get past the first check](fuzzing.md)
 - [The fault scenarios, on seeds chosen beforehand](fault-scenarios.md)
@@ -170,4 +173,146 @@ the store is computed from the leaves in the store, so whatever goes wrong, comp
 ### Measuring
 
 - [The first version is the baseline](first-version.md)
+- [What the fixes for correctness cost a join](cost-of-correctness.md)
 - [Measuring against go-ethereum](against-go-ethereum.md) (partly replaced)
+
+## Bugs
+
+One entry for each: how it showed, its cause, its fix, what that cost, and its test.
+
+### Open
+
+- [The first two peers that contradict a node's own mistake stay blamed](bug-blamed-before-the-doubt.md)
+- [A block of many changes takes memory on top of `--memory`](bug-block-passes-memory.md)
+- [A small block of chosen keys has every page written again](bug-block-rewrites-every-page.md)
+- [A node whose UDP port alone is closed is not warned](bug-closed-udp-port.md)
+- [The data folder passes its limit during one large block, and with very small pages](bug-folder-passes-its-limit.md)
+- [A node that gets no blocks stays syncing if its heals are slow beside the chain](bug-heal-needs-time.md)
+- [Followers on thin uplinks fall behind without end](bug-jam-on-thin-uplinks.md)
+- [One flipped bit in the last commit costs a root whose pages are all sound](bug-last-commit-costs-the-root.md)
+- [A useful peer that was lost waits for a swap](bug-lost-peer-waits-for-a-swap.md)
+- [One liar can give a new node a wrong address](bug-one-liar-moves-our-address.md)
+- [A pinned state says that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
+- [Blocks that wait for an earlier one can take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
+- [A snapshot cannot be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
+
+### Fixed
+
+- [A block of an abandoned branch was passed on, and an old block was said not to have come](bug-abandoned-block-passed-on.md)
+- [Four calls answered where they should have failed, or gave a default](bug-answers-that-should-be-errors.md)
+- [After a crash, a peer that was behind had applied blocks fetched again](bug-applied-blocks-fetched-again.md)
+- [An audit passed a page in which the start of a key was wrong](bug-audit-passes-a-moved-key.md)
+- [A backup could link the files of another store](bug-backup-links-another-store.md)
+- [A backup of a damaged store exited with 0, and one of a mended store failed](bug-backup-of-damage.md)
+- [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
+- [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
+- [A log that could not be written froze the node and its signals](bug-blocked-log.md)
+- [A clock that had been ahead left a node stuck after it was set](bug-clock-was-ahead.md)
+- [A closed store was reported as empty](bug-closed-store-seems-empty.md)
+- [`eth_getCode` could put a sound node into repair](bug-code-read-as-damage.md)
+- [After damage, `block` and `backup` went by a block before a confirmed one](bug-commands-behind-a-lost-block.md)
+- [A command that read the store kept a node out, and a reload then ended the node](bug-commands-keep-a-node-out.md)
+- [Commands removed or overwrote files that they had not made](bug-commands-remove-others-files.md)
+- [A block in pieces was confirmed before it was declared](bug-confirmed-before-declared.md)
+- [A confirmed block was never passed on if its node restarted first](bug-confirmed-block-not-passed-on.md)
+- [Discovery packets that were costly to read took a whole core](bug-costly-discovery-packets.md)
+- [A crash shortened the trust by up to a 64th of its period](bug-crash-shortens-trust.md)
+- [A damaged node called a right block wrong, and confirmed a wrong one](bug-damaged-node-judges-blocks.md)
+- [`--datadir` was overruled, and a command talked to another node](bug-datadir-overruled.md)
+- [A node whose IPv6 route led nowhere could not query a bootnode that had both families](bug-dead-ipv6-route.md)
+- [Connections that had closed left a debt under a cap](bug-debt-of-closed-connections.md)
+- [A join opened 13 times the debts that it allows](bug-debts-pass-their-limit.md)
+- [One near host took a core and a half, and most ports, by asking to be dialled back](bug-dial-backs-take-a-core.md)
+- [Discovery did not recover from 90 s without UDP](bug-discovery-after-an-outage.md)
+- [One failed receive left discovery deaf](bug-discovery-deaf-after-an-error.md)
+- [Discovery packets from one address grew a node without bound](bug-discovery-memory.md)
+- [Anyone could act under another node's id in discovery](bug-discovery-under-another-id.md)
+- [Empty connections from 130 subnets kept a joiner out of an idle server](bug-empty-connections.md)
+- [A join that had begun never ended while the state was empty](bug-empty-state-ends-no-join.md)
+- [A node with a right clock said `clock_off`](bug-false-clock-off.md)
+- [A node said `disk_stalled` on waking from a pause](bug-false-disk-stalled.md)
+- [A far peer whose first range was nearly empty was taken for useless](bug-far-peer-seems-slow.md)
+- [A node with peers in fewer than three subnets never doubted itself](bug-few-peers-no-doubt.md)
+- [Filters and subscriptions left out heads that could be read](bug-filters-skip-heads.md)
+- [Peers that sat on their first request for blocks were asked for nothing for half a minute](bug-first-request-for-blocks.md)
+- [The layout of a destroyed tree could make the flat size drift](bug-flat-size-drifts.md)
+- [One host kept a synced node unready with requests](bug-flood-of-requests.md)
+- [A full disk was cleaned only once](bug-full-disk-cleaned-once.md)
+- [A gang that had left stayed in a node's samples](bug-gang-stays-in-samples.md)
+- [Honest go-ethereum peers were called liars](bug-geth-cuts-storage-short.md)
+- [One large code made every go-ethereum peer a liar](bug-geth-sends-large-codes.md)
+- [After `network restart`, a node read from the chain that was given up](bug-given-up-chain-read.md)
+- [A node declared a block that the restart of its network had given up](bug-given-up-tip-declared.md)
+- [A half-healed node confirmed blocks that its commands did not see, and blamed a right one](bug-half-healed-node.md)
+- [The header on disk was not checked against the network file](bug-header-on-disk-unchecked.md)
+- [The heads of large frames could get an honest peer evicted](bug-heads-of-large-frames.md)
+- [A heal by trie nodes cancelled itself](bug-heal-cancels-itself.md)
+- [A heal was not cut into pieces](bug-heal-in-one-write.md)
+- [After refusing a block, a node healed back and erased a confirmed one](bug-heals-back-after-a-refusal.md)
+- [A node that had lost its handovers erased the blocks after them](bug-heals-back-without-handovers.md)
+- [In some states every honest peer was rested after each answer](bug-honest-peers-rested.md)
+- [An `auth` with an altered first byte was accepted](bug-hybrid-point-in-auth.md)
+- [Six idle connections made a server throttle honest joiners](bug-idle-connections-throttle-joiners.md)
+- [`init` refused an export, and dropped fields of a genesis](bug-init-misreads-files.md)
+- [One connection that never sent its Status took all of `--download-rate`](bug-junk-before-the-status.md)
+- [A majority that lagged kept a healing node stale](bug-lagging-majority.md)
+- [A large block stayed with a slow peer for five roots](bug-large-block-waits.md)
+- [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
+- [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
+- [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
+- [A majority that announced only the newest root stopped a join](bug-lost-passes-not-counted.md)
+- [One flipped bit in `index` took the root from a store whose log was sound](bug-lost-snapshot-loses-the-root.md)
+- [Mending kept a failed trial, and gave up a sound base](bug-mending-over-provisional-writes.md)
+- [A restarted node confirmed a misdated block, and then undid it](bug-misdated-block-undone.md)
+- [Nodes of one subnet shut each other out of being dialled back](bug-neighbours-refused-a-dial-back.md)
+- [A chain whose network id is not its chain id could not be joined](bug-network-id.md)
+- [A network with time to spare did not come back from an outage](bug-network-stays-behind.md)
+- [A new key, data folder or backup could be lost in a power cut](bug-new-names-not-synced.md)
+- [On a full disk, a store whose heal had to be taken back never opened](bug-no-room-to-take-back.md)
+- [`/status` said `stored_bytes: 0` just after a start](bug-nothing-stored-after-a-start.md)
+- [One old block for each root kept a node from healing](bug-old-blocks-end-heals.md)
+- [A read at an old root copied tens of megabytes](bug-old-root-reads-copy.md)
+- [An older network file of the same chain cost confirmed blocks](bug-older-file-costs-blocks.md)
+- [One failed call to the root source cost every held root, or the pivot](bug-one-failed-parent.md)
+- [One fault cost a root whose pages were all sound](bug-one-fault-costs-a-sound-root.md)
+- [With `--listen [::]`, one host counted as any number of subnets](bug-one-host-many-subnets.md)
+- [One valid block stopped a follower on the advised disk](bug-one-write-fills-the-disk.md)
+- [A follower with few slots swapped out its only useful peer](bug-only-useful-peer-swapped.md)
+- [Receipts and blocks were passed on from a source on another chain](bug-other-chain-passed-on.md)
+- [A panic on some threads left the node half alive](bug-panic-leaves-half-a-node.md)
+- [A block in pieces destroyed the confirmed state before it](bug-pieces-destroy-the-state.md)
+- [Listed strangers could keep honest nodes from being pinged](bug-pings-starved.md)
+- [A restart made a node forget an equivocation](bug-proof-forgotten.md)
+- [The proof of an equivocation hardly spread](bug-proof-not-passed-on.md)
+- [Reads came from an abandoned branch while the new one's parents were fetched](bug-reads-while-linking.md)
+- [A node never joined from snap/1 peers that were two roots behind](bug-refusal-of-a-new-root.md)
+- [A large block with a wrong root was refused, applied, and later confirmed](bug-refused-block-applied.md)
+- [A refused block was confirmed once the node was past its number](bug-refused-block-confirmed-later.md)
+- [A block was "refused" although it was applied and passed on](bug-refused-though-applied.md)
+- [One failed read made a node give up a good network file](bug-reload-blames-the-file.md)
+- [A store that lost the snapshot of its repair could hold a root with wrong slots](bug-repair-undone-by-a-lost-snapshot.md)
+- [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
+- [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
+- [Retired keys got a false root read](bug-retired-keys.md)
+- [Rot in `index`, or in garbage after the snapshot, was never found](bug-rot-that-only-an-opening-meets.md)
+- [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
+- [Accounts that let go of a shared code made every node drop its held roots](bug-shared-code-drops-roots.md)
+- [A sketch from an earlier opening made an honest peer a liar](bug-sketch-of-an-earlier-opening.md)
+- [Under a root source one skipped block dropped every held root](bug-skip-drops-window.md)
+- [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
+- [A slow root source kept a join from ending](bug-slow-source-join.md)
+- [A state of small codes did not fit the advised disk](bug-small-codes.md)
+- [Five commands did not do what the documents say](bug-small-faults-of-commands.md)
+- [A root source that fell back to block 0 wiped the store](bug-source-falls-back.md)
+- [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
+- [`stored_bytes` stood still while a node followed](bug-stored-bytes-stand-still.md)
+- [In a reorganisation a node said `synced` at a root that was not on its disk](bug-synced-at-an-ancestor.md)
+- [After two mendings a node said `synced` with a contract's storage gone](bug-synced-without-storage.md)
+- [Taking writes back on a full disk damaged the store](bug-taking-back-on-a-full-disk.md)
+- [A stranger could have a node send UDP to its own loopback](bug-udp-to-own-machine.md)
+- [A peer could send unfinished messages without ever being charged](bug-unfinished-messages.md)
+- [Codes that nothing names took memory in proportion to the disk](bug-unnamed-codes-take-memory.md)
+- [One flipped bit lost the handovers, and a full disk could not take one](bug-validators-damaged.md)
+- [The winning block of a number was dropped and fetched again](bug-winning-block-dropped.md)
+- [A peer's block with a wrong root could replace the last complete state](bug-wrong-block-replaces-the-base.md)
+- [A wrong network file, used once, was trusted for ever](bug-wrong-network-file.md)

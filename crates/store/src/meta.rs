@@ -119,6 +119,18 @@ impl Commit {
         records.push(RecordKind::Commit, |out| out.extend_from_slice(&body));
         digest(&body)
     }
+
+    /// Adds a commit that follows this one, whose digest is `previous`, and changes nothing.
+    pub(crate) fn put_copy(&self, previous: u64, records: &mut Records) -> u64 {
+        let copy = Self {
+            previous,
+            debts: Vec::new(),
+            dropped_codes: Vec::new(),
+            codes_digest: self.codes_digest,
+            meta: self.meta.clone(),
+        };
+        copy.put(records)
+    }
 }
 
 /// The hash of a commit record's body. That has the hash of the commit before it, so they form a chain.

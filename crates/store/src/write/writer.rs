@@ -187,7 +187,11 @@ impl Writer {
             codes_digest: self.shared.index.read().codes_digest_after(&added, &dropped),
             meta,
         };
-        let digest = commit.put(&mut records);
+        let mut digest = commit.put(&mut records);
+        // Only a commit says which header the pages belong to, so one that moves the base has a copy.
+        if commit.meta.base != self.meta.base {
+            digest = commit.put_copy(digest, &mut records);
+        }
         self.last_write_bytes = records.len() as u64;
         self.written_bytes += self.last_write_bytes;
         let is_bulk = durability == Durability::LaterInBulk;

@@ -156,16 +156,31 @@ fn a_snapshot_that_is_lost_under_an_open_store_is_replaced_though_no_file_has_be
 }
 
 #[test]
+fn a_flipped_bit_in_either_commit_of_the_last_block_does_not_cost_the_root() {
+    let (mut world, sound) = (World::sized(0, 30, 0), SimFs::default());
+    let mut store = world.import(&sound, large_files());
+    world.follow(&mut store).unwrap();
+    drop(store);
+    let last = last_file(&sound);
+    for record in StoreFile::read(&sound, &last).records.iter().rev().take(2) {
+        let disk = sound.copy();
+        disk.flip_bit(&last, record.at.end - 1);
+        disk.repair_store(options()).unwrap();
+        assert_eq!(open_checked(&disk).unwrap().head(), Some(world.header()));
+    }
+}
+
+#[test]
 #[should_panic(expected = "every page is sound, and it holds no root")]
-fn known_issue_a_flipped_bit_in_the_last_commit_does_not_cost_the_root() {
+fn known_issue_a_flipped_bit_in_the_last_commit_of_a_heal_does_not_cost_the_root_below_it() {
     let (mut world, disk) = (World::sized(0, 30, 0), SimFs::default());
     let mut store = world.import(&disk, large_files());
-    world.follow(&mut store).unwrap();
+    let base = world.header();
+    store.replay(&[world.block()], world.header()).unwrap();
     drop(store);
     let last = last_file(&disk);
     disk.flip_bit(&last, disk.size(&last) - 1);
     disk.repair_store(options()).unwrap();
-    let store = open_checked(&disk).unwrap();
-    assert!(store.is_complete_at(world.state.root()));
-    assert_eq!(store.head(), Some(world.header()), "every page is sound, and it holds no root");
+    let head = open_checked(&disk).unwrap().head();
+    assert_eq!(head, Some(base), "every page is sound, and it holds no root");
 }

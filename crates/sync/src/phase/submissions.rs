@@ -169,8 +169,10 @@ impl<'a> Target<'a> {
     }
 
     /// The answer to a later block whose parent it does not have.
-    fn lacks_parent(&self) -> Rejection {
-        Rejection::MissingParent(if self.has_base { self.base.number } else { self.tip.number })
+    fn lacks_parent(&self, header: &TrustedHeader) -> Rejection {
+        // A tip that has not been checked may be of another chain, and the base is then where to begin.
+        let is_past_tip = !self.has_base && header.number > self.tip.number.saturating_add(1);
+        Rejection::MissingParent(if is_past_tip { self.tip.number } else { self.base.number })
     }
 }
 
@@ -222,7 +224,10 @@ impl Submissions {
                 None if self.writing.is_some() || may_wait() => {
                     self.waiting.push((submission, came))
                 }
-                None => self.finished.push((submission, Err(target.lacks_parent()))),
+                None => {
+                    let rejection = target.lacks_parent(&submission.header);
+                    self.finished.push((submission, Err(rejection)));
+                }
             }
         }
         self.writing.as_ref().map(|next| (next.block.clone(), next.header.clone()))

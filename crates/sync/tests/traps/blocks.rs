@@ -360,3 +360,14 @@ fn the_size_that_is_reported_follows_the_blocks() {
     assert!(joiner.store().stored_bytes() < before);
     assert_eq!(joiner.engine.report().progress.stored_bytes, Some(joiner.store().stored_bytes()));
 }
+
+#[test]
+fn a_node_whose_unchecked_block_was_another_asks_for_the_one_after_its_base_again() {
+    let (mut joiner, chain) = (2..).map_while(half_healed_for_good).last().unwrap();
+    joiner.crash();
+    let other = chain.sign(Header { root: B256::repeat_byte(1), ..*chain.headers[1] });
+    assert_eq!(submit(&mut joiner, &chain, other), Err(Rejection::Unchecked(2)));
+    assert_eq!(submit_real(&mut joiner, &chain, 2), Err(Rejection::MissingParent(0)));
+    (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
+    assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
+}
