@@ -22,7 +22,7 @@ impl Backend for Node {
         let synced = self.readable().map(|(header, _)| header);
         let has_reported_store = self.shared.has_reported_store.load(SeqCst);
         let mut report = self.shared.report.lock().clone();
-        if !has_reported_store {
+        if !has_reported_store && self.shared.store.failure().is_none() {
             report.progress.stored_bytes = self.first_stored_bytes;
         }
         let (chain, now_ms) = (&self.shared.chain, Now::unix_ms());
