@@ -190,6 +190,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node that gets no blocks stays syncing if its heals are slow beside the chain](bug-heal-needs-time.md)
 - [Followers on thin uplinks fall behind without end](bug-jam-on-thin-uplinks.md)
 - [One flipped bit in the last commit costs a root whose pages are all sound](bug-last-commit-costs-the-root.md)
+- [The loss of a file of the log can cost more than that file had](bug-lost-file-costs-more.md)
 - [A useful peer that was lost waits for a swap](bug-lost-peer-waits-for-a-swap.md)
 - [One liar can give a new node a wrong address](bug-one-liar-moves-our-address.md)
 - [A pinned state says that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
