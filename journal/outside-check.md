@@ -446,6 +446,25 @@ On five cores, all 45 claims held at `3ed9224` and `71038a3`, and 44 at `64bdcc8
 A second harness, which is not kept, gives each node its own network namespace and default flags, and strikes at random for three minutes: power cuts, kills, pauses, cut-offs, reloads,
 and full, stalled, failing, old and empty disks. It also has heals that are too large to keep a root, a source that reorganises at random, and a join of one giant from 50 peers that all fail in turn.
 
+### A second reader on the new judge
+
+Someone who wrote neither version compared this check with that of `6811c89`. All 33 claims, their limits and their stories are still there.
+
+| what changed | as strict? |
+|---|---|
+| `null` as the answer to a read at a named block | **Looser, restored.** It could pass for a balance, a slot or a proof. Now only a block may be `null`. |
+| The power cuts after blocks that are handed in during a heal | **Looser, restored.** Three commands had come between each confirmation and its cut, which gave a late sync time to end. They now follow the cut. |
+| A subscription's head without a state root | **Looser, restored.** It was judged only by its hash, like a filter's. |
+| The forged events that test the judge | **Slightly looser.** One of each node's first ten must be noticed, where the very first had to be. They now press 13 claims, not six. |
+| `no_fresh_root` at a stored header, or during a reload | No looser than before, when any reason passed. It was too kind: `head` means a header that was heard of, and the status named one that was not. The node no longer does, and the run below never needed this allowance, so it can probably go. |
+| -32002 between two `synced` statuses, if the head or the root moved | No looser than before, when every -32002 passed. It is fair, as a node can rightly be `syncing` for a moment. But it is wide: a needless refusal just as a block arrives is not seen. |
+| The known issue of the lost file | It excuses only the bytes fetched after the loss of the oldest file, though by any amount. Wrong answers, a wrong stored size, a failed audit or a node that stays behind still fail the check. A pass does not. |
+
+With the three restored, `network`, `wrong-root`, `old-disk`, `spreading` and the nine stories of network files were run once, and every claim that they test held.
+
+On a stalled disk, all headers but the first now take about 550 ms to be passed on, where the target is 100 ms. That figure is only reported. It is the same under the old check,
+and for the program of `6811c89`. Its cause was not looked for.
+
 ## Loosened tests, restored
 
 | check | now |

@@ -4,6 +4,7 @@ package main
 
 import (
 	"slices"
+	"strings"
 )
 
 // A status may describe a moment that long before the call.
@@ -114,7 +115,7 @@ func (h *history) read(i int) {
 	switch {
 	case r.Block == latest:
 		h.readOfLatest(e, fresh)
-	case string(r.Result) == "null":
+	case string(r.Result) == "null" && strings.HasPrefix(r.Method, "eth_getBlockBy"): // only a block can be null
 		isBefore := func(p place) bool { return p.number < uint64(r.Block) && h.isForward(e, p) }
 		h.hold("read", e, r.ByHash || slices.ContainsFunc(fresh, isBefore))
 		h.hold("willing", e, !h.heldThroughout(i, e.place()))

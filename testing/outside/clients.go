@@ -111,8 +111,11 @@ func (n *node) hearHeads() {
 		if socket.ReadJSON(&message) != nil {
 			return
 		}
-		if message.Params.Result != nil {
-			record(event{Node: n.name, Kind: "head", Sent: sent - hearingMs, Value: stream, Head: message.Params.Result})
+		if got := message.Params.Result; got != nil {
+			if got.StateRoot == nil {
+				got.StateRoot = &hash{} // which is wrong: only a filter may leave it out
+			}
+			record(event{Node: n.name, Kind: "head", Sent: sent - hearingMs, Value: stream, Head: got})
 		}
 	}
 }

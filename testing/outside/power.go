@@ -172,6 +172,7 @@ func confirmWhileHealing(l *link) {
 	halfHealed := 0
 	for _, b := range c.all()[whole+1:] {
 		n.losePower()
+		n.askCommands() // only now, so that the cut follows the confirmation at once
 		n.start()
 		taken := false
 		n.until("confirmed", "it takes the block after the last that it confirmed", func(status) bool {
@@ -181,7 +182,6 @@ func confirmWhileHealing(l *link) {
 		if !taken {
 			break
 		}
-		n.askCommands()
 		if s, ok := n.status(); ok && s.Number == nil {
 			halfHealed++
 		}
