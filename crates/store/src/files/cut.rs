@@ -4,14 +4,15 @@
 
 use super::folder::Name;
 use super::log::Log;
-use super::mark::MarkFile;
-use crate::{Error, Result};
+use crate::Result;
 
 impl Log {
     /// Removes all that lies after the end of a log that has just been opened. `is_in_last_file` says
     /// whether the file in which it ends has whole writes after that.
     pub(crate) fn cut(&self, is_in_last_file: bool) -> Result<()> {
-        let is_marked = self.move_mark_back()?;
+        // The mark must name no file that is about to go. If it cannot be moved, only those files make
+        // room for a new one, and a crash before that costs a repair.
+        let is_marked = self.move_mark()?;
         let (folder, end) = (self.folder(), self.end());
         for number in folder.log_numbers()?.into_iter().rev().take_while(|it| *it > end.file) {
             folder.remove(Name::Log(number))?;
@@ -33,21 +34,5 @@ impl Log {
         folder.sync()?;
         self.replace_file(end.file, draft);
         Ok(())
-    }
-
-    /// Moves the mark to the end of the log, so that it names no file that is about to go. A full disk
-    /// has no room for a new one, so the old one is written over.
-    ///
-    /// Returns false on a file system that needs room even for that. Only the removed files then make
-    /// room, and a crash before the new mark costs a repair.
-    fn move_mark_back(&self) -> Result<bool> {
-        let moved = match self.make_mark() {
-            Err(Error::Full) => MarkFile::overwrite(self.folder(), self.header(self.end())),
-            made => made,
-        };
-        match moved {
-            Err(Error::Full) => Ok(false),
-            moved => moved.map(|()| true),
-        }
     }
 }

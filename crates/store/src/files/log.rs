@@ -170,6 +170,19 @@ impl Log {
         Ok(())
     }
 
+    /// Moves the mark to the end of a log that has just been opened. A full disk has no room for a new
+    /// one, so the old one is written over. Returns false on a file system that needs room even for that.
+    pub(crate) fn move_mark(&self) -> Result<bool> {
+        let moved = match self.make_mark() {
+            Err(Error::Full) => MarkFile::overwrite(self.folder(), self.header(self.end())),
+            made => made,
+        };
+        match moved {
+            Err(Error::Full) => Ok(false),
+            moved => moved.map(|()| true),
+        }
+    }
+
     /// Replaces the mark if any of it is damaged, and if there is room. Returns whether it was damaged.
     pub(crate) fn mend_mark(&self) -> Result<bool> {
         let mut mark = self.mark.lock();

@@ -5,9 +5,10 @@
 
 use alloy_primitives::{B256, keccak256};
 use larkspur_chain::TrustedHeader;
-use larkspur_trie::Tree;
+use larkspur_trie::{Account, EMPTY_ROOT, Tree};
 
 use super::debts::list_debts;
+use crate::codec::require;
 use crate::debts::Debts;
 use crate::index::{IndexedPage, Walk, hashes_match};
 use crate::pages::{Page, Piece, RawPage, hash_leaves, page_hashes};
@@ -87,13 +88,16 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    /// Fails if the inline slots of `page` do not decode.
+    /// Fails if the inline slots of `page` do not decode, or if their account names no storage.
     pub(super) fn of(page: &Page) -> Result<Self> {
         let bytes_of =
             |page: &Page| page.entries().iter().map(|it| it.leaf_bytes() as u64).sum::<u64>();
         let mut inline_slots = 0;
         let mut bytes = bytes_of(page);
         for entry in page.entries().iter().filter(|entry| entry.inline_bytes() > 0) {
+            // No write looks at the slots of such an account, so no heal would ever remove them.
+            let (storage_root, _) = Account::links(page.value(entry));
+            require(storage_root != EMPTY_ROOT)?;
             let slots = Page::of_inline(page.inline(entry))?;
             inline_slots += slots.entries().len() as u64;
             bytes += bytes_of(&slots);

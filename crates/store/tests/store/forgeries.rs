@@ -53,8 +53,8 @@ fn for_each_forgery(seed: u64, sound: &SimFs, step: usize, check: impl Fn(SimFs)
 #[test]
 fn an_audit_passes_no_forged_page_or_code_and_a_repair_mends_what_it_finds() {
     // With seed 6 one forgery leaves the pages of a tree that was wiped. With seed 1 one is in the
-    // spare half of a path's last byte.
-    for seed in sweep_seeds().chain([1, 6]) {
+    // spare half of a path's last byte. With seed 13 one leaves a slot beside an account that has none.
+    for seed in sweep_seeds().chain([1, 6, 13]) {
         let (world, sound, store) = with_large_pages(seed);
         let (truth, source) = (leaves(&store).unwrap(), world.import(&SimFs::default(), options()));
         for_each_forgery(seed, &sound, 41, |disk| {

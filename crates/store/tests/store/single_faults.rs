@@ -85,6 +85,26 @@ fn a_heal_is_taken_back_in_the_room_of_the_reserve() {
     assert_eq!(open_checked(&disk).unwrap().head(), Some(before.header()));
 }
 
+/// A kill can come between the sync of a block and that of the mark. The next opening serves the block.
+#[test]
+fn damage_to_a_block_that_an_opening_on_a_full_disk_has_served_is_no_torn_write() {
+    let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
+    let mut store = world.import(&disk, large_files());
+    let mark = Path::new("/state/mark");
+    let earlier_mark = disk.read(mark);
+    world.follow(&mut store).unwrap();
+    drop(store);
+    disk.replace(mark, Some(earlier_mark));
+
+    disk.set_capacity(Some(0));
+    assert_eq!(disk.open_store(large_files()).unwrap().head(), Some(world.header()));
+    disk.set_capacity(None);
+    let last = last_file(&disk);
+    disk.flip_bit(&last, disk.size(&last) - 1);
+    let head = disk.open_store(large_files()).map(|store| store.head());
+    assert!(matches!(head, Err(Error::Damaged(_))), "{head:?}");
+}
+
 /// Only the snapshot knows what a repair has dropped, and the debts that it has opened.
 #[test]
 fn a_page_that_a_repair_has_dropped_does_not_come_back_unnoticed_when_the_snapshot_is_lost() {
