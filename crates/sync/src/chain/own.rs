@@ -65,6 +65,11 @@ impl Chain {
         self.confirmed = Some((header, block));
     }
 
+    /// The number of the newest such block, or 0.
+    pub(crate) fn confirmed_number(&self) -> u64 {
+        self.known.standing.confirmed
+    }
+
     /// Judges the base again, since more is known of the validators.
     pub(super) fn review_base(&mut self) {
         if let Some((base, verdict)) = &mut self.known.standing.base {

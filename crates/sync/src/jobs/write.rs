@@ -179,10 +179,13 @@ fn replay(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<
     Ok(Outcome::Replayed { stored, declared: Some(header) })
 }
 
-/// Applies a validator's block, and keeps it for peers if it is right.
+/// Applies a validator's block unless that has been done, and keeps it for peers if it is right.
 fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    let outcome = try_block(&decode(std::slice::from_ref(&block)), &header, store)?;
-    if store.base().as_ref() == Some(&header) {
+    let outcome = match store.head() {
+        Some(head) if head.hash() == header.hash() => Outcome::Complete(head),
+        _ => try_block(&decode(std::slice::from_ref(&block)), &header, store)?,
+    };
+    if store.base().is_some_and(|base| base.hash() == header.hash()) {
         match store.save_submitted(&Submitted { header, block }) {
             // Its state is durable, so peers can still heal to it.
             Ok(()) | Err(Error::Full) => {}

@@ -112,6 +112,14 @@ impl Submission {
         self.answer.send(outcome).ok();
     }
 
+    /// Whether it is the block that `target` is complete at, and has yet to be saved for peers. That is
+    /// so if a peer brought it, or if a kill came between applying it and saving it.
+    fn is_unsaved(&self, target: &Target<'_>, chain: &Chain) -> bool {
+        target.is_complete
+            && self.header.number == target.base.number
+            && self.header.number > chain.confirmed_number()
+    }
+
     /// Its outcome, unless it is still to be applied to `target`.
     fn settle(&self, target: &Target<'_>, chain: &Chain) -> Option<Result<(), Rejection>> {
         let (header, number, base) = (&self.header, self.header.number, target.base);
@@ -140,6 +148,8 @@ pub(super) struct Target<'a> {
     /// The last header that the store was complete at, and whether it still has all of that state.
     base: &'a TrustedHeader,
     has_base: bool,
+    /// Whether it has written nothing since.
+    is_complete: bool,
     /// The last header whose block it has applied, checked or not.
     tip: &'a TrustedHeader,
 }
@@ -149,16 +159,17 @@ impl<'a> Target<'a> {
     pub(super) fn of(
         held: &'a Held,
         tip: Option<&'a TrustedHeader>,
+        is_complete: bool,
         chain: &Chain,
     ) -> Option<Self> {
         let base = held.base.as_ref().filter(|base| !chain.is_abandoned(base))?;
         if held.has_base {
-            return Some(Self { base, has_base: true, tip: tip.unwrap_or(base) });
+            return Some(Self { base, has_base: true, is_complete, tip: tip.unwrap_or(base) });
         }
         if held.has_lost_records {
             return None;
         }
-        Some(Self { base, has_base: false, tip: tip? })
+        Some(Self { base, has_base: false, is_complete: false, tip: tip? })
     }
 
     fn is_parent_of(&self, header: &TrustedHeader) -> bool {
@@ -219,6 +230,10 @@ impl Submissions {
             let is_next = target.is_parent_of(&submission.header);
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
             match submission.settle(target, chain) {
+                Some(Ok(())) if submission.is_unsaved(target, chain) => match self.writing {
+                    None => self.writing = Some(submission),
+                    Some(_) => self.waiting.push((submission, came)),
+                },
                 Some(outcome) => self.finished.push((submission, outcome)),
                 None if self.writing.is_none() && is_next => self.writing = Some(submission),
                 None if self.writing.is_some() || may_wait() => {

@@ -451,7 +451,7 @@ impl Syncer {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
         };
-        let target = Target::of(&self.held, tip, chain);
+        let target = Target::of(&self.held, tip, matches!(self.mode, Mode::Complete(_)), chain);
         if let Some((block, header)) = self.submissions.next(target, chain, is_coming, now) {
             return Some((Change::Submitted(block, header.clone()), header));
         }

@@ -1,5 +1,6 @@
 //! A node never goes back behind a block that it has confirmed, beside peers that have only older ones.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,13 +111,9 @@ fn a_node_that_has_lost_its_handovers_keeps_the_blocks_after_them() {
     assert_eq!(joiner.synced_at(), None);
 }
 
-#[test]
-fn a_confirmed_block_is_passed_on_after_a_restart() {
-    let (mut joiner, chain) = left_behind();
-    submit_real(&mut joiner, &chain, 1).unwrap();
-    joiner.crash();
+fn assert_passes_on_block_1(joiner: &mut Joiner, chain: &Chain) {
     joiner.connect_quietly(5);
-    joiner.turn(&chain, |_| false);
+    joiner.turn(chain, |_| false);
     assert!(joiner.announced.contains(&(5, *chain.headers[1])));
     let request = Request::GetBlocks { first: 1, count: 1, bytes: u64::MAX };
     let block = (chain.headers[1].signed().clone(), chain.blocks[1].clone());
@@ -124,6 +121,28 @@ fn a_confirmed_block_is_passed_on_after_a_restart() {
         joiner.engine.chain().answer(&request),
         Some(Response::blocks([block].into_iter(), 1, u64::MAX))
     );
+}
+
+#[test]
+fn a_confirmed_block_is_passed_on_after_a_restart() {
+    let (mut joiner, chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    joiner.crash();
+    assert_passes_on_block_1(&mut joiner, &chain);
+}
+
+#[test]
+fn a_block_that_is_confirmed_only_when_it_is_submitted_again_is_passed_on_after_a_restart() {
+    let (mut joiner, chain) = left_behind();
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    // It is as if it had been killed between applying the block and saving it, before any answer.
+    joiner.restart(|disk| {
+        disk.replace(Path::new("/state/submitted"), None);
+        disk.open_store(options()).unwrap()
+    });
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    joiner.crash();
+    assert_passes_on_block_1(&mut joiner, &chain);
 }
 
 #[test]
