@@ -192,6 +192,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One flipped bit in the last commit costs a root whose pages are all sound](bug-last-commit-costs-the-root.md)
 - [The loss of a file of the log can cost more than that file had](bug-lost-file-costs-more.md)
 - [A useful peer that was lost waits for a swap](bug-lost-peer-waits-for-a-swap.md)
+- [On a full disk that copies on write, damage can pass for a torn write](bug-mark-on-a-disk-that-copies.md)
 - [One liar can give a new node a wrong address](bug-one-liar-moves-our-address.md)
 - [A pinned state says that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
 - [Blocks that wait for an earlier one can take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
@@ -263,6 +264,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
 - [A majority that announced only the newest root stopped a join](bug-lost-passes-not-counted.md)
 - [One flipped bit in `index` took the root from a store whose log was sound](bug-lost-snapshot-loses-the-root.md)
+- [After an opening on a full disk, damage could pass for a torn write](bug-mark-stays-behind-on-a-full-disk.md)
 - [Mending kept a failed trial, and gave up a sound base](bug-mending-over-provisional-writes.md)
 - [A restarted node confirmed a misdated block, and then undid it](bug-misdated-block-undone.md)
 - [Nodes of one subnet shut each other out of being dialled back](bug-neighbours-refused-a-dial-back.md)
@@ -294,12 +296,14 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A store that lost the snapshot of its repair could hold a root with wrong slots](bug-repair-undone-by-a-lost-snapshot.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
 - [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
+- [A block that was confirmed on its second submission was not passed on after a restart](bug-resubmitted-block-not-saved.md)
 - [Retired keys got a false root read](bug-retired-keys.md)
 - [Rot in `index`, or in garbage after the snapshot, was never found](bug-rot-that-only-an-opening-meets.md)
 - [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
 - [Accounts that let go of a shared code made every node drop its held roots](bug-shared-code-drops-roots.md)
 - [A sketch from an earlier opening made an honest peer a liar](bug-sketch-of-an-earlier-opening.md)
 - [Under a root source one skipped block dropped every held root](bug-skip-drops-window.md)
+- [After a repair, a stray slot kept a store from ever being complete](bug-slot-that-no-heal-removes.md)
 - [Calls that waited for the root source kept all reads waiting](bug-slow-source-blocks-reads.md)
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)

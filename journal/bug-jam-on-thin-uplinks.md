@@ -27,3 +27,4 @@ None.
 ## Test
 
 `known_issue_followers_keep_up_when_blocks_need_a_third_of_their_uplinks`, in `testing/lab/tests/runs/scenarios.rs`, which is expected to fail.
+In a bad jam its joiner never syncs either, and the run lasted the default fifteen minutes. The joiner now has two.

@@ -17,7 +17,7 @@ An opening relies on whole writes that it finds after the mark, and so makes a n
 
 It writes over the old mark, as it already did before it cut the log.
 
-A file system that copies on write may need room even for that. The store must still open there, to be cleaned, and its mark stays behind until the next write.
+That leaves [a disk that copies on write](bug-mark-on-a-disk-that-copies.md).
 
 ## Cost
 

@@ -86,8 +86,7 @@ fn a_heal_is_taken_back_in_the_room_of_the_reserve() {
 }
 
 /// A kill can come between the sync of a block and that of the mark. The next opening serves the block.
-#[test]
-fn damage_to_a_block_that_an_opening_on_a_full_disk_has_served_is_no_torn_write() {
+fn damage_after_an_opening_on_a_full_disk(needs_room_to_overwrite: bool) {
     let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
     let mut store = world.import(&disk, large_files());
     let mark = Path::new("/state/mark");
@@ -97,12 +96,25 @@ fn damage_to_a_block_that_an_opening_on_a_full_disk_has_served_is_no_torn_write(
     disk.replace(mark, Some(earlier_mark));
 
     disk.set_capacity(Some(0));
+    disk.set_full(needs_room_to_overwrite);
     assert_eq!(disk.open_store(large_files()).unwrap().head(), Some(world.header()));
     disk.set_capacity(None);
+    disk.set_full(false);
     let last = last_file(&disk);
     disk.flip_bit(&last, disk.size(&last) - 1);
     let head = disk.open_store(large_files()).map(|store| store.head());
-    assert!(matches!(head, Err(Error::Damaged(_))), "{head:?}");
+    assert!(matches!(head, Err(Error::Damaged(_))), "the damage is not noticed: {head:?}");
+}
+
+#[test]
+fn damage_to_a_block_that_an_opening_on_a_full_disk_has_served_is_no_torn_write() {
+    damage_after_an_opening_on_a_full_disk(false);
+}
+
+#[test]
+#[should_panic(expected = "the damage is not noticed")]
+fn known_issue_damage_is_no_torn_write_on_a_full_disk_that_copies_on_write() {
+    damage_after_an_opening_on_a_full_disk(true);
 }
 
 /// Only the snapshot knows what a repair has dropped, and the debts that it has opened.
