@@ -439,7 +439,7 @@ What the judge still allows:
 - Once, a heal beside one liar and two peers that offer blocks and never send them took 37 s. A new peer that sat on its first request for blocks counted as busy for that long. That is fixed.
 - [A lost file can cost more than it had](bug-lost-file-costs-more.md), as it could before. That is open.
 
-On five cores, all 45 claims held at `3ed9224` and `71038a3`, and 44 at `64bdcc8`, where that file failed one. A run takes five to six minutes, and had at most 2.3 GB on disk.
+On five cores, all 45 claims held at `3ed9224` and `71038a3`, and 44 at `64bdcc8`, where that file failed one. All held at `d2a4a46`, where that known issue did not show. A run takes five to six minutes, and had at most 2.3 GB on disk.
 
 ### By hand
 
