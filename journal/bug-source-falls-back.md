@@ -1,6 +1,6 @@
 # A root source that fell back to block 0 wiped the store
 
-Fixed.
+Fixed. Its rule that any fresh head lowers the floor is [overturned](bug-source-lags.md).
 
 ## How it showed
 

@@ -75,7 +75,9 @@ func TestUnderARootSourceEthclientGetsTheChainsRealHeaders(tt *testing.T) {
 	t.equal("the block", []any{block.Hash(), block.Transactions()}, []any{want.Hash(), want.Transactions()})
 	price, err := t.dial(node.URL).SuggestGasPrice(t.ctx)
 	t.check(err)
-	t.equal("the gas price", price, head.BaseFee)
+	wantPrice, err := t.dial(chain.URL()).SuggestGasPrice(t.ctx)
+	t.check(err)
+	t.equal("the gas price", price, wantPrice)
 
 	nextHead := t.subscribe(node)
 	head = t.mine(chain, 1)
@@ -83,7 +85,7 @@ func TestUnderARootSourceEthclientGetsTheChainsRealHeaders(tt *testing.T) {
 	fees := func(url string) any {
 		history, err := t.dial(url).FeeHistory(t.ctx, 2, nil, []float64{50})
 		t.check(err)
-		return []any{history.OldestBlock, history.BaseFee[:2], history.GasUsedRatio, len(history.Reward)}
+		return []any{history.OldestBlock, history.BaseFee, history.GasUsedRatio, history.Reward}
 	}
 	t.equal("the fees of two blocks", fees(node.URL), fees(chain.URL()))
 	t.check(chain.Rewind(2))

@@ -141,11 +141,19 @@ func TestWeFollowGethAcrossReorganisations(tt *testing.T) {
 	head := t.mine(chain, 8)
 	node := t.startNode(t.followerOf(chain, chain.URL()))
 	t.sameAnswers(node, chain, head)
-	// To a longer branch, to one as long, to a shorter one, and back to an old root.
+	// To a longer branch, to one as long, to a shorter one, and to one that begins only after a while at an old root.
 	for _, fork := range []struct{ drop, mine int }{{2, 3}, {1, 1}, {3, 1}, {2, 0}} {
 		abandoned := chain.Head()
 		t.check(chain.Rewind(uint64(fork.drop)))
 		t.mine(chain, fork.mine)
+		if fork.mine == 0 {
+			// Until its next block, geth cannot be told from a source that lags.
+			t.await(node, reasonHas("fallen behind"))
+			if err := node.RPC.CallContext(t.ctx, new(string), "eth_getBalance", chain.Sender(), "latest"); err == nil {
+				t.Fatal("a block above the source's head is still read")
+			}
+			t.mine(chain, 1)
+		}
 		t.sameAnswers(node, chain, chain.Head())
 
 		sender := chain.Sender()

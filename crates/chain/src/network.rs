@@ -76,6 +76,10 @@ pub struct Epoch {
     pub handover: B256,
     /// A time within it, in milliseconds since 1970. The trust period counts from here.
     pub timestamp_ms: u64,
+    /// When the network was restarted, if that began this epoch. No header of it is dated earlier. An
+    /// earlier restart from the same block may have had the same number and validators.
+    #[serde(default)]
+    pub restarted_ms: Option<u64>,
 }
 
 /// A chain as the eth protocol's handshake describes it. Ethereum clients drop a peer that cannot.
@@ -134,10 +138,11 @@ impl Network {
 
     /// The file of this network after a halt: `validators` take over from the header `last`, at
     /// `now_ms`. No handover is signed: the operator's new file replaces it. An epoch number is
-    /// skipped, so that no header signed so far is valid under the new file.
+    /// skipped and the time is noted, so that no header signed so far is valid under the new file.
     pub fn restarted(self, last: &Header, validators: Vec<Address>, now_ms: u64) -> Self {
         let number = last.next_epoch().max(self.epoch().number).saturating_add(1);
-        let epoch = Epoch { number, handover: last.hash(), timestamp_ms: now_ms };
+        let (handover, restarted_ms) = (last.hash(), Some(now_ms));
+        let epoch = Epoch { number, handover, timestamp_ms: now_ms, restarted_ms };
         Self { validators, epoch: Some(epoch), ..self }
     }
 
@@ -145,9 +150,17 @@ impl Network {
     pub fn child(&self, parent: &Header, timestamp_ms: u64, root: B256, block: &[u8]) -> Header {
         let (child, epoch) = (parent.child(timestamp_ms, root, block), self.epoch());
         if epoch.handover == child.parent {
-            return Header { epoch: epoch.number, handover: epoch.handover, ..child };
+            let timestamp_ms = timestamp_ms.max(epoch.restarted_ms.unwrap_or(0));
+            return Header { epoch: epoch.number, handover: epoch.handover, timestamp_ms, ..child };
         }
         child
+    }
+
+    /// Whether `header` names this file's epoch, and is from before the restart that began it.
+    pub(crate) fn is_before_restart(&self, header: &Header) -> bool {
+        let epoch = self.epoch();
+        header.epoch == epoch.number
+            && epoch.restarted_ms.is_some_and(|at| header.timestamp_ms < at)
     }
 
     /// The hash that its headers name as their genesis.

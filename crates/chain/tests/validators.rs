@@ -239,7 +239,8 @@ fn a_file_that_names_other_validators_for_the_oldest_recorded_epoch_overrules_th
 /// `signed` as a store gives it back, whoever has signed it.
 fn on_disk(signed: &SignedHeader, signer: u8) -> TrustedHeader {
     let Header { epoch: number, handover, .. } = signed.header;
-    let epoch = Some(larkspur_chain::Epoch { number, handover, timestamp_ms: 0 });
+    let epoch =
+        Some(larkspur_chain::Epoch { number, handover, timestamp_ms: 0, restarted_ms: None });
     let file = Network { validators: vec![address_of(&key(signer))], epoch, ..network() };
     file.trust(signed.clone()).unwrap()
 }

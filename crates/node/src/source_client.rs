@@ -22,6 +22,8 @@ pub(crate) enum SourceError {
     TooLarge(&'static str),
     #[error("does not have block {0}")]
     Lacks(u64),
+    #[error("has fallen behind: its head is block {now}, and was block {before}")]
+    Behind { now: u64, before: u64 },
     #[error("is on chain {theirs}, and the network file is for chain {ours}")]
     OtherChain { theirs: u64, ours: u64 },
 }

@@ -28,7 +28,7 @@ pub enum Event {
     /// A peer sent anything but a request.
     Message(PeerId, Raw),
     /// The operator's root source has a new head. Its ancestors are kept only if it links to them, so
-    /// any that were skipped should come first.
+    /// any that were skipped should come first. One below an earlier head must be of another branch.
     Header(TrustedHeader),
     /// A validator has handed in a block.
     Submitted(Submission),

@@ -125,7 +125,7 @@ impl Validators {
         if number == 0 || !self.change() {
             return self.network.trust(signed);
         }
-        let epoch = Some(Epoch { number, handover, timestamp_ms: 0 });
+        let epoch = Some(Epoch { number, handover, timestamp_ms: 0, restarted_ms: None });
         Network { validators: self.addresses(number), epoch, ..self.network.clone() }.trust(signed)
     }
 

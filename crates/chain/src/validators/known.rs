@@ -61,17 +61,19 @@ impl Known {
     /// Whether it counts under this network file: it is proven to descend from the file, and the file
     /// does not show validators in office whom it has as retired.
     pub(super) fn follows_from(&self, network: &Network) -> bool {
-        let file = network.epoch();
+        let (file, trusts) = (network.epoch(), File::of(network).trusts);
+        let has_used_it = self.files.iter().any(|used| used.trusts == trusts);
+        // Two restarts from one block can differ in nothing but their time.
+        if file.restarted_ms.is_some() && !has_used_it {
+            return false;
+        }
         let (descends, retired_ms) = match self.validators(file.number) {
             Some((handover, validators)) => {
                 let is_same =
                     handover == file.handover && sorted(validators) == sorted(&network.validators);
                 (is_same, self.retired_ms(file.number))
             }
-            None => {
-                let trusts = File::of(network).trusts;
-                (self.files.iter().any(|used| used.trusts == trusts), Some(self.first_since_ms))
-            }
+            None => (has_used_it, Some(self.first_since_ms)),
         };
         let is_overruled = retired_ms.is_some_and(|retired_ms| retired_ms < file.timestamp_ms);
         // Only a file from a later epoch ends a proof. One from the same epoch may be from the false
@@ -143,7 +145,7 @@ impl Known {
 /// What tells one network file from another.
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 struct File {
-    /// The hash of its epoch's number and handover, and of its validators.
+    /// The hash of its epoch's number, handover and time of restart, and of its validators.
     trusts: B256,
     timestamp_ms: u64,
 }
@@ -152,7 +154,9 @@ impl File {
     fn of(network: &Network) -> Self {
         let epoch = network.epoch();
         let validators = validators_hash(&sorted(&network.validators));
-        let bytes = [&epoch.number.to_be_bytes()[..], &epoch.handover[..], &validators[..]];
+        let [number, restart] =
+            [epoch.number, epoch.restarted_ms.unwrap_or(0)].map(u64::to_be_bytes);
+        let bytes = [&number[..], &epoch.handover[..], &restart, &validators[..]];
         Self { trusts: keccak256(bytes.concat()), timestamp_ms: epoch.timestamp_ms }
     }
 }

@@ -67,7 +67,9 @@ impl ValidatorHistory {
     pub fn epoch(&self) -> Epoch {
         let known = &self.known;
         let handover = known.handovers.last().map_or(known.first_handover, TrustedHeader::hash);
-        Epoch { number: known.newest_epoch(), handover, timestamp_ms: self.seen_ms() }
+        let (number, file) = (known.newest_epoch(), self.network.epoch());
+        let restarted_ms = file.restarted_ms.filter(|_| number == file.number);
+        Epoch { number, handover, timestamp_ms: self.seen_ms(), restarted_ms }
     }
 
     /// The latest time at which the newest set is known to have been in office. What the network
@@ -161,6 +163,9 @@ impl ValidatorHistory {
     /// The validators who must have signed `header`, if they are trusted.
     pub fn signers(&self, header: &Header, now_ms: u64) -> Result<&[Address], Untrusted> {
         self.network.check_chain(header)?;
+        if self.network.is_before_restart(header) {
+            return Err(Untrusted::BeforeRestart);
+        }
         let epoch = header.epoch;
         let oldest = self.oldest_trusted_epoch(now_ms).filter(|oldest| *oldest <= epoch);
         match (oldest, self.known.validators(epoch)) {

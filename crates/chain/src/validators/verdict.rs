@@ -24,7 +24,7 @@ impl ValidatorHistory {
         if self.network.validators.is_empty() || header.is_from_root_source() {
             return Verdict::Unknown;
         }
-        if self.network.check_chain(header).is_err() {
+        if self.network.check_chain(header).is_err() || self.network.is_before_restart(header) {
             return Verdict::Contradicted;
         }
         let file = self.network.epoch();

@@ -101,10 +101,10 @@ impl Backend for Node {
 
     fn readable(&self) -> Result<(TrustedHeader, View), Reason> {
         // This comes first, so that a link which ends meanwhile is seen by the second test.
-        let is_linking_head = self.shared.is_linking_head();
+        let limit = self.shared.source_limit();
         match self.shared.store.synced(Now::unix_ms()) {
             None => Err(self.why_not_synced()),
-            Some(_) if is_linking_head => {
+            Some((header, _)) if limit.is_none_or(|limit| header.number > limit) => {
                 let trouble = self.shared.source_trouble.lock().clone();
                 Err(trouble.map_or(Reason::CatchingUp, Reason::RootSource))
             }

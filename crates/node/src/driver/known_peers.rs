@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, thread};
 
-use larkspur_net::NetworkHandle;
+use larkspur_net::{Enr, NetworkHandle};
 use larkspur_store::OsFileSystem;
 
 use super::shared::Shared;
@@ -26,21 +26,29 @@ pub(super) fn load(path: &Path) -> Vec<String> {
 
 /// Saves the list whenever it has changed, until the node stops and unparks this thread.
 pub(super) fn save_periodically(path: &Path, shared: &Shared, net: &NetworkHandle) {
-    let (mut pause, mut saved) = (FIRST_PAUSE, Vec::new());
+    let (mut pause, mut saved) = (FIRST_PAUSE, load(path));
     loop {
         thread::park_timeout(pause);
         if shared.is_stopping() {
             return;
         }
         pause = (2 * pause).min(MAX_PAUSE);
-        let records = net.known_peers();
+        let records = topped_up(net.known_peers(), &saved);
         // The list lasts through a power cut, after which a whole region may need it at once.
-        // A node that is cut off keeps the list that it had.
-        if !records.is_empty()
-            && records != saved
+        if records != saved
             && replace_durably(&OsFileSystem, path, (records.join("\n") + "\n").as_bytes()).is_ok()
         {
             saved = records;
         }
     }
+}
+
+/// The `good` records, and as many other nodes' `saved` ones as keep the list from getting shorter. A few
+/// nodes that are cut off together would otherwise forget all but each other.
+fn topped_up(mut good: Vec<String>, saved: &[String]) -> Vec<String> {
+    let id = |record: &String| record.parse::<Enr>().ok().map(|record| record.node_id());
+    let listed: Vec<_> = good.iter().filter_map(id).collect();
+    let others = saved.iter().filter(|record| id(record).is_some_and(|id| !listed.contains(&id)));
+    good.extend(others.take(saved.len().saturating_sub(good.len())).cloned());
+    good
 }

@@ -1,8 +1,9 @@
 //! Takes trusted roots from an Ethereum JSON-RPC endpoint, in place of signed headers.
 //!
 //! The operator names the endpoint and so trusts it, for roots only: all state still comes from
-//! peers and is verified. Each head is passed on as it is found, whatever its number, so a
-//! reorganisation is just another root to heal to. Nothing is taken from another chain.
+//! peers and is verified. Each head is passed on as it is found, so a reorganisation is just another
+//! root to heal to. Nothing is taken from another chain, nor from a source that has only fallen behind
+//! what it said before, as one backend of a load balancer does.
 //!
 //! The engine treats every header that it cannot link to the head as abandoned. So when the head has
 //! moved by more than one block, the blocks between are fetched and passed on first. Meanwhile nobody
@@ -16,7 +17,7 @@ use std::{io, thread};
 use alloy_primitives::{B256, U64};
 use larkspur_chain::{Header, Network, TrustedHeader};
 use larkspur_net::NetworkHandle as Net;
-use larkspur_sync::Event;
+use larkspur_sync::{Event, Now};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tracing::{info, warn};
@@ -78,7 +79,8 @@ fn note_trouble(shared: &Shared, failure: Option<&SourceError>) {
 struct Watcher {
     source: SourceClient,
     shared: Arc<Shared>,
-    /// The headers that the engine has been given, oldest first. The last is its head.
+    /// The headers that the engine has been given, oldest first. Each is the parent of the next, and
+    /// the last is its head.
     told: VecDeque<TrustedHeader>,
     window: usize,
     /// The time between polls.
@@ -113,13 +115,26 @@ impl Watcher {
         };
         let (checked, branch) = thread::scope(|scope| {
             let checked = scope.spawn(check_chain);
-            let branch = self.branch(head);
+            let branch = self.ensure_is_not_behind(&head).map(|()| self.branch(head));
             (checked.join().expect("a call does not panic"), branch)
         });
         self.is_on_other_chain = matches!(checked, Err(SourceError::OtherChain { .. }));
         checked?;
-        self.tell(branch);
+        self.tell(branch?);
         Ok(true)
+    }
+
+    /// Fails if `head` is below the last one, and nothing shows that it is on another branch.
+    fn ensure_is_not_behind(&self, head: &TrustedHeader) -> Result<(), SourceError> {
+        if let Some(last) = self.told.back()
+            && head.number < last.number
+            && head.timestamp_ms <= last.timestamp_ms
+            && !self.shared.freshness.is_from_future(last, Now::unix_ms())
+            && !self.told.iter().any(|told| told.contradicts(head))
+        {
+            return Err(SourceError::Behind { now: head.number, before: last.number });
+        }
+        Ok(())
     }
 
     /// `head` and its ancestors back to a header that the engine has, oldest first. It ends sooner
@@ -176,6 +191,9 @@ impl Watcher {
     fn tell(&mut self, branch: Vec<TrustedHeader>) {
         for header in branch {
             self.told.retain(|earlier| earlier.number < header.number);
+            if self.told.back().is_some_and(|last| last.hash() != header.parent) {
+                self.told.clear();
+            }
             self.told.push_back(header.clone());
             self.shared.tell(Event::Header(header));
         }

@@ -35,8 +35,8 @@ pub(super) struct Shared {
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
-    /// A head of the root source that may not descend from the engine's. Nothing is read until it is
-    /// the engine's.
+    /// A head of the root source that may not descend from the engine's. Only the roots that
+    /// are known to lead to it are read.
     pub awaited_head: Mutex<Option<B256>>,
     started: Instant,
     stopping: AtomicBool,
@@ -80,10 +80,13 @@ impl Shared {
         self.inbox.send(Input::Event(event));
     }
 
-    /// Whether the root source has given a head that must be linked before anything is read.
-    pub(super) fn is_linking_head(&self) -> bool {
-        let awaited = self.awaited_head.lock();
-        awaited.is_some() && *awaited != self.chain.head_hash()
+    /// The highest number that may be read, by the root source's last word. There is none while its
+    /// head is not among the engine's headers.
+    pub(super) fn source_limit(&self) -> Option<u64> {
+        match *self.awaited_head.lock() {
+            Some(awaited) => self.chain.number_of(awaited),
+            None => Some(u64::MAX),
+        }
     }
 
     pub(super) fn is_fresh(&self, header: &Header) -> bool {

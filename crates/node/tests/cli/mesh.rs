@@ -1,13 +1,14 @@
 //! Nodes on separate machines form a network from one bootnode, with no flag about addresses.
 
+use std::fs;
 use std::io::{self, Write};
 
 use larkspur_chain::Network;
 use serde_json::Value;
 
-use crate::common;
-use crate::harness::{Place, Running};
+use crate::harness::{Place, Running, wait_until};
 use crate::namespaces::{Bridge, Machine};
+use crate::{RUN, common, validating};
 
 /// The hosts on the bridge. Those that are not named here are ordinary.
 const BOOTNODE: usize = 1;
@@ -176,4 +177,22 @@ fn nodes_that_listen_on_both_families_find_each_other_by_whichever_their_machine
             status["peers"].as_array().unwrap().len() == 2 && status["reachable"] == true
         });
     }
+}
+
+#[test]
+fn a_node_that_reaches_only_one_peer_does_not_forget_the_others() {
+    let (place, near) = validating::network();
+    validating::set_balance(&place, "data", validating::KEPT, 1);
+    let record = |node: &Running| node.status()["enr"].as_str().unwrap().to_owned();
+    let away = ["a", "b"].map(|name| record(&place.start(&format!("{RUN} --datadir {name}"))));
+    let near = record(&near);
+    let line = format!("{RUN} --datadir node");
+    place.start(&line).stop();
+    place.write("node/peers.txt", &format!("{}\n{near}\n", away.join("\n")));
+
+    let _node = place.start(&line);
+    let list = || fs::read_to_string(place.path("node/peers.txt")).unwrap();
+    wait_until("the list is saved", || !list().starts_with(&away[0]));
+    assert!(away.iter().all(|record| list().contains(record)), "{}", list());
+    assert_eq!(list().lines().count(), 3);
 }

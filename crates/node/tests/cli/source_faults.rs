@@ -106,6 +106,53 @@ fn nothing_is_read_while_a_head_that_may_be_of_another_branch_is_being_linked() 
 }
 
 #[test]
+fn a_source_that_lags_never_takes_the_node_back() {
+    for restarts in [false, true] {
+        let mut it = Sourced::start();
+        (0xa2..=0xa4).for_each(|name| it.reach(name, name - 1));
+        let newer = it.source.blocks.lock().split_off(2);
+        if restarts {
+            it.node.stop();
+            it.node = Sourced::run(&it.place, &it.source);
+        }
+        // It takes in what one poll gave long before ten more have been made.
+        let polls = Arc::<AtomicUsize>::default();
+        let count = polls.clone();
+        it.source.set_fault(move |_, params| {
+            count.fetch_add((params[0] == "latest").into(), SeqCst);
+            None
+        });
+        it.node.wait_until("the polls", |_| polls.load(SeqCst) > 10);
+        assert_eq!(it.balance_at("latest")["error"]["code"], -32002);
+        assert!(it.place.output("verify --datadir data").contains("block 4"));
+        it.source.blocks.lock().extend(newer);
+        it.node.wait_for_block(4);
+    }
+}
+
+#[test]
+fn a_source_that_lags_costs_neither_the_head_nor_reads_of_a_root_that_it_has() {
+    let it = Sourced::start();
+    let elsewhere = B256::repeat_byte(1);
+    it.source.add(&[(0xa2, 0xa1, elsewhere), (0xa3, 0xa2, elsewhere)]);
+    it.node.wait_until("A3", |status| status["head"] == 3);
+    it.source.blocks.lock().pop();
+    it.node.wait_until("the lag", |status| status["head"] != 3 || it.node.log().contains("behind"));
+    assert_eq!(it.node.status()["head"], 3);
+    assert_eq!(it.balance_at("latest")["result"], "0x64");
+}
+
+#[test]
+fn a_head_from_the_future_does_not_make_all_lower_ones_seem_to_lag() {
+    let it = Sourced::start();
+    let mut stray = block((0xf9, 0xf8, it.root));
+    stray["timestamp"] = json!(U64::from(u32::MAX));
+    *it.source.blocks.lock() = vec![stray];
+    it.node.wait_until("the stray head", |status| status["number"] == 9);
+    it.reach(0xa2, 0xa1);
+}
+
+#[test]
 fn reads_go_on_while_the_child_of_the_head_is_being_checked() {
     let it = Sourced::start();
     let (waiting, _release) = it.hold("eth_chainId");
@@ -283,6 +330,30 @@ fn a_base_fee_of_null_is_zero_and_leaves_the_other_fields_as_they_are() {
     it.reach_block(a2);
     let fees = it.node.call("eth_feeHistory", json!(["0x1", "latest"]))["result"].take();
     assert_eq!([&fees["oldestBlock"], &fees["gasUsedRatio"]], [&json!("0x2"), &json!([0.5])]);
+}
+
+#[test]
+fn fees_that_no_header_shows_are_the_sources_and_are_never_made_up() {
+    let it = Sourced::start();
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    a2["baseFeePerGas"] = json!("0x8");
+    it.reach_block(a2);
+    let history = |params| json!({ "baseFeePerGas": ["0x8", "0x9"], "asked": params });
+    for (method, params, fees) in [
+        ("eth_gasPrice", json!([]), json!("0xb")),
+        ("eth_maxPriorityFeePerGas", json!([]), json!("0x3")),
+        ("eth_feeHistory", json!(["0x1", "latest"]), history(json!(["0x1", "0x2", []]))),
+        ("eth_feeHistory", json!(["0x9", "0x1", [50]]), history(json!(["0x1", "0x1", [50.0]]))),
+    ] {
+        let suggested = fees.as_str().map(Value::from);
+        it.source.set_fault(move |called, params| {
+            let result = suggested.clone().unwrap_or_else(|| history(params.clone()));
+            (called == method).then(|| json!({ "result": result }))
+        });
+        assert_eq!(it.node.call(method, params.clone())["result"], fees);
+        it.source.reply_to(method, json!({ "error": { "code": -32005 } }));
+        assert_eq!(it.node.call(method, params)["error"]["code"], -32603);
+    }
 }
 
 #[test]

@@ -15,6 +15,11 @@ impl Freshness {
         Duration::from_millis(unix_ms.abs_diff(header.timestamp_ms)) <= self.0
     }
 
+    /// Whether `header` is dated later than any fresh one can be.
+    pub fn is_from_future(self, header: &Header, unix_ms: u64) -> bool {
+        header.timestamp_ms > unix_ms && !self.admits(header, unix_ms)
+    }
+
     /// Whether there is no moment at which both are fresh.
     pub(crate) fn are_far_apart(self, first: &Header, second: &Header) -> bool {
         Duration::from_millis(first.timestamp_ms.abs_diff(second.timestamp_ms)) > self.0 * 2

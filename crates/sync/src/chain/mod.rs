@@ -145,8 +145,7 @@ impl Chain {
 
     /// Whether `header` is dated later than any fresh one can be.
     pub(crate) fn is_from_future(&self, header: &Header) -> bool {
-        header.timestamp_ms > self.known.unix_ms
-            && !self.freshness.admits(header, self.known.unix_ms)
+        self.freshness.is_from_future(header, self.known.unix_ms)
     }
 
     /// Whether validators have given `header` a time that no successor of `base` can have.
@@ -179,21 +178,6 @@ impl Chain {
         self.known.unix_ms = clock.unix_ms();
         self.reader.publish_time(self.known.unix_ms);
         self.count_saved_rivals();
-    }
-
-    /// Checks and takes in the blocks that the store had saved. They wait until a peer has sent a
-    /// header, or the node could take an old one of its own for the head, and begin to answer.
-    pub(crate) fn restore_saved_blocks(&mut self) {
-        if !self.heard_head().is_some_and(TrustedHeader::is_signed) {
-            return;
-        }
-        for SavedBlock { signed, block } in std::mem::take(&mut self.saved_blocks) {
-            if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
-                && header.names_block(&block)
-            {
-                self.insert_block(header, block);
-            }
-        }
     }
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
@@ -240,6 +224,8 @@ impl Chain {
         self.on_heard(&header);
         let is_sound = !header.is_signed() || self.admit(&header);
         if !header.is_signed() {
+            let standing = &mut self.known.standing;
+            standing.source_reached = standing.source_reached.max(header.number);
             self.known.headers.insert_vouched(header);
         } else if is_sound {
             if source == Source::News {

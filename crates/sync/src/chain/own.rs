@@ -1,4 +1,5 @@
-//! The headers that come from the node's own disk: its base, and the block that it last confirmed.
+//! The headers that come from the node's own disk: its base, the block that it last confirmed, and
+//! the blocks that waited for an earlier one.
 //!
 //! They are headers like any other. If the network file vouches for them they are taken in and
 //! announced, since no peer may have them. But they say nothing of where the network is, so they are
@@ -9,6 +10,7 @@ use larkspur_chain::{Header, TrustedHeader, Verdict};
 use larkspur_store::{NextBlock, Submitted};
 
 use super::Chain;
+use crate::jobs::SavedBlock;
 use crate::phase::Resume;
 
 impl Chain {
@@ -59,15 +61,16 @@ impl Chain {
             return;
         }
         self.known.standing.confirmed = header.number;
-        if self.headers().get(header.number) == Some(&header) {
+        // The store may have it with another two thirds of the signatures.
+        if self.headers().get(header.number).is_some_and(|known| known.hash() == header.hash()) {
             self.blocks.insert(header.clone(), block.clone());
         }
         self.confirmed = Some((header, block));
     }
 
-    /// The number of the newest such block, or 0.
-    pub(crate) fn confirmed_number(&self) -> u64 {
-        self.known.standing.confirmed
+    /// Whether `header` is that of the newest such block.
+    pub(crate) fn is_last_confirmed(&self, header: &TrustedHeader) -> bool {
+        self.confirmed.as_ref().is_some_and(|(last, _)| last.hash() == header.hash())
     }
 
     /// Judges the base again, since more is known of the validators.
@@ -98,10 +101,33 @@ impl Chain {
                 && !self.is_impossible(&header)
                 && self.known.validators.signers(&header, self.known.unix_ms).is_ok()
             {
-                self.insert_block(header.clone(), block);
-                self.known.standing.unheard.push(header);
-                self.reader.publish(self.known.clone());
+                self.insert_own(header, block);
             }
+        }
+    }
+
+    /// Checks and takes in the blocks that the store had saved. They wait until a peer has sent a
+    /// header, by when any handover that they need is known.
+    pub(crate) fn restore_saved_blocks(&mut self) {
+        if !self.heard_head().is_some_and(TrustedHeader::is_signed) {
+            return;
+        }
+        for SavedBlock { signed, block } in std::mem::take(&mut self.saved_blocks) {
+            if let Ok(header) = self.known.validators.verify(signed, self.known.unix_ms)
+                && header.names_block(&block)
+            {
+                self.insert_own(header, block);
+            }
+        }
+    }
+
+    fn insert_own(&mut self, header: TrustedHeader, block: Bytes) {
+        let known = self.headers().get(header.number).map(TrustedHeader::hash);
+        let is_heard = known == Some(header.hash()) && !self.known.is_unheard(&header);
+        self.insert_block(header.clone(), block);
+        if !is_heard {
+            self.known.standing.unheard.push(header);
+            self.reader.publish(self.known.clone());
         }
     }
 

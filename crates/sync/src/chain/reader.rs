@@ -71,6 +71,12 @@ impl ChainReader {
         self.snapshot.read().headers.newest().map(TrustedHeader::hash)
     }
 
+    /// The number of the trusted header with this hash, if that is within the window.
+    pub fn number_of(&self, hash: B256) -> Option<u64> {
+        let snapshot = self.snapshot.read();
+        snapshot.headers.window().rfind(|header| header.hash() == hash).map(|header| header.number)
+    }
+
     /// The sets of validators that are known.
     pub fn validators(&self) -> ValidatorHistory {
         self.snapshot.read().validators.clone()

@@ -18,12 +18,19 @@ pub(super) struct Standing {
     pub confirmed: u64,
     /// The headers that it has only from its own disk.
     pub unheard: Vec<TrustedHeader>,
+    /// The highest number that the root source has named since the node started.
+    pub source_reached: u64,
 }
 
 impl Snapshot {
     /// The newest trusted header that somebody else has shown us.
     pub(super) fn heard_head(&self) -> Option<&TrustedHeader> {
-        self.headers.window().rfind(|header| !self.standing.unheard.contains(header))
+        self.headers.window().rfind(|header| !self.is_unheard(header))
+    }
+
+    /// Whether the node has `header` only from its own disk.
+    pub(super) fn is_unheard(&self, header: &TrustedHeader) -> bool {
+        self.standing.unheard.iter().any(|own| own.hash() == header.hash())
     }
 
     /// The least number that the store may be taken to.
@@ -50,12 +57,7 @@ impl Snapshot {
     /// of two headers for one number is only abandoned, since the winner has that number too.
     fn is_contradicted(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
         if self.has_root_source() {
-            // A source that is syncing anew answers with old blocks of the same chain.
-            return self.headers.newest().is_some_and(|head| {
-                let is_current = self.headers.fresh_head(unix_ms).is_some()
-                    || head.timestamp_ms > header.timestamp_ms;
-                head.number < header.number && is_current
-            });
+            return self.has_source_left(header, unix_ms);
         }
         if header.is_from_root_source() {
             return self.headers.newest().is_some();
@@ -65,6 +67,19 @@ impl Snapshot {
             Verdict::Unknown if self.headers.has_epochs_out_of_order_with(header) => true,
             _ => self.is_misnumbered(header, unix_ms),
         }
+    }
+
+    /// Whether the root source's head is below `header`, and on another branch. A source that lags, or
+    /// is syncing anew, answers with earlier blocks of the same branch.
+    fn has_source_left(&self, header: &TrustedHeader, unix_ms: u64) -> bool {
+        let Some(head) = self.headers.newest().filter(|head| head.number < header.number) else {
+            return false;
+        };
+        let has_forked = self.standing.source_reached >= header.number
+            || head.contradicts(header)
+            || self.headers.freshness().is_from_future(header, unix_ms);
+        head.timestamp_ms > header.timestamp_ms
+            || (has_forked && self.headers.fresh_head(unix_ms).is_some())
     }
 
     /// Whether the chain goes on below `header`, at a time that no clocks within the limit explain.

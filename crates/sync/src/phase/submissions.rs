@@ -117,7 +117,7 @@ impl Submission {
     fn is_unsaved(&self, target: &Target<'_>, chain: &Chain) -> bool {
         target.is_complete
             && self.header.number == target.base.number
-            && self.header.number > chain.confirmed_number()
+            && !chain.is_last_confirmed(&self.header)
     }
 
     /// Its outcome, unless it is still to be applied to `target`.

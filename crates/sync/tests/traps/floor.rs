@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::B256;
+use alloy_rlp::Encodable;
 use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_store::Options;
 use larkspur_sync::Rejection;
@@ -143,6 +144,63 @@ fn a_block_that_is_confirmed_only_when_it_is_submitted_again_is_passed_on_after_
     assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
     joiner.crash();
     assert_passes_on_block_1(&mut joiner, &chain);
+}
+
+#[test]
+fn a_block_that_came_from_a_peer_with_other_signatures_is_passed_on_once_it_is_confirmed() {
+    let (mut joiner, mut chain) = left_behind();
+    let keys = [1, 2, 3, 4].map(|byte| SecretKey::from_secret_bytes([byte; 32]).unwrap());
+    chain.network.validators = keys.iter().map(address_of).collect();
+    joiner.config.network = Arc::new(chain.network.clone());
+    let [theirs, ours] = [&keys[..3], &keys[1..]]
+        .map(|keys| chain.network.trust(SignedHeader::sign(*chain.headers[1], keys)).unwrap());
+    joiner.restart(|disk| {
+        let mut store = disk.open_store(options()).unwrap();
+        let prepared = store.prepare(&[Block::decode(&chain.blocks[1]).unwrap()]).unwrap();
+        store.commit(prepared, theirs).unwrap();
+        store
+    });
+    chain.headers[1] = ours;
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    joiner.crash();
+    assert_passes_on_block_1(&mut joiner, &chain);
+}
+
+#[test]
+fn a_winner_that_is_confirmed_after_the_loser_of_its_number_is_passed_on_after_a_restart() {
+    let (mut joiner, mut chain) = left_behind();
+    let loser = chain.sign(Header { timestamp_ms: 1, ..*chain.headers[1] });
+    submit(&mut joiner, &chain, loser).unwrap();
+    joiner.unix_ms = 100_000;
+    date(&mut chain, &[100_000]);
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(submit_real(&mut joiner, &chain, 1), Ok(()));
+    joiner.crash();
+    assert_passes_on_block_1(&mut joiner, &chain);
+}
+
+#[test]
+fn a_saved_block_does_not_count_as_news_of_where_the_network_is() {
+    let (mut joiner, mut chain) = left_behind();
+    date(&mut chain, &[100_000]);
+    joiner.unix_ms = 100_000;
+    joiner.restart(|disk| {
+        let store = disk.open_store(options()).unwrap();
+        let saved: [&dyn Encodable; 2] = [chain.headers[1].signed(), &chain.blocks[1]];
+        let mut list = Vec::new();
+        alloy_rlp::encode_list::<_, dyn Encodable>(&saved, &mut list);
+        let mut bytes = Vec::new();
+        alloy_rlp::Header { list: true, payload_length: list.len() }.encode(&mut bytes);
+        store.reader().save_blocks(&[bytes, list].concat()).unwrap();
+        store
+    });
+    meet_peer_at(&mut joiner, &mut chain, 0);
+    assert_eq!(joiner.store().head().as_ref(), Some(&chain.headers[1]));
+    assert_eq!(joiner.synced_at(), None);
+
+    joiner.gossip(5, &Gossip::Headers(vec![chain.headers[1].signed().clone()]));
+    joiner.turn(&chain, |_| true);
+    assert_eq!(joiner.synced_at().as_ref(), Some(&chain.headers[1]));
 }
 
 #[test]

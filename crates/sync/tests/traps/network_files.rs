@@ -57,6 +57,36 @@ fn a_block_that_a_restart_gave_up_is_never_read_however_far_the_new_chain_has_co
 }
 
 #[test]
+fn the_blocks_of_an_earlier_restart_from_the_same_block_count_for_nothing() {
+    let (mut joiner, mut chain) = left_behind();
+    let rehearsal = restarted_at(&chain, 0);
+    start_under(&mut joiner, &rehearsal);
+    let mut last = chain.headers[0].clone();
+    for number in 1..=2 {
+        let (root, block) = (chain.headers[number].root, &chain.blocks[number]);
+        last = sign(&rehearsal, rehearsal.child(&last, 0, root, block));
+        submit(&mut joiner, &chain, last.clone()).unwrap();
+    }
+
+    joiner.unix_ms = 1_000;
+    let validators = rehearsal.validators.clone();
+    let network = chain.network.clone().restarted(&chain.headers[0], validators, joiner.unix_ms);
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    start_under(&mut joiner, &network);
+    joiner.connect_quietly(5);
+    // Its maker's clock is behind that of the file's.
+    let first = sign(&network, network.child(&chain.headers[0], 500, chain.headers[4].root, &[]));
+    hear(&mut joiner, &chain, &first);
+    chain.window = 4..=4;
+    joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&first));
+
+    joiner.gossip(5, &Gossip::Headers(vec![last.signed().clone()]));
+    joiner.turn(&chain, |_| true);
+    assert_eq!((joiner.engine.head(), joiner.synced_at()), (Some(&first), Some(first.clone())));
+    assert!(!joiner.has_judged(Reputation::Liar));
+}
+
+#[test]
 fn a_root_that_only_another_files_validators_signed_is_neither_read_nor_announced_nor_a_floor() {
     for number in [1, 3] {
         let (mut joiner, mut chain) = left_behind();

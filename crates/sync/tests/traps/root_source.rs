@@ -105,7 +105,10 @@ fn a_root_whose_declaration_was_under_way_when_it_was_abandoned_is_never_read() 
 #[test]
 fn a_node_that_restarts_on_a_longer_abandoned_branch_answers_nothing_until_it_has_left_it() {
     let chain = chain();
-    let (a5, b3) = (block(&chain, 0xa5, 0xa4, 1), block(&chain, 0xb3, 0xb2, 2));
+    let a5 = block(&chain, 0xa5, 0xa4, 1);
+    // Only its date shows that it is no ancestor.
+    let b3 = Header { timestamp_ms: 1, ..*block(&chain, 0xb3, 0xb2, 2) };
+    let b3 = TrustedHeader::vouched(b3, B256::repeat_byte(0xb3));
     let mut joiner = at_a1(&chain);
     reach(&mut joiner, &chain, &a5);
     joiner.crash();
@@ -128,4 +131,18 @@ fn a_source_that_falls_back_to_an_old_block_stops_reads_and_costs_no_state() {
     joiner.run_for(&chain, A_WHILE, |_| true);
     assert_eq!((joiner.store().head(), joiner.synced_at()), (Some(a5.clone()), None));
     reach(&mut joiner, &chain, &a5);
+}
+
+#[test]
+fn a_node_that_restarts_beside_a_source_that_lags_keeps_its_state() {
+    let chain = chain();
+    let (a5, a3) = (block(&chain, 0xa5, 0xa4, 5), block(&chain, 0xa3, 0xa2, 3));
+    let mut joiner = at_a1(&chain);
+    reach(&mut joiner, &chain, &a5);
+    joiner.crash();
+    tell(&mut joiner, &chain, &a3);
+    joiner.run_for(&chain, A_WHILE, |_| true);
+    assert_eq!((joiner.store().head(), joiner.synced_at()), (Some(a5), None));
+    // It has the number of A5's parent, and another hash.
+    reach(&mut joiner, &chain, &block(&chain, 0xb4, 0xa3, 4));
 }

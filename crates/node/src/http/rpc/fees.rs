@@ -1,15 +1,17 @@
 //! The fees that wallets, and forks on their behalf, ask for before they send a transaction.
 //!
-//! Base fees are those of the headers, and so zero on a network of Larkspur's own. A node sees no
-//! transactions, so every tip is zero, and the next base fee is taken to be the newest.
+//! A network of Larkspur's own has no transactions, and all its fees are zero. Under a root source the
+//! headers give neither tips nor the next base fee, so the source is asked. A pinned state has nobody
+//! to ask, and its forks need an answer: its tips are zero, and its base fee stays as it is.
 
 use std::iter;
 
 use alloy_primitives::{U64, U256};
 use larkspur_chain::TrustedHeader;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
+use super::answer::Answer;
 use super::blocks::header_json;
 use super::error::Error;
 use super::params::{BlockId, Params};
@@ -46,25 +48,45 @@ impl Fees {
     }
 }
 
-pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Value, Error> {
-    Ok(json!(Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee()))
+pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
+    let base_fee = Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee();
+    Ok(suggest("eth_gasPrice", source, base_fee))
+}
+
+pub(super) fn tip(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
+    Ok(suggest("eth_maxPriorityFeePerGas", source, U256::ZERO))
+}
+
+/// The root source's answer to `method`, or `fee` if there is no source.
+fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Answer {
+    let Some(root_source) = source.root_source() else { return json!(fee).into() };
+    Answer::PassedOn(Box::new(move || Ok(json!(root_source.call::<U256>(method, json!([]))?))))
 }
 
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
-pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<Value, Error> {
+pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<Answer, Error> {
     let count: U64 = params.plain("the count of blocks must be a number")?;
     let newest = source.open(params.block()?)?.0;
-    let percentiles = params.count("the percentiles", MAX_PERCENTILES)?;
+    let percentiles = params.numbers("the percentiles", MAX_PERCENTILES)?;
 
     let headers = iter::successors(Some(newest), |child| source.parent_of(child));
     let headers = headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS));
     let mut blocks = headers.map(|header| Fees::of(&header)).collect::<Result<Vec<_>, _>>()?;
     blocks.reverse();
+    if let (Some(root_source), Some(newest)) = (source.root_source(), blocks.last())
+        && (newest.base_fee_per_gas.is_some() || !percentiles.is_empty())
+    {
+        let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
+        let ask =
+            move || Ok(root_source.call::<Map<String, Value>>("eth_feeHistory", params)?.into());
+        return Ok(Answer::PassedOn(Box::new(ask)));
+    }
     let base_fees = blocks.iter().chain(blocks.last()).map(Fees::base_fee);
     Ok(json!({
         "oldestBlock": blocks.first().map_or(U64::ZERO, |block| block.number),
         "baseFeePerGas": base_fees.collect::<Vec<_>>(),
         "gasUsedRatio": blocks.iter().map(Fees::gas_used_ratio).collect::<Vec<_>>(),
-        "reward": vec![vec![U64::ZERO; percentiles]; blocks.len()],
-    }))
+        "reward": vec![vec![U64::ZERO; percentiles.len()]; blocks.len()],
+    })
+    .into())
 }

@@ -71,7 +71,7 @@ type Method<Context, T = Value> =
     (&'static str, Waits, fn(&Context, &mut Params) -> Result<T, Error>);
 
 /// The methods that need only a state.
-const STATE_METHODS: [Method<dyn StateSource>; 21] = [
+const STATE_METHODS: [Method<dyn StateSource>; 18] = [
     ("eth_getAccount", Waits::Yes, reads::trie_account),
     ("eth_getAccountInfo", Waits::Yes, reads::account_info),
     ("eth_getBalance", Waits::Yes, reads::balance),
@@ -80,9 +80,6 @@ const STATE_METHODS: [Method<dyn StateSource>; 21] = [
     ("eth_getStorageAt", Waits::Yes, reads::storage),
     ("eth_getTransactionCount", Waits::Yes, reads::nonce),
     ("eth_blockNumber", Waits::No, blocks::number),
-    ("eth_gasPrice", Waits::No, fees::gas_price),
-    ("eth_feeHistory", Waits::Yes, fees::history),
-    ("eth_maxPriorityFeePerGas", Waits::No, |_, _| Ok(json!(U64::ZERO))),
     ("eth_accounts", Waits::No, |_, _| Ok(json!([]))),
     ("eth_chainId", Waits::No, |source, _| Ok(json!(U64::from(source.network())))),
     ("net_version", Waits::No, |source, _| Ok(json!(source.network().to_string()))),
@@ -97,7 +94,10 @@ const STATE_METHODS: [Method<dyn StateSource>; 21] = [
 ];
 
 /// The methods that may be passed on to the root source.
-const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 4] = [
+const CHAIN_METHODS: [Method<dyn StateSource, Answer>; 7] = [
+    ("eth_feeHistory", Waits::Yes, fees::history),
+    ("eth_gasPrice", Waits::No, fees::gas_price),
+    ("eth_maxPriorityFeePerGas", Waits::No, fees::tip),
     ("eth_getBlockByHash", Waits::Yes, blocks::by_hash),
     ("eth_getBlockByNumber", Waits::Yes, blocks::by_number),
     ("eth_getTransactionByHash", Waits::Yes, transactions::by_hash),

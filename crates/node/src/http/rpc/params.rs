@@ -84,13 +84,15 @@ impl<'a> Params<'a> {
         self.take(rule, |json| from_str(json).ok())
     }
 
-    /// The length of a list of at most `most` items; zero, if it is left out.
-    pub(super) fn count(&mut self, name: &str, most: usize) -> Result<usize, Error> {
+    /// A list of at most `most` numbers; none, if it is left out.
+    pub(super) fn numbers(&mut self, name: &str, most: usize) -> Result<Vec<f64>, Error> {
         if self.rest.len() == 0 {
-            return Ok(0);
+            return Ok(Vec::new());
         }
-        let rule = format!("{name} must be a list of at most {most}");
-        self.take(&rule, |json| Some(list(json, most)?.len()))
+        let rule = format!("{name} must be a list of at most {most} numbers");
+        self.take(&rule, |json| {
+            list(json, most)?.iter().map(|it| from_str(it.get()).ok()).collect()
+        })
     }
 
     /// A boolean; false, if it is left out.
