@@ -29,6 +29,11 @@ impl Position {
         Self { file: (word >> 32) as u32, offset: word as u32 }
     }
 
+    /// The place `bytes` further on. Only a snapshot has over 4 GiB, and there `file` counts those.
+    pub(crate) fn after(self, bytes: u64) -> Self {
+        Self::from_word(self.to_word() + bytes)
+    }
+
     /// Where the bytes `range` of a batch lie, if the batch starts here.
     pub(crate) fn locate(self, range: Range<usize>) -> Location {
         let start = Self { offset: self.offset + range.start as u32, ..self };
@@ -184,7 +189,7 @@ impl Records {
                 for (byte, mask) in frame[8..].iter_mut().zip(check.to_le_bytes()) {
                     *byte ^= mask;
                 }
-                start.offset += len;
+                start = start.after(len.into());
                 rest = &mut rest[len as usize..];
             }
         }

@@ -30,10 +30,12 @@ pub(crate) struct Scanner<'a> {
     folder: &'a Folder,
     file: &'a Arc<dyn File>,
     salt: u64,
-    at: Position,
-    end: u32,
+    /// The position of the file's first byte. The other places are offsets from that.
+    origin: Position,
+    at: u64,
+    end: u64,
     window: Vec<u8>,
-    window_start: u32,
+    window_start: u64,
 }
 
 impl<'a> Scanner<'a> {
@@ -43,49 +45,56 @@ impl<'a> Scanner<'a> {
         file: &'a Arc<dyn File>,
         salt: u64,
         start: Position,
-        end: u32,
+        end: impl Into<u64>,
     ) -> Self {
-        Self { folder, file, salt, at: start, end, window: Vec::new(), window_start: start.offset }
+        let origin = Position { offset: 0, ..start };
+        let at = start.offset.into();
+        let end = end.into();
+        Self { folder, file, salt, origin, at, end, window: Vec::new(), window_start: at }
     }
 
     pub(crate) fn next(&mut self) -> Result<Option<Found<'_>>> {
-        let start = self.at;
-        let salt = self.salt;
-        if start.offset >= self.end {
+        let offset = self.at;
+        let start = self.here();
+        if offset >= self.end {
             return Ok(None);
         }
         let Some(len) = self.length_here()? else {
-            while self.at.offset < self.end && self.length_here()?.is_none() {
-                self.at.offset += 1;
+            while self.at < self.end && self.length_here()?.is_none() {
+                self.at += 1;
             }
-            return Ok(Some(Found::Garbage(start.offset..self.at.offset)));
+            return Ok(Some(Found::Garbage(start.offset..self.here().offset)));
         };
         self.load(len as usize)?;
-        self.at.offset += len;
-        let bytes = &self.window[(start.offset - self.window_start) as usize..][..len as usize];
-        Ok(Some(match record::open(salt, start, bytes) {
+        self.at += u64::from(len);
+        let bytes = &self.window[(offset - self.window_start) as usize..][..len as usize];
+        Ok(Some(match record::open(self.salt, start, bytes) {
             Some((kind, body)) => Found::Record(start.locate(0..len as usize), kind, body),
-            None => Found::Garbage(start.offset..self.at.offset),
+            None => Found::Garbage(start.offset..self.here().offset),
         }))
+    }
+
+    fn here(&self) -> Position {
+        self.origin.after(self.at)
     }
 
     /// The length of the record that starts here, if one does and it ends within the file.
     fn length_here(&mut self) -> Result<Option<u32>> {
         self.load(FRAME_BYTES)?;
-        let bytes = &self.window[(self.at.offset - self.window_start) as usize..];
-        let len = record::framed_length(self.salt, self.at, bytes);
-        Ok(len.filter(|len| *len <= self.end - self.at.offset))
+        let bytes = &self.window[(self.at - self.window_start) as usize..];
+        let len = record::framed_length(self.salt, self.here(), bytes);
+        Ok(len.filter(|len| u64::from(*len) <= self.end - self.at))
     }
 
     /// Makes the window hold the next `len` bytes, or as many as there are.
     fn load(&mut self, len: usize) -> Result<()> {
-        let left = (self.end - self.at.offset) as usize;
-        if (self.at.offset - self.window_start) as usize + len.min(left) <= self.window.len() {
+        let left = (self.end - self.at) as usize;
+        if (self.at - self.window_start) as usize + len.min(left) <= self.window.len() {
             return Ok(());
         }
-        self.window_start = self.at.offset;
+        self.window_start = self.at;
         self.window.resize(len.max(WINDOW_BYTES).min(left), 0);
-        self.folder.read_or_zeros(self.file, &mut self.window, self.window_start.into())
+        self.folder.read_or_zeros(self.file, &mut self.window, self.window_start)
     }
 }
 

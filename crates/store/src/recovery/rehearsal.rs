@@ -12,7 +12,7 @@ use crate::files::{File, Found, HEADER_BYTES, Header, Log, Name, Position, Recor
 use crate::maintenance::Snapshot;
 
 /// What is read between two calls of `go_on`.
-const ROUND_BYTES: u32 = 1 << 20;
+const ROUND_BYTES: u64 = 1 << 20;
 
 /// Returns the names of the files in which it has found damage. It stops when `go_on` returns false.
 pub(crate) fn rehearse_opening(log: &Log, go_on: &dyn Fn() -> bool) -> Result<Vec<String>> {
@@ -53,9 +53,9 @@ fn check_snapshot(
     go_on: &dyn Fn() -> bool,
 ) -> Result<Option<Position>> {
     let Some(position) = position_in_header(log, file)? else { return Ok(None) };
-    let size = u32::try_from(file.size()?).unwrap_or(u32::MAX);
+    let size = file.size()?;
     let start = Position { file: 0, offset: HEADER_BYTES };
-    let is_sound = size > HEADER_BYTES && has_whole_writes(log, file, start, size, go_on)?;
+    let is_sound = size > HEADER_BYTES.into() && has_whole_writes(log, file, start, size, go_on)?;
     Ok(is_sound.then_some(position))
 }
 
@@ -73,7 +73,7 @@ fn is_sound(log: &Log, number: u32, end: Position, go_on: &dyn Fn() -> bool) -> 
     }
     Ok(position_in_header(log, &file)?.is_some()
         && u64::from(last) <= file.size()?
-        && has_whole_writes(log, &file, first, last, go_on)?)
+        && has_whole_writes(log, &file, first, last.into(), go_on)?)
 }
 
 fn position_in_header(log: &Log, file: &Arc<dyn File>) -> Result<Option<Position>> {
@@ -86,17 +86,17 @@ fn has_whole_writes(
     log: &Log,
     file: &Arc<dyn File>,
     start: Position,
-    end: u32,
+    end: u64,
     go_on: &dyn Fn() -> bool,
 ) -> Result<bool> {
     let mut scanner = Scanner::new(log.folder(), file, log.header(start).salt, start, end);
-    let mut round_start = start.offset;
+    let mut round_start = start.to_word();
     let mut is_whole = true;
     while let Some(found) = scanner.next()? {
         let Found::Record(location, kind, _) = found else { return Ok(false) };
         is_whole = kind == RecordKind::Commit;
-        if location.start.offset - round_start >= ROUND_BYTES {
-            round_start = location.start.offset;
+        if location.start.to_word() - round_start >= ROUND_BYTES {
+            round_start = location.start.to_word();
             if !go_on() {
                 return Ok(false);
             }
