@@ -2,6 +2,8 @@
 //!
 //! A block has exactly one encoding, and one that decodes is in order and well formed.
 
+use std::borrow::Cow;
+
 use alloy_primitives::{B256, Bytes, U256};
 use alloy_rlp::{Decodable, Encodable, Header};
 use larkspur_trie::{EMPTY_CODE, Kind, Leaves, Malformed};
@@ -15,6 +17,8 @@ pub const MAX_BLOCK_BYTES: usize = 8 << 20;
 /// More codes than the accounts of the largest block could refer to. Without this limit, a block of
 /// tiny codes would take fifty times its size in memory.
 const MAX_CODES: usize = 1 << 17;
+
+const CHECKED: &str = "each change has been decoded once";
 
 /// What turns the state at one root into the state at the next.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -61,22 +65,103 @@ impl Block {
     }
 
     /// Decodes a block, and checks its size, order and form.
-    pub fn decode(mut input: &[u8]) -> Result<Self, Malformed> {
-        require(input.len() <= MAX_BLOCK_BYTES)?;
+    pub fn decode(input: &[u8]) -> Result<Self, Malformed> {
+        let block = EncodedBlock::new(Bytes::copy_from_slice(input))?;
+        let accounts = (0..block.account_count()).map(|at| block.account(at).into_owned());
+        Ok(Self { accounts: accounts.collect(), codes: block.codes })
+    }
+}
+
+/// A block in either form, for whoever applies it.
+pub trait BlockChanges {
+    /// How many accounts it changes.
+    fn account_count(&self) -> usize;
+
+    /// The key of the account at this index. The keys ascend.
+    fn key(&self, at: usize) -> &B256;
+
+    /// What happens to that account.
+    fn account(&self, at: usize) -> Cow<'_, AccountChange>;
+
+    /// See [`Block::codes`].
+    fn codes(&self) -> &[Bytes];
+}
+
+impl BlockChanges for Block {
+    fn account_count(&self) -> usize {
+        self.accounts.len()
+    }
+
+    fn key(&self, at: usize) -> &B256 {
+        &self.accounts[at].key
+    }
+
+    fn account(&self, at: usize) -> Cow<'_, AccountChange> {
+        Cow::Borrowed(&self.accounts[at])
+    }
+
+    fn codes(&self) -> &[Bytes] {
+        &self.codes
+    }
+}
+
+/// A well-formed block whose changes are decoded one at a time. All at once they can take six times its size.
+#[derive(Debug)]
+pub struct EncodedBlock {
+    bytes: Bytes,
+    /// Where each account's change starts.
+    starts: Vec<u32>,
+    codes: Vec<Bytes>,
+}
+
+impl EncodedBlock {
+    /// Checks a block's size, order and form.
+    pub fn new(bytes: Bytes) -> Result<Self, Malformed> {
+        require(bytes.len() <= MAX_BLOCK_BYTES)?;
+        let mut input = &bytes[..];
         let mut fields = Header::decode_bytes(&mut input, true)?;
+        require(input.is_empty())?;
         let mut changes = Header::decode_bytes(&mut fields, true)?;
-        let mut accounts = Vec::new();
+        let mut starts = Vec::new();
+        let mut last = None;
         while !changes.is_empty() {
-            accounts.push(AccountChange::decode(&mut changes)?);
+            starts.push((bytes.len() - fields.len() - changes.len()) as u32);
+            let key = Some(AccountChange::decode(&mut changes)?.key);
+            require(last < key)?;
+            last = key;
         }
-        let (mut list, mut codes) = (Header::decode_bytes(&mut fields, true)?, Vec::new());
+        let mut list = Header::decode_bytes(&mut fields, true)?;
+        let mut codes = Vec::new();
         while !list.is_empty() {
             require(codes.len() < MAX_CODES)?;
-            codes.push(Bytes::decode(&mut list)?);
+            codes.push(bytes.slice_ref(Header::decode_bytes(&mut list, false)?));
         }
-        require(input.is_empty() && fields.is_empty())?;
-        require(accounts.is_sorted_by(|a, b| a.key < b.key))?;
-        Ok(Self { accounts, codes })
+        require(fields.is_empty())?;
+        Ok(Self { bytes, starts, codes })
+    }
+
+    fn change_at(&self, at: usize) -> &[u8] {
+        &self.bytes[self.starts[at] as usize..]
+    }
+}
+
+impl BlockChanges for EncodedBlock {
+    fn account_count(&self) -> usize {
+        self.starts.len()
+    }
+
+    fn key(&self, at: usize) -> &B256 {
+        let fields = Header::decode_bytes(&mut self.change_at(at), true).expect(CHECKED);
+        // One byte gives the key's length.
+        fields[1..=size_of::<B256>()].try_into().expect(CHECKED)
+    }
+
+    fn account(&self, at: usize) -> Cow<'_, AccountChange> {
+        Cow::Owned(AccountChange::decode(&mut self.change_at(at)).expect(CHECKED))
+    }
+
+    fn codes(&self) -> &[Bytes] {
+        &self.codes
     }
 }
 

@@ -11,7 +11,7 @@ pub mod rlp;
 mod trust;
 mod validators;
 
-pub use block::{AccountChange, AccountState, Block, MAX_BLOCK_BYTES};
+pub use block::{AccountChange, AccountState, Block, BlockChanges, EncodedBlock, MAX_BLOCK_BYTES};
 pub use header::{Header, Signature, SignedHeader, address_of, validators_hash};
 pub use network::{Epoch, EthChain, Genesis, MAX_VALIDATORS, Network, NetworkError};
 pub use secp256k1::SecretKey;

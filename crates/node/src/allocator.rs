@@ -16,6 +16,19 @@ pub(crate) fn keep_memory_between_roots() {
     mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
 }
 
+/// Runs `work` while the allocator keeps no free memory. Over a large block, what it kept in sizes and
+/// threads that no longer need it would come to as much as the block's own lists.
+pub(crate) fn without_spare_memory(work: impl FnOnce()) {
+    let delay = mimalloc::option_get(mi_option_purge_delay);
+    mimalloc::option_set(mi_option_purge_delay, 0);
+    mimalloc::collect(true);
+    work();
+    // The node may have become ready meanwhile.
+    if mimalloc::option_get(mi_option_purge_delay) == 0 {
+        mimalloc::option_set(mi_option_purge_delay, delay);
+    }
+}
+
 /// Call it when a thread is about to sit idle. mimalloc keeps a page of up to half a megabyte for each
 /// size of block that a thread has used. With the two dozen threads of a node that follows and answers
 /// reads, that comes to 30 MB.

@@ -29,6 +29,7 @@ pub struct Options {
     pub heal_bytes: usize,
     /// The memory that one write may take, for its pages and for undoing it. A change of a few
     /// dozen bytes can have a whole page written again, so the size of a block is no bound on that.
+    /// The lists of its plan may take as much again.
     pub write_bytes: usize,
 }
 
@@ -62,6 +63,12 @@ impl Options {
     /// The room that is kept for the next write, which may be far larger than any before: 64 MiB.
     pub(crate) fn usual_write_bytes(&self) -> u64 {
         self.slack_bytes / 2
+    }
+
+    /// How many accounts, slots and codes of blocks are planned at a time. The lists for each take up
+    /// to 1.5 KiB, and may take as much in all as the pages. The least is room for an account and its code, with some slots.
+    pub(crate) fn portion_items(&self) -> usize {
+        (self.write_bytes / 1536).max(16)
     }
 
     /// The size below which the pages of a branch become one again. It is half of the size at which they

@@ -13,8 +13,7 @@ fn peak_bytes() -> usize {
 }
 
 #[test]
-#[should_panic(expected = "the block has taken more memory than a write may")]
-fn known_issue_a_block_of_many_changes_takes_no_more_memory_than_a_write_may() {
+fn a_block_of_many_changes_takes_no_more_memory_than_a_write_may() {
     let dir = tempfile::tempdir().unwrap();
     let write_bytes = 1 << 20;
     let mut store = Store::open(dir.path(), Options { write_bytes, ..Options::default() }).unwrap();

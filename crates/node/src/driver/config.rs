@@ -27,9 +27,9 @@ const BLOCKS_DIVISOR: u64 = 10;
 /// little, so this mostly reuses the backlog's room.
 const HISTORY_DIVISOR: u64 = 3;
 
-/// The same for one write of blocks. At the default setting, only a block that was made to change far
-/// more than its size needs several.
-const WRITE_DIVISOR: u64 = 3;
+/// The same for the pages of one write, and again for the lists of its plan. That is what the history,
+/// the recent blocks and a submitted one leave of the least memory allowed.
+const WRITE_DIVISOR: u64 = 10;
 
 /// One write lies in one file of the log, which has less than 4 GiB.
 const MAX_WRITE_BYTES: u64 = 1 << 30;

@@ -65,8 +65,7 @@ pub(crate) fn advance(store: &mut Store) -> (TrustedHeader, Block) {
 
 /// The same, for a block that was made at `timestamp_ms`.
 pub(crate) fn advance_at(store: &mut Store, timestamp_ms: u64) -> (TrustedHeader, Block) {
-    let parent = store.head().unwrap();
-    let number = parent.number + 1;
+    let number = store.head().unwrap().number + 1;
     let state = AccountState { nonce: 3, balance: U256::from(100 + number), code_hash: EMPTY_CODE };
     let change = AccountChange {
         key: keccak256(USER),
@@ -75,10 +74,16 @@ pub(crate) fn advance_at(store: &mut Store, timestamp_ms: u64) -> (TrustedHeader
         slots: Leaves::default(),
     };
     let block = Block { accounts: vec![change], codes: Vec::new() };
-    let prepared = store.prepare(std::slice::from_ref(&block)).unwrap();
+    (apply(store, &block, timestamp_ms), block)
+}
+
+/// Applies `block` to `store`, and returns its header.
+pub(crate) fn apply(store: &mut Store, block: &Block, timestamp_ms: u64) -> TrustedHeader {
+    let parent = store.head().unwrap();
+    let prepared = store.prepare(std::slice::from_ref(block)).unwrap();
     let header = sign(parent.child(timestamp_ms, prepared.root(), &block.encode()));
     store.commit(prepared, header.clone()).unwrap();
-    (header, block)
+    header
 }
 
 /// The timestamp of all headers by default, so that every store made here is of the same chain.

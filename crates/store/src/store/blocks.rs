@@ -4,12 +4,13 @@
 //! None of this moves the base. A block *on trial* is all or nothing: unless it gives its root, the
 //! next opening takes back all that it wrote, whatever has failed meanwhile.
 
-use larkspur_chain::{Block, TrustedHeader};
+use larkspur_chain::{BlockChanges, TrustedHeader};
 
+use super::pieces::Progress;
 use super::{Store, Written};
 use crate::Result;
 use crate::meta::{Meta, NextBlock};
-use crate::write::{Batch, Changes, Durability, StorageRoots};
+use crate::write::{Changes, Durability, Portions, StorageRoots};
 
 impl Store {
     /// Applies blocks to whatever parts of the state are here, so that they need not be healed. This
@@ -18,10 +19,14 @@ impl Store {
     ///
     /// Nothing is checked against a root, and nothing needs to be: every hash is still computed
     /// from the stored leaves, so whatever this leaves wrong, healing finds.
-    pub fn roll_forward(&mut self, blocks: &[Block], next_block: NextBlock) -> Result<Written> {
-        let batch = Batch::of_blocks(blocks, self.gaps(), Some(self.writer.debts()));
-        let set = batch.write_set(StorageRoots::ComputedUnlessOwed);
-        self.write_in_pieces(&set, |meta| meta.next_block = Some(next_block))
+    pub fn roll_forward(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        next_block: NextBlock,
+    ) -> Result<Written> {
+        self.write_blocks(blocks, StorageRoots::ComputedUnlessOwed, |meta| {
+            meta.next_block = Some(next_block)
+        })
     }
 
     /// Durably applies the blocks from [`Self::tip`] up to `header` to a store that a heal left
@@ -29,26 +34,56 @@ impl Store {
     ///
     /// A heal changes only leaves that later blocks change too, and blocks overwrite them. So the
     /// store is complete at `header` once that is no older than any root that was healed to.
-    pub fn replay(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
-        let batch = Batch::of_blocks(blocks, self.gaps(), None);
-        self.write_in_pieces(&batch.write_set(StorageRoots::Computed), |meta| {
+    pub fn replay(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        header: TrustedHeader,
+    ) -> Result<Written> {
+        self.write_blocks(blocks, StorageRoots::Computed, |meta| {
             meta.replayed = Some(header.clone());
             meta.next_block = None;
         })
     }
 
+    /// Writes blocks a portion at a time, and has `finish` change the state after the last.
+    fn write_blocks(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        roots: StorageRoots,
+        finish: impl Fn(&mut Meta),
+    ) -> Result<Written> {
+        let mut portions = Portions::new(blocks, self.writer.options());
+        let mut progress = Progress::new(self);
+        let mut debts = Vec::new();
+        loop {
+            let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
+            let batch = portions.take(self.gaps(), owed);
+            let set = batch.write_set(roots);
+            if portions.is_done() {
+                let mut written = self.write_in_pieces(&set, &mut progress, finish)?;
+                debts.append(&mut written.debts);
+                return Ok(Written { debts, ..written });
+            }
+            progress.is_large = true;
+            debts.append(&mut self.write_in_pieces(&set, &mut progress, |_| {})?.debts);
+        }
+    }
+
     /// Whether the disk has room to [try](Self::try_blocks) these blocks, after cleaning if need be.
     /// That changes nothing of the state.
-    pub fn make_room_to_try(&mut self, blocks: &[Block]) -> Result<bool> {
-        let batch = Batch::of_blocks(blocks, self.gaps(), None);
-        self.make_room_for(&batch.write_set(StorageRoots::Computed))
+    pub fn make_room_to_try(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
+        self.make_room_for(blocks)
     }
 
     /// Replays blocks on trial, over a store that [has its base](Self::has_base), and declares `header`.
     ///
     /// Fails with [`Error::Incomplete`](crate::Error::Incomplete) if they do not give all of that root. After any error the
     /// store must be opened again, and is then complete at its base.
-    pub fn try_blocks(&mut self, blocks: &[Block], header: TrustedHeader) -> Result<Written> {
+    pub fn try_blocks(
+        &mut self,
+        blocks: &[impl BlockChanges],
+        header: TrustedHeader,
+    ) -> Result<Written> {
         self.take_back()?;
         let written = self.replay(blocks, header.clone())?;
         self.declare(header)?;

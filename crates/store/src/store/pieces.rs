@@ -4,10 +4,12 @@
 //! cannot hold both, they take the place of the base, and the store cleans between them. Pieces on trial
 //! never do that.
 
+use larkspur_chain::BlockChanges;
+
 use super::{Store, Written};
 use crate::meta::Meta;
 use crate::pages::Edit;
-use crate::write::{Changes, Durability, StorageRoots, WriteSet, plan_piece};
+use crate::write::{Changes, Durability, Portions, StorageRoots, WriteSet, plan_piece};
 use crate::{Error, Result};
 
 /// A write that is too large is cut into this many, and those again if need be. Each
@@ -49,27 +51,39 @@ impl Piece {
     }
 }
 
+/// What is known across all the pieces of one write, or of all portions of some blocks.
+pub(super) struct Progress {
+    /// Whether they stand for one checked write, or are too large for one.
+    pub is_large: bool,
+    /// The size of the pieces so far whose old pages cannot be cleaned yet.
+    provisional_bytes: u64,
+}
+
+impl Progress {
+    pub(super) fn new(store: &Store) -> Self {
+        Self { is_large: store.head().is_some(), provisional_bytes: 0 }
+    }
+}
+
 impl Store {
     /// Writes `set`, in pieces if need be, and has `finish` change the state after the last. Blocks are
     /// durable at once, and can be applied again after a crash. Each proven span is true by itself.
     pub(super) fn write_in_pieces(
         &mut self,
         set: &WriteSet<'_>,
+        progress: &mut Progress,
         finish: impl Fn(&mut Meta),
     ) -> Result<Written> {
         let is_proven = set.roots == StorageRoots::Named;
-        let was_complete = self.head().is_some();
         let mut piece = Piece::whole(set);
         let mut debts = Vec::new();
-        // The size of the pieces so far whose old pages cannot be cleaned yet.
-        let mut provisional_bytes = 0;
         loop {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
-            if !self.fits(bytes, provisional_bytes) && !self.must_reopen() {
+            if !self.fits(bytes, progress.provisional_bytes) && !self.must_reopen() {
                 if self.writer.meta().provisional {
                     self.give_up_base()?;
-                    provisional_bytes = 0;
+                    progress.provisional_bytes = 0;
                     continue;
                 }
                 // Cleaning moves pages, and the plan is then void.
@@ -85,14 +99,14 @@ impl Store {
             let mut written = if is_proven {
                 self.write_proven(changes, meta)?
             } else {
-                self.write_of_blocks(changes, meta, was_complete || !piece.is_whole())?
+                self.write_of_blocks(changes, meta, progress.is_large || !piece.is_whole())?
             };
             debts.append(&mut written.debts);
+            if self.writer.meta().provisional {
+                progress.provisional_bytes += bytes;
+            }
             if piece.is_last() {
                 return Ok(Written { debts, ..written });
-            }
-            if self.writer.meta().provisional {
-                provisional_bytes += bytes;
             }
             piece.start = piece.end();
         }
@@ -141,25 +155,47 @@ impl Store {
         self.write_unchecked(Changes::default(), meta, Durability::Now, false).map(drop)
     }
 
-    /// Whether all of `set` fits on the disk beside what it replaces. It cleans if that helps.
-    pub(super) fn make_room_for(&mut self, set: &WriteSet<'_>) -> Result<bool> {
-        // Only a block that may not fit is worth planning twice. It writes a page for each edit at
-        // most, and little more than the whole state.
+    /// Whether all of `blocks` fit on the disk beside what they replace. It cleans if that helps.
+    pub(super) fn make_room_for(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
+        // Only a block that may not fit is worth planning twice.
+        if self.fits(self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?, 0) {
+            return Ok(true);
+        }
+        let bytes = self.sum_portions(blocks, |set| self.planned_bytes(set))?;
+        if !self.fits(bytes, 0) {
+            self.maintenance.make_room(&mut self.writer, bytes)?;
+        }
+        Ok(self.fits(bytes, 0))
+    }
+
+    fn sum_portions(
+        &self,
+        blocks: &[impl BlockChanges],
+        bytes_of: impl Fn(&WriteSet<'_>) -> Result<u64>,
+    ) -> Result<u64> {
+        let mut portions = Portions::new(blocks, self.writer.options());
+        let mut bytes = 0;
+        while !portions.is_done() {
+            bytes += bytes_of(&portions.take(self.gaps(), None).write_set(StorageRoots::Computed))?;
+        }
+        Ok(bytes)
+    }
+
+    /// A set writes a page for each edit at most, and little more than the whole state.
+    fn most_bytes(&self, set: &WriteSet<'_>) -> u64 {
         let pages_bytes = set.edits.len() * 2 * self.writer.options().page_limit(usize::MAX);
         let new_bytes: usize = set.edits.iter().map(Edit::bytes).sum();
         let state_bytes = 2 * (self.writer.space().live_bytes() + new_bytes as u64);
-        if self.fits(state_bytes.min(pages_bytes as u64), 0) {
-            return Ok(true);
-        }
+        state_bytes.min(pages_bytes as u64)
+    }
+
+    fn planned_bytes(&self, set: &WriteSet<'_>) -> Result<u64> {
         let mut piece = Piece::whole(set);
         let mut bytes = 0;
         while piece.start < piece.all {
             bytes += self.plan_next(set, &mut piece)?.0.records.len() as u64;
             piece.start = piece.end();
         }
-        if !self.fits(bytes, 0) {
-            self.maintenance.make_room(&mut self.writer, bytes)?;
-        }
-        Ok(self.fits(bytes, 0))
+        Ok(bytes)
     }
 }

@@ -1,6 +1,7 @@
 //! The one path by which ranges, healed leaves, blocks and imports reach the disk.
 //!
 //! 1. `set`: each of them becomes a [`WriteSet`], which says what some spans of some trees hold.
+//!    Large blocks become several (`portions`).
 //! 2. `plan`: the pages under those spans are read and edited (`draft`), each account's storage and
 //!    debt follow from that (`accounts`), and the branches above are rehashed (`top`). Where the store
 //!    has nothing yet, there is a shorter way (`fresh`). This changes nothing, and yields [`Changes`].
@@ -16,6 +17,7 @@ mod locate;
 mod loss;
 mod plan;
 mod planner;
+mod portions;
 mod set;
 mod space;
 mod top;
@@ -25,6 +27,7 @@ pub(crate) use self::changes::{Changes, Content, PageChange};
 pub(crate) use self::draft::{Draft, write_drafts};
 pub(crate) use self::loss::plan_loss;
 pub(crate) use self::plan::{plan, plan_piece};
+pub(crate) use self::portions::Portions;
 pub(crate) use self::set::{Batch, StorageRoots, WriteSet};
 pub(crate) use self::space::{FileUse, Space};
 pub(crate) use self::writer::{Durability, Writer};

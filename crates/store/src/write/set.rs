@@ -3,11 +3,9 @@
 use std::ops::Range;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{AccountChange, AccountState, Block};
+use larkspur_chain::AccountState;
 use larkspur_trie::{Account, EMPTY_ROOT, Leaves, Proven, ProvenRange, Span, Tree, precedes};
 
-use crate::Gaps;
-use crate::debts::Debts;
 use crate::pages::Edit;
 
 /// Where the storage roots of a write set's accounts come from.
@@ -97,54 +95,10 @@ pub(crate) struct Batch {
     slots: Leaves,
     account_spans: Spans,
     slot_spans: Spans,
-    codes: Proven,
+    codes: Vec<(B256, Bytes)>,
 }
 
 impl Batch {
-    /// What consecutive blocks do, as one step. Changes are left out where they fall into `gaps`,
-    /// or into the gaps of the storage that `debts` owe.
-    pub(crate) fn of_blocks(blocks: &[Block], gaps: &Gaps, debts: Option<&Debts>) -> Self {
-        let all = blocks.iter().flat_map(|block| &block.accounts);
-        let mut changes = Vec::from_iter(all.filter(|change| !gaps.contains(&change.key)));
-        changes.sort_by_key(|it| it.key);
-        let mut batch = Self::default();
-        for changes in changes.chunk_by(|a, b| a.key == b.key) {
-            let debt = debts.and_then(|debts| debts.get(&changes[0].key));
-            batch.add_account(changes, debt.map(|debt| &debt.gaps));
-        }
-        batch.set_codes(blocks.iter().flat_map(|block| block.codes.iter().cloned()).collect());
-        batch
-    }
-
-    /// Adds what `changes`, oldest first, do to one account.
-    fn add_account(&mut self, changes: &[&AccountChange], gaps: Option<&Gaps>) {
-        let AccountChange { key, state, .. } = *changes[changes.len() - 1];
-        self.open_span(Tree::Accounts, Span::only(key));
-        let Some(state) = state else { return };
-        self.push_account(key, state);
-
-        let wipe = changes.iter().rposition(|change| change.wipe || change.state.is_none());
-        let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
-        let mut slots = Vec::from_iter(newest_first.flat_map(|change| change.slots.iter()));
-        slots.sort_by_key(|(key, _)| *key);
-        slots.dedup_by_key(|(key, _)| *key);
-        let tree = Tree::Storage(key);
-        if wipe.is_some() {
-            self.open_span(tree, Span::ALL);
-        }
-        for (key, value) in slots {
-            if wipe.is_none() {
-                if gaps.is_some_and(|gaps| gaps.contains(key)) {
-                    continue;
-                }
-                self.open_span(tree, Span::only(*key));
-            }
-            if !value.is_empty() {
-                self.push(tree, *key, value);
-            }
-        }
-    }
-
     fn lists(&mut self, tree: Tree) -> (&mut Leaves, &mut Spans) {
         match tree {
             Tree::Accounts => (&mut self.accounts, &mut self.account_spans),
@@ -153,7 +107,7 @@ impl Batch {
     }
 
     /// Starts a span, which holds no leaves but those pushed next.
-    fn open_span(&mut self, tree: Tree, span: Span) {
+    pub(super) fn open_span(&mut self, tree: Tree, span: Span) {
         let (leaves, spans) = self.lists(tree);
         spans.push((tree, span, leaves.len()..leaves.len()));
     }
@@ -179,7 +133,11 @@ impl Batch {
     }
 
     pub(crate) fn set_codes(&mut self, codes: Vec<Bytes>) {
-        self.codes = Proven::from_codes(codes);
+        self.codes = Proven::from_codes(codes).codes().to_vec();
+    }
+
+    pub(super) fn push_code(&mut self, code: &(B256, Bytes)) {
+        self.codes.push(code.clone());
     }
 
     pub(crate) fn write_set(&self, roots: StorageRoots) -> WriteSet<'_> {
@@ -193,6 +151,6 @@ impl Batch {
             inline: None,
         };
         let edits = self.account_spans.iter().chain(&self.slot_spans).map(edit).collect();
-        WriteSet { edits, codes: self.codes.codes().iter().collect(), roots }
+        WriteSet { edits, codes: self.codes.iter().collect(), roots }
     }
 }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use alloy_primitives::{B256, U256};
-use larkspur_chain::Header;
+use larkspur_chain::{Block, Header};
 use larkspur_simfs::SimFs;
 use larkspur_store::{Error, NextBlock, Options, Store};
 use larkspur_trie::{EMPTY_CODE, Proven, Span, Tree};
@@ -117,12 +117,12 @@ fn the_next_block_of_a_download_outlasts_a_power_cut_until_the_store_has_a_new_b
         let disk = SimFs::default();
         let durable = || without_unsynced(&disk).open_store(options()).unwrap().next_block();
         let mut store = disk.open_store(options()).unwrap();
-        store.roll_forward(&[], next_block).unwrap();
+        store.roll_forward(&[Block::default()], next_block).unwrap();
         assert_eq!(durable(), Some(next_block));
 
         let header = next_header(&store, store.root());
         if is_replayed {
-            store.replay(&[], header).unwrap();
+            store.replay(&[Block::default()], header).unwrap();
         } else {
             store.declare(header).unwrap();
         }

@@ -29,7 +29,7 @@ fn assert_is_at(store: &Store, world: &World) {
 /// Writes a provisional block, as a heal would, then fails a trial, and then opens the store again.
 fn fail_a_trial(disk: &SimFs, blocks: &[Block], after: &World) -> Result<Store> {
     let mut store = disk.open_store(small_writes())?;
-    store.replay(&[], wrong_header(after))?;
+    store.replay(&[Block::default()], wrong_header(after))?;
     match store.try_blocks(blocks, wrong_header(after)) {
         Err(Error::Incomplete(_)) => assert!(store.must_reopen()),
         tried => drop(tried?),

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use alloy_primitives::Bytes;
-use larkspur_chain::{Block, TrustedHeader};
+use larkspur_chain::{EncodedBlock, TrustedHeader};
 use larkspur_store::{Error, NextBlock, Reader, Result, Store, Submitted};
 use larkspur_trie::{HealedSpan, Proven};
 
@@ -98,6 +98,17 @@ impl Write {
         matches!(self.0, Change::Submitted(..))
     }
 
+    /// The size of the blocks that it applies.
+    pub fn block_bytes(&self) -> usize {
+        match &self.0 {
+            Change::Blocks(blocks, _)
+            | Change::RollForward(blocks, _)
+            | Change::Replay(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
+            Change::Submitted(block, _) => block.len(),
+            Change::Proven(_) | Change::Healed(_) | Change::Declare(_) => 0,
+        }
+    }
+
     /// Makes the change. After an error the store must be opened again.
     pub fn run(self, store: &mut Store) -> Result<WriteResult> {
         let outcome = match self.0 {
@@ -119,8 +130,8 @@ impl Write {
 }
 
 /// A signed block that does not decode is left out, which then shows in the root.
-fn decode(blocks: &[Bytes]) -> Vec<Block> {
-    blocks.iter().filter_map(|block| Block::decode(block).ok()).collect()
+fn decode(blocks: &[Bytes]) -> Vec<EncodedBlock> {
+    blocks.iter().filter_map(|block| EncodedBlock::new(block.clone()).ok()).collect()
 }
 
 fn base(store: &Store) -> TrustedHeader {
@@ -137,7 +148,7 @@ enum Commit {
 }
 
 /// Applies blocks in one write, to a complete store.
-fn commit(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result<Commit> {
+fn commit(blocks: &[EncodedBlock], header: &TrustedHeader, store: &mut Store) -> Result<Commit> {
     let prepared = store.prepare(blocks);
     let is_checked = prepared.is_ok();
     match prepared.and_then(|prepared| store.commit(prepared, header.clone())) {
@@ -154,7 +165,7 @@ fn commit(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result
 /// Applies peers' blocks to a complete store. Their pieces are not on trial: the network has gone on
 /// with them, so if they fill the disk they must be able to take the place of the base. That is not
 /// begun for a root that may be wrong. A heal gets there too, and only if the root is real.
-fn apply(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+fn apply(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     match commit(blocks, &header, store)? {
         Commit::Done(outcome) => return Ok(outcome),
         Commit::TooLarge { is_checked: false } if !store.make_room_to_try(blocks)? => {
@@ -170,7 +181,7 @@ fn apply(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<O
     Ok(outcome)
 }
 
-fn replay(blocks: &[Block], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
+fn replay(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     let stored = store.replay(blocks, header.clone())?;
     if !store.is_complete_at(header.root) {
         return Ok(Outcome::Replayed { stored, declared: None });
@@ -195,7 +206,11 @@ fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outc
     Ok(outcome)
 }
 
-fn try_block(blocks: &[Block], header: &TrustedHeader, store: &mut Store) -> Result<Outcome> {
+fn try_block(
+    blocks: &[EncodedBlock],
+    header: &TrustedHeader,
+    store: &mut Store,
+) -> Result<Outcome> {
     if !store.has_base() {
         return replay(blocks, header.clone(), store);
     }

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 use alloy_primitives::{B256, Bytes};
-use larkspur_chain::{Block, MAX_BLOCK_BYTES, TrustedHeader};
+use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedHeader};
 
 use crate::chain::Chain;
 use crate::jobs::Held;
@@ -90,7 +90,7 @@ impl Submission {
         if block.len() > MAX_BLOCK_BYTES {
             return Err(Rejection::TooLarge(block.len()));
         }
-        if !header.names_block(&block) || Block::decode(&block).is_err() {
+        if !header.names_block(&block) || EncodedBlock::new(block.clone()).is_err() {
             return Err(Rejection::Malformed);
         }
         let (answer, receiver) = sync_channel(1);

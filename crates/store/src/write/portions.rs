@@ -1,0 +1,152 @@
+//! What consecutive blocks do, as one step, handed out in portions that fit the memory.
+//!
+//! A change of 40 bytes takes over a kilobyte in the lists of a plan, before any page is read. So
+//! those lists are made for one portion at a time. Nearly all blocks are a single portion.
+//!
+//! An account goes with each portion that has any of its slots, and its code goes with it, since code
+//! that nothing names may be collected at any time.
+
+use std::borrow::Cow;
+
+use alloy_primitives::{B256, Bytes};
+use larkspur_chain::{AccountChange, BlockChanges};
+use larkspur_trie::{Proven, Span, Tree};
+
+use super::set::Batch;
+use crate::debts::Debts;
+use crate::{Gaps, Options};
+
+/// What is still to be handed out of some blocks.
+pub(crate) struct Portions<'a, B> {
+    blocks: &'a [B],
+    /// The index of each change's block, and its index in that. By key, and then oldest first.
+    changes: Vec<(u32, u32)>,
+    next_change: usize,
+    /// The first slot that is left of the next account, if that has been begun.
+    next_slot: Option<B256>,
+    /// Ascending by hash, and for each whether it has been handed out.
+    codes: Vec<(B256, Bytes)>,
+    is_handed_out: Vec<bool>,
+    next_code: usize,
+    /// How many accounts, slots and codes a portion may have, and the one that is being filled still may.
+    most_items: usize,
+    room: usize,
+}
+
+impl<'a, B: BlockChanges> Portions<'a, B> {
+    pub(crate) fn new(blocks: &'a [B], options: &Options) -> Self {
+        let mut changes = Vec::with_capacity(blocks.iter().map(B::account_count).sum());
+        for (index, block) in (0..).zip(blocks) {
+            changes.extend((0..block.account_count() as u32).map(|at| (index, at)));
+        }
+        changes.sort_unstable_by_key(|change| (key(blocks, *change), change.0));
+        let codes = blocks.iter().flat_map(|block| block.codes().iter().cloned());
+        let mut codes = Proven::from_codes(codes.collect()).codes().to_vec();
+        codes.sort_unstable_by_key(|(hash, _)| *hash);
+        codes.dedup_by_key(|(hash, _)| *hash);
+        Self {
+            blocks,
+            changes,
+            next_change: 0,
+            next_slot: None,
+            is_handed_out: vec![false; codes.len()],
+            codes,
+            next_code: 0,
+            most_items: options.portion_items(),
+            room: 0,
+        }
+    }
+
+    pub(crate) fn is_done(&self) -> bool {
+        self.next_change == self.changes.len() && self.next_code == self.codes.len()
+    }
+
+    /// The next portion. Changes are left out where they fall into `gaps`, or into the gaps of the
+    /// storage that `debts` owe.
+    pub(crate) fn take(&mut self, gaps: &Gaps, debts: Option<&Debts>) -> Batch {
+        let mut batch = Batch::default();
+        let blocks = self.blocks;
+        self.room = self.most_items;
+        while self.room > 0 && self.next_change < self.changes.len() {
+            let rest = &self.changes[self.next_change..];
+            let account = key(blocks, rest[0]);
+            let count = rest.iter().take_while(|it| key(blocks, **it) == account).count();
+            if !gaps.contains(account) {
+                let change =
+                    |&(block, at): &(u32, u32)| blocks[block as usize].account(at as usize);
+                let changes = Vec::from_iter(rest[..count].iter().map(change));
+                let debt = debts.and_then(|debts| debts.get(account));
+                self.add_account(&changes, debt.map(|debt| &debt.gaps), &mut batch);
+            }
+            if self.next_slot.is_none() {
+                self.next_change += count;
+            }
+        }
+        while self.next_change == self.changes.len() && self.next_code < self.codes.len() {
+            if !self.is_handed_out[self.next_code] {
+                if self.room == 0 {
+                    break;
+                }
+                self.add_code(self.next_code, &mut batch);
+            }
+            self.next_code += 1;
+        }
+        batch
+    }
+
+    fn add_code(&mut self, at: usize, batch: &mut Batch) {
+        batch.push_code(&self.codes[at]);
+        self.is_handed_out[at] = true;
+        self.room = self.room.saturating_sub(1);
+    }
+
+    /// Adds what `changes`, oldest first, do to one account, with as many slots as there is room for.
+    fn add_account(
+        &mut self,
+        changes: &[Cow<'_, AccountChange>],
+        gaps: Option<&Gaps>,
+        batch: &mut Batch,
+    ) {
+        let AccountChange { key, state, .. } = *changes[changes.len() - 1];
+        let first_slot = self.next_slot.take();
+        batch.open_span(Tree::Accounts, Span::only(key));
+        self.room -= 1;
+        let Some(state) = state else { return };
+        batch.push_account(key, state);
+        if let Ok(at) = self.codes.binary_search_by_key(&state.code_hash, |(hash, _)| *hash) {
+            self.add_code(at, batch);
+        }
+
+        let wipe = changes.iter().rposition(|change| change.wipe || change.state.is_none());
+        let newest_first = changes[wipe.unwrap_or(0)..].iter().rev();
+        let all = newest_first.flat_map(|change| change.slots.iter());
+        let mut slots = Vec::from_iter(all.filter(|(key, _)| Some(**key) >= first_slot));
+        slots.sort_by_key(|(key, _)| *key);
+        slots.dedup_by_key(|(key, _)| *key);
+        let tree = Tree::Storage(key);
+        let wipes = wipe.is_some() && first_slot.is_none();
+        if wipes {
+            batch.open_span(tree, Span::ALL);
+        }
+        for (key, value) in slots {
+            if wipe.is_none() && gaps.is_some_and(|gaps| gaps.contains(key)) {
+                continue;
+            }
+            if self.room == 0 {
+                self.next_slot = Some(*key);
+                return;
+            }
+            self.room -= 1;
+            if !wipes {
+                batch.open_span(tree, Span::only(*key));
+            }
+            if !value.is_empty() {
+                batch.push(tree, *key, value);
+            }
+        }
+    }
+}
+
+fn key<B: BlockChanges>(blocks: &[B], (block, at): (u32, u32)) -> &B256 {
+    blocks[block as usize].key(at as usize)
+}
