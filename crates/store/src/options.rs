@@ -102,4 +102,10 @@ impl Options {
     pub(crate) fn inline_limit(&self) -> usize {
         self.page_bytes / 8
     }
+
+    /// The size of a tree's only page at which that tree goes back inline. It is less than the size at
+    /// which it came out, so that none goes back and forth. A smaller page has too much beside its leaves.
+    pub(crate) fn shrunken_limit(&self) -> u64 {
+        self.inline_limit() as u64 * 3 / 4
+    }
 }

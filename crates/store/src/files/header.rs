@@ -11,7 +11,7 @@ use crate::error::unless_damaged;
 use crate::{Error, Result};
 
 /// The format of the files. It goes up with every change to them that an older version would misread.
-pub const FORMAT: u64 = 9;
+pub const FORMAT: u64 = 10;
 
 pub(super) const MAGIC: u64 = u64::from_le_bytes(*b"larkspur");
 

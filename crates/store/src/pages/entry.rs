@@ -91,6 +91,14 @@ impl Entry {
     }
 }
 
+/// By how much the leaves, with their inline storage, have shrunk `from` one list `to` another.
+pub(super) fn lost_bytes(from: &[Entry], to: &[Entry]) -> usize {
+    let bytes = |entries: &[Entry]| -> usize {
+        entries.iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes()).sum()
+    };
+    bytes(from).saturating_sub(bytes(to))
+}
+
 /// How many of `entries` come before `key`.
 #[inline]
 pub(super) fn count_before(entries: &[Entry], key: &B256) -> usize {

@@ -10,6 +10,7 @@ mod hashes;
 mod page;
 mod patch;
 mod record;
+mod reshape;
 mod scan;
 mod stored;
 
@@ -19,6 +20,7 @@ pub(crate) use self::hashes::{PageHashes, Piece, hash_leaves, page_hashes, small
 pub(crate) use self::page::{Edit, Page};
 pub(crate) use self::patch::Patch;
 pub(crate) use self::record::{Heading, RawPage, put_base, put_clear, put_new_base, read_delta};
+pub(crate) use self::reshape::Base;
 pub use self::scan::InlineSlots;
 pub(crate) use self::scan::PageLeaves;
 pub(crate) use self::stored::{IndexedPage, Stored};

@@ -10,12 +10,12 @@ use alloy_primitives::B256;
 use larkspur_trie::{Malformed, NodeRef, Path, SMALL_SUBTREE, Subtree};
 
 use super::changes::{apply_changes, encode_changes, merge_changes};
-use super::entry::{Entry, Extent, lie_under, unpack};
+use super::entry::{Entry, Extent, lie_under, lost_bytes, unpack};
 use super::hashes::{Outline, Piece, hash_leaves, hash_outlines};
 use super::page::Page;
-use super::record::{Heading, RawPage, Run, Tag, put_subtree, tag};
-use crate::codec::{put_bytes_with, require};
-use crate::files::{RecordKind, Records};
+use super::record::{Heading, RawPage, Run, Tag, put_delta, tag};
+use crate::codec::require;
+use crate::files::Records;
 
 /// Room for the leaves that are decoded and those that a block adds. All buffers have this one size
 /// at first, so that the allocator hands out the ones that were last freed.
@@ -61,7 +61,7 @@ impl Patch {
             unread_changes: Vec::new(),
         };
         let mut buffer = Vec::with_capacity(BUFFER_BYTES);
-        let (_, changes) = raw.for_each_run(|Run { subtree, is_changed, leaves }| {
+        let changes = raw.for_each_run(|Run { subtree, is_changed, leaves }| {
             let is_decoded = wanted(&subtree.path);
             if is_decoded {
                 let leaves = Extent::append(raw.bytes(leaves), &mut buffer).range();
@@ -94,7 +94,7 @@ impl Patch {
         decoded.map(|listed| &self.subtrees[listed.index].path)
     }
 
-    /// Whether a delta can lead to `page`, which has been edited since it was decoded.
+    /// Whether a delta that keeps the small subtrees can lead to `page`, which has been edited since it was decoded.
     pub(crate) fn fits(&self, page: &Page) -> bool {
         let mut leaves = 0;
         for path in self.decoded() {
@@ -109,10 +109,7 @@ impl Patch {
 
     /// By how much the leaves that are decoded have shrunk from the base to `page`.
     pub(crate) fn lost_bytes(&self, page: &Page) -> usize {
-        let bytes = |entries: &[Entry]| -> usize {
-            entries.iter().map(|entry| entry.leaf_bytes() + entry.inline_bytes()).sum()
-        };
-        bytes(&self.base_entries).saturating_sub(bytes(page.entries()))
+        lost_bytes(&self.base_entries, page.entries())
     }
 
     /// Gives each patch the hashes of its edited page's small subtrees, and returns the pages' nodes.
@@ -147,14 +144,8 @@ impl Patch {
         encode_changes(kind, buffer, (&self.base_entries, page.entries()), &mut changes)?;
         let unread = self.unread_changes.iter().map(|(key, at)| (key, &buffer[at.clone()]));
         let mut merged = Ok(());
-        let record = records.push(RecordKind::Delta, |out| {
-            heading.put(out);
-            out.extend(self.base_tag);
-            put_bytes_with(out, |out| {
-                for listed in &self.listed {
-                    put_subtree(&self.subtrees[listed.index], heading, out);
-                }
-            });
+        let listed = self.listed.iter().map(|listed| &self.subtrees[listed.index]);
+        let record = put_delta(heading, self.base_tag, false, listed, records, |out| {
             merged = merge_changes(kind, &changes, unread, out);
         });
         merged.map(|()| record)

@@ -3,11 +3,13 @@
 //! | record | body |
 //! |---|---|
 //! | base | tree, path, node, no location, and each small subtree's path, node and packed leaves |
-//! | delta | tree, path, node, the base's location and tag, the small subtrees that differ, changes |
+//! | delta | tree, path, node, the base's location and tag, its shape, the small subtrees that differ, changes |
 //! | clear | tree, path |
 //!
-//! A delta leaves its page with the small subtrees that the base has, none of them empty or large.
-//! So a change decodes and rehashes only the one that it falls into.
+//! Most deltas leave their page with the small subtrees that the base has, none of them empty or large.
+//! A change then decodes and rehashes only the one that it falls into. Any other delta *reshapes*
+//! its page: the subtrees that it lists take the place of those of the base that they overlap, and
+//! those that it leaves empty are gone.
 //!
 //! Stores that come from one backup have the same salt, so a checksum does not show whose a record
 //! is. Each record that is read must therefore have the node that the index names, and the
@@ -21,10 +23,11 @@ use super::changes::apply_changes;
 use super::entry::{TYPICAL_LEAF_BYTES, lie_under, pack_accounts, pack_slots, unpack};
 use super::hashes::Piece;
 use super::page::{Edit, Page};
+use super::reshape::{Base, overlay};
 use super::stored::{IndexedPage, Stored};
 use crate::codec::{
-    put_bytes_with, put_location, put_node, put_path, put_tree, require, take, take_bytes,
-    take_location, take_node, take_path, take_tree,
+    put_bytes_with, put_location, put_node, put_path, put_tree, require, take, take_byte,
+    take_bytes, take_location, take_node, take_path, take_tree,
 };
 use crate::files::{Location, Log, RecordKind, Records};
 use crate::{Error, Result};
@@ -70,7 +73,7 @@ pub(super) fn tag(node: &NodeRef) -> Tag {
 }
 
 /// A small subtree of the page that `heading` starts. If it is the whole page, its node is not repeated.
-pub(super) fn put_subtree(Subtree { path, node }: &Subtree, heading: &Heading, out: &mut Vec<u8>) {
+fn put_subtree(Subtree { path, node }: &Subtree, heading: &Heading, out: &mut Vec<u8>) {
     put_path(path, &heading.path, out);
     if *path != heading.path {
         put_node(node, out);
@@ -82,6 +85,46 @@ fn take_subtree(input: &mut &[u8], heading: &Heading) -> Result<Subtree, Malform
     let path = take_path(input, &heading.path)?;
     let node = if path.depth() == heading.path.depth() { heading.node } else { take_node(input)? };
     Ok(Subtree { path, node })
+}
+
+/// Adds a delta whose changes `fill` appends.
+pub(super) fn put_delta<'a>(
+    heading: &Heading,
+    base_tag: Tag,
+    reshapes: bool,
+    listed: impl Iterator<Item = &'a Subtree>,
+    records: &mut Records,
+    fill: impl FnOnce(&mut Vec<u8>),
+) -> Range<usize> {
+    records.push(RecordKind::Delta, |out| {
+        heading.put(out);
+        out.extend(base_tag);
+        out.push(reshapes.into());
+        put_bytes_with(out, |out| {
+            for subtree in listed {
+                put_subtree(subtree, heading, out);
+            }
+        });
+        fill(out);
+    })
+}
+
+/// The parts of a delta.
+struct Delta<'a> {
+    heading: Heading,
+    reshapes: bool,
+    listed: &'a [u8],
+    /// Where its changes are, among the page's [bytes](RawPage::bytes).
+    changes: Range<usize>,
+}
+
+impl Delta<'_> {
+    fn next_listed(&mut self) -> Result<Option<Subtree>, Malformed> {
+        if self.listed.is_empty() {
+            return Ok(None);
+        }
+        take_subtree(&mut self.listed, &self.heading).map(Some)
+    }
 }
 
 /// Adds a base that has the leaves of `piece`, whose small subtrees are `subtrees`.
@@ -228,77 +271,107 @@ impl RawPage {
         self.delta.clone().map(|body| &self.buffer[body])
     }
 
+    /// The parts of its delta. A page that has none is given one that changes nothing.
+    fn parsed_delta(&self) -> Result<Delta<'_>, Malformed> {
+        let Some(body) = self.delta.clone() else {
+            let heading = Heading::take(&mut self.base())?;
+            return Ok(Delta { heading, reshapes: false, listed: &[], changes: 0..0 });
+        };
+        let mut rest = &self.buffer[body.clone()];
+        let heading = Heading::take(&mut rest)?;
+        take(&mut rest, size_of::<Tag>())?;
+        let shape = take_byte(&mut rest)?;
+        require(shape <= 1)?;
+        let listed = take_bytes(&mut rest)?;
+        let changes = body.end - rest.len()..body.end;
+        Ok(Delta { heading, reshapes: shape == 1, listed, changes })
+    }
+
     /// The changes of its delta.
     pub(super) fn changes(&self) -> Result<&[u8], Malformed> {
-        let Some(mut rest) = self.delta() else { return Ok(&[]) };
-        Heading::take(&mut rest)?;
-        take(&mut rest, size_of::<Tag>())?;
-        take_bytes(&mut rest)?;
-        Ok(rest)
+        Ok(self.bytes(self.parsed_delta()?.changes))
+    }
+
+    /// Whether its small subtrees are no longer those of its base.
+    pub(crate) fn is_reshaped(&self) -> Result<bool, Malformed> {
+        Ok(self.parsed_delta()?.reshapes)
     }
 
     pub(super) fn bytes(&self, range: Range<usize>) -> &[u8] {
         &self.buffer[range]
     }
 
-    /// Shows `visit` its small subtrees in ascending order. Returns its heading as it is now, and
-    /// where among its bytes the delta's changes are.
+    /// Shows `visit` the small subtrees of its base in ascending order, each with where its leaves are.
     #[inline]
-    pub(super) fn for_each_run(
+    fn for_each_in_base(
         &self,
-        mut visit: impl FnMut(Run) -> Result<(), Malformed>,
-    ) -> Result<(Heading, Range<usize>), Malformed> {
+        mut visit: impl FnMut(Subtree, Range<usize>) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
         let mut rest = self.base();
         let base = Heading::take(&mut rest)?;
-        let mut now = base;
-        let mut listed = &[][..];
-        let mut changes = 0..0;
-        if let Some(body) = &self.delta {
-            let mut rest = &self.buffer[body.clone()];
-            now = Heading::take(&mut rest)?;
-            take(&mut rest, size_of::<Tag>())?;
-            listed = take_bytes(&mut rest)?;
-            changes = body.end - rest.len()..body.end;
-        }
-        let mut next_listed = || (!listed.is_empty()).then(|| take_subtree(&mut listed, &now));
-        let mut newer = next_listed().transpose()?;
         let mut last = None::<Path>;
         while !rest.is_empty() {
-            let mut subtree = take_subtree(&mut rest, &base)?;
+            let subtree = take_subtree(&mut rest, &base)?;
             let len = take_bytes(&mut rest)?.len();
             let end = self.base.end - rest.len();
             require(len > 0 && last.is_none_or(|last| last.lies_before(&subtree.path)))?;
             last = Some(subtree.path);
-            let mut is_changed = false;
-            if let Some(Subtree { path, node }) = &newer
-                && *path == subtree.path
-            {
-                subtree.node = *node;
-                is_changed = true;
-                newer = next_listed().transpose()?;
-            }
-            visit(Run { subtree, is_changed, leaves: end - len..end })?;
+            visit(subtree, end - len..end)?;
         }
-        require(last.is_some() && newer.is_none())?;
-        Ok((now, changes))
+        require(last.is_some())
+    }
+
+    /// Shows `visit` its small subtrees in ascending order, and returns where among its bytes the
+    /// delta's changes are. It must not be [reshaped](Self::is_reshaped).
+    #[inline]
+    pub(super) fn for_each_run(
+        &self,
+        mut visit: impl FnMut(Run) -> Result<(), Malformed>,
+    ) -> Result<Range<usize>, Malformed> {
+        let mut delta = self.parsed_delta()?;
+        let mut newer = delta.next_listed()?;
+        self.for_each_in_base(|subtree, leaves| match newer {
+            Some(listed) if listed.path == subtree.path => {
+                newer = delta.next_listed()?;
+                visit(Run { subtree: listed, is_changed: true, leaves })
+            }
+            _ => visit(Run { subtree, is_changed: false, leaves }),
+        })?;
+        require(newer.is_none() && !delta.reshapes)?;
+        Ok(delta.changes)
     }
 
     /// The page as it is now.
     pub(crate) fn decode(self) -> Result<Page, Malformed> {
-        let kind = Heading::take_place(&mut self.base())?.0.kind();
-        let mut entries =
-            Vec::with_capacity((self.base.len() / TYPICAL_LEAF_BYTES).next_power_of_two());
-        let mut known = Vec::with_capacity(16);
-        let (Heading { path, .. }, changes) = self.for_each_run(|run| {
-            known.push(run.subtree);
-            unpack((kind, &run.subtree.path), &self.buffer, run.leaves, &mut entries)
+        Ok(self.decode_with_base()?.0)
+    }
+
+    /// The same, and what its base has.
+    pub(crate) fn decode_with_base(self) -> Result<(Page, Base), Malformed> {
+        let Heading { tree, node, .. } = Heading::take(&mut self.base())?;
+        let kind = tree.kind();
+        let leaves = (self.base.len() / TYPICAL_LEAF_BYTES).next_power_of_two();
+        let mut base = Base {
+            tag: tag(&node),
+            subtrees: Vec::with_capacity(16),
+            entries: Vec::with_capacity(leaves),
+        };
+        self.for_each_in_base(|subtree, leaves| {
+            base.subtrees.push(subtree);
+            unpack((kind, &subtree.path), &self.buffer, leaves, &mut base.entries)
         })?;
-        let mut buffer = self.buffer;
-        if !changes.is_empty() {
-            entries = apply_changes(kind, &mut buffer, &entries, changes, &mut |_, _| true)?;
+        let mut delta = self.parsed_delta()?;
+        let mut listed = Vec::new();
+        while let Some(subtree) = delta.next_listed()? {
+            listed.push(subtree);
         }
+        let Delta { heading: Heading { path, .. }, reshapes, changes, .. } = delta;
+
+        let mut buffer = self.buffer;
+        let entries = apply_changes(kind, &mut buffer, &base.entries, changes, &mut |_, _| true)?;
         require(!entries.is_empty() && lie_under(&path, &entries))?;
-        Ok(Page::new((kind, path), buffer, entries, known))
+        let known = overlay(&base.subtrees, &listed, reshapes.then_some(&entries[..]))?;
+        Ok((Page::new((kind, path), buffer, entries, known), base))
     }
 }
 

@@ -1,26 +1,31 @@
 //! A page that is being changed, and the records that it ends up as.
 //!
 //! A few changes give a page a new delta, and only the small subtrees that they fall into are
-//! decoded. Once the delta has grown, or the small subtrees are no longer the same, the page gets a
+//! decoded, unless those are no longer the same. Once the delta has grown, the page gets a
 //! new base, or is split among the children of its path if it is too large.
 
 use std::ops::Range;
 
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
+use twox_hash::XxHash3_64;
 
 use super::changes::{Changes, Content, PageChange};
 use super::locate::Target;
-use crate::files::{Location, Log};
+use crate::files::Log;
 use crate::index::{Cell, Index, IndexedPage, pages_under};
 use crate::pages::{
-    Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, encode_changes,
+    Base, Edit, Entry, Heading, Page, PageHashes, Patch, Piece, RawPage, Stored, encode_changes,
     page_hashes, put_base,
 };
 use crate::{Options, Result};
 
 /// About what one change adds to a delta: a key, a value and a small subtree's hash.
 const CHANGE_BYTES: u64 = 128;
+
+/// A delta may have a third of the size of a small page. That leaves room for its heading and for
+/// garbage, under the size limit of 1.5 times its leaves.
+const DELTA_DIVISOR: u64 = 3;
 
 /// A page that loses more than a sixteenth of its base gets a new one. Under a delta the deleted leaves
 /// would stay on disk, where no cleaning counts them as garbage.
@@ -30,8 +35,10 @@ const LOST_DIVISOR: usize = 16;
 #[derive(Debug)]
 enum Origin {
     Nothing,
-    /// A page that is decoded in part, and gets a new delta over its base, which is at this location.
-    Delta(Location, Patch),
+    /// A page that is decoded in part, and gets a new delta.
+    Patched(IndexedPage, Patch),
+    /// A page that is decoded whole, and gets a new delta.
+    Reshaped(IndexedPage, Base),
     /// A page that gets a new base.
     Page,
     /// A page that is to get a new base, with the same leaves.
@@ -69,17 +76,50 @@ impl Draft {
         raw: &mut RawPage,
     ) -> Result<Self> {
         raw.read_another(log, indexed)?;
-        if takes_delta(options, target, &indexed.stored) {
-            let (mut page, patch) = Patch::decode(raw, target.reaches())?;
-            let before = page.edit(target.edits);
-            let most_lost_bytes = indexed.stored.base().bytes() as usize / LOST_DIVISOR;
-            if patch.fits(&page) && patch.lost_bytes(&page) <= most_lost_bytes {
-                let origin = Origin::Delta(indexed.stored.base(), patch);
-                return Ok(Self { tree: target.tree, page, origin, before });
-            }
+        let (page, origin) = if !takes_delta(log, options, indexed, target.new_bytes()) {
+            (std::mem::take(raw).decode()?, Origin::Page)
+        } else if raw.is_reshaped()? {
+            let (page, base) = std::mem::take(raw).decode_with_base()?;
+            (page, Origin::Reshaped(*indexed, base))
+        } else {
+            let (page, patch) = Patch::decode(raw, target.reaches())?;
+            (page, Origin::Patched(*indexed, patch))
+        };
+        Ok(Self::new(target.tree, page, origin).edit(target.edits))
+    }
+
+    /// Decides, once its accounts' inline storage has been edited too, whether it does get a delta.
+    /// A page that was decoded in part is read again if it needs more than a patch.
+    pub(super) fn choose_record(&mut self, log: &Log, options: &Options) -> Result<()> {
+        let (Origin::Patched(indexed, _) | Origin::Reshaped(indexed, _)) = self.origin else {
+            return Ok(());
+        };
+        let mut changes = Vec::new();
+        let entries = (&self.before[..], self.page.entries());
+        encode_changes(self.page.kind(), self.page.buffer(), entries, &mut changes)?;
+        if changes.is_empty() {
+            return Ok(());
         }
-        let page = std::mem::take(raw).decode()?;
-        Ok(Self::new(target.tree, page, Origin::Page).edit(target.edits))
+        let is_small = takes_delta(log, options, &indexed, changes.len());
+        let most_lost_bytes = indexed.stored.base().bytes() as usize / LOST_DIVISOR;
+        if let Origin::Patched(_, patch) = &self.origin {
+            if is_small && patch.fits(&self.page) && patch.lost_bytes(&self.page) <= most_lost_bytes
+            {
+                return Ok(());
+            }
+            let (mut page, base) = RawPage::read(log, &indexed)?.decode_with_base()?;
+            let before = page.entries().to_vec();
+            page.apply(&changes)?;
+            *self = Self { tree: self.tree, page, origin: Origin::Reshaped(indexed, base), before };
+        }
+        if let Origin::Reshaped(_, base) = &self.origin
+            && (!is_small
+                || self.page.entries().is_empty()
+                || base.lost_bytes(&self.page) > most_lost_bytes)
+        {
+            self.origin = Origin::Page;
+        }
+        Ok(())
     }
 
     /// For a page that is written again as it is, without its delta.
@@ -133,22 +173,27 @@ impl Draft {
     }
 }
 
-/// Whether the edits of `target` are few enough for a delta.
-fn takes_delta(options: &Options, target: &Target<'_>, stored: &Stored) -> bool {
-    let delta_bytes = stored.delta().map_or(0, |delta| delta.bytes());
-    // Only a new base is ever split, and any edit of storage may end up inline.
-    let storage_bytes: usize = target.storage.iter().map(Edit::bytes).sum();
-    let most_bytes = 2 * options.page_limit(target.path.depth());
-    delta_bytes + target.new_bytes() as u64 <= delta_limit(stored.base().bytes())
-        && stored.bytes() as usize + storage_bytes <= most_bytes
+/// Whether the delta of a page has room for `bytes` more.
+fn takes_delta(log: &Log, options: &Options, page: &IndexedPage, bytes: usize) -> bool {
+    let delta_bytes = page.stored.delta().map_or(0, |delta| delta.bytes());
+    // Cleaning folds a delta into its base, and only an edit ever splits that.
+    let most_bytes = 2 * options.page_limit(page.path.depth());
+    delta_bytes + bytes as u64 <= delta_limit(log, &page.stored)
+        && page.stored.bytes() as usize + bytes <= most_bytes
 }
 
 /// The size above which a delta is merged into its base.
 ///
 /// Every change writes the whole delta again, so a page that is rewritten after `k` changes costs
-/// `k * CHANGE_BYTES / 2 + base_bytes / k` for each. This is where that is least.
-fn delta_limit(base_bytes: u64) -> u64 {
-    (2 * CHANGE_BYTES * base_bytes).isqrt().min(base_bytes / 2)
+/// `k * CHANGE_BYTES / 2 + base_bytes / k` for each. The usual limit is where that is least.
+///
+/// Each base has its own, drawn with the store's salt from half of that to half as much again. So
+/// nobody can fill all deltas to the brim, and then have every page written by one small block.
+fn delta_limit(log: &Log, stored: &Stored) -> u64 {
+    let base = stored.base();
+    let usual = (2 * CHANGE_BYTES * base.bytes()).isqrt().min(base.bytes() / DELTA_DIVISOR);
+    let lot = XxHash3_64::oneshot_with_seed(log.salt(), &base.start.to_word().to_le_bytes());
+    usual / 2 + lot % (usual + 1)
 }
 
 /// Cuts `piece` into pages that are small enough, and adds them to `pieces`.
@@ -169,7 +214,8 @@ pub(crate) fn write_drafts(
     options: &Options,
     out: &mut Changes,
 ) -> Result<()> {
-    write_deltas(drafts, out)?;
+    write_patched(drafts, out)?;
+    write_reshaped(drafts, out)?;
     write_bases(drafts, options, out)
 }
 
@@ -181,15 +227,15 @@ fn put_revert(page: &Page, before: &[Entry], out: &mut Changes) -> Result<Option
     Ok(Some(start..out.reverts.len()).filter(|revert| !revert.is_empty()))
 }
 
-fn write_deltas(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
+fn write_patched(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
     let mut patches = Vec::with_capacity(drafts.len());
     let mut places = Vec::with_capacity(drafts.len());
     for Draft { tree, page, origin, before } in drafts {
-        if let Origin::Delta(base, patch) = origin
+        if let Origin::Patched(indexed, patch) = origin
             && let Some(revert) = put_revert(page, before, out)?
         {
             patches.push((patch, &*page));
-            places.push((*tree, *base, revert));
+            places.push((*tree, indexed.stored.base(), revert));
         }
     }
     let nodes = Patch::rehash(&mut patches);
@@ -205,6 +251,30 @@ fn write_deltas(drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
     Ok(())
 }
 
+fn write_reshaped(drafts: &[Draft], out: &mut Changes) -> Result<()> {
+    let mut pieces = Vec::new();
+    let mut places = Vec::new();
+    for Draft { page, origin, before, .. } in drafts {
+        if let Origin::Reshaped(indexed, base) = origin
+            && let Some(revert) = put_revert(page, before, out)?
+        {
+            pieces.push(Piece::whole(page));
+            places.push((indexed, base, revert));
+        }
+    }
+    for ((piece, hashes), (indexed, base, revert)) in
+        pieces.iter().zip(page_hashes(&pieces)).zip(places)
+    {
+        let PageHashes { node, subtrees } = hashes;
+        let IndexedPage { tree, path, stored, .. } = *indexed;
+        let heading = Heading { tree, path, node, base: Some(stored.base()) };
+        let record = base.put_delta(&heading, piece.page, &subtrees, &mut out.records)?;
+        let content = Content::Page { node, base: heading.base, record };
+        out.pages.push(PageChange { tree, path, content, revert: Some(revert) });
+    }
+    Ok(())
+}
+
 fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result<()> {
     let mut pieces = Vec::new();
     let mut owners = Vec::new();
@@ -212,7 +282,7 @@ fn write_bases(drafts: &[Draft], options: &Options, out: &mut Changes) -> Result
         let start = out.reverts.len();
         let first = pieces.len();
         match origin {
-            Origin::Delta(..) => continue,
+            Origin::Patched(..) | Origin::Reshaped(..) => continue,
             Origin::Page if put_revert(page, before, out)?.is_none() => continue,
             Origin::Moved => pieces.push(Piece::whole(page)),
             _ if page.entries().is_empty() => {}

@@ -36,7 +36,7 @@ pub(super) struct Planner<'a> {
     pub new_codes: B256Set,
     /// See [`Options::merge_limit`].
     pub merge_bytes: u64,
-    /// The branches that are to become one page.
+    /// The branches that are to become one page. At the root of a storage tree, that goes inline if it can.
     pub merges: BTreeSet<(Tree, Path)>,
     /// The most that the records and reverts of its drafts may take, and what they have taken so far.
     pub limit_bytes: usize,
@@ -109,19 +109,7 @@ impl<'a> Planner<'a> {
                     let page = IndexedPage { tree, path, node, stored };
                     Draft::edited(self.log, self.options, target, &page, &mut raw)?
                 }
-                Cell::Branch { .. } => {
-                    let mut discarded = Vec::new();
-                    let wanted = |page: &IndexedPage| {
-                        let discards = target.discards(&page.path);
-                        if discards {
-                            discarded.push(*page);
-                        }
-                        !discards
-                    };
-                    let merged = Draft::merged((self.log, self.index), (tree, path), cell, wanted)?;
-                    out.added_bytes -= flat_bytes_of_pages(self.log, &discarded)? as i64;
-                    merged.edit(edits)
-                }
+                Cell::Branch { .. } => self.merged(target, out)?,
             };
             draft.page.reserve(target.new_storage_bytes());
             out.added_bytes += draft.added_bytes();
@@ -130,9 +118,28 @@ impl<'a> Planner<'a> {
         Ok(drafts)
     }
 
+    /// All pages of `target` as one, with its edits applied.
+    pub(super) fn merged(&self, target: &Target<'_>, out: &mut Changes) -> Result<Draft> {
+        let mut discarded = Vec::new();
+        let wanted = |page: &IndexedPage| {
+            let discards = target.discards(&page.path);
+            if discards {
+                discarded.push(*page);
+            }
+            !discards
+        };
+        let place = (target.tree, target.path);
+        let merged = Draft::merged((self.log, self.index), place, target.cell, wanted)?;
+        out.added_bytes -= flat_bytes_of_pages(self.log, &discarded)? as i64;
+        Ok(merged.edit(target.edits))
+    }
+
     /// Adds the records of `drafts` to `out`.
     pub(super) fn write_drafts(&self, drafts: &mut [Draft], out: &mut Changes) -> Result<()> {
         let before = out.bytes();
+        for draft in &mut *drafts {
+            draft.choose_record(self.log, self.options)?;
+        }
         write_drafts(drafts, self.options, out)?;
         self.drafted_bytes.fetch_add(out.bytes() - before, Ordering::Relaxed);
         self.check_size()

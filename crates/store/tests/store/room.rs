@@ -1,7 +1,7 @@
-//! A small block that has every page written again, on a disk of the advised size.
+//! Small blocks that change every page, on a disk of the advised size.
 
-use alloy_primitives::B256;
-use larkspur_chain::{Block, TrustedHeader};
+use alloy_primitives::{B256, U256};
+use larkspur_chain::{AccountChange, Block, TrustedHeader};
 use larkspur_simfs::{Holds, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
 use larkspur_trie::{Proven, Span, Tree, verify_range};
@@ -17,21 +17,37 @@ fn options() -> Options {
     Options { page_bytes: 8_000, file_bytes: 16_000, slack_bytes: 100_000, ..world::options() }
 }
 
+fn slots() -> impl Iterator<Item = B256> {
+    (0..).map(key).filter(|key| key[0] < 0xf0).take(120)
+}
+
 /// Contracts of one page each, none of whose keys starts with the nibble f.
 fn before() -> (SimFs, Store) {
     let disk = SimFs::default();
     let mut store = disk.open_store(options()).unwrap();
-    let slots = || (0..).map(key).filter(|key| key[0] < 0xf0).take(120);
     for first in (0..CONTRACTS).step_by(2) {
         commit(&mut store, (first..first + 2).map(|it| change(key(it), slots(), &[1; 32])));
     }
     (disk, store)
 }
 
-/// The block that gives every `step`th of them a slot that does, and its header.
-fn large_block(store: &Store, step: usize) -> ([Block; 1], TrustedHeader) {
+/// The block that gives each of them a slot that does, and so a new small subtree.
+fn adding_block(store: &Store) -> ([Block; 1], TrustedHeader) {
     let add = |contract| change(key(contract), [B256::repeat_byte(0xff)], &[1]);
-    let mut accounts = Vec::from_iter((0..CONTRACTS).step_by(step).map(add));
+    block_of(store, (0..CONTRACTS).map(add))
+}
+
+/// The block that deletes so many slots of every `step`th of them that its page is written again.
+fn large_block(store: &Store, step: usize) -> ([Block; 1], TrustedHeader) {
+    let delete = |contract| change(key(contract), slots().take(9), &[]);
+    block_of(store, (0..CONTRACTS).step_by(step).map(delete))
+}
+
+fn block_of(
+    store: &Store,
+    accounts: impl Iterator<Item = AccountChange>,
+) -> ([Block; 1], TrustedHeader) {
+    let mut accounts = Vec::from_iter(accounts);
     accounts.sort_by_key(|change| change.key);
     let blocks = [Block { accounts, codes: Vec::new() }];
     let header = next_header(store, store.prepare(&blocks).unwrap().root());
@@ -113,7 +129,7 @@ fn largest_write_bytes(disk: &SimFs) -> usize {
     largest
 }
 
-/// What proves the leaf at `key` in `source`.
+/// What proves the leaf at `key` in `source`, or that it has none.
 fn proven(source: &Store, tree: Tree, key: B256) -> Proven {
     let view = source.reader().working();
     let root = match tree {
@@ -121,7 +137,7 @@ fn proven(source: &Store, tree: Tree, key: B256) -> Proven {
         Tree::Storage(account) => view.account(&account).unwrap().unwrap().storage_root,
     };
     let mut cursor = view.cursor();
-    let leaves = [(key, cursor.get(tree, &key).unwrap().unwrap())].into_iter().collect();
+    let leaves = cursor.get(tree, &key).unwrap().map(|value| (key, value)).into_iter().collect();
     verify_range(tree, root, Span::only(key), leaves, &cursor.prove(tree, &[key]).unwrap()).unwrap()
 }
 
@@ -135,7 +151,7 @@ fn a_heal_past_such_a_block_is_cut_into_pieces_too() {
     let mut healed = Vec::new();
     for account in (0..CONTRACTS).map(key) {
         healed.push(proven(&source, Tree::Accounts, account));
-        healed.push(proven(&source, Tree::Storage(account), B256::repeat_byte(0xff)));
+        healed.extend(slots().take(9).map(|slot| proven(&source, Tree::Storage(account), slot)));
     }
 
     let roomy = Options { write_bytes: 200_000, slack_bytes: 1 << 30, ..options() };
@@ -160,10 +176,9 @@ fn known_issue_a_block_that_writes_every_page_again_keeps_the_folder_within_its_
 }
 
 #[test]
-#[should_panic(expected = "the block has cost far more than its size")]
-fn known_issue_what_a_block_writes_is_in_proportion_to_its_size() {
+fn what_a_block_writes_is_in_proportion_to_its_size() {
     let (disk, mut store) = before();
-    let (blocks, header) = large_block(&store, 1);
+    let (blocks, header) = adding_block(&store);
     let (_, moments) = disk.record(|| store.commit(store.prepare(&blocks).unwrap(), header));
     let largest_file = |disk: &SimFs| disk.files().iter().map(|it| disk.read(it).len()).max();
     let written_bytes = moments.iter().take(20).filter_map(largest_file).max().unwrap();
@@ -172,14 +187,97 @@ fn known_issue_what_a_block_writes_is_in_proportion_to_its_size() {
 }
 
 #[test]
-#[should_panic(expected = "the folder has passed its size limit")]
-fn known_issue_trees_that_have_lost_nearly_all_their_slots_fit_the_size_limit() {
+fn however_the_deltas_have_been_filled_no_small_block_has_most_pages_written_again() {
+    // Nothing is cleaned, so the folder grows by what each block writes.
+    let (disk, store) = before();
+    drop(store);
+    let mut store = disk
+        .open_store(Options { file_bytes: 1 << 30, slack_bytes: 1 << 30, ..options() })
+        .unwrap();
+    for slot in slots().take(30) {
+        let before = disk.used_bytes();
+        commit(&mut store, (0..CONTRACTS).map(|it| change(key(it), [slot], &[2; 32])));
+        assert!(disk.used_bytes() - before < store.stored_bytes() / 2);
+    }
+}
+
+#[test]
+fn a_delta_can_add_split_join_and_empty_small_subtrees() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(Options::default()).unwrap();
+    let under = |nibble, count| (0..).map(key).filter(move |key| key[0] >> 4 == nibble).take(count);
+    let pair = [0xe0, 0xe8].map(B256::repeat_byte);
+    let first = (0..14).flat_map(|nibble| under(nibble, 32)).chain(pair);
+    commit(&mut store, [change(key(0), first, &[1; 32])]);
+    let newcomer = under(3, 33).last().unwrap();
+    let steps: [(&[B256], &[u8]); 6] = [
+        (&[B256::repeat_byte(0xff)], &[1]),
+        (&[newcomer], &[1]),
+        (&[newcomer], &[]),
+        (&pair, &[]),
+        (&[B256::repeat_byte(0xff)], &[]),
+        (&pair, &[1; 32]),
+    ];
+    for (slots, value) in steps {
+        let before = disk.used_bytes();
+        commit(&mut store, [change(key(0), slots.iter().copied(), value)]);
+        assert!(disk.used_bytes() - before < store.stored_bytes() / 4, "{slots:?}");
+        store.audit(|_| {}).unwrap();
+    }
+}
+
+#[test]
+fn accounts_that_have_lost_the_slots_beside_them_fit_the_size_limit() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    for first in (0..2_000).step_by(20) {
+        commit(
+            &mut store,
+            (first..first + 20).map(|it| change(key(it), (0..12).map(key), &[1; 32])),
+        );
+    }
+    for first in (0..2_000).step_by(200) {
+        commit(&mut store, (first..first + 200).map(|it| change(key(it), (0..12).map(key), &[])));
+    }
+    // An opening forgets how large the state has been.
+    drop(store);
+    let mut store = disk.open_store(options()).unwrap();
+    while store.maintain().unwrap() {}
+    assert!(disk.used_bytes() <= options().disk_limit_bytes(store.stored_bytes()));
+}
+
+#[test]
+fn trees_that_have_lost_nearly_all_their_slots_fit_the_size_limit() {
     let disk = SimFs::default();
     let mut store = disk.open_store(options()).unwrap();
     for first in (0..2_000).step_by(20) {
         let contracts = || (first..first + 20).map(key);
         commit(&mut store, contracts().map(|it| change(it, (0..20).map(key), &[1; 32])));
         commit(&mut store, contracts().map(|it| change(it, (1..20).map(key), &[])));
+    }
+    while store.maintain().unwrap() {}
+    let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
+    assert!(disk.used_bytes() <= limit_bytes, "the folder has passed its size limit");
+}
+
+#[test]
+#[should_panic(expected = "the folder has passed its size limit")]
+fn known_issue_trees_whose_keys_share_long_prefixes_fit_the_size_limit() {
+    let disk = SimFs::default();
+    let mut store = disk.open_store(options()).unwrap();
+    // At each of five depths, fifteen lone slots lie beside the path to all the others.
+    let lone = |at: u8| {
+        let mut key = B256::ZERO;
+        let (depth, nibble) = (usize::from(at / 15), at % 15 + 1);
+        key[depth / 2] = if depth % 2 == 0 { nibble << 4 } else { nibble };
+        key
+    };
+    let deep = |at| B256::from(U256::from_be_bytes(key(at).0) >> 20);
+    for contract in 0..CONTRACTS {
+        commit(
+            &mut store,
+            [change(key(contract), (0..75).map(lone).chain((0..250).map(deep)), &[1])],
+        );
     }
     while store.maintain().unwrap() {}
     let limit_bytes = store.reader().disk_use().unwrap().limit_bytes;
