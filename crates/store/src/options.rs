@@ -60,6 +60,12 @@ impl Options {
         self.page_bytes * if depth < 5 { 1 } else { 4 }
     }
 
+    /// The part of the slack that is for blocks which wait for an earlier one: 8 MiB. They take twice
+    /// that while their file is replaced.
+    pub fn saved_blocks_bytes(&self) -> usize {
+        (self.slack_bytes / 16) as usize
+    }
+
     /// The room that is kept for the next write, which may be far larger than any before: 64 MiB.
     pub(crate) fn usual_write_bytes(&self) -> u64 {
         self.slack_bytes / 2

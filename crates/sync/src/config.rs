@@ -28,6 +28,9 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// The most memory that recent blocks take.
     pub block_cache_bytes: usize,
+    /// The room on the disk for blocks that wait for an earlier one. See
+    /// [`Options::saved_blocks_bytes`](larkspur_store::Options::saved_blocks_bytes).
+    pub saved_blocks_bytes: usize,
     /// A cap on the size of requests, below what peers' rates call for.
     pub max_request_bytes: usize,
     /// No more accounts are asked for at this many debts, counting those that are on their way.
@@ -50,6 +53,7 @@ impl Config {
             checkpoint_interval: Duration::from_secs(2),
             // A window of 128 blocks with 10,000 changes each nearly fits.
             block_cache_bytes: 96 << 20,
+            saved_blocks_bytes: larkspur_store::Options::default().saved_blocks_bytes(),
             max_request_bytes: usize::MAX,
             // They take about 60 MB in all.
             max_debts: 100_000,
@@ -65,9 +69,11 @@ impl Config {
     }
 
     /// How many bytes of blocks may be fetched ahead of the one that is applied next. More than one
-    /// write can take would gain nothing.
+    /// write can take would gain nothing. Those that wait are saved, and so must fit the disk too.
     pub(crate) fn block_lookahead_bytes(&self) -> usize {
-        (self.checkpoint_bytes / WAITING_BLOCKS_IN_LIMIT).min(MERGED_BYTES)
+        (self.checkpoint_bytes / WAITING_BLOCKS_IN_LIMIT)
+            .min(MERGED_BYTES)
+            .min(self.saved_blocks_bytes)
     }
 
     /// The cap that these settings put on every request.

@@ -225,6 +225,7 @@ impl Setup {
             checkpoint_bytes: self.checkpoint_bytes,
             checkpoint_interval: self.checkpoint_interval,
             block_cache_bytes: self.block_cache_bytes,
+            saved_blocks_bytes: self.store.saved_blocks_bytes(),
             max_request_bytes: self.max_request_bytes,
             packed: self.packed,
             roll_forward: self.roll_forward(),

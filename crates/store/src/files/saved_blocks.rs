@@ -19,6 +19,17 @@ impl Folder {
         self.sync()
     }
 
+    /// The size of both files.
+    pub(crate) fn saved_blocks_bytes(&self) -> Result<u64> {
+        let mut bytes = 0;
+        for name in [Name::Blocks, Name::Submitted] {
+            if let Some(file) = self.open(name)? {
+                bytes += file.size()?;
+            }
+        }
+        Ok(bytes)
+    }
+
     /// What was last saved as `name`, or nothing if that cannot be read.
     pub(crate) fn saved_blocks(&self, name: Name) -> Result<Vec<u8>> {
         let Some(file) = self.open(name)? else { return Ok(Vec::new()) };

@@ -188,17 +188,16 @@ fn what_a_block_writes_is_in_proportion_to_its_size() {
 
 #[test]
 fn however_the_deltas_have_been_filled_no_small_block_has_most_pages_written_again() {
-    // Nothing is cleaned, so the folder grows by what each block writes.
     let (disk, store) = before();
     drop(store);
-    let mut store = disk
-        .open_store(Options { file_bytes: 1 << 30, slack_bytes: 1 << 30, ..options() })
-        .unwrap();
+    // With so much slack, every write stays in the log.
+    let roomy = Options { file_bytes: 1 << 30, slack_bytes: 1 << 30, ..options() };
+    let mut store = disk.open_store(roomy).unwrap();
     for slot in slots().take(30) {
-        let before = disk.used_bytes();
         commit(&mut store, (0..CONTRACTS).map(|it| change(key(it), [slot], &[2; 32])));
-        assert!(disk.used_bytes() - before < store.stored_bytes() / 2);
     }
+    let bytes = largest_write_bytes(&disk) as u64;
+    assert!(bytes < store.stored_bytes() / 2, "{bytes} of {}", store.stored_bytes());
 }
 
 #[test]
@@ -244,6 +243,15 @@ fn accounts_that_have_lost_the_slots_beside_them_fit_the_size_limit() {
     let mut store = disk.open_store(options()).unwrap();
     while store.maintain().unwrap() {}
     assert!(disk.used_bytes() <= options().disk_limit_bytes(store.stored_bytes()));
+}
+
+#[test]
+fn saved_blocks_count_toward_the_size_limit() {
+    let (disk, mut store) = before();
+    store.reader().save_blocks(&[1; 100_000]).unwrap();
+    while store.maintain().unwrap() {}
+    let all_bytes: usize = disk.files().iter().map(|file| disk.size(file)).sum();
+    assert_eq!(store.reader().disk_use().unwrap().bytes, all_bytes as u64);
 }
 
 #[test]
