@@ -122,7 +122,7 @@ to free gigabytes, to spare a large store an excess of a percent or two for a fe
 | and at once | 296 MB |
 
 The last made the store take 937 ms a block in place of 510. Neither reaches the setting, and either would apply to every join as well, so they are left to an operator who wants them.
-Working out a block in pieces would close this. It was [built later](attacking-the-bound.md#a-small-block-that-rewrites-every-page), for blocks that are far worse. At the default setting, blocks of 95,000 changes peaked at 733 MB.
+Working out a block in pieces would close this, and [now does](bug-block-passes-memory.md). It was [built later](attacking-the-bound.md#a-small-block-that-rewrites-every-page), for blocks that are far worse. At the default setting, blocks of 95,000 changes peaked at 733 MB.
 
 ## `aged.toml` again
 

@@ -102,7 +102,7 @@ would have stopped at the same block. That case was worked out and not run.
 - *Replay it in pieces.* Chosen, since replaying blocks over a heal was there already, with its rules for crashes. The root is compared only afterwards,
   so a block that is both too large and wrong costs a heal.
 
-**Left:** such a block still takes every node seconds, and nothing but the validators' own limit on blocks bounds how often one comes.
+**Later:** [a delta can add a subtree](bug-block-rewrites-every-page.md), so such a block no longer has the pages written again.
 
 ### Tiny codes
 

@@ -1,6 +1,6 @@
-# Blocks that wait for an earlier one can take a store past its bound on disk
+# Blocks that wait for an earlier one could take a store past its bound on disk
 
-Open.
+Fixed.
 
 ## How it showed
 
@@ -8,17 +8,16 @@ In seed 1000000000314 the folder passed the simulator's bound by at most 1%. Hal
 
 ## Cause
 
-The engine limits the blocks that it fetches ahead by its checkpoint limit, and knows nothing of the store's slack. The simulator shrinks the two
-independently. A real node fetches at most 8 MiB ahead and has a slack of 128 MiB, and this has not been seen on one.
+The engine limited the blocks that it fetches ahead by its checkpoint limit, and knew nothing of the store's slack. The store counted neither `blocks` nor `submitted` in its size, so it did not clean to make room for them.
 
 ## Fix
 
-None. The limit on those blocks could follow from the slack. That would change nothing for a real node, and the course of many seeds.
+The engine fetches at most a sixteenth of the slack ahead, and the store counts both files.
 
 ## Cost
 
-None.
+None for a real node, which fetched at most those 8 MiB ahead before. Each step of maintenance looks at the size of two files.
 
 ## Test
 
-`known_issue_saved_blocks_keep_within_the_bound_on_disk_when_the_slack_is_small` in `testing/simulator/src/tests.rs`.
+`saved_blocks_keep_within_the_bound_on_disk_when_the_slack_is_small` in `testing/simulator/src/tests.rs`, and `saved_blocks_count_toward_the_size_limit` in `crates/store/tests/store/room.rs`.

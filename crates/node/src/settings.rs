@@ -75,7 +75,7 @@ pub struct Settings {
     #[arg(long, value_name = "RATE", value_parser = units::parse_rate)]
     pub serving_rate: Option<u64>,
 
-    /// The memory that caches and queues are sized from; not a hard limit
+    /// The memory for blocks, caches and queues; the store's index comes on top
     #[arg(long = "memory", value_name = "SIZE", default_value = "1GiB")]
     #[arg(value_parser = |text: &str| units::parse_size(text, MIN_MEMORY_BYTES))]
     pub memory_bytes: u64,
