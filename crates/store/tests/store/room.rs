@@ -191,7 +191,7 @@ fn however_the_deltas_have_been_filled_no_small_block_has_most_pages_written_aga
     let (disk, store) = before();
     drop(store);
     // With so much slack, every write stays in the log.
-    let roomy = Options { file_bytes: 1 << 30, slack_bytes: 1 << 30, ..options() };
+    let roomy = Options { file_bytes: 1 << 30, slack_bytes: 1 << 40, ..options() };
     let mut store = disk.open_store(roomy).unwrap();
     for slot in slots().take(30) {
         commit(&mut store, (0..CONTRACTS).map(|it| change(key(it), [slot], &[2; 32])));
