@@ -120,7 +120,7 @@ impl Syncer {
             held,
             healed_since: None,
             declared_at: None,
-            readiness: Readiness::new(Freshness(config.max_age())),
+            readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
         }
     }
@@ -153,7 +153,7 @@ impl Syncer {
 
     /// The permission to answer, at the step in which it is earned.
     pub(crate) fn update_readiness(&mut self, context: Context<'_>) -> Option<Ready> {
-        let Context { chain, now, unix_ms, .. } = context;
+        let Context { chain, peers, now, unix_ms, .. } = context;
         let heard = chain.heard_head().map(|header| &**header);
         let held = self.held.newest.as_ref().filter(|held| chain.may_read(held));
         let mut held = held.map(|held| &**held);
@@ -165,7 +165,7 @@ impl Syncer {
         {
             held = None;
         }
-        let freshness = self.readiness.update(heard, held, unix_ms)?;
+        let freshness = self.readiness.update(heard, held, peers.since_first(now), unix_ms)?;
         Some(Ready::new(freshness, chain.reader().clone()))
     }
 

@@ -219,6 +219,41 @@ fn a_restarted_node_answers_once_a_peer_has_sent_its_header_back_and_not_before(
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
 
+/// A node that stopped at block 0 and starts five root intervals later. Its first peer has done the same.
+fn restarted_beside_its_twin(chain: &Chain) -> Joiner {
+    let mut joiner = Joiner::synced(chain, Encoding::Packed);
+    [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+    joiner.crash();
+    joiner.unix_ms = 5_000;
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![chain.head().signed().clone()]));
+    joiner
+}
+
+#[test]
+fn nodes_that_restart_together_do_not_take_each_others_old_root_for_the_networks() {
+    let mut chain = Chain::new();
+    let mut joiner = restarted_beside_its_twin(&chain);
+    joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+    assert_eq!(joiner.synced_at(), None);
+
+    chain.unix_ms = 5_000;
+    chain.change_every(50);
+    joiner.connect(0);
+    joiner.run_for(&chain, A_WHILE, |_| false);
+    assert_eq!(joiner.synced_at(), None);
+    joiner.run(&chain, |_| true, |joiner| joiner.synced_at().is_some());
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
+#[test]
+fn nodes_that_restart_together_answer_at_their_old_root_if_nobody_has_a_newer_one() {
+    let chain = Chain::new();
+    let mut joiner = restarted_beside_its_twin(&chain);
+    joiner.run_for(&chain, Duration::from_secs(3), |_| true);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
+}
+
 #[test]
 fn a_confirmed_block_whose_write_is_lost_to_damage_is_applied_again() {
     let (mut joiner, mut chain) = left_behind();
