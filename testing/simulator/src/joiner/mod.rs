@@ -302,15 +302,23 @@ impl Joiner {
     fn open(&mut self, env: &mut Env<'_>) -> Verdict {
         let had_rot = !self.active_faults.is_sound();
         let Some(process) = &mut self.process else { return Ok(()) };
+        let is_damaged =
+            matches!(process.access().failure(), Some(larkspur_store::Error::Damaged(_)));
         let is_opened = process.open(env.time.now(), env.time.some_millis(1..4_000));
-        if let Some(repair) = process.take_repair() {
+        let repair = process.take_repair();
+        // A repair in which the power goes reports nothing, and may have dropped what was damaged.
+        let is_cut_short = is_damaged && self.disk.is_dead();
+        if is_cut_short {
+            env.time.trace(format_args!("joiner {}'s repair is cut short", self.index));
+        }
+        if (repair.is_some() || is_cut_short) && self.active_faults.may_lose_roots() {
+            self.watch.on_data_destroyed();
+            self.validator.on_data_destroyed();
+        }
+        if let Some(repair) = repair {
             env.time.trace(format_args!("joiner {} is repaired: {repair}", self.index));
             env.time.count("repairs", 1);
             Watch::on_repaired(&repair, had_rot)?;
-            if self.active_faults.may_lose_roots() {
-                self.watch.on_data_destroyed();
-                self.validator.on_data_destroyed();
-            }
             if had_rot && (repair.lost_bytes > 0 || !repair.log_damage.is_empty()) {
                 self.refetch.on_data_destroyed();
             }
@@ -445,6 +453,7 @@ impl Joiner {
             Kind::BadSector => {
                 let file = disk::break_sector(&self.disk, env.time.rng());
                 if let Some(file) = &file {
+                    env.time.trace(format_args!("{} has a bad sector", file.display()));
                     self.active_faults.on_harmed(file);
                 }
                 // The loss of any other file shows in a repair.
