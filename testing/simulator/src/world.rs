@@ -9,7 +9,7 @@ use larkspur_wire::{Gossip, Raw, Request};
 use crate::Passed;
 use crate::chain::Chain;
 use crate::convergence::Convergence;
-use crate::joiner::Joiner;
+use crate::joiner::{FRESH_ROOTS, Joiner};
 use crate::links::{End, Links};
 use crate::peers::{Peers, REDIAL};
 use crate::promises::{Verdict, Violation};
@@ -191,6 +191,11 @@ impl World {
         self.time.after(self.setup.root_interval, Event::Block);
         self.convergence.observe(&self.joiners, &self.chain, self.time.now());
         let Self { setup, chain, time, links, joiners, convergence, .. } = self;
+        // The validators may have waited for a refusal until no root is fresh.
+        let made = Duration::from_millis(chain.made_ms(chain.head()));
+        if time.now() > made + setup.root_interval * FRESH_ROOTS {
+            convergence.on_disturbance();
+        }
         if setup.timed.is_none() {
             convergence.check_followers(joiners, &mut Env { setup, chain, time, links })?;
         }

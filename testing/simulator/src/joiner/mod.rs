@@ -33,6 +33,7 @@ use self::process::{Process, Thread};
 use self::refetch::Refetch;
 use self::validator::Validator;
 use self::waste::Waste;
+pub(crate) use self::watch::FRESH_ROOTS;
 use self::watch::{Subject, Watch};
 use crate::links::End;
 use crate::promises::{self, Verdict, Violation};

@@ -17,7 +17,7 @@ use crate::promises::{self, Verdict, name, promise};
 use crate::world::Env;
 
 /// The engine says when it is synced, so its word is checked against the documented limit.
-const FRESH_ROOTS: u32 = 8;
+pub(crate) const FRESH_ROOTS: u32 = 8;
 
 /// A joiner whose store is open, as the checks see it.
 pub(super) struct Subject<'a> {
