@@ -6,6 +6,7 @@ Fixed.
 
 `scripts/faults` failed in `gauntlet.toml`, seed 102, 128 MiB. Three servers were killed for 10 s and started at once. Two of them said that they were synced at block 12,
 and served peers, when the others had block 16. A third did the same later. The roots were fresh and the answers true, but a node that restarts is to catch up first.
+The same was then seen in seed 104 without rolling forward, so in two runs of nine.
 
 ## Cause
 
