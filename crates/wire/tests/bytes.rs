@@ -66,6 +66,24 @@ fn the_example_in_the_specification_is_what_is_sent() {
 }
 
 #[test]
+fn an_answer_whose_lists_and_strings_are_all_empty_is_a_refusal() {
+    let none = string([]);
+    let packed = [&none, &list(&[]), &none, &none, &none, &list(&[])].map(Vec::clone);
+    let (plain, codes) = ([list(&[])], [none.clone(), none]);
+    for (code, fields) in [
+        (0x04, &plain[..]),
+        (0x06, &packed),
+        (0x08, &packed),
+        (0x0a, &plain),
+        (0x0c, &plain),
+        (0x0e, &codes),
+    ] {
+        let response = Response::decode(&message(Lark, code, fields));
+        assert_eq!(response.map(|it| it.is_refusal()), Ok(true), "{code}");
+    }
+}
+
+#[test]
 fn the_bounds_of_a_storage_request_may_be_empty_or_short_but_not_long() {
     let span = |first: &[u8], last: &[u8]| {
         let fields = [string(KEY), list(&[]), string(first), string(last), vec![1]];

@@ -24,6 +24,9 @@ use crate::reader::Reader;
 /// What a leaf of a large tree takes in the string of bits, rounded up.
 const USUAL_BIT_BYTES: usize = 4;
 
+/// The string of bits that has only the number 0.
+const NO_ACCOUNTS: &[u8] = &[1];
+
 /// Appends the three strings that hold `accounts`, and `slots` in runs of these sizes.
 pub(crate) fn put(
     accounts: &Leaves,
@@ -50,7 +53,10 @@ pub(crate) fn read(
     counts: impl Iterator<Item = u32> + Clone,
     fields: &mut Reader,
 ) -> Result<(Leaves, Leaves), Malformed> {
-    let mut input = Input { bytes: fields.string()?, bits: BitReader::new(fields.string()?) };
+    let (bytes, bits) = (fields.string()?, fields.string()?);
+    // A refusal need not say that it has no accounts.
+    let bits = if size == 0 && bits.is_empty() { NO_ACCOUNTS } else { bits };
+    let mut input = Input { bytes, bits: BitReader::new(bits) };
     let accounts = accounts::read(size, &mut input)?;
     let slots = slots::read(counts, fields.string()?, size - accounts.bytes(), &mut input)?;
     input.finish()?;
