@@ -12,7 +12,7 @@ Such a follower dials one or two peers, and swapped one every 30 s whether or no
 
 ## Fix
 
-A synced node spares the dialled peer that has delivered since any other did.
+A synced node spares the dialled peer that has delivered since any other did, or that is the only useful one.
 
 ## Cost
 
@@ -21,4 +21,5 @@ is three roots behind and looks for more.
 
 ## Test
 
-`a_follower_with_few_slots_keeps_the_only_peer_that_brings_it_blocks`, in `crates/net/src/peer_manager/tests/tenure.rs`.
+`a_follower_with_few_slots_keeps_the_only_peer_that_brings_it_blocks`, and the model above as
+`a_follower_with_two_slots_does_not_swap_its_only_useful_peer_for_a_silent_one`, in `crates/net/src/peer_manager/tests/tenure.rs`.

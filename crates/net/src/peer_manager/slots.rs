@@ -388,15 +388,15 @@ impl PeerSlots {
         }
     }
 
-    /// Protects the dialled peer that has delivered since any other did, if there is one.
+    /// Protects the useful dialled peer that has delivered since any other did, or is the only one.
     fn protect_the_last_to_deliver(&mut self) {
         let mut dialled: Vec<_> = (self.occupied.iter_mut())
             .filter(|slot| !slot.connection.inbound && slot.rank >= Rank::Useful)
             .collect();
         dialled.sort_by_key(|slot| slot.connection.delivered_at);
         let Some(last) = dialled.pop() else { return };
-        let before = dialled.last().and_then(|slot| slot.connection.delivered_at);
-        if last.connection.delivered_at > before {
+        let delivered_at = last.connection.delivered_at;
+        if dialled.last().is_none_or(|other| other.connection.delivered_at < delivered_at) {
             last.is_protected = true;
         }
     }
