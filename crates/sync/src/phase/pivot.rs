@@ -54,6 +54,8 @@ pub(super) struct PivotSelector {
     root_interval: Duration,
     stride: u64,
     max_lag: u64,
+    /// See [`Self::wait_for_a_recent_head`].
+    needs_recent_head: bool,
     /// Whether anything that the choice rests on has changed.
     needs_review: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
@@ -103,10 +105,17 @@ impl PivotSelector {
             root_interval: network.root_interval,
             stride,
             max_lag,
+            needs_recent_head: false,
             needs_review: true,
             provisional: false,
             rolled_to: None,
         }
+    }
+
+    /// Has it choose no pivot until the head is fresh or young. A download that is resumed does not know
+    /// which roots it came from, and a heal toward a much older one would delete it.
+    pub(super) fn wait_for_a_recent_head(&mut self) {
+        self.needs_recent_head = true;
     }
 
     /// Notes that the headers, the peers' holdings or their credibility have changed.
@@ -116,6 +125,13 @@ impl PivotSelector {
 
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
+        if self.needs_recent_head {
+            let (head, unix_ms) = (inputs.headers.newest()?, inputs.unix_ms);
+            if !self.freshness.admits(head, unix_ms) && !self.is_young(head, unix_ms) {
+                return None;
+            }
+            self.needs_recent_head = false;
+        }
         if !std::mem::take(&mut self.needs_review) && inputs.pivot.is_some() {
             return inputs.pivot;
         }

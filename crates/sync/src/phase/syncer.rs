@@ -105,10 +105,14 @@ impl Syncer {
         submissions.on_opened();
         let tip = tip.filter(|tip| chain.accepts_tip(tip));
         let rolls = config.roll_forward == RollForward::Always;
+        let mut pivot = PivotSelector::new(&config.network, Freshness(config.max_age()));
+        if held.base.is_none() && stored_bytes > 0 {
+            pivot.wait_for_a_recent_head();
+        }
         Self {
             mode: head.map_or(Mode::Partial, Mode::Complete),
             snap: SnapSync::resume(root, stored_bytes, &gaps, debts, config.max_debts),
-            pivot: PivotSelector::new(&config.network, Freshness(config.max_age())),
+            pivot,
             roller: rolls
                 .then(|| Roller::resume(&config.network, held.next_block.map(|it| it.number))),
             last_roll_write: 0,

@@ -8,12 +8,12 @@ use alloy_primitives::B256;
 use alloy_rlp::Encodable;
 use larkspur_chain::{Block, Header, SecretKey, SignedHeader, TrustedHeader, address_of};
 use larkspur_store::Options;
-use larkspur_sync::Rejection;
+use larkspur_sync::{Rejection, RollForward};
 use larkspur_wire::{Encoding, Gossip, Request, Response};
 
 use crate::blocks::{left_behind, submit, submit_real};
 use crate::chain::Chain;
-use crate::joiner::{Joiner, options};
+use crate::joiner::{Exchange, Joiner, options};
 
 /// Long enough for any heal here.
 const A_WHILE: Duration = Duration::from_secs(10);
@@ -284,4 +284,22 @@ fn a_header_from_a_peer_that_serves_nothing_is_sent_back_to_it() {
         joiner.run_for(&chain, Duration::from_secs(2), |_| false);
         assert!(joiner.announced.contains(&(5, **chain.head())));
     }
+}
+
+#[test]
+fn a_download_without_blocks_that_restarts_beside_a_peer_with_a_very_old_root_is_kept() {
+    let mut chain = Chain::new();
+    chain.unix_ms = 100_000;
+    chain.change_every(1);
+    let mut joiner = Joiner::with(&chain, 1, |config| config.roll_forward = RollForward::Never);
+    joiner.unix_ms = chain.unix_ms;
+    joiner.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
+    joiner.run_for(&chain, A_WHILE, Exchange::without_code);
+
+    joiner.disconnect(0);
+    joiner.crash();
+    meet_peer_at(&mut joiner, &mut chain, 0);
+    assert!(joiner.has_all_leaves(&chain));
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }

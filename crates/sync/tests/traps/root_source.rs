@@ -6,7 +6,7 @@ use alloy_primitives::B256;
 use larkspur_chain::{Header, TrustedHeader};
 use larkspur_sync::Event;
 
-use crate::chain::Chain;
+use crate::chain::{Chain, State};
 use crate::joiner::{Exchange, Joiner};
 
 /// Long enough for any heal here, had it been allowed to go on.
@@ -145,4 +145,28 @@ fn a_node_that_restarts_beside_a_source_that_lags_keeps_its_state() {
     assert_eq!((joiner.store().head(), joiner.synced_at()), (Some(a5), None));
     // It has the number of A5's parent, and another hash.
     reach(&mut joiner, &chain, &block(&chain, 0xb4, 0xa3, 4));
+}
+
+#[test]
+fn a_download_that_restarts_beside_a_source_at_its_first_block_is_kept() {
+    let mut state = State::new();
+    let mut chain = Chain::with(|first| state = std::mem::take(first));
+    chain.change(|empty| *empty = state);
+    chain.window = 0..=1;
+    let a5 = Header { timestamp_ms: 100_000, ..*block(&chain, 0xa5, 0xa4, 1) };
+    let a5 = TrustedHeader::vouched(a5, B256::repeat_byte(0xa5));
+    let mut joiner = Joiner::with(&chain, 2, |config| {
+        std::sync::Arc::make_mut(&mut config.network).validators.clear();
+    });
+    joiner.claims.extend([(0, 0..=5), (1, 0..=5)]);
+    joiner.unix_ms = a5.timestamp_ms;
+    joiner.handle(Event::Header(a5.clone()));
+    joiner.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
+    joiner.run_for(&chain, A_WHILE, Exchange::without_code);
+
+    joiner.crash();
+    tell(&mut joiner, &chain, &block(&chain, 0xa0, 0, 0));
+    joiner.run_for(&chain, A_WHILE, |_| true);
+    assert!(joiner.has_all_leaves(&chain));
+    reach(&mut joiner, &chain, &a5);
 }
