@@ -66,7 +66,7 @@ impl Folder {
 
     /// Cleans the store, which must be closed, as far as it can be.
     pub(super) fn reclaim(&self) -> Result<()> {
-        Store::open_on(self.fs.clone(), &self.path, self.options.clone())?.reclaim()
+        Store::open_on(self.fs.clone(), &self.path, self.options.clone())?.recover_room()
     }
 
     /// Returns whether the last stop was clean.

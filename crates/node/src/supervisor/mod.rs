@@ -114,7 +114,7 @@ impl Supervisor {
         if let Some(written) = self.with_store(|store| write.run(store)) {
             self.access.tell(Event::Written(written));
             if self.store().is_some_and(Store::must_reopen) {
-                warn!("a block did not give its root; the store will be reopened as it was before");
+                warn!("a block is being taken back; the store will be reopened as it was before");
                 self.access.end(None);
             }
         }

@@ -17,3 +17,4 @@ pub(crate) use self::rehearsal::rehearse_opening;
 pub use self::repair::Repair;
 pub(crate) use self::repair::{LITTLE_BYTES, repair};
 pub(crate) use self::replay::{Opened, Torn, open};
+pub(crate) use self::unfinished::Provisional;

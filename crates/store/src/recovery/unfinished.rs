@@ -22,6 +22,30 @@ pub(super) enum Logged {
     Commit(u32, Box<Commit>),
 }
 
+/// The memory that an opening takes for a provisional write, and for each page, code or debt of it.
+/// About 5,200 and 190 bytes were measured, and a list that grows takes twice its size for a moment.
+const WRITE_MEMORY_BYTES: usize = 8 << 10;
+const ENTRY_MEMORY_BYTES: usize = 400;
+
+/// Where the provisional writes of an open store begin, and what they take.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Provisional {
+    pub start: Position,
+    pub disk_bytes: u64,
+    /// What the next opening would need to make them again.
+    pub memory_bytes: usize,
+}
+
+impl Provisional {
+    /// These, and one more write.
+    pub(crate) fn with(self, changes: &Changes) -> Self {
+        let disk_bytes = self.disk_bytes + changes.records.len() as u64;
+        let entries = changes.pages.len() + changes.codes.len() + changes.debts.len();
+        let memory_bytes = self.memory_bytes + WRITE_MEMORY_BYTES + entries * ENTRY_MEMORY_BYTES;
+        Self { disk_bytes, memory_bytes, ..self }
+    }
+}
+
 /// The provisional writes at the end of a log.
 #[derive(Default)]
 pub(crate) struct Unfinished {
@@ -69,15 +93,16 @@ impl Unfinished {
         Ok(())
     }
 
-    /// Makes the writes again, as versions after the one that `writer` has. Returns their size.
-    pub(crate) fn resume(self, writer: &mut Writer) -> Result<usize> {
+    /// Makes the writes again, as versions after the one that `writer` has.
+    pub(crate) fn resume(self, writer: &mut Writer) -> Result<Provisional> {
+        let mut resumed = Provisional { start: self.start, ..Provisional::default() };
         if self.is_empty() {
-            return Ok(0);
+            return Ok(resumed);
         }
         let mut changes = Changes::default();
-        let mut bytes = 0;
+        let mut disk_bytes = 0;
         let mut in_file = |record: Location| {
-            bytes += record.bytes() as usize;
+            disk_bytes += record.bytes();
             record.start.offset as usize..record.end() as usize
         };
         for logged in self.logged {
@@ -102,6 +127,8 @@ impl Unfinished {
                 }
                 Logged::Code(hash, record) => changes.codes.push((hash, in_file(record))),
                 Logged::Commit(file, commit) => {
+                    resumed = resumed.with(&changes);
+                    resumed.memory_bytes += commit.debts.len() * ENTRY_MEMORY_BYTES;
                     let start = Position { file, offset: 0 };
                     writer.adopt(&std::mem::take(&mut changes), start, *commit);
                 }
@@ -112,6 +139,6 @@ impl Unfinished {
         if index.root_hash(Tree::Accounts) != writer.meta().root {
             return Err(Error::Damaged("its last heal does not give the root it recorded".into()));
         }
-        Ok(bytes)
+        Ok(Provisional { disk_bytes, ..resumed })
     }
 }

@@ -6,7 +6,6 @@
 
 use larkspur_chain::{BlockChanges, TrustedHeader};
 
-use super::pieces::Progress;
 use super::{Store, Written};
 use crate::Result;
 use crate::meta::{Meta, NextBlock};
@@ -53,19 +52,19 @@ impl Store {
         finish: impl Fn(&mut Meta),
     ) -> Result<Written> {
         let mut portions = Portions::new(blocks, self.writer.options());
-        let mut progress = Progress::new(self);
+        let mut is_large = self.head().is_some();
         let mut debts = Vec::new();
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
             let batch = portions.take(self.gaps(), owed);
             let set = batch.write_set(roots);
             if portions.is_done() {
-                let mut written = self.write_in_pieces(&set, &mut progress, finish)?;
+                let mut written = self.write_in_pieces(&set, is_large, finish)?;
                 debts.append(&mut written.debts);
                 return Ok(Written { debts, ..written });
             }
-            progress.is_large = true;
-            debts.append(&mut self.write_in_pieces(&set, &mut progress, |_| {})?.debts);
+            is_large = true;
+            debts.append(&mut self.write_in_pieces(&set, is_large, |_| {})?.debts);
         }
     }
 

@@ -51,27 +51,14 @@ impl Piece {
     }
 }
 
-/// What is known across all the pieces of one write, or of all portions of some blocks.
-pub(super) struct Progress {
-    /// Whether they stand for one checked write, or are too large for one.
-    pub is_large: bool,
-    /// The size of the pieces so far whose old pages cannot be cleaned yet.
-    provisional_bytes: u64,
-}
-
-impl Progress {
-    pub(super) fn new(store: &Store) -> Self {
-        Self { is_large: store.head().is_some(), provisional_bytes: 0 }
-    }
-}
-
 impl Store {
     /// Writes `set`, in pieces if need be, and has `finish` change the state after the last. Blocks are
     /// durable at once, and can be applied again after a crash. Each proven span is true by itself.
+    /// `is_large` is as in [`Self::write_of_blocks`].
     pub(super) fn write_in_pieces(
         &mut self,
         set: &WriteSet<'_>,
-        progress: &mut Progress,
+        is_large: bool,
         finish: impl Fn(&mut Meta),
     ) -> Result<Written> {
         let is_proven = set.roots == StorageRoots::Named;
@@ -80,16 +67,15 @@ impl Store {
         loop {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
-            if !self.fits(bytes, progress.provisional_bytes) && !self.must_reopen() {
+            if !self.fits(bytes) && !self.must_reopen() {
                 if self.writer.meta().provisional {
                     self.give_up_base()?;
-                    progress.provisional_bytes = 0;
                     continue;
                 }
                 // Cleaning moves pages, and the plan is then void.
                 let version = self.writer.version();
                 self.maintenance.make_room(&mut self.writer, bytes)?;
-                if self.writer.version() != version || (!self.fits(bytes, 0) && piece.shrink()) {
+                if self.writer.version() != version || (!self.fits(bytes) && piece.shrink()) {
                     continue;
                 }
             }
@@ -99,12 +85,9 @@ impl Store {
             let mut written = if is_proven {
                 self.write_proven(changes, meta)?
             } else {
-                self.write_of_blocks(changes, meta, progress.is_large || !piece.is_whole())?
+                self.write_of_blocks(changes, meta, is_large || !piece.is_whole())?
             };
             debts.append(&mut written.debts);
-            if self.writer.meta().provisional {
-                progress.provisional_bytes += bytes;
-            }
             if piece.is_last() {
                 return Ok(Written { debts, ..written });
             }
@@ -141,31 +124,32 @@ impl Store {
         self.write_unchecked(changes, meta, Durability::Now, keeps_base)
     }
 
-    /// Whether `bytes` may be written after `provisional_bytes`. A usual write is always tried: if that
+    /// Whether `bytes` may be written after the provisional writes. A usual write is always tried: if that
     /// fills the disk, something else has taken its room, and the node waits for more.
-    pub(super) fn fits(&self, bytes: u64, provisional_bytes: u64) -> bool {
-        provisional_bytes + bytes <= self.writer.options().usual_write_bytes()
+    pub(super) fn fits(&self, bytes: u64) -> bool {
+        self.provisional().disk_bytes + bytes <= self.writer.options().usual_write_bytes()
             || bytes <= self.maintenance.room_bytes(&self.writer)
     }
 
     /// Makes the provisional writes final, so that what they have replaced can be cleaned.
     fn give_up_base(&mut self) -> Result<()> {
         self.reader.drop_held_roots();
-        let meta = self.writer.meta().clone();
-        self.write_unchecked(Changes::default(), meta, Durability::Now, false).map(drop)
+        let meta = Meta { provisional: false, ..self.writer.meta().clone() };
+        self.writer.apply(Changes::default(), meta, Durability::Now)?;
+        self.maintain().map(drop)
     }
 
     /// Whether all of `blocks` fit on the disk beside what they replace. It cleans if that helps.
     pub(super) fn make_room_for(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
         // Only a block that may not fit is worth planning twice.
-        if self.fits(self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?, 0) {
+        if self.fits(self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?) {
             return Ok(true);
         }
         let bytes = self.sum_portions(blocks, |set| self.planned_bytes(set))?;
-        if !self.fits(bytes, 0) {
+        if !self.fits(bytes) {
             self.maintenance.make_room(&mut self.writer, bytes)?;
         }
-        Ok(self.fits(bytes, 0))
+        Ok(self.fits(bytes))
     }
 
     fn sum_portions(

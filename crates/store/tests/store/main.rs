@@ -9,6 +9,7 @@ mod forgeries;
 mod fuzz;
 mod harms;
 mod held_roots;
+mod large_heals;
 mod layout;
 mod marks;
 mod mending;

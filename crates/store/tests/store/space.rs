@@ -360,7 +360,7 @@ fn code_is_kept_while_a_held_root_names_it_and_no_longer() {
 #[test]
 fn an_account_that_is_healed_at_any_step_of_a_collection_has_its_code_or_owes_it() {
     let (mut world, start, code) = (World::new(2), SimFs::default(), Bytes::from(vec![7; 20_000]));
-    let options = Options { retained_roots: 1, heal_bytes: 0, ..options() };
+    let options = Options { retained_roots: 1, heal_bytes: 0, history_bytes: 0, ..options() };
     world.codes.push(code.clone());
     world
         .state

@@ -87,9 +87,9 @@ pub(crate) enum Outcome {
     /// Blocks that cannot be checked first do not fit on the disk beside the state before them. The store is still
     /// complete at this header.
     NoRoom(TrustedHeader),
-    /// Blocks were written and did not give their header's root. The store is opened again, which takes
-    /// back all since its base. Unless it was complete before them, a heal may be the cause.
-    TakenBack { base: TrustedHeader, was_complete: bool },
+    /// Blocks were written and did not get to their header's root. The store is opened again, which takes
+    /// back all since its base. Unless they are known to be wrong, a heal under them or the room is the cause.
+    TakenBack { base: TrustedHeader, is_wrong: bool },
 }
 
 impl Write {
@@ -162,23 +162,27 @@ fn commit(blocks: &[EncodedBlock], header: &TrustedHeader, store: &mut Store) ->
     }
 }
 
-/// Applies peers' blocks to a complete store. Their pieces are not on trial: the network has gone on
-/// with them, so if they fill the disk they must be able to take the place of the base. That is not
-/// begun for a root that may be wrong. A heal gets there too, and only if the root is real.
+/// Applies peers' blocks to a complete store. The network has gone on with them, so pieces that fill
+/// the disk must be able to take the place of the base. Those whose root may be wrong are on trial
+/// instead. If they do not fit, a heal gets there too, and only if the root is real.
 fn apply(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
     match commit(blocks, &header, store)? {
         Commit::Done(outcome) => return Ok(outcome),
-        Commit::TooLarge { is_checked: false } if !store.make_room_to_try(blocks)? => {
-            return Ok(Outcome::NoRoom(base(store)));
+        Commit::TooLarge { is_checked: true } => return replay(blocks, header, store),
+        Commit::TooLarge { is_checked: false } => {}
+    }
+    if !store.make_room_to_try(blocks)? {
+        return Ok(Outcome::NoRoom(base(store)));
+    }
+    match store.try_blocks(blocks, header.clone()) {
+        Ok(stored) => Ok(Outcome::Replayed { stored, declared: Some(header) }),
+        Err(Error::Incomplete(_)) => Ok(Outcome::TakenBack { base: base(store), is_wrong: true }),
+        // After a failure it would be tried again, and fill the disk each time.
+        Err(Error::Full) if store.must_reopen() => {
+            Ok(Outcome::TakenBack { base: base(store), is_wrong: false })
         }
-        Commit::TooLarge { .. } => {}
+        Err(error) => Err(error),
     }
-    let outcome = replay(blocks, header, store)?;
-    if matches!(outcome, Outcome::Replayed { declared: None, .. }) && store.has_base() {
-        store.take_back()?;
-        return Ok(Outcome::TakenBack { base: base(store), was_complete: true });
-    }
-    Ok(outcome)
 }
 
 fn replay(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
@@ -224,11 +228,13 @@ fn try_block(
         }
         // It may fit in the room that the heal has taken.
         store.take_back()?;
-        return Ok(Outcome::TakenBack { base: base(store), was_complete });
+        return Ok(Outcome::TakenBack { base: base(store), is_wrong: false });
     }
     match store.try_blocks(blocks, header.clone()) {
         Ok(stored) => Ok(Outcome::Replayed { stored, declared: Some(header.clone()) }),
-        Err(Error::Incomplete(_)) => Ok(Outcome::TakenBack { base: base(store), was_complete }),
+        Err(Error::Incomplete(_)) => {
+            Ok(Outcome::TakenBack { base: base(store), is_wrong: was_complete })
+        }
         Err(error) => Err(error),
     }
 }

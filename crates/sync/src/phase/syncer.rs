@@ -354,30 +354,33 @@ impl Syncer {
             Outcome::WrongRoot(base) => {
                 self.backlog.end_write(true);
                 if !self.submissions.on_written(Err(Rejection::WrongRoot)) {
-                    self.on_bad_block(&base);
+                    self.on_bad_block(&base, true);
                 }
                 self.on_complete(base, now);
             }
             Outcome::NoRoom(base) => {
                 self.backlog.end_write(true);
                 if !self.submissions.on_written(Err(Rejection::NoRoom)) {
-                    tracing::warn!("the disk has no room to check that block; healing instead");
-                    self.follower.on_bad_block(&base);
+                    self.on_bad_block(&base, false);
                 }
                 self.on_complete(base, now);
             }
-            Outcome::TakenBack { base, was_complete } => {
+            Outcome::TakenBack { base, is_wrong } => {
                 self.backlog.end_write(true);
-                if !self.submissions.on_taken_back(was_complete, now) {
-                    self.on_bad_block(&base);
+                if !self.submissions.on_taken_back(is_wrong, now) {
+                    self.on_bad_block(&base, is_wrong);
                 }
                 self.mode = Mode::TakingBack;
             }
         }
     }
 
-    fn on_bad_block(&mut self, base: &TrustedHeader) {
-        tracing::warn!("a signed block does not give its header's root; healing instead");
+    fn on_bad_block(&mut self, base: &TrustedHeader, is_wrong: bool) {
+        if is_wrong {
+            tracing::warn!("a signed block does not give its header's root; healing instead");
+        } else {
+            tracing::warn!("the disk has no room to check that block; healing instead");
+        }
         self.follower.on_bad_block(base);
     }
 

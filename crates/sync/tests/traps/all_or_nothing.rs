@@ -123,17 +123,53 @@ fn a_block_in_pieces_is_declared_by_the_time_that_it_is_confirmed() {
     assert_is_at(&joiner, &chain.headers[1]);
 }
 
-#[test]
-fn a_peers_block_in_pieces_with_a_wrong_root_is_taken_back_once() {
-    let (mut joiner, mut chain) = with_little_memory();
-    chain.headers[1] = with_wrong_root(&chain, 1);
+/// Has a peer send block 1 with a wrong root, and lets the node deal with it.
+fn get_wrong_block(joiner: &mut Joiner, chain: &mut Chain) {
+    chain.headers[1] = with_wrong_root(chain, 1);
     chain.headers.truncate(2);
     (chain.offers_blocks, chain.window) = (true, 0..=0);
+    joiner.answered.clear();
     joiner.connect_quietly(5);
     joiner.gossip(5, &Gossip::Headers(vec![chain.headers[1].signed().clone()]));
     joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=1), state_bytes: None });
-    joiner.run(&chain, |_| true, |joiner| !joiner.answered.is_empty());
-    joiner.run_for(&chain, Duration::from_secs(5), |_| true);
+    joiner.run(chain, |_| true, |joiner| !joiner.answered.is_empty());
+    joiner.run_for(chain, Duration::from_secs(5), |_| true);
+}
+
+#[test]
+fn a_peers_block_in_pieces_with_a_wrong_root_is_taken_back_once() {
+    let (mut joiner, mut chain) = with_little_memory();
+    get_wrong_block(&mut joiner, &mut chain);
+    assert_is_at(&joiner, &chain.headers[0]);
+}
+
+#[test]
+fn a_peers_block_with_a_wrong_root_that_fills_a_quota_leaves_the_state_before_it() {
+    let (mut joiner, mut chain) = with_little_memory();
+    joiner.options.slack_bytes = 10_000;
+    joiner.crash();
+    joiner.disk.set_capacity(Some(joiner.disk.used_bytes() + 40_000));
+    joiner.disk.hide_capacity();
+    get_wrong_block(&mut joiner, &mut chain);
+    assert_is_at(&joiner, &chain.headers[0]);
+}
+
+#[test]
+fn a_peers_block_with_a_wrong_root_that_comes_again_after_a_kill_leaves_the_state_before_it() {
+    let (mut joiner, mut chain) = with_little_memory();
+    joiner.options.slack_bytes = 10_000;
+    joiner.crash();
+    let (_, kills) = joiner.disk.clone().record(|| get_wrong_block(&mut joiner, &mut chain));
+    let fullest = kills.iter().max_by_key(|disk| disk.used_bytes()).unwrap();
+    let almost = fullest.used_bytes() - 10_000;
+    let killed = kills.iter().find(|disk| disk.used_bytes() > almost).unwrap();
+    joiner.disk.set_capacity(Some(fullest.used_bytes()));
+    let options = joiner.options.clone();
+    joiner.restart(|disk| {
+        disk.restore(killed);
+        disk.open_store(options).unwrap()
+    });
+    get_wrong_block(&mut joiner, &mut chain);
     assert_is_at(&joiner, &chain.headers[0]);
 }
 

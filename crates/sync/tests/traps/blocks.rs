@@ -99,7 +99,7 @@ fn half_healed(writes: usize) -> Option<(Joiner, Chain)> {
 /// The same, for a node that has no memory to keep its root through a heal.
 fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
     let (mut joiner, chain) = left_behind();
-    joiner.options.heal_bytes = 0;
+    (joiner.options.heal_bytes, joiner.options.history_bytes) = (0, 0);
     joiner.crash();
     heal_for(writes, (joiner, chain))
 }

@@ -25,6 +25,7 @@ struct State {
     disk: Disk,
     faults: Faults,
     capacity_bytes: Option<u64>,
+    is_capacity_hidden: bool,
     /// Each lock, and whether it is shared.
     locks: BTreeMap<PathBuf, Weak<bool>>,
     /// The files that have been opened. One keeps its room for as long as it is open.
@@ -150,6 +151,11 @@ impl SimFs {
     /// Limits the size of all files together.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity_bytes = bytes;
+    }
+
+    /// Makes that limit a quota, which the disk does not report.
+    pub fn hide_capacity(&self) {
+        self.0.lock().is_capacity_hidden = true;
     }
 
     /// The size of all files together. One with several names counts once.
@@ -287,7 +293,8 @@ impl FileSystem for SimFs {
 
     fn free_bytes(&self, _dir: &Path) -> Option<u64> {
         let state = self.0.lock();
-        state.capacity_bytes.map(|all| all.saturating_sub(state.used_bytes()))
+        let reported_bytes = state.capacity_bytes.filter(|_| !state.is_capacity_hidden);
+        reported_bytes.map(|all| all.saturating_sub(state.used_bytes()))
     }
 
     fn random(&self) -> u64 {

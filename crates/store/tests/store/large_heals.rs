@@ -1,0 +1,144 @@
+//! The last complete root outlasts a heal for as long as there is room for both.
+
+use larkspur_simfs::SimFs;
+use larkspur_store::{Error, Options, Store};
+use larkspur_trie::{Proven, Span, Tree};
+use rayon::prelude::*;
+
+use crate::crashes::{CRASHES, crashed};
+use crate::world::{self, World};
+
+/// No heal keeps the held roots here.
+fn options() -> Options {
+    Options { heal_bytes: 0, page_bytes: 8_000, ..world::options() }
+}
+
+/// A store, its state, a later state in which every page differs, and the writes of a heal to that.
+fn before_a_heal() -> (SimFs, World, World, Vec<Proven>) {
+    let (mut before, disk) = (World::sized(0, 20, 0), SimFs::default());
+    let giant = before.large_block(1, 0, 0).accounts[0].key;
+    let mut store = before.import(&disk, options());
+    for _ in 0..200 {
+        let block = before.large_block(30, 0, 0);
+        before.commit(&mut store, block).unwrap();
+    }
+    store.reclaim().unwrap();
+    store.close().unwrap();
+    let mut after = before.clone();
+    after.large_block(0, 6_000, 0);
+    let source = after.import(&SimFs::default(), options());
+    let mut writes = vec![after.range(&source, Tree::Accounts, Span::ALL, usize::MAX)];
+    let keys = Vec::from_iter(after.state.accounts[&giant].1.keys().copied());
+    for keys in keys.chunks(100) {
+        let span = Span { first: keys[0], last: keys[keys.len() - 1] };
+        writes.push(after.range(&source, Tree::Storage(giant), span, usize::MAX));
+    }
+    (disk, before, after, writes)
+}
+
+fn heal(store: &mut Store, writes: &[Proven]) {
+    for proven in writes {
+        store.write(proven).unwrap();
+    }
+}
+
+/// Asserts that `verify`, `backup` and `export` would find all of `world`.
+fn assert_commands_see(disk: &SimFs, world: &World) {
+    let store = disk.copy().open_store(Options { read_only: true, ..options() }).unwrap();
+    assert_eq!(store.head(), Some(world.header()), "the last complete root is gone");
+    store.audit(|_| {}).unwrap();
+}
+
+#[test]
+fn a_heal_that_costs_the_held_roots_leaves_the_last_of_them_on_the_disk_whenever_it_crashes() {
+    let (sound, before, after, writes) = before_a_heal();
+    let mut store = sound.open_store(options()).unwrap();
+    let (_, disks) = sound.record(|| {
+        for writes in writes.chunks(5) {
+            heal(&mut store, writes);
+            store.reader().checkpoint().unwrap();
+        }
+    });
+    assert!(store.reader().latest().is_none());
+    disks.par_iter().enumerate().step_by(3).for_each(|(at, disk)| {
+        let disk = crashed(disk, at % CRASHES.len(), at);
+        assert_commands_see(&disk, &before);
+        let mut store = disk.open_store(options()).unwrap();
+        heal(&mut store, &writes);
+        store.declare(after.header()).unwrap();
+        assert_commands_see(&disk, &after);
+    });
+}
+
+#[test]
+fn a_disk_that_something_else_fills_during_a_heal_costs_neither_the_heal_nor_the_root_under_it() {
+    let (disk, before, _, writes) = before_a_heal();
+    let mut store = disk.open_store(options()).unwrap();
+    heal(&mut store, &writes[..10]);
+    let root = store.root();
+    disk.set_capacity(Some(disk.used_bytes()));
+    assert!(matches!(store.write(&writes[10]), Err(Error::Full)));
+    drop(store);
+
+    disk.open_store(options()).unwrap().recover_room().unwrap();
+    assert_commands_see(&disk, &before);
+    assert_eq!(disk.open_store(options()).unwrap().root(), root);
+}
+
+#[test]
+fn a_heal_that_fills_a_quota_by_itself_does_not_keep_the_store_from_being_cleaned() {
+    let (disk, _, _, writes) = before_a_heal();
+    let options = Options { slack_bytes: 100_000, heal_bytes: usize::MAX / 2, ..options() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    store.reclaim().unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + 200_000));
+    disk.hide_capacity();
+    assert!(writes.iter().any(|proven| store.write(proven).is_err()));
+    drop(store);
+
+    let full_bytes = disk.used_bytes();
+    disk.open_store(options).unwrap().recover_room().unwrap();
+    assert!(disk.used_bytes() + 100_000 < full_bytes);
+}
+
+/// Returns the disk as it was just before the heal's root was declared, and the state before the heal.
+fn heal_within_the_size_limit() -> (SimFs, World) {
+    let (disk, before, after, writes) = before_a_heal();
+    let options = Options { slack_bytes: 400_000, ..options() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    for (done, proven) in writes.iter().enumerate() {
+        store.write(proven).unwrap();
+        assert!(disk.used_bytes() <= options.disk_limit_bytes(store.stored_bytes()));
+        assert!(store.has_base() || done > 10, "the root goes while there is room for it");
+    }
+    let unfinished = disk.copy();
+    store.declare(after.header()).unwrap();
+    (unfinished, before)
+}
+
+#[test]
+fn a_heal_that_does_not_fit_beside_the_last_root_ends_within_the_size_limit() {
+    heal_within_the_size_limit();
+}
+
+#[test]
+#[should_panic(expected = "the last complete root is gone")]
+fn known_issue_a_heal_that_does_not_fit_beside_the_last_root_leaves_it_on_the_disk() {
+    let (disk, before) = heal_within_the_size_limit();
+    assert_commands_see(&disk, &before);
+}
+
+#[test]
+fn a_heal_stays_provisional_only_while_an_opening_has_the_memory_to_make_it_again() {
+    let (disk, _, after, writes) = before_a_heal();
+    let mut store = disk.open_store(Options { history_bytes: 500_000, ..options() }).unwrap();
+    heal(&mut store, &writes[..5]);
+    assert!(store.has_base());
+    for writes in writes[5..].chunks(5) {
+        drop(store);
+        store = disk.open_store(Options { history_bytes: 500_000, ..options() }).unwrap();
+        heal(&mut store, writes);
+    }
+    assert!(!store.has_base());
+    store.declare(after.header()).unwrap();
+}
