@@ -188,13 +188,13 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node whose UDP port alone is closed is not warned](bug-closed-udp-port.md)
 - [The data folder passes its limit during one large block, and with very small pages](bug-folder-passes-its-limit.md)
 - [A node that gets no blocks stays syncing if its heals are slow beside the chain](bug-heal-needs-time.md)
+- [A heal that does not fit beside the last complete root replaces it](bug-heal-without-room.md)
 - [Followers on thin uplinks fall behind without end](bug-jam-on-thin-uplinks.md)
 - [One flipped bit in the last commit costs a root whose pages are all sound](bug-last-commit-costs-the-root.md)
 - [The loss of a file of the log can cost more than that file had](bug-lost-file-costs-more.md)
 - [A useful peer that was lost waits for a swap](bug-lost-peer-waits-for-a-swap.md)
 - [On a full disk that copies on write, damage can pass for a torn write](bug-mark-on-a-disk-that-copies.md)
 - [One liar can give a new node a wrong address](bug-one-liar-moves-our-address.md)
-- [A pinned state says that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
 - [Blocks that wait for an earlier one can take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
 - [A snapshot cannot be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
 
@@ -259,6 +259,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One connection that never sent its Status took all of `--download-rate`](bug-junk-before-the-status.md)
 - [A majority that lagged kept a healing node stale](bug-lagging-majority.md)
 - [A large block stayed with a slow peer for five roots](bug-large-block-waits.md)
+- [A heal of over 64 MiB, or a full disk during any heal, cost the last complete root](bug-large-heal-costs-the-root.md)
 - [A block of over 10 MiB could not be passed on](bug-large-source-answer.md)
 - [A joiner whose pivot was a losing header waited for a whole window](bug-losing-header-as-pivot.md)
 - [With a damaged mark, damage to the log passed for a torn write, and no backup could be made](bug-lost-mark.md)
@@ -285,6 +286,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A panic on some threads left the node half alive](bug-panic-leaves-half-a-node.md)
 - [A block in pieces destroyed the confirmed state before it](bug-pieces-destroy-the-state.md)
 - [Listed strangers could keep honest nodes from being pinged](bug-pings-starved.md)
+- [A pinned state said that a transaction of an earlier block was not mined](bug-pinned-denies-earlier-transactions.md)
 - [A restart made a node forget an equivocation](bug-proof-forgotten.md)
 - [The proof of an equivocation hardly spread](bug-proof-not-passed-on.md)
 - [Reads came from an abandoned branch while the new one's parents were fetched](bug-reads-while-linking.md)
@@ -320,4 +322,5 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [One flipped bit lost the handovers, and a full disk could not take one](bug-validators-damaged.md)
 - [The winning block of a number was dropped and fetched again](bug-winning-block-dropped.md)
 - [A peer's block with a wrong root could replace the last complete state](bug-wrong-block-replaces-the-base.md)
+- [A peer's block with a wrong root could still replace the state before it](bug-wrong-block-takes-the-base.md)
 - [A wrong network file, used once, was trusted for ever](bug-wrong-network-file.md)

@@ -1,10 +1,10 @@
-# A pinned state says that a transaction of an earlier block was not mined
+# A pinned state said that a transaction of an earlier block was not mined
 
-Open.
+Fixed, unless the operator asks for that answer.
 
 ## How it showed
 
-A backup of an Ethereum chain that is pinned gives `null` for a transaction, and for its receipt, unless the pinned block lists it.
+A backup of an Ethereum chain that was pinned gave `null` for a transaction, and for its receipt, unless the pinned block listed it.
 
 ## Cause
 
@@ -13,15 +13,14 @@ a hash that it has never seen.
 
 ## Fix
 
-None is possible from what a backup holds. The only true answer for both is an error, and that was tried: anvil asks for the receipt of
-its own new transaction and [fails on an error](ordinary-tools.md), so no transaction could be sent through a fork, which is what
-`pin` is for. Telling the two apart takes an index of all the chain's transactions, which no peer of ours serves. The hashes in
-the held blocks would cover only the last window.
+The only true answer for both is an error, and that is now given. But anvil asks for the receipt of its own new transaction and
+[fails on an error](ordinary-tools.md). Telling the two apart takes an index of all the chain's transactions, which no peer of ours serves.
+So the operator says which kind of client it has: with `pin --for-fork` the answer is `null`, as before, and the error names that flag.
 
 ## Cost
 
-None.
+To send transactions through anvil's fork of a pinned Ethereum block takes that flag. Under it a transaction of an earlier block is still denied.
 
 ## Test
 
-`known_issue_a_pinned_state_denies_a_transaction_of_an_earlier_block` in `crates/node/tests/cli/source_faults.rs`, which is expected to fail.
+`a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block` in `crates/node/tests/cli/source_faults.rs`. The test that forks a pinned backup now passes the flag.

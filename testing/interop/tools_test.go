@@ -234,7 +234,7 @@ func TestFoundryAndHardhatForkAPinnedBackupAfterItsNodeAndItsSourceHaveGone(tt *
 	t.check(chain.Close())
 
 	url := t.serve("larkspur pin", func(address string) *exec.Cmd {
-		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address)
+		return exec.Command(larkspur.Binary, "pin", backup, "--root", head.Root.Hex(), "--http", address, "--for-fork")
 	})
 	header, err := t.dial(url).HeaderByNumber(t.ctx, nil)
 	t.check(err)

@@ -42,6 +42,7 @@ pub struct Pinned {
     header: TrustedHeader,
     state: View,
     transactions: Option<Vec<Value>>,
+    is_for_fork: bool,
     commit: &'static str,
 }
 
@@ -55,7 +56,12 @@ impl Pinned {
         commit: &'static str,
     ) -> Option<Self> {
         let (header, state) = reader.latest()?;
-        Some(Self { reader, header, state, transactions, commit })
+        Some(Self { reader, header, state, transactions, is_for_fork: false, commit })
+    }
+
+    /// Has it say of any transaction outside its block that it has not been mined, as a fork needs.
+    pub fn for_fork(self, is_for_fork: bool) -> Self {
+        Self { is_for_fork, ..self }
     }
 
     pub(super) fn routes(self) -> Router {
@@ -112,6 +118,10 @@ impl StateSource for Pinned {
 
     fn saved_transactions(&self) -> &[Value] {
         self.transactions.as_deref().unwrap_or_default()
+    }
+
+    fn is_for_fork(&self) -> bool {
+        self.is_for_fork
     }
 
     /// There are no peers to repair it from. The caller has been given the error.

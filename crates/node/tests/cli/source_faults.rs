@@ -496,11 +496,14 @@ fn an_old_block_that_the_source_lacks_is_not_said_to_be_still_to_come() {
 }
 
 #[test]
-#[should_panic(expected = "a mined transaction is denied")]
-fn known_issue_a_pinned_state_denies_a_transaction_of_an_earlier_block() {
+fn a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block() {
     let (it, line) = with_a_transaction();
     it.reach(0xa3, 0xa2);
     it.place.output("backup --datadir data --to backup");
     let receipt = it.place.pin(&line).call("eth_getTransactionReceipt", json!([TRANSACTION]));
-    assert!(receipt.get("result") != Some(&Value::Null), "a mined transaction is denied");
+    assert_eq!(receipt["error"]["code"], -32001, "{receipt}");
+
+    let for_fork = it.place.pin(&format!("{line} --for-fork"));
+    let receipt = for_fork.call("eth_getTransactionReceipt", json!([B256::ZERO]));
+    assert_eq!(receipt.get("result"), Some(&Value::Null));
 }

@@ -27,6 +27,11 @@ pub(in crate::http) enum Error {
     RootSource(#[from] SourceError),
     #[error("block {0} has transactions, but this backup cannot give what was asked of them")]
     NoTransactions(u64),
+    #[error(
+        "a backup cannot tell whether that transaction was mined. If a fork is asking for one of its \
+         own, start `larkspur pin` with --for-fork"
+    )]
+    UnknownTransaction,
     #[error("the call was interrupted")]
     Interrupted,
     #[error(
@@ -46,7 +51,7 @@ impl Error {
         match self {
             Self::Params(_) | Self::NoFilter => "bad_params",
             Self::Syncing(_) => "syncing",
-            Self::NotHeld { .. } | Self::NoTransactions(_) => "not_held",
+            Self::NotHeld { .. } | Self::NoTransactions(_) | Self::UnknownTransaction => "not_held",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Submit(SubmitError::Undecided(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
@@ -61,7 +66,7 @@ impl From<Error> for ErrorObjectOwned {
         let code = match error {
             Error::Params(_) => INVALID_PARAMS_CODE,
             Error::NoFilter => -32000,
-            Error::NotHeld { .. } | Error::NoTransactions(_) => -32001,
+            Error::NotHeld { .. } | Error::NoTransactions(_) | Error::UnknownTransaction => -32001,
             Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
             Error::Syncing(_) => -32002,
             Error::Submit(SubmitError::Refused(_)) => -32003,

@@ -1,9 +1,9 @@
 //! Lookups of transactions and receipts, of which a node has none.
 //!
 //! To a wallet, null means that its transaction has not been mined. So under a root source, whose
-//! chain has transactions, the source is asked. Otherwise null is needed: a fork passes these calls on
-//! until it has mined a transaction itself, and fails on an error. But a pinned block of such a chain
-//! lists transactions, and those are not denied.
+//! chain has transactions, the source is asked. A pinned block of such a chain has no source, and cannot tell.
+//! But a fork passes these calls on until it has mined a transaction itself, and fails on an error. So one that
+//! is pinned for a fork says null for all but its own block's.
 
 use serde_json::{Map, Value, json};
 
@@ -34,10 +34,13 @@ fn look_up(
         };
         return Ok(Answer::PassedOn(Box::new(ask)));
     }
-    if let Ok((header, _)) = source.open(BlockId::Latest)
-        && blocks::lists(&header, hash)?
-    {
-        return Err(Error::NoTransactions(header.number));
+    if let Ok((header, _)) = source.open(BlockId::Latest) {
+        if blocks::lists(&header, hash)? {
+            return Err(Error::NoTransactions(header.number));
+        }
+        if header.is_from_root_source() && !source.is_for_fork() {
+            return Err(Error::UnknownTransaction);
+        }
     }
     Ok(Value::Null.into())
 }
