@@ -183,8 +183,6 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 ### Open
 
 - [The first two peers that contradict a node's own mistake stay blamed](bug-blamed-before-the-doubt.md)
-- [A block of many changes takes memory on top of `--memory`](bug-block-passes-memory.md)
-- [A small block of chosen keys has every page written again](bug-block-rewrites-every-page.md)
 - [A node whose UDP port alone is closed is not warned](bug-closed-udp-port.md)
 - [The data folder passes its limit during one large block, and with very small pages](bug-folder-passes-its-limit.md)
 - [A node that gets no blocks stays syncing if its heals are slow beside the chain](bug-heal-needs-time.md)
@@ -195,8 +193,6 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A useful peer that was lost waits for a swap](bug-lost-peer-waits-for-a-swap.md)
 - [On a full disk that copies on write, damage can pass for a torn write](bug-mark-on-a-disk-that-copies.md)
 - [One liar can give a new node a wrong address](bug-one-liar-moves-our-address.md)
-- [Blocks that wait for an earlier one can take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
-- [A snapshot cannot be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
 
 ### Fixed
 
@@ -208,6 +204,8 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A backup of a damaged store exited with 0, and one of a mended store failed](bug-backup-of-damage.md)
 - [After a kill in the pieces, another block was confirmed whose state was nowhere](bug-block-confirmed-over-pieces.md)
 - [A confirmed block that was dated before its parent was erased](bug-block-older-than-its-parent.md)
+- [A block of many changes took memory on top of `--memory`](bug-block-passes-memory.md)
+- [A small block of chosen keys had every page written again](bug-block-rewrites-every-page.md)
 - [A log that could not be written froze the node and its signals](bug-blocked-log.md)
 - [A clock that had been ahead left a node stuck after it was set](bug-clock-was-ahead.md)
 - [A closed store was reported as empty](bug-closed-store-seems-empty.md)
@@ -217,6 +215,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [Commands removed or overwrote files that they had not made](bug-commands-remove-others-files.md)
 - [A block in pieces was confirmed before it was declared](bug-confirmed-before-declared.md)
 - [A confirmed block was never passed on if its node restarted first](bug-confirmed-block-not-passed-on.md)
+- [A confirmed block was not passed on if the node knew its number in another form](bug-confirmed-twin-not-passed-on.md)
 - [Discovery packets that were costly to read took a whole core](bug-costly-discovery-packets.md)
 - [A crash shortened the trust by up to a 64th of its period](bug-crash-shortens-trust.md)
 - [A damaged node called a right block wrong, and confirmed a wrong one](bug-damaged-node-judges-blocks.md)
@@ -234,6 +233,7 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A node with a right clock said `clock_off`](bug-false-clock-off.md)
 - [A node said `disk_stalled` on waking from a pause](bug-false-disk-stalled.md)
 - [A far peer whose first range was nearly empty was taken for useless](bug-far-peer-seems-slow.md)
+- [Under a root source, tips and the next base fee were made up](bug-fees-made-up.md)
 - [A node with peers in fewer than three subnets never doubted itself](bug-few-peers-no-doubt.md)
 - [Filters and subscriptions left out heads that could be read](bug-filters-skip-heads.md)
 - [Peers that sat on their first request for blocks were asked for nothing for half a minute](bug-first-request-for-blocks.md)
@@ -294,15 +294,21 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A large block with a wrong root was refused, applied, and later confirmed](bug-refused-block-applied.md)
 - [A refused block was confirmed once the node was past its number](bug-refused-block-confirmed-later.md)
 - [A block was "refused" although it was applied and passed on](bug-refused-though-applied.md)
+- [The blocks of a rehearsed restart counted under the real one](bug-rehearsed-restart-counts.md)
 - [One failed read made a node give up a good network file](bug-reload-blames-the-file.md)
 - [A store that lost the snapshot of its repair could hold a root with wrong slots](bug-repair-undone-by-a-lost-snapshot.md)
 - [One request of 17 MiB took a gigabyte](bug-request-takes-a-gigabyte.md)
 - [A network that was restarted from a half-healed node had no state](bug-restart-from-a-healing-node.md)
+- [Nodes that restarted together answered several roots behind the network](bug-restarted-together.md)
 - [A block that was confirmed on its second submission was not passed on after a restart](bug-resubmitted-block-not-saved.md)
 - [Retired keys got a false root read](bug-retired-keys.md)
 - [Rot in `index`, or in garbage after the snapshot, was never found](bug-rot-that-only-an-opening-meets.md)
+- [A restarted node took its own saved block for the network's head](bug-saved-block-taken-for-news.md)
+- [Blocks that wait for an earlier one could take a store past its bound on disk](bug-saved-blocks-pass-the-bound.md)
+- [Nodes that were cut off together forgot all other peers](bug-saved-peers-forgotten.md)
 - [A second node started in the folder of one whose disk was full](bug-second-node-in-a-folder.md)
 - [Accounts that let go of a shared code made every node drop its held roots](bug-shared-code-drops-roots.md)
+- [Contracts that lost most of their slots kept the folder over its limit](bug-shrunken-storage-keeps-its-room.md)
 - [A sketch from an earlier opening made an honest peer a liar](bug-sketch-of-an-earlier-opening.md)
 - [Under a root source one skipped block dropped every held root](bug-skip-drops-window.md)
 - [After a repair, a stray slot kept a store from ever being complete](bug-slot-that-no-heal-removes.md)
@@ -310,8 +316,10 @@ One entry for each: how it showed, its cause, its fix, what that cost, and its t
 - [A slow root source kept a join from ending](bug-slow-source-join.md)
 - [A state of small codes did not fit the advised disk](bug-small-codes.md)
 - [Five commands did not do what the documents say](bug-small-faults-of-commands.md)
+- [A snapshot could not be larger than 4 GiB](bug-snapshot-of-four-gibibytes.md)
 - [A root source that fell back to block 0 wiped the store](bug-source-falls-back.md)
 - [A root source's key reached the log, `/status`, errors and the metrics port](bug-source-key-leaks.md)
+- [A root source that lagged took the node back](bug-source-lags.md)
 - [`stored_bytes` stood still while a node followed](bug-stored-bytes-stand-still.md)
 - [In a reorganisation a node said `synced` at a root that was not on its disk](bug-synced-at-an-ancestor.md)
 - [After two mendings a node said `synced` with a contract's storage gone](bug-synced-without-storage.md)

@@ -5,7 +5,7 @@ Open.
 ## How it showed
 
 A heal rewrites every page of a store that may grow by only a half. Until it ends, the disk has no complete root. The node says `syncing`, and no answer is wrong.
-If every peer vanishes then, it needs the blocks since its last root.
+If every peer vanishes then, it needs the blocks since its last root. It cannot check those until the last, so if the validators hand it one with a wrong root, only a peer can make it whole.
 
 ## Cause
 
