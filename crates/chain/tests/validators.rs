@@ -350,6 +350,18 @@ fn a_history_that_was_set_aside_counts_again_once_handovers_prove_its_descent() 
 }
 
 #[test]
+fn a_header_that_is_dated_a_little_ahead_does_not_contradict_the_file_from_after_its_epoch() {
+    let chain = chain();
+    let later_file = history(network(), &chain[..1]).current_network();
+    let known = restored(&history(later_file, &chain[1..]), network());
+    for (time_ms, verdict) in [(18, Verdict::Unknown), (19, Verdict::Contradicted)] {
+        let mut known = known.clone();
+        take(&mut known, &dated(&header(Header::default(), 9, 1, None), time_ms), 60);
+        assert_eq!(known.verdict(&on_disk(&chain[2], 3)), verdict);
+    }
+}
+
+#[test]
 fn the_time_of_a_network_file_renews_the_trust_only_while_it_is_the_file() {
     let epoch = Some(larkspur_chain::Epoch { timestamp_ms: 90, ..Default::default() });
     let renewed = history(Network { epoch, ..network() }, &[]);

@@ -10,6 +10,15 @@ use crate::{Equivocation, Network, TrustedHeader, validators_hash};
 /// The most network files that a history remembers having been used under.
 const MAX_FILES: usize = 64;
 
+/// By how many root intervals the clocks behind a network file and behind a saved history may differ.
+/// It is as long as a root stays fresh by default.
+const SKEW_INTERVALS: u32 = 8;
+
+/// The latest that another clock can have shown when one showed `time_ms`.
+pub(super) fn at_the_latest(time_ms: u64, network: &Network) -> u64 {
+    time_ms.saturating_add((network.root_interval * SKEW_INTERVALS).as_millis() as u64)
+}
+
 /// What a node knows of one line of validators, and keeps on its disk.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
 #[rlp(trailing)]
@@ -22,7 +31,7 @@ pub(super) struct Known {
     pub first_epoch: u64,
     pub first_handover: B256,
     pub first_validators: Arc<Vec<Address>>,
-    /// A time by which that set had taken office.
+    /// A time by which that set had taken office, by any clock.
     pub first_since_ms: u64,
     /// The handover that ended each epoch from the first on.
     pub handovers: Arc<Vec<TrustedHeader>>,
@@ -48,7 +57,9 @@ impl Known {
             first_epoch: epoch.number,
             first_handover: epoch.handover,
             first_validators: Arc::new(network.validators.clone()),
-            first_since_ms: epoch.timestamp_ms,
+            first_since_ms: epoch
+                .restarted_ms
+                .unwrap_or(at_the_latest(epoch.timestamp_ms, network)),
             handovers: Arc::default(),
             retired_ms: Arc::default(),
             seen_ms: 0,
@@ -71,7 +82,7 @@ impl Known {
             Some((handover, validators)) => {
                 let is_same =
                     handover == file.handover && sorted(validators) == sorted(&network.validators);
-                (is_same, self.retired_ms(file.number))
+                (is_same, self.retired_ms(file.number).map(|ms| at_the_latest(ms, network)))
             }
             None => (has_used_it, Some(self.first_since_ms)),
         };

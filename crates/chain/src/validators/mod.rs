@@ -19,7 +19,7 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 
-use self::known::Known;
+use self::known::{Known, at_the_latest};
 pub use self::verdict::Verdict;
 use crate::{Epoch, Header, Network, SignedHeader, TrustedHeader, Untrusted};
 
@@ -286,7 +286,7 @@ impl ValidatorHistory {
         if let Some(last) = Arc::make_mut(&mut known.handovers).drain(..count).next_back() {
             known.first_epoch += count as u64;
             known.first_handover = last.hash();
-            known.first_since_ms = known.retired_ms[count - 1];
+            known.first_since_ms = at_the_latest(known.retired_ms[count - 1], &self.network);
             Arc::make_mut(&mut known.retired_ms).drain(..count);
             known.first_validators = Arc::new(last.signed().next_validators.clone());
         }

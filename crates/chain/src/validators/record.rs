@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Known, ValidatorHistory};
+use super::{Known, ValidatorHistory, at_the_latest};
 use crate::{Header, Network};
 
 /// The most histories that are set aside. It takes another network file to make one more.
@@ -59,7 +59,10 @@ impl ValidatorHistory {
     fn rules_out(&self, other: &Known) -> bool {
         let epoch = self.newest_epoch();
         match other.retired_ms(epoch) {
-            Some(retired_ms) => !other.agrees_on(epoch, &self.known) || retired_ms < self.seen_ms(),
+            Some(retired_ms) => {
+                !other.agrees_on(epoch, &self.known)
+                    || at_the_latest(retired_ms, &self.network) < self.seen_ms()
+            }
             None => other.first_since_ms < self.seen_ms(),
         }
     }

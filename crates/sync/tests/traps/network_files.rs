@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur_chain::{
-    Block, Header, Network, SecretKey, SignedHeader, TrustedHeader, ValidatorHistory, address_of,
+    Block, Epoch, Header, Network, SecretKey, SignedHeader, TrustedHeader, ValidatorHistory,
+    address_of,
 };
 use larkspur_sync::Reputation;
 use larkspur_wire::Gossip;
@@ -162,4 +163,30 @@ fn an_older_file_of_the_same_chain_costs_no_confirmed_block_beside_a_peer_that_i
     joiner.gossip(5, &Gossip::Headers(vec![handover.signed().clone(), second.signed().clone()]));
     joiner.turn(&chain, |_| false);
     assert_eq!(joiner.synced_at(), Some(second));
+}
+
+#[test]
+fn a_file_from_just_before_a_handover_costs_a_node_whose_clock_is_slow_no_confirmed_block() {
+    let (mut joiner, mut chain) = left_behind();
+    let older = Network { trust_period: Some(Duration::from_secs(1_000)), ..chain.network.clone() };
+    start_under(&mut joiner, &older);
+    joiner.unix_ms = 100_000;
+    chain.headers[1] = chain.sign(Header { timestamp_ms: 104_000, ..*chain.headers[1] });
+    submit_real(&mut joiner, &chain, 1).unwrap();
+    let handover = chain.headers[1].child(105_000, chain.headers[2].root, &chain.blocks[2]);
+    let first_key = SecretKey::from_secret_bytes([1; 32]).unwrap();
+    let handover =
+        SignedHeader::sign_handover(handover, vec![address_of(&new_key())], &[first_key]);
+    let third = handover.header.child(106_000, chain.headers[3].root, &chain.blocks[3]);
+    for signed in [handover.clone(), SignedHeader::sign(third, &[new_key()])] {
+        let header = joiner.engine.chain().validators().verify(signed, joiner.unix_ms).unwrap();
+        submit(&mut joiner, &chain, header).unwrap();
+    }
+
+    // A node with a right clock wrote it at block 1.
+    let epoch = Some(Epoch { timestamp_ms: 104_000, ..Epoch::default() });
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    start_under(&mut joiner, &Network { epoch, ..older });
+    meet_peer_at(&mut joiner, &mut chain, 1);
+    assert_eq!(joiner.synced_at().map(|head| *head), Some(third));
 }
