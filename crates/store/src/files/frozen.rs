@@ -102,7 +102,8 @@ fn find_end(folder: &Folder) -> Result<Option<(Position, MarkCopies)>> {
         Some(file) => MarkCopies::read(folder, &file)?,
         None => MarkCopies::default(),
     };
-    if let Some(newest) = mark.newest().filter(|_| mark.are_enough()) {
+    // The copies that are left of a damaged mark may all be from the sync before the last.
+    if let Some(newest) = mark.newest().filter(|_| mark.are_all()) {
         return Ok(Some((newest.position, mark)));
     }
     let Some(number) = folder.log_numbers()?.pop() else { return Ok(None) };

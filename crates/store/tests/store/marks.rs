@@ -11,6 +11,7 @@ use crate::crashes::{CRASHES, crashed, is_log};
 use crate::world::{World, in_case, open_checked, options};
 
 const MARK: &str = "/state/mark";
+const COPY_BYTES: usize = 48;
 
 fn one_file() -> Options {
     Options { file_bytes: 1 << 20, ..options() }
@@ -92,6 +93,18 @@ fn a_store_in_use_is_backed_up_while_its_mark_is_damaged_and_its_disk_is_full() 
             let backup = Store::open_on(Arc::new(disk.clone()), "/backup", one_file()).unwrap();
             assert_eq!(Some(backup.audit(|_| {}).unwrap().header), store.head());
         });
+    }
+}
+
+#[test]
+fn a_command_beside_a_node_sees_the_last_block_whichever_two_copies_of_the_mark_have_rotted() {
+    let (_, sound, store, _) = followed();
+    for (first, second) in (0..4).flat_map(|second| (0..second).map(move |first| (first, second))) {
+        let disk = sound.copy();
+        disk.flip_bit(Path::new(MARK), first * COPY_BYTES);
+        disk.flip_bit(Path::new(MARK), second * COPY_BYTES);
+        let frozen = Store::open_while_in_use_on(Arc::new(disk), SimFs::STORE).unwrap();
+        assert_eq!(frozen.head(), store.head(), "copies {first} and {second}");
     }
 }
 
