@@ -179,6 +179,12 @@ impl Chain {
         }
     }
 
+    /// Whether the chain made a header that differs from this one in its root at most.
+    pub(crate) fn has_but_for_root(&self, header: &Header) -> bool {
+        let mut made = self.headers.iter().chain(self.replaced.iter().map(|(real, _)| real));
+        made.any(|real| Header { root: header.root, ..**real } == *header)
+    }
+
     pub(crate) fn is_replaced(&self, header: &Header) -> bool {
         self.replaced.iter().any(|(real, _)| real.hash() == header.hash())
     }

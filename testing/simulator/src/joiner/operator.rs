@@ -1,7 +1,7 @@
 //! A joiner's operator, who gets it a new network file when its trust has ended, and checks that it
 //! ended rightly.
 
-use larkspur_chain::{Distrust, Equivocation, Header, Network, TrustedHeader};
+use larkspur_chain::{Distrust, Equivocation, Network, TrustedHeader};
 
 use super::process::Process;
 use crate::chain::Chain;
@@ -45,10 +45,11 @@ impl Operator {
         let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
         if let Distrust::Equivocated(Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
-            let are_real = [first, second].iter().all(|it| env.chain.state_of(it).is_some());
-            let has_wrong_root =
-                env.setup.wrong_roots > 0.0 && Header { root: second.root, ..**first } == **second;
-            promise(4, are_real || has_wrong_root, || {
+            let is_made = |header: &TrustedHeader| {
+                env.chain.state_of(header).is_some()
+                    || (env.setup.wrong_roots > 0.0 && env.chain.has_but_for_root(header))
+            };
+            promise(4, is_made(first) && is_made(second), || {
                 format!("it halts on {} and {}", name(first), name(second))
             })?;
             return Ok(false);
