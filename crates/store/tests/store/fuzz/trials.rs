@@ -54,7 +54,9 @@ impl Life {
             drop(store);
         }
         let store = self.disk.open_store(self.features.options.clone())?;
-        assert!(store.head() == base && store.tip() == base, "it is not back at {base:?}");
+        let numbers =
+            [&base, &store.head(), &store.tip()].map(|it| it.as_ref().map(|it| it.number));
+        assert!(store.head() == base && store.tip() == base, "base, head and tip are {numbers:?}");
         self.is_replayable = true;
         Ok(store)
     }
