@@ -1,28 +1,33 @@
-# One flipped bit in the last commit costs a root whose pages are all sound
+# Damage to the last commit cost a root whose pages were all sound
 
-Open, for the last commit of an unfinished heal. It is fixed for that of a block or a declaration.
+Fixed.
 
 ## How it showed
 
 On the simulated disk, a bit was flipped in the last commit of a store that had not been closed. The repair kept every page and code of that block's state, and the store held no root.
-Under an unfinished heal, the heal's own last commit does the same to the root below it. The damage is reported, and no read is wrong.
+A copy of the commit mended that, but not a bad sector under both. Under an unfinished heal, a flipped bit in the heal's last commit cost the root below it.
+
+The same cause had two more effects, which the test of every commit under a heal covers. If the last final commit could not be read and a heal followed it, the repair took that final write
+for a part of the heal. It then took a block back with a trial, or dropped pages that cleaning had just moved.
 
 ## Cause
 
-Only a commit says which header the pages belong to. Until there is a later one or a snapshot, it was the only copy.
+Only a commit said which header the pages belong to, and whether the writes before it were final. A repair could not tell what an unreadable one had been.
 
 ## Fix
 
-A commit that moves the base is followed by a copy, in the same write. That outlasts a flipped bit, though not a bad sector under both.
+The mark has a *note*: where the last final commit ends, and the base after it (`files/note.rs`). A repair makes all before that place final, and takes back all after it.
+If the pages then have the note's root and nothing is owed, that header is the base. If some of them were lost with the commit, the base stays the one before, so that the block can be applied again.
 
-A repair cannot tell whether an unreadable commit at the end was a heal's or made something final, so it keeps the pages. Dropping them could lose pages that cleaning had just moved.
-A copy of each provisional commit should tell the two apart, and has not been tried. Meanwhile a node gets a root back from a peer, or from the block in `submitted`.
+A sync writes the note only when it has changed, and a repair's own commits do not change it. At first every sync wrote it, sealed for the mark's position. A kill between the copies and the note
+then lost it in the middle of a repair, which ended without a root.
+
+A copy of each provisional commit would not outlast a sector either. The copy of a commit that moves the base stays, for when the mark is damaged as well.
 
 ## Cost
 
-One more commit record for each root.
+Format 10. A sync of a final write makes one more write to the mark, of about the size of a signed header, and no more syncs.
 
 ## Test
 
-`a_flipped_bit_in_either_commit_of_the_last_block_does_not_cost_the_root` and `known_issue_a_flipped_bit_in_the_last_commit_of_a_heal_does_not_cost_the_root_below_it`,
-in `crates/store/tests/store/single_faults.rs`.
+`crates/store/tests/store/last_commits.rs`.

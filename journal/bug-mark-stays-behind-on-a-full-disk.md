@@ -17,7 +17,7 @@ An opening relies on whole writes that it finds after the mark, and so makes a n
 
 It writes over the old mark, as it already did before it cut the log.
 
-That leaves [a disk that copies on write](bug-mark-on-a-disk-that-copies.md).
+[A disk that copies on write](bug-mark-on-a-disk-that-copies.md) needed more.
 
 ## Cost
 

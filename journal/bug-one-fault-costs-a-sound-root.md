@@ -19,7 +19,7 @@ Both were shown on the simulated disk. After the repair the store held no root, 
 - Only synced writes that are gone or cannot be read count.
 - Each clear record is written twice.
 
-Damage to [the last commit](bug-last-commit-costs-the-root.md) still costs the root. A bad sector can take both copies of a clear record.
+Damage to [the last commit](bug-last-commit-costs-the-root.md) was mended later. A bad sector can take both copies of a clear record.
 
 ## Cost
 

@@ -89,6 +89,22 @@ impl Default for Meta {
     }
 }
 
+impl Meta {
+    /// The same in a store that is complete at `header`.
+    pub(crate) fn declared(self, header: TrustedHeader) -> Self {
+        Self {
+            base: Some(header),
+            replayed: None,
+            next_block: None,
+            gaps: Gaps::default(),
+            provisional: false,
+            on_trial: false,
+            has_lost_records: false,
+            ..self
+        }
+    }
+}
+
 /// The body of a commit record.
 #[derive(Debug, RlpEncodable, RlpDecodable)]
 pub(crate) struct Commit {

@@ -20,11 +20,12 @@ impl Log {
     pub(crate) fn clone_to(&self, dir: &Path) -> Result<()> {
         let _names = self.lock_names();
         self.sync()?;
-        let end = self.durable();
+        let (mark, note) = self.durable_mark();
+        let end = mark.position;
         let clone = self.folder().beside(dir);
         clone.make()?;
         // The mark goes first, so that a clone that was cut short says that it is damaged.
-        MarkFile::create(&clone, Name::Mark, self.header(end))?;
+        MarkFile::create(&clone, Name::Mark, mark, &note)?;
         clone.sync()?;
 
         let snapshot = self.folder().open(Name::Snapshot)?.map(|file| (Name::Snapshot, file));

@@ -4,16 +4,19 @@
 
 use super::folder::Name;
 use super::log::Log;
-use crate::Result;
+use crate::{Error, Result};
 
 impl Log {
     /// Removes all that lies after the end of a log that has just been opened. `is_in_last_file` says
     /// whether the file in which it ends has whole writes after that.
-    pub(crate) fn cut(&self, is_in_last_file: bool) -> Result<()> {
-        // The mark must name no file that is about to go. If it cannot be moved, only those files make
-        // room for a new one, and a crash before that costs a repair.
-        let is_marked = self.move_mark()?;
+    pub(crate) fn cut(&self, is_in_last_file: bool, is_damaged: bool) -> Result<()> {
         let (folder, end) = (self.folder(), self.end());
+        // If the mark cannot be moved, only the files that are about to go make room for a new one.
+        // That leaves a sound store sound only if the note tells the next opening not to miss them.
+        let is_marked = self.move_mark()?;
+        if !is_marked && !is_damaged && !folder.note()?.is_some_and(|note| note.on_trial) {
+            return Err(Error::Full);
+        }
         for number in folder.log_numbers()?.into_iter().rev().take_while(|it| *it > end.file) {
             folder.remove(Name::Log(number))?;
             folder.sync()?;

@@ -13,7 +13,8 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::folder::{Folder, Name};
 use super::header::{HEADER_BYTES, Header};
-use super::mark::{MarkCopies, MarkFile};
+use super::mark::{MarkCopies, MarkFile, mark_bytes};
+use super::note::Note;
 use super::record::{self, Location, Position, RecordKind, Records};
 use super::system::{File, Lock};
 use crate::{Error, Result};
@@ -49,25 +50,32 @@ pub(crate) struct Log {
 struct Tail {
     head: Option<Arc<dyn File>>,
     end: Position,
+    /// What the mark is to say when it gets to that end.
+    note: Arc<Note>,
     durable: Position,
+    durable_note: Arc<Note>,
     failure: Option<Error>,
 }
 
 impl Log {
-    /// A log of `files`, which is durable up to its end, `header.position`.
+    /// A log of `files`, which is durable up to its end, `header.position`. Its mark is to have `note`.
     pub(crate) fn new(
         folder: Folder,
         lock: Lock,
         files: BTreeMap<u32, Arc<dyn File>>,
         header: Header,
+        note: Note,
     ) -> Self {
         let Header { salt, network, position: end } = header;
+        let note = Arc::new(note);
+        let durable_note = note.clone();
+        let tail = Tail { head: None, end, note, durable: end, durable_note, failure: None };
         Self {
             folder,
             salt,
             network,
             files: RwLock::new(files),
-            tail: Mutex::new(Tail { head: None, end, durable: end, failure: None }),
+            tail: Mutex::new(tail),
             mark: Mutex::default(),
             names: Mutex::default(),
             suspects: Mutex::default(),
@@ -104,6 +112,17 @@ impl Log {
         self.tail.lock().durable
     }
 
+    /// What a mark says that is made now.
+    pub(super) fn durable_mark(&self) -> (Header, Arc<Note>) {
+        let tail = self.tail.lock();
+        (self.header(tail.durable), tail.durable_note.clone())
+    }
+
+    /// The size of the mark.
+    pub(crate) fn mark_bytes(&self) -> u64 {
+        mark_bytes(&self.tail.lock().durable_note)
+    }
+
     /// Its files, by number.
     pub(crate) fn files(&self) -> BTreeMap<u32, Arc<dyn File>> {
         self.files.read().clone()
@@ -111,11 +130,13 @@ impl Log {
 
     /// Appends `records`, in a new file if the head has `file_bytes` already, and returns where
     /// they start. They are durable after the next [`Self::sync`]. With `uncached` they bypass the page cache.
+    /// `update` is told where they end, and brings the note up to date.
     pub(crate) fn append(
         &self,
         records: Records,
         file_bytes: u64,
         uncached: bool,
+        update: impl FnOnce(&mut Note, Position),
     ) -> Result<Position> {
         let Tail { head, end, .. } = self.healthy_tail()?;
         let head = match head {
@@ -133,7 +154,9 @@ impl Log {
             head.write_parts(parts, offset)
         };
         self.note_failure(written.map_err(Error::from))?;
-        self.tail.lock().end.offset = end;
+        let mut tail = self.tail.lock();
+        tail.end.offset = end;
+        update(Arc::make_mut(&mut tail.note), Position { offset: end, ..start });
         Ok(start)
     }
 
@@ -174,7 +197,10 @@ impl Log {
     /// one, so the old one is written over. Returns false on a file system that needs room even for that.
     pub(crate) fn move_mark(&self) -> Result<bool> {
         let moved = match self.make_mark() {
-            Err(Error::Full) => MarkFile::overwrite(self.folder(), self.header(self.end())),
+            Err(Error::Full) => {
+                let (header, note) = self.durable_mark();
+                MarkFile::overwrite(self.folder(), header, &note)
+            }
             made => made,
         };
         match moved {
@@ -202,7 +228,8 @@ impl Log {
     }
 
     fn draft_mark(&self) -> Result<MarkFile> {
-        MarkFile::create(&self.folder, Name::MarkDraft, self.header(self.durable()))
+        let (header, note) = self.durable_mark();
+        MarkFile::create(&self.folder, Name::MarkDraft, header, &note)
     }
 
     fn name_mark(&self) -> Result<()> {
@@ -213,14 +240,17 @@ impl Log {
     /// Makes every append that has returned durable. Appends and reads go on meanwhile.
     pub(crate) fn sync(&self) -> Result<()> {
         let mut mark = self.mark.lock();
-        let Tail { head, end, durable, .. } = self.healthy_tail()?;
+        let Tail { head, end, note, durable, .. } = self.healthy_tail()?;
         let (Some(head), Some(mark)) = (head, &mut *mark) else { return Ok(()) };
         if durable >= end {
             return Ok(());
         }
         self.note_failure(head.sync().map_err(Error::from))?;
-        self.tail.lock().durable = end;
-        self.note_failure(mark.advance(self.header(end)))
+        let mut tail = self.tail.lock();
+        tail.durable = end;
+        tail.durable_note = note.clone();
+        drop(tail);
+        self.note_failure(mark.advance(self.header(end), &note))
     }
 
     fn healthy_tail(&self) -> Result<Tail> {

@@ -94,6 +94,8 @@ pub(crate) enum RecordKind {
     Inventory,
     /// In a snapshot, where some small codes are.
     SmallCodeLocations,
+    /// In the mark, what is known of the last final commit.
+    Note,
 }
 
 impl RecordKind {
@@ -111,6 +113,7 @@ impl RecordKind {
             HeldDelta,
             Inventory,
             SmallCodeLocations,
+            Note,
         ];
         all.into_iter().find(|kind| *kind as u8 == byte)
     }

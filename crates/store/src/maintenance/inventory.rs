@@ -4,6 +4,8 @@
 //! files alone do not say what the index has. Each snapshot therefore begins by appending an
 //! inventory, and no file from that one on is removed until the next snapshot is complete. The
 //! records that the last inventory lists, and all that follow it, give exactly the index.
+//!
+//! It follows a spare one of the pages alone. Code that comes back is garbage, and changes no root.
 
 use std::collections::BTreeMap;
 
@@ -21,36 +23,29 @@ type Offsets = BTreeMap<u32, Vec<u32>>;
 pub(crate) struct Inventory {
     /// Its own place in the log.
     at: Position,
+    /// False in the spare one.
+    has_codes: bool,
     offsets: Offsets,
 }
 
 impl Inventory {
-    /// Adds the inventory of `index`: for each file its number, how many live records it has, and
-    /// the distance from the start of each to the next.
+    /// Adds the inventory of `index`, after the spare one.
     pub(super) fn put(index: &Index, records: &mut Records) {
+        let add = |offsets: &mut Offsets, Location { start, .. }| {
+            offsets.entry(start.file).or_default().push(start.offset)
+        };
         let mut offsets = Offsets::new();
-        let mut add =
-            |Location { start, .. }| offsets.entry(start.file).or_default().push(start.offset);
         Walk::all().advance(index, |page| {
-            page.stored.records().for_each(&mut add);
+            page.stored.records().for_each(|record| add(&mut offsets, record));
             true
         });
-        index.codes().values().copied().for_each(add);
-        records.push(RecordKind::Inventory, |out| {
-            for (file, mut offsets) in offsets {
-                offsets.sort_unstable();
-                put_number(file as usize, out);
-                put_number(offsets.len(), out);
-                let mut last = 0;
-                for offset in offsets {
-                    put_number((offset - last) as usize, out);
-                    last = offset;
-                }
-            }
-        });
+        records.push(RecordKind::Inventory, |out| put_offsets(false, &mut offsets, out));
+        index.codes().values().for_each(|record| add(&mut offsets, *record));
+        records.push(RecordKind::Inventory, |out| put_offsets(true, &mut offsets, out));
     }
 
     pub(crate) fn take(at: Position, mut body: &[u8]) -> Result<Self, Malformed> {
+        let has_codes = take_number(&mut body)? == 1;
         let mut offsets = Offsets::new();
         while !body.is_empty() {
             let of_file = offsets.entry(take_number(&mut body)?).or_default();
@@ -60,17 +55,32 @@ impl Inventory {
                 of_file.push(last);
             }
         }
-        Ok(Self { at, offsets })
+        Ok(Self { at, has_codes, offsets })
     }
 
-    /// Whether it comes after `record`.
-    pub(crate) fn follows(&self, record: Position) -> bool {
-        record < self.at
+    /// Whether it says what had become of the record of this kind at `record`.
+    pub(crate) fn covers(&self, kind: RecordKind, record: Position) -> bool {
+        record < self.at && (self.has_codes || kind != RecordKind::Code)
     }
 
     /// Whether `record` was live when it was written.
     pub(crate) fn lists(&self, record: Position) -> bool {
         let of_file = self.offsets.get(&record.file);
         of_file.is_some_and(|offsets| offsets.binary_search(&record.offset).is_ok())
+    }
+}
+
+/// For each file its number, how many live records it has, and the distance from the start of each to the next.
+fn put_offsets(has_codes: bool, offsets: &mut Offsets, out: &mut Vec<u8>) {
+    put_number(has_codes.into(), out);
+    for (file, offsets) in offsets {
+        offsets.sort_unstable();
+        put_number(*file as usize, out);
+        put_number(offsets.len(), out);
+        let mut last = 0;
+        for offset in offsets {
+            put_number((*offset - last) as usize, out);
+            last = *offset;
+        }
     }
 }

@@ -12,7 +12,7 @@ use larkspur_trie::{Path, Tree};
 
 use super::audit::{Contents, check_page};
 use super::debts::{interrupted, list_debts};
-use super::replay::{OnDamage, Replayed, renew_mark, replay};
+use super::replay::{OnDamage, Replayed, Until, renew_mark, replay};
 use crate::debts::Debts;
 use crate::error::unless_damaged;
 use crate::files::{Folder, Location};
@@ -81,8 +81,9 @@ pub(crate) fn repair(
 ) -> Result<Repair> {
     let (replayed, repair) = folder.read_until_sure(|| drop_damage(folder, &options, go_on))?;
     refuse_to_drop_much(&replayed)?;
-    let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, .. } = replayed;
-    unfinished.take_back_if_unwanted(&shared.log)?;
+    let Replayed { shared, meta, last_commit, debts, snapshot, mut unfinished, noted_base, .. } =
+        replayed;
+    unfinished.take_back_if_unwanted(&shared.log, OnDamage::GoOn)?;
     renew_mark(&shared.log, &options)?;
     let lone = prune(&mut shared.index.write());
 
@@ -111,6 +112,10 @@ pub(crate) fn repair(
         meta.stored_bytes = repair.kept_bytes;
         meta.swept_code_bytes = 0;
     }
+    // If that header's state is not all here, its block can still be applied to the base before it.
+    if let Some(base) = noted_base.filter(|base| base.root == root && debts.is_empty()) {
+        meta = meta.declared(base);
+    }
     let is_complete = meta.base.as_ref().is_some_and(|base| base.root == root) && debts.is_empty();
     meta.has_lost_records = !is_complete;
     if is_complete {
@@ -129,7 +134,7 @@ fn drop_damage(
     options: &Options,
     go_on: &dyn Fn() -> bool,
 ) -> Result<(Replayed, Repair)> {
-    let mut replayed = replay(folder, options, OnDamage::GoOn)?;
+    let mut replayed = replay(folder, options, OnDamage::GoOn, Until::LastWholeWrite)?;
     let Replayed { shared, damage, torn, unreadable, .. } = &mut replayed;
     let mut repair = Repair { has_read_all: true, log_damage: damage.clone(), ..Repair::default() };
     let mut lost = Vec::new();

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use crate::Result;
 use crate::files::{
-    File, Folder, Found, HEADER_BYTES, Header, MarkCopies, Name, Position, RecordKind, Scanner,
+    File, Folder, Found, HEADER_BYTES, Header, MarkCopies, Name, Note, Position, RecordKind,
+    Scanner,
 };
 use crate::maintenance::Inventory;
 
@@ -25,6 +26,8 @@ pub(super) struct LogFiles {
     /// The furthest position that is known to have been synced.
     pub synced: Position,
     pub mark: Mark,
+    /// The mark's note, if it speaks of all the log up to `synced`.
+    pub note: Option<Note>,
 }
 
 /// What an opening finds of the mark, which alone shows that no file is missing after the last.
@@ -67,18 +70,38 @@ impl LogFiles {
             |header: &Header| identity.is_some_and(|identity| identity.salt == header.salt);
         headers.retain(|_, header| is_ours(header));
         mark.retain(is_ours);
-        let ours = headers.values().copied().chain(mark.newest()).chain(snapshot.filter(is_ours));
-        let synced = ours.map(|header| header.position).max().unwrap_or_default();
+        let others = headers.values().copied().chain(snapshot.filter(is_ours));
+        let others = others.map(|header| header.position).max().unwrap_or_default();
+        let mut marked = mark.newest().map(|header| header.position).unwrap_or_default();
+        let note = mark.note().filter(|_| mark.are_enough() && marked >= others);
+        // A full disk can keep the mark from moving back until the files of a trial are gone.
+        if let Some(note) = &note
+            && note.on_trial
+            && files.range(marked.file..).next().is_none()
+        {
+            marked = note.final_end();
+        }
+        let synced = marked.max(others);
         let mark = match mark_file {
             None => Mark::Missing,
             Some(_) if mark.are_enough() => Mark::Intact,
             Some(_) => Mark::Garbled,
         };
-        Ok(Self { folder: folder.clone(), files, headers, identity, synced, mark })
+        Ok(Self { folder: folder.clone(), files, headers, identity, synced, mark, note })
     }
 
     pub(super) fn has_header(&self, number: u32) -> bool {
         self.headers.contains_key(&number)
+    }
+
+    /// Leaves out all that lies after the mark. Returns that end, and how many bytes those are.
+    pub(super) fn end_at_mark(&mut self) -> Result<(Position, u64)> {
+        let mut bytes = 0;
+        for (_, file) in self.files.range(self.synced.file..) {
+            bytes += file.size()?;
+        }
+        self.files.retain(|number, _| *number <= self.synced.file);
+        Ok((self.synced, bytes.saturating_sub(self.synced.offset.into())))
     }
 
     /// Finds the end of the log. Returns that, and how many bytes after it are left out.

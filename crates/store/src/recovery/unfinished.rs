@@ -8,6 +8,7 @@
 use alloy_primitives::B256;
 use larkspur_trie::{Path, Tree};
 
+use super::replay::OnDamage;
 use crate::files::{Location, Log, Name, Position};
 use crate::index::{Cell, rehash};
 use crate::meta::{Commit, Meta};
@@ -75,16 +76,17 @@ impl Unfinished {
     }
 
     /// Cuts them off `log`, which was opened short of them, if they are unwanted.
-    pub(super) fn take_back_if_unwanted(&mut self, log: &Log) -> Result<()> {
+    pub(super) fn take_back_if_unwanted(&mut self, log: &Log, on_damage: OnDamage) -> Result<()> {
         if self.is_unwanted {
             let is_in_last_file =
                 |it: &Logged| matches!(it, Logged::Commit(file, _) if *file == self.start.file);
             let is_in_last_file = self.logged.iter().any(is_in_last_file);
-            match log.cut(is_in_last_file) {
+            let is_damaged = on_damage == OnDamage::GoOn;
+            match log.cut(is_in_last_file, is_damaged) {
                 // Until they are gone the store can be neither opened nor cleaned.
                 Err(Error::Full) => {
                     log.folder().remove(Name::Reserve)?;
-                    log.cut(is_in_last_file)?;
+                    log.cut(is_in_last_file, is_damaged)?;
                 }
                 cut => cut?,
             }

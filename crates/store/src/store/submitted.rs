@@ -8,22 +8,33 @@ use alloy_rlp::{RlpDecodable, RlpEncodable};
 use larkspur_chain::TrustedHeader;
 
 use super::Store;
-use crate::Result;
 use crate::files::{Folder, Name};
 use crate::meta::digest;
+use crate::{Error, Result};
 
 /// A block that has been confirmed to a validator.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
 pub struct Submitted {
     /// Its header, as it was trusted under the network file of that time.
     pub header: TrustedHeader,
-    /// The encoded block.
+    /// The encoded block, or nothing if the disk had no room for it.
     pub block: Bytes,
 }
 
 impl Store {
-    /// Durably keeps `submitted` in place of the one before.
+    /// Durably keeps `submitted` in place of the one before. If the disk has no room for the block, it
+    /// keeps the header alone: peers can still heal to that.
     pub fn save_submitted(&self, submitted: &Submitted) -> Result<()> {
+        match self.write_submitted(submitted) {
+            Err(Error::Full) => self.write_submitted(&Submitted {
+                header: submitted.header.clone(),
+                block: Bytes::new(),
+            }),
+            written => written,
+        }
+    }
+
+    fn write_submitted(&self, submitted: &Submitted) -> Result<()> {
         let mut bytes = alloy_rlp::encode(submitted);
         bytes.extend(digest(&bytes).to_le_bytes());
         self.folder().save_blocks(Name::Submitted, Name::SubmittedDraft, &bytes)

@@ -14,7 +14,7 @@ use super::changes::{Changes, HeldCopy, PageChange};
 use super::flat::flat_bytes_of_pages;
 use super::space::Space;
 use crate::debts::Debts;
-use crate::files::Position;
+use crate::files::{Note, Position};
 use crate::index::{Cell, Undo, Version, pages_under};
 use crate::meta::{AccountDebt, Commit, Meta};
 use crate::pages::Stored;
@@ -200,7 +200,9 @@ impl Writer {
         } else {
             self.space.file_bytes(&self.options)
         };
-        let start = log.append(records, file_bytes, is_bulk)?;
+        let start = log.append(records, file_bytes, is_bulk, |note, end| {
+            note_commit(note, &commit.meta, end)
+        })?;
         if durability == Durability::Now {
             log.sync()?;
         }
@@ -320,6 +322,15 @@ impl Writer {
         self.shared.log.remove(number)?;
         self.space.remove(number);
         Ok(())
+    }
+}
+
+/// Brings `note` up to a commit that has `meta` and ends at `end`.
+fn note_commit(note: &mut Note, meta: &Meta, end: Position) {
+    note.on_trial = meta.on_trial;
+    // A repair that is interrupted must find the same note again.
+    if !meta.provisional && !meta.repairing {
+        *note = Note::new(end, meta.base.clone());
     }
 }
 

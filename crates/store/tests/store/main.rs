@@ -10,6 +10,7 @@ mod fuzz;
 mod harms;
 mod held_roots;
 mod large_heals;
+mod last_commits;
 mod layout;
 mod marks;
 mod mending;

@@ -13,6 +13,9 @@ use crate::world::{World, in_case, open_checked, options};
 const MARK: &str = "/state/mark";
 const COPY_BYTES: usize = 48;
 
+/// Its four copies, which its note follows.
+const COPIES_BYTES: usize = 4 * 48;
+
 fn one_file() -> Options {
     Options { file_bytes: 1 << 20, ..options() }
 }
@@ -34,8 +37,10 @@ fn harm_mark(disk: &SimFs, harm: usize) -> Option<()> {
         0 => disk.replace(mark, None),
         1 => disk.replace(mark, Some(vec![0; len])),
         2 => disk.make_unreadable(mark, 0..len),
-        3..8 => disk.replace(mark, Some(disk.read(mark)[..len * (harm - 3) / 5].to_vec())),
-        8..16 => disk.flip_bit(mark, len * (harm - 8) / 8),
+        3..8 => disk.replace(mark, Some(disk.read(mark)[..COPIES_BYTES * (harm - 3) / 5].to_vec())),
+        8..16 => disk.flip_bit(mark, COPIES_BYTES * (harm - 8) / 8),
+        16 => disk.replace(mark, Some(disk.read(mark)[..COPIES_BYTES].to_vec())),
+        17 => disk.flip_bit(mark, len - 1),
         _ => return None,
     }
     Some(())

@@ -2,19 +2,22 @@
 
 use std::path::{Path, PathBuf};
 
+use alloy_primitives::B256;
+use larkspur_chain::TrustedHeader;
 use larkspur_simfs::{Holds, SimFs, StoreFile};
 use larkspur_store::{Error, Options, Store};
-use larkspur_trie::Tree;
+use larkspur_trie::{Proven, Tree};
 use rayon::prelude::*;
 
-use crate::crashes::is_log;
+use crate::crashes::{CRASHES, crashed, is_log};
 use crate::layout::next_header;
-use crate::world::{World, in_case, open_checked, options};
+use crate::world::{self, World, in_case, open_checked, options};
 
+const MARK: &str = "/state/mark";
 const SNAPSHOT: &str = "/state/index";
 
 /// Files that take a few blocks each.
-fn large_files() -> Options {
+pub(crate) fn large_files() -> Options {
     Options { file_bytes: 60_000, ..options() }
 }
 
@@ -33,14 +36,14 @@ fn stopped_in_a_heal(stop: impl FnOnce(Store)) -> (SimFs, World) {
     (disk.copy(), before)
 }
 
-fn last_file(disk: &SimFs) -> PathBuf {
+pub(crate) fn last_file(disk: &SimFs) -> PathBuf {
     disk.files().into_iter().rfind(|path| is_log(path)).unwrap()
 }
 
 #[test]
 fn the_loss_of_the_mark_or_of_a_header_does_not_cost_the_root_under_a_heal() {
     let (sound, before) = stopped_in_a_heal(|store| store.close().unwrap());
-    let (mark, last) = (Path::new("/state/mark"), &last_file(&sound));
+    let (mark, last) = (Path::new(MARK), &last_file(&sound));
     for harm in 0..4 {
         let disk = sound.copy();
         match harm {
@@ -85,22 +88,19 @@ fn a_heal_is_taken_back_in_the_room_of_the_reserve() {
     assert_eq!(open_checked(&disk).unwrap().head(), Some(before.header()));
 }
 
-/// A kill can come between the sync of a block and that of the mark. The next opening serves the block.
-fn damage_after_an_opening_on_a_full_disk(needs_room_to_overwrite: bool) {
+/// A kill can come between the sync of a block and that of the mark. Returns the header before it too.
+fn killed_before_the_mark() -> (SimFs, World, TrustedHeader) {
     let (mut world, disk) = (World::sized(0, 20, 0), SimFs::default());
     let mut store = world.import(&disk, large_files());
-    let mark = Path::new("/state/mark");
-    let earlier_mark = disk.read(mark);
+    let (earlier_mark, earlier) = (disk.read(Path::new(MARK)), world.header());
     world.follow(&mut store).unwrap();
     drop(store);
-    disk.replace(mark, Some(earlier_mark));
+    disk.replace(Path::new(MARK), Some(earlier_mark));
+    (disk, world, earlier)
+}
 
-    disk.set_capacity(Some(0));
-    disk.set_full(needs_room_to_overwrite);
-    assert_eq!(disk.open_store(large_files()).unwrap().head(), Some(world.header()));
-    disk.set_capacity(None);
-    disk.set_full(false);
-    let last = last_file(&disk);
+fn assert_damage_to_the_end_is_noticed(disk: &SimFs) {
+    let last = last_file(disk);
     disk.flip_bit(&last, disk.size(&last) - 1);
     let head = disk.open_store(large_files()).map(|store| store.head());
     assert!(matches!(head, Err(Error::Damaged(_))), "the damage is not noticed: {head:?}");
@@ -108,13 +108,74 @@ fn damage_after_an_opening_on_a_full_disk(needs_room_to_overwrite: bool) {
 
 #[test]
 fn damage_to_a_block_that_an_opening_on_a_full_disk_has_served_is_no_torn_write() {
-    damage_after_an_opening_on_a_full_disk(false);
+    let (disk, world, _) = killed_before_the_mark();
+    disk.set_capacity(Some(0));
+    assert_eq!(disk.open_store(large_files()).unwrap().head(), Some(world.header()));
+    disk.set_capacity(None);
+    assert_damage_to_the_end_is_noticed(&disk);
 }
 
 #[test]
-#[should_panic(expected = "the damage is not noticed")]
-fn known_issue_damage_is_no_torn_write_on_a_full_disk_that_copies_on_write() {
-    damage_after_an_opening_on_a_full_disk(true);
+fn a_full_disk_that_copies_on_write_serves_no_block_until_its_mark_has_passed_it() {
+    let (disk, mut world, earlier) = killed_before_the_mark();
+    disk.set_full(true);
+    let mut store = disk.open_store(large_files()).unwrap();
+    assert_eq!(store.audit(|_| {}).unwrap().header, earlier);
+    disk.set_full(false);
+
+    // The block is not lost by that.
+    let reopened = disk.copy();
+    assert_eq!(reopened.open_store(large_files()).unwrap().head(), Some(world.header()));
+    assert_damage_to_the_end_is_noticed(&reopened);
+
+    // Nor does it come back under what is written instead, whenever the power goes.
+    let block = world.header();
+    world.block();
+    let source = world.import(&SimFs::default(), options());
+    let ((), moments) = disk.record(|| {
+        world.finish(&source, &mut store);
+        store.declare(world.header()).unwrap();
+    });
+    for (at, moment) in moments.iter().enumerate() {
+        for way in 0..CRASHES.len() {
+            let store = open_checked(&crashed(moment, way, at)).unwrap();
+            world::assert_consistent(&store);
+            assert!([&earlier, &block, &world.header()].contains(&&store.base().unwrap()));
+        }
+    }
+    assert_eq!(open_checked(&disk.copy()).unwrap().head(), Some(world.header()));
+}
+
+/// Its files have to go before the mark can be moved back from them.
+#[test]
+fn a_trial_that_is_taken_back_on_a_full_disk_that_copies_on_write_leaves_no_damage() {
+    let (before, disk) = (World::sized(0, 5, 0), SimFs::default());
+    let mut store = before.import(&disk, large_files());
+    store.write(&Proven::from_codes(vec![[1].into()])).unwrap();
+    let wrong = next_header(&store, B256::ZERO);
+    let blocks = [before.clone().block()];
+    let (_, moments) = disk.record(|| store.try_blocks(&blocks, wrong).unwrap_err());
+    let stops = moments.iter().chain([&disk]).enumerate();
+    for (at, way, disk) in
+        stops.flat_map(|(at, it)| (0..CRASHES.len()).map(move |way| (at, way, it)))
+    {
+        let disk = crashed(disk, way, at);
+        disk.set_full(true);
+        // A node tries again and again.
+        let ((), moments) =
+            disk.record(|| (0..3).for_each(|_| drop(disk.open_store(large_files()))));
+        for (then, moment) in moments.iter().chain([&disk]).enumerate() {
+            in_case(format_args!("crash {way} at {at}, and at {then}"), || {
+                let read_only = Options { read_only: true, ..large_files() };
+                let head = crashed(moment, way, then).open_store(read_only).map(|it| it.head());
+                assert_eq!(head, Ok(Some(before.header())));
+            });
+        }
+        assert_eq!(
+            open_checked(&disk.copy()).unwrap().reader().latest().unwrap().0,
+            before.header()
+        );
+    }
 }
 
 /// Only the snapshot knows what a repair has dropped, and the debts that it has opened.
@@ -185,34 +246,4 @@ fn a_snapshot_that_is_lost_under_an_open_store_is_replaced_though_no_file_has_be
     assert_eq!(store.reader().rehearse_opening(|| true).unwrap(), ["index"]);
     store.close().unwrap();
     assert_eq!(open_checked(&disk).unwrap().head(), Some(world.header()));
-}
-
-#[test]
-fn a_flipped_bit_in_either_commit_of_the_last_block_does_not_cost_the_root() {
-    let (mut world, sound) = (World::sized(0, 30, 0), SimFs::default());
-    let mut store = world.import(&sound, large_files());
-    world.follow(&mut store).unwrap();
-    drop(store);
-    let last = last_file(&sound);
-    for record in StoreFile::read(&sound, &last).records.iter().rev().take(2) {
-        let disk = sound.copy();
-        disk.flip_bit(&last, record.at.end - 1);
-        disk.repair_store(options()).unwrap();
-        assert_eq!(open_checked(&disk).unwrap().head(), Some(world.header()));
-    }
-}
-
-#[test]
-#[should_panic(expected = "every page is sound, and it holds no root")]
-fn known_issue_a_flipped_bit_in_the_last_commit_of_a_heal_does_not_cost_the_root_below_it() {
-    let (mut world, disk) = (World::sized(0, 30, 0), SimFs::default());
-    let mut store = world.import(&disk, large_files());
-    let base = world.header();
-    store.replay(&[world.block()], world.header()).unwrap();
-    drop(store);
-    let last = last_file(&disk);
-    disk.flip_bit(&last, disk.size(&last) - 1);
-    disk.repair_store(options()).unwrap();
-    let head = open_checked(&disk).unwrap().head();
-    assert_eq!(head, Some(base), "every page is sound, and it holds no root");
 }

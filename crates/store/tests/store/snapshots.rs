@@ -41,6 +41,48 @@ fn the_log_alone_gives_exactly_the_state_however_many_files_have_been_cleaned_aw
     });
 }
 
+/// Follows blocks. After each it flips a bit in the inventories that `choose` picks, of all in the order
+/// of the log, and loses the snapshot too.
+fn lose_snapshot_and_inventories(choose: impl Fn(usize, usize) -> bool) {
+    const INVENTORY: u8 = 10;
+    let (mut world, sound) = (World::sized(8, 100, 200), SimFs::default());
+    let mut store = world.import(&sound, options());
+    let mut lost_roots = 0;
+    for _ in 0..40 {
+        world.follow(&mut store).unwrap();
+        let (disk, mut inventories) = (sound.copy(), Vec::new());
+        for path in disk.files().into_iter().filter(|path| is_log(path)) {
+            let records = StoreFile::read(&disk, &path).records.into_iter();
+            let found = records.filter(|record| record.payload[0] == INVENTORY);
+            inventories.extend(found.map(|record| (path.clone(), record.at.end - 1)));
+        }
+        for (at, (path, offset)) in inventories.iter().enumerate() {
+            if choose(at, inventories.len()) {
+                disk.flip_bit(path, *offset);
+            }
+        }
+        let mut rebuilt = rebuilt(&disk, &options());
+        if rebuilt.head() != store.head() {
+            lost_roots += 1;
+            world.finish(&store, &mut rebuilt);
+            rebuilt.declare(world.header()).unwrap();
+        }
+        rebuilt.audit(|_| {}).unwrap();
+    }
+    assert_eq!(lost_roots, 0, "pages that were deleted have come back");
+}
+
+#[test]
+fn the_loss_of_the_snapshot_and_of_the_last_inventory_does_not_cost_the_root() {
+    lose_snapshot_and_inventories(|at, all| at + 1 == all);
+}
+
+#[test]
+#[should_panic(expected = "pages that were deleted have come back")]
+fn known_issue_the_loss_of_the_snapshot_and_of_every_inventory_does_not_cost_the_root() {
+    lose_snapshot_and_inventories(|_, _| true);
+}
+
 /// A store that has a snapshot, several files after it, and none of its first ones.
 fn followed() -> SimFs {
     let (mut world, disk) = (World::sized(0, 60, 100), SimFs::default());
