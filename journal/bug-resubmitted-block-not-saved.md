@@ -1,6 +1,6 @@
 # A block that was confirmed on its second submission was not passed on after a restart
 
-Fixed.
+Fixed. Its exceptions are overturned: [every first confirmation is saved](bug-confirmed-block-only-in-the-log.md).
 
 ## How it showed
 

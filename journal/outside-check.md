@@ -437,7 +437,7 @@ What the judge still allows:
   `spreading` showed it in three runs of six, and in none of 30 after the fix.
 - A node said `disk_stalled` for a moment while it saved the proof of an equivocation. That is fixed.
 - Once, a heal beside one liar and two peers that offer blocks and never send them took 37 s. A new peer that sat on its first request for blocks counted as busy for that long. That is fixed.
-- [A lost file can cost more than it had](bug-lost-file-costs-more.md), as it could before. That is open.
+- [A lost file can cost more than it had](bug-lost-file-costs-more.md), as it could before. That was mended later.
 
 On five cores, all 45 claims held at `3ed9224` and `71038a3`, and 44 at `64bdcc8`, where that file failed one. All held at `d2a4a46`, where that known issue did not show. A run takes five to six minutes, and had at most 2.3 GB on disk.
 
@@ -486,5 +486,5 @@ The lonely seeds were tried against four planted bugs. Pieces that are not on tr
 was not checked were each found within 500 seeds. A floor of zero was not found in 20 s.
 
 Of the failures that were never explained, the store's fuzzer with no readable file has the marks of a defect that was mended later: bad sectors under all
-of a small store's files were taken for a dead device.
+of a small store's files were taken for a dead device. The fuzzer's exception was for exactly those stores, and went with the fix (`a3c57a2`), which has a test of its own.
 All eight of its stories held at `64bdcc8`. An earlier run of one was spoiled by the harness, whose validator dropped each confirmation that took over 300 ms.

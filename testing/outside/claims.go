@@ -64,9 +64,7 @@ type knownIssue struct {
 }
 
 // Each of these has a line under "Known issues" in the README.
-var knownIssues = []knownIssue{
-	{"mended", "the loss of the oldest file", []string{"repair"}, "the loss of a file of the log can cost more than that file had"},
-}
+var knownIssues = []knownIssue{}
 
 func knownIssueOf(node, claim, what string) *knownIssue {
 	for i, issue := range knownIssues {

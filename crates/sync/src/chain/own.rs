@@ -34,7 +34,7 @@ impl Chain {
         if let Some(Submitted { header, block }) = resume.submitted.clone()
             && let Ok(header) =
                 self.known.validators.verify(header.signed().clone(), self.known.unix_ms)
-            && header.names_block(&block)
+            && (block.is_empty() || header.names_block(&block))
         {
             self.on_confirmed(header, block);
         }
@@ -62,15 +62,17 @@ impl Chain {
         }
         self.known.standing.confirmed = header.number;
         // The store may have it with another two thirds of the signatures.
-        if self.headers().get(header.number).is_some_and(|known| known.hash() == header.hash()) {
+        let known = self.headers().get(header.number).map(TrustedHeader::hash);
+        if known == Some(header.hash()) && !block.is_empty() {
             self.blocks.insert(header.clone(), block.clone());
         }
         self.confirmed = Some((header, block));
     }
 
-    /// Whether `header` is that of the newest such block.
-    pub(crate) fn is_last_confirmed(&self, header: &TrustedHeader) -> bool {
-        self.confirmed.as_ref().is_some_and(|(last, _)| last.hash() == header.hash())
+    /// Whether `header` is that of the newest such block, or is before it.
+    pub(crate) fn has_confirmed(&self, header: &TrustedHeader) -> bool {
+        header.number < self.known.standing.confirmed
+            || self.confirmed.as_ref().is_some_and(|(last, _)| last.hash() == header.hash())
     }
 
     /// Judges the base again, since more is known of the validators.

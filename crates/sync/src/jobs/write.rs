@@ -29,6 +29,8 @@ pub(crate) enum Change {
     Replay(Vec<Bytes>, TrustedHeader),
     /// A validator's block. It is all or nothing, if the store has its base.
     Submitted(Bytes, TrustedHeader),
+    /// A validator's block that the store already has. It is only saved.
+    Confirmed(Bytes, TrustedHeader),
 }
 
 /// What a [`Write`] did.
@@ -77,6 +79,8 @@ impl Held {
 pub(crate) enum Outcome {
     /// Leaves or code were stored.
     Stored(larkspur_store::Written),
+    /// A validator's block was saved, and the state is as it was.
+    Saved,
     /// The store is complete and durable at this header's root.
     Complete(TrustedHeader),
     /// Blocks were replayed durably. If that made the store complete, the last one's header is declared.
@@ -95,7 +99,7 @@ pub(crate) enum Outcome {
 impl Write {
     /// Whether it applies a validator's block.
     pub fn is_submitted(&self) -> bool {
-        matches!(self.0, Change::Submitted(..))
+        matches!(self.0, Change::Submitted(..) | Change::Confirmed(..))
     }
 
     /// The size of the blocks that it applies.
@@ -105,7 +109,7 @@ impl Write {
             | Change::RollForward(blocks, _)
             | Change::Replay(blocks, _) => blocks.iter().map(|block| block.len()).sum(),
             Change::Submitted(block, _) => block.len(),
-            Change::Proven(_) | Change::Healed(_) | Change::Declare(_) => 0,
+            Change::Proven(_) | Change::Healed(_) | Change::Declare(_) | Change::Confirmed(..) => 0,
         }
     }
 
@@ -124,6 +128,10 @@ impl Write {
             Change::Replay(blocks, header) => replay(&decode(&blocks), header, store)?,
             Change::Blocks(blocks, header) => apply(&decode(&blocks), header, store)?,
             Change::Submitted(block, header) => submit(block, header, store)?,
+            Change::Confirmed(block, header) => {
+                store.save_submitted(&Submitted { header, block })?;
+                Outcome::Saved
+            }
         };
         Ok(WriteResult { outcome, held: Held::of(store) })
     }
@@ -194,18 +202,11 @@ fn replay(blocks: &[EncodedBlock], header: TrustedHeader, store: &mut Store) -> 
     Ok(Outcome::Replayed { stored, declared: Some(header) })
 }
 
-/// Applies a validator's block unless that has been done, and keeps it for peers if it is right.
+/// Applies a validator's block, and keeps it for peers if it is right.
 fn submit(block: Bytes, header: TrustedHeader, store: &mut Store) -> Result<Outcome> {
-    let outcome = match store.head() {
-        Some(head) if head.hash() == header.hash() => Outcome::Complete(head),
-        _ => try_block(&decode(std::slice::from_ref(&block)), &header, store)?,
-    };
+    let outcome = try_block(&decode(std::slice::from_ref(&block)), &header, store)?;
     if store.base().is_some_and(|base| base.hash() == header.hash()) {
-        match store.save_submitted(&Submitted { header, block }) {
-            // Its state is durable, so peers can still heal to it.
-            Ok(()) | Err(Error::Full) => {}
-            Err(error) => return Err(error),
-        }
+        store.save_submitted(&Submitted { header, block })?;
     }
     Ok(outcome)
 }

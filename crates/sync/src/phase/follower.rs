@@ -116,9 +116,13 @@ impl Follower {
         Some((run.into_iter().map(|(_, block)| block).collect(), last))
     }
 
-    /// Notes that a peer has sent state that verified.
-    pub(super) fn on_served(&mut self, now: Duration) {
+    /// Notes that a peer has sent state that verified. Blocks do not bring back what damage has cost, so
+    /// a store that `has_lost_records` gives up its tip: a replay would only waste the replies on their way.
+    pub(super) fn on_served(&mut self, has_lost_records: bool, now: Duration) {
         self.served_at = Some(now);
+        if has_lost_records {
+            self.tip = None;
+        }
     }
 
     /// Whether the blocks that are here may end a heal toward root number `pivot`. While peers serve

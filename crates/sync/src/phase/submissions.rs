@@ -11,7 +11,7 @@ use alloy_primitives::{B256, Bytes};
 use larkspur_chain::{EncodedBlock, MAX_BLOCK_BYTES, TrustedHeader};
 
 use crate::chain::Chain;
-use crate::jobs::Held;
+use crate::jobs::{Change, Held};
 
 /// How long a block waits for a parent that seems to be on its way from a peer.
 const PARENT_WAIT: Duration = Duration::from_secs(5);
@@ -112,14 +112,6 @@ impl Submission {
         self.answer.send(outcome).ok();
     }
 
-    /// Whether it is the block that `target` is complete at, and has yet to be saved for peers. That is
-    /// so if a peer brought it, or if a kill came between applying it and saving it.
-    fn is_unsaved(&self, target: &Target<'_>, chain: &Chain) -> bool {
-        target.is_complete
-            && self.header.number == target.base.number
-            && !chain.is_last_confirmed(&self.header)
-    }
-
     /// Its outcome, unless it is still to be applied to `target`.
     fn settle(&self, target: &Target<'_>, chain: &Chain) -> Option<Result<(), Rejection>> {
         let (header, number, base) = (&self.header, self.header.number, target.base);
@@ -148,8 +140,6 @@ pub(super) struct Target<'a> {
     /// The last header that the store was complete at, and whether it still has all of that state.
     base: &'a TrustedHeader,
     has_base: bool,
-    /// Whether it has written nothing since.
-    is_complete: bool,
     /// The last header whose block it has applied, checked or not.
     tip: &'a TrustedHeader,
 }
@@ -159,17 +149,16 @@ impl<'a> Target<'a> {
     pub(super) fn of(
         held: &'a Held,
         tip: Option<&'a TrustedHeader>,
-        is_complete: bool,
         chain: &Chain,
     ) -> Option<Self> {
         let base = held.base.as_ref().filter(|base| !chain.is_abandoned(base))?;
         if held.has_base {
-            return Some(Self { base, has_base: true, is_complete, tip: tip.unwrap_or(base) });
+            return Some(Self { base, has_base: true, tip: tip.unwrap_or(base) });
         }
         if held.has_lost_records {
             return None;
         }
-        Some(Self { base, has_base: false, is_complete: false, tip: tip? })
+        Some(Self { base, has_base: false, tip: tip? })
     }
 
     fn is_parent_of(&self, header: &TrustedHeader) -> bool {
@@ -211,16 +200,19 @@ impl Submissions {
         self.waiting.is_empty() && self.writing.is_none()
     }
 
-    /// Finishes those that cannot be applied, and returns the next block of `target` if it is among
-    /// the rest. The caller must write it. `next_is_coming` says whether a peer has that block.
+    /// Finishes those that cannot be applied, and returns the write of the next block of `target`, or of one that
+    /// has only to be saved. The caller must make it. `next_is_coming` says whether a peer has that block.
     pub(super) fn next(
         &mut self,
         target: Option<Target<'_>>,
         chain: &Chain,
         next_is_coming: impl Fn() -> bool,
         now: Duration,
-    ) -> Option<(Bytes, TrustedHeader)> {
-        assert!(self.writing.is_none(), "one block is written at a time");
+    ) -> Option<(Change, TrustedHeader)> {
+        if self.writing.is_some() {
+            return None;
+        }
+        let mut is_applied = false;
         self.waiting.sort_by_key(|(submission, _)| submission.header.number);
         for (submission, came) in std::mem::take(&mut self.waiting) {
             let Some(target) = &target else {
@@ -230,10 +222,15 @@ impl Submissions {
             let is_next = target.is_parent_of(&submission.header);
             let may_wait = || now < came + PARENT_WAIT && next_is_coming();
             match submission.settle(target, chain) {
-                Some(Ok(())) if submission.is_unsaved(target, chain) => match self.writing {
-                    None => self.writing = Some(submission),
-                    Some(_) => self.waiting.push((submission, came)),
-                },
+                // No block is confirmed that only the log knows of, since the end of that can be lost.
+                Some(Ok(())) if !chain.has_confirmed(&submission.header) => {
+                    if self.writing.is_none() {
+                        is_applied = true;
+                        self.writing = Some(submission);
+                    } else {
+                        self.waiting.push((submission, came));
+                    }
+                }
                 Some(outcome) => self.finished.push((submission, outcome)),
                 None if self.writing.is_none() && is_next => self.writing = Some(submission),
                 None if self.writing.is_some() || may_wait() => {
@@ -245,7 +242,9 @@ impl Submissions {
                 }
             }
         }
-        self.writing.as_ref().map(|next| (next.block.clone(), next.header.clone()))
+        let Submission { block, header, .. } = self.writing.as_ref()?;
+        let change = if is_applied { Change::Confirmed } else { Change::Submitted };
+        Some((change(block.clone(), header.clone()), header.clone()))
     }
 
     /// Takes in the outcome of a write of blocks. Returns whether it was a submitted one.

@@ -279,7 +279,7 @@ impl Syncer {
         proven: Proven,
         now: Duration,
     ) -> bool {
-        self.follower.on_served(now);
+        self.follower.on_served(self.held.has_lost_records, now);
         // The write that is under way may make the store complete, and nothing may follow that.
         if matches!(self.mode, Mode::Replaying | Mode::TakingBack) {
             return false;
@@ -308,7 +308,7 @@ impl Syncer {
         now: Duration,
     ) -> BTreeSet<PeerId> {
         if !reply.proven.is_empty() {
-            self.follower.on_served(now);
+            self.follower.on_served(self.held.has_lost_records, now);
         }
         if self.snap.unwritten_bytes() == 0 {
             self.healed_since = Some(now);
@@ -346,6 +346,14 @@ impl Syncer {
             Outcome::Replayed { stored, declared: Some(header) } => {
                 self.on_stored(stored);
                 self.on_advanced(header, now);
+            }
+            Outcome::Saved => {
+                self.backlog.end_write(false);
+                self.submissions.on_written(Ok(()));
+                if let (Mode::Committing { .. }, Some(base)) = (&self.mode, self.held.base.clone())
+                {
+                    self.on_complete(base, now);
+                }
             }
             Outcome::Complete(header) => {
                 self.backlog.end_write(true);
@@ -425,6 +433,9 @@ impl Syncer {
         }
         match self.next_blocks(context) {
             Some((change, _)) if complete => self.commit(change, now),
+            Some((change @ Change::Confirmed(..), _)) => {
+                self.write(NewWrite { change, bytes: 0, pivot: None }, now)
+            }
             Some((change, last)) => self.replay(change, last, now),
             None if complete && !self.follower.must_heal(chain, peers, now) => self.snap.cancel(),
             None => match reached {
@@ -458,9 +469,9 @@ impl Syncer {
             let next = tip.map_or(0, |tip| tip.number.saturating_add(1));
             fetched.is_some() || peers.all().any(|peer| peer.holdings().has_block(next))
         };
-        let target = Target::of(&self.held, tip, matches!(self.mode, Mode::Complete(_)), chain);
-        if let Some((block, header)) = self.submissions.next(target, chain, is_coming, now) {
-            return Some((Change::Submitted(block, header.clone()), header));
+        let target = Target::of(&self.held, tip, chain);
+        if let Some(submitted) = self.submissions.next(target, chain, is_coming, now) {
+            return Some(submitted);
         }
         let may_end = |pivot: Pivot| self.follower.may_end_heal(pivot.number, chain.blocks(), now);
         let (blocks, last) = fetched.filter(|_| self.snap.pivot().is_none_or(may_end))?;
