@@ -109,7 +109,7 @@ The blocks of `aged.toml`, reversed every 300 roots, write 3.63 MB a root where 
 
 ## Large blocks, and why their two bounds are only stated
 
-**Disk.** A block's size on disk is known before it is written, so the node could clean first. But every node would then stop at the same block, for as long as it takes
+**Disk** ([overturned](bug-large-block-meets-garbage.md)). A block's size on disk is known before it is written, so the node could clean first. But every node would then stop at the same block, for as long as it takes
 to free gigabytes, to spare a large store an excess of a percent or two for a few seconds.
 
 **Memory.** A follower's peak under `--memory 256MiB`, with blocks of 50,000 uniform changes on 10 million leaves (one run of the lab each, on a loaded Xeon):

@@ -22,8 +22,11 @@ The peak of the node that they are submitted to, under `--memory 256MiB`, over b
 
 | | peak |
 |---|--:|
+| before, 8 blocks | 510 MiB |
 | all but the allocator, 16 blocks | 271 MiB |
 | with it, 24 blocks | 209 MiB |
+
+In the lab, a follower of blocks of 90,000 uniform changes on 10 million leaves peaked at 202 MB (one run).
 
 The index comes on top, as it always did: about 60 bytes for each page and each code.
 

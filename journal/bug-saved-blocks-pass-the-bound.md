@@ -14,6 +14,8 @@ The engine limited the blocks that it fetches ahead by its checkpoint limit, and
 
 The engine fetches at most a sixteenth of the slack ahead, and the store counts both files.
 
+A store still keeps the newest submitted block whatever its size. The simulator can make one that is nearly as large as its slack, as seed 2000030014282 did with 224 kB. A real block has at most a sixteenth of the slack.
+
 ## Cost
 
 None for a real node, which fetched at most those 8 MiB ahead before. Each step of maintenance looks at the size of two files.

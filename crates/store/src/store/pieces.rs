@@ -142,10 +142,12 @@ impl Store {
     /// Whether all of `blocks` fit on the disk beside what they replace. It cleans if that helps.
     pub(super) fn make_room_for(&mut self, blocks: &[impl BlockChanges]) -> Result<bool> {
         // Only a block that may not fit is worth planning twice.
-        if self.fits(self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?) {
+        let most_bytes = self.sum_portions(blocks, |set| Ok(self.most_bytes(set)))?;
+        if self.fits(most_bytes) && !self.maintenance.would_pass_limit(&self.writer, most_bytes) {
             return Ok(true);
         }
         let bytes = self.sum_portions(blocks, |set| self.planned_bytes(set))?;
+        self.maintenance.make_room_under_limit(&mut self.writer, bytes)?;
         if !self.fits(bytes) {
             self.maintenance.make_room(&mut self.writer, bytes)?;
         }

@@ -169,7 +169,10 @@ fn a_heal_past_such_a_block_is_cut_into_pieces_too() {
 fn known_issue_a_block_that_writes_every_page_again_keeps_the_folder_within_its_size_limit() {
     let (disk, mut store) = before();
     let (blocks, header) = large_block(&store, 1);
-    let (_, moments) = disk.record(|| store.commit(store.prepare(&blocks).unwrap(), header));
+    let (_, moments) = disk.record(|| {
+        let prepared = store.prepare_with_room(&blocks).unwrap();
+        store.commit(prepared, header)
+    });
     let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
     let is_within = moments.iter().all(|moment| moment.used_bytes() <= limit_bytes);
     assert!(is_within, "the folder has passed its size limit");
@@ -243,6 +246,31 @@ fn accounts_that_have_lost_the_slots_beside_them_fit_the_size_limit() {
     let mut store = disk.open_store(options()).unwrap();
     while store.maintain().unwrap() {}
     assert!(disk.used_bytes() <= options().disk_limit_bytes(store.stored_bytes()));
+}
+
+#[test]
+fn a_store_cleans_before_a_block_that_would_take_it_past_its_size_limit() {
+    for is_in_pieces in [false, true] {
+        let (disk, mut store) = before();
+        let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+        // Each of these leaves a page of garbage, beside one that is live.
+        let mut contracts = (0..CONTRACTS).step_by(2).zip(2..=u8::MAX);
+        while disk.used_bytes() + 450_000 < limit_bytes {
+            let (contract, value) = contracts.next().unwrap();
+            commit(&mut store, [change(key(contract), slots(), &[value; 32])]);
+        }
+        let (blocks, header) = large_block(&store, 3);
+        let (_, moments) = disk.record(|| {
+            if is_in_pieces {
+                assert!(store.make_room_to_try(&blocks).unwrap());
+                store.try_blocks(&blocks, header).unwrap();
+            } else {
+                let prepared = store.prepare_with_room(&blocks).unwrap();
+                store.commit(prepared, header).unwrap();
+            }
+        });
+        assert!(moments.iter().all(|moment| moment.used_bytes() <= limit_bytes));
+    }
 }
 
 #[test]

@@ -157,7 +157,7 @@ enum Commit {
 
 /// Applies blocks in one write, to a complete store.
 fn commit(blocks: &[EncodedBlock], header: &TrustedHeader, store: &mut Store) -> Result<Commit> {
-    let prepared = store.prepare(blocks);
+    let prepared = store.prepare_with_room(blocks);
     let is_checked = prepared.is_ok();
     match prepared.and_then(|prepared| store.commit(prepared, header.clone())) {
         Ok(()) => Ok(Commit::Done(Outcome::Complete(header.clone()))),

@@ -111,7 +111,7 @@ impl<'a> Session<'a> {
             chain.grow();
         }
         let (blocks, header) = (chain.blocks(head, last), chain.header(last));
-        let prepared = match self.store.prepare(&blocks) {
+        let prepared = match self.store.prepare_with_room(&blocks) {
             Err(Error::TooLarge) => {
                 self.store.replay(&blocks, header.clone())?;
                 assert!(self.store.is_complete_at(header.root), "block {last}, in pieces");
