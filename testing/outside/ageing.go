@@ -118,6 +118,18 @@ func (n *node) followThroughBackups() {
 	n.start()
 }
 
+// watchFolder holds the folder against its limit for a state of that size, until the function that it returns is called.
+func (n *node) watchFolder(flatBytes int64) (end func()) {
+	done := make(chan struct{})
+	go func() {
+		for ; !isClosed(done); sleep(100) {
+			// A walk can count both a file that goes and one that comes after it, but the next does not count those again.
+			record(event{Node: n.name, Kind: "weighed", Value: min(n.folderBytes(), n.folderBytes()), Limit: 128<<20 + 3*flatBytes/2})
+		}
+	}()
+	return func() { close(done) }
+}
+
 func (n *node) folderBytes() (sum int64) {
 	filepath.Walk(n.folder(), func(_ string, info os.FileInfo, err error) error {
 		if err == nil {

@@ -29,7 +29,7 @@ func (h *history) status(e event) {
 	if !isTrue {
 		return
 	}
-	if !h.node.isSourced() {
+	if !h.node.isSourced {
 		h.hold("trust", e, s.Epoch >= p.block().Epoch)
 	}
 	h.hold("fresh", e, e.Sent-int64(p.block().TimeMs) <= p.chain.freshMs())
@@ -53,11 +53,7 @@ func (h *history) isTrueReason(e event, head place) bool {
 	case "clock_off":
 		return h.during(e, "misdated")
 	case "no_fresh_root":
-		if head.chain == nil || len(h.chains) > 1 || h.during(e, "misdated") {
-			return true
-		}
-		// The header on its disk is its head, but it has yet to hear that from a peer.
-		if head.block().madeMs < h.started && *e.Status.Head == h.firstHead || h.during(e, "reload") {
+		if head.chain == nil || h.mayChangeChain(e) || h.during(e, "misdated") {
 			return true
 		}
 		// A root source gives whole seconds, and the head may have come just after the reason was chosen.
@@ -73,12 +69,17 @@ func (h *history) isTrueReason(e event, head place) bool {
 	}
 }
 
+// mayChangeChain tells whether the node may follow several chains, so that a number alone does not name its head.
+func (h *history) mayChangeChain(e event) bool {
+	return len(h.followed(event{Sent: e.Sent - statusLagMs, Got: e.Got})) > 1
+}
+
 func (h *history) hadNoPeers(e event) bool {
 	return h.lately(e, func(s *status) bool { return len(s.Peers) == 0 })
 }
 
 func (h *history) hasJustHeard(e event) bool {
-	return h.lately(e, func(s *status) bool { return s.Head == nil || *s.Head != *e.Status.Head })
+	return h.lately(e, func(s *status) bool { return s.Head == nil || *s.Head != *e.Status.Head || s.Code == "starting" })
 }
 
 // lately tells whether something may have been so within the lag of a status. It may, unless all statuses since then deny it.
@@ -112,6 +113,10 @@ func (h *history) read(i int) {
 	}
 	fresh := h.fresh(e)
 	h.hold("fresh", e, len(fresh) > 0)
+	h.hold("one voice", e, !h.wasSyncingThroughout(i))
+	if strings.HasPrefix(r.Method, "eth_getBlockBy") && string(r.Result) != "null" && h.during(e, "sourced") {
+		h.hold("as given", e, slices.ContainsFunc(h.chains, func(c *chain) bool { return c.gave(r.Result) }))
+	}
 	switch {
 	case r.Block == latest:
 		h.readOfLatest(e, fresh)
@@ -128,6 +133,21 @@ func (h *history) read(i int) {
 			h.hold("branch", e, slices.ContainsFunc(h.followed(e), isTrue))
 		}
 	}
+}
+
+// wasSyncingThroughout tells whether the node said the same before call i and after it. It can be synced for a moment
+// in between, but its root, its head or its reason is another then.
+func (h *history) wasSyncingThroughout(i int) bool {
+	before, after := h.nearest(i, -1), h.nearest(i, 1)
+	if before == nil || after == nil {
+		return false
+	}
+	b, a, whole := before.Status, after.Status, event{Sent: before.Sent, Got: after.Got}
+	if b.State != "syncing" || a.State != "syncing" || b.Number == nil || !b.isAt(a) || b.Code != a.Code {
+		return false
+	}
+	// Each of these can come and go while the root stays.
+	return len(h.followed(whole)) == 1 && !h.during(whole, "down", "reload", "disk_full", "root_source")
 }
 
 // readOfLatest takes the answer to be of the earliest block that has it and that is allowed.
@@ -224,8 +244,9 @@ func (h *history) head(i int) {
 // isReadAfter tells whether the same process showed that it held p, soon after event i. A root that has gone does not come back.
 func (h *history) isReadAfter(i int, p place) bool {
 	from := h.events[i].Got
+	until := h.hiccups.after(from, 3000)
 	for _, e := range h.events[i:] {
-		if e.Kind == "start" || e.Got > from+3000 || h.during(event{Sent: h.events[i].Sent, Got: e.Got}, storeTroubles...) {
+		if e.Kind == "start" || e.Got > until || h.during(event{Sent: h.events[i].Sent, Got: e.Got}, storeTroubles...) {
 			break
 		}
 		isRead := e.Kind == "read" && e.Read.ByHash && e.Read.Error == nil && string(e.Read.Result) != "null" && e.place().block().id == p.block().id

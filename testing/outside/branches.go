@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,8 @@ func (n *node) withSource() *source {
 	s.branch.Store(n.chain)
 	listener := must(net.Listen("tcp", newIP()+":0"))
 	go http.Serve(listener, s)
+	n.isSourced = true
+	n.begin("sourced")
 	n.flags = append(n.flags, "--root-source", "http://"+listener.Addr().String()+"/"+sourceKey)
 	return s
 }
@@ -56,6 +59,11 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if s.isAtFirst.Load() {
 		blocks = blocks[:1]
 	}
+	isForState := slices.Contains([]string{"eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof",
+		"eth_getAccount", "eth_getAccountInfo"}, call.Method)
+	if isForState {
+		s.node.expect("as given", false, "it passes no read of state on to its source: %s", call.Method)
+	}
 	var result any
 	switch {
 	case call.Method == "eth_chainId" && s.isOnOtherChain.Load():
@@ -67,12 +75,33 @@ func (s *source) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	for _, b := range slices.Backward(blocks) {
 		if wanted == "latest" || wanted == b.id.Hex() {
-			result = map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.id, "parentHash": b.Parent,
-				"stateRoot": b.Root, "timestamp": hexutil.Uint64(b.TimeMs / 1000)}
+			result = b.asEthereums()
 			break
 		}
 	}
 	json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result})
+}
+
+// asEthereums is a block as a source gives it, with fields that no node can know or work out.
+func (b block) asEthereums() map[string]any {
+	return map[string]any{"number": hexutil.Uint64(b.Number), "hash": b.id, "parentHash": b.Parent, "stateRoot": b.Root,
+		"timestamp": hexutil.Uint64(b.TimeMs / 1000), "miner": address(int(b.Number)), "extraData": hexutil.Bytes(b.id[:b.Number%32]),
+		"gasLimit": "0x1c9c380", "gasUsed": hexutil.Uint64(b.Size), "baseFeePerGas": hexutil.Uint64(b.TimeMs), "uncles": []hash{},
+		"transactions": []hash{b.Block, keccak(b.id[:])}, "withdrawals": []any{map[string]any{"index": "0x1", "amount": "0x00"}},
+		"ofLaterFork": map[string]any{"none": nil, "count": 3, "text": "é\"\n"}}
+}
+
+// gave tells whether a client got one of the chain's blocks with all that a source says of it, and nothing else.
+func (c *chain) gave(result []byte) bool {
+	var got, want map[string]any
+	json.Unmarshal(result, &got)
+	for _, b := range slices.Backward(c.all()) {
+		if got["hash"] == b.id.Hex() {
+			check(json.Unmarshal(must(json.Marshal(b.asEthereums())), &want))
+			return reflect.DeepEqual(got, want)
+		}
+	}
+	return false
 }
 
 // tell returns the branch to answer a call from. A node that makes a call has got the answer to the one before.

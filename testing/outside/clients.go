@@ -66,7 +66,8 @@ func (n *node) load() {
 	each(200, func() {
 		if p := n.dial(ip); p != nil {
 			defer p.Close()
-			for n.askOnce(p) {
+			p.hears = n.noteHeaders
+			for n.askOnce(p) && (rand.N(4) > 0 || n.askForChain(p)) {
 				sleep(20)
 			}
 			ip = newIP() // a node that is syncing bans an address that keeps asking
@@ -156,12 +157,12 @@ func (n *node) newRead(c *chain) (read, []any) {
 		Method: pick("eth_getBalance", "eth_getTransactionCount", "eth_getCode", "eth_getStorageAt", "eth_getProof", "eth_getProof",
 			pick("eth_getAccount", "eth_getAccountInfo"), pick("eth_blockNumber", "eth_getBlockByNumber"))}
 	at := pick[any]("latest", "latest", "pending", "safe", "finalized")
-	if n.isSourced() {
+	if n.isSourced {
 		at = "latest"
 	}
 	// Under a root source, a block that is not held is the source's word.
 	isStateRead := r.Method != "eth_blockNumber" && r.Method != "eth_getBlockByNumber"
-	if rand.N(2) == 0 && (isStateRead || r.Method == "eth_getBlockByNumber" && !n.isSourced()) {
+	if rand.N(2) == 0 && (isStateRead || r.Method == "eth_getBlockByNumber" && !n.isSourced) {
 		r.Block, r.ByHash = max(0, len(blocks)-1-rand.N(2*retained)), rand.N(3) > 0
 		if at = hexutil.Uint64(r.Block); r.ByHash {
 			at = pick[any](blocks[r.Block].id, map[string]hash{"blockHash": blocks[r.Block].id})

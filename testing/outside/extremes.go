@@ -153,6 +153,7 @@ func applyExtremes() {
 
 // expectLargeBlocks allows for writes that take seconds, and for `syncing` while one is under way.
 func (n *node) expectLargeBlocks() {
+	n.hasLargeBlocks.Store(true)
 	n.begin("large block")
 	n.begin("disk_stalled")
 }
@@ -259,6 +260,7 @@ func deleteEverything() {
 	c, genesis := newChain("empty.toml", time.Hour, 300, 0)
 	maker := founder(c, genesis, "emptied", nil)
 	nodes := []*node{maker, founder(c, genesis, "emptied-follower", []*node{maker})}
+	beginFor(nodes, "no accounts")
 	go feed(c, maker)
 	maker.fault("a block that deletes every account")
 	c.make(func(d *draft) {

@@ -1,11 +1,58 @@
 package main
 
-// The judge is put to the test too: it must notice a true event that has been spoiled.
+// The judge is put to the test too: it must notice a true event that has been spoiled. Where a node is harmed, a
+// forgery can be harmless. So they are made in the record of one to which nothing is done, and each must be noticed.
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
+	"time"
 )
+
+const (
+	calmNode = "calm"
+	// So many are tried for each claim.
+	forgedEvents = 10
+	// The calm node holds this block, and those before it, from before the first event that is forged.
+	calmBlock = 2 * retained
+)
+
+// stayCalm has a node take blocks, none of which leaves its window or grows stale, until there is enough to forge.
+func stayCalm() {
+	c, genesis := newSlowChain(calmNode, time.Hour/8)
+	c.retained = 1000
+	writeNetwork(c, c.file, time.Hour)
+	n := founder(c, genesis, calmNode, nil)
+	c.extend(calmBlock)
+	n.hand(c, 1)
+	n.reaches(c, "recovers", "its first blocks")
+	sleep(hearingMs + 2)
+	n.begin("calm")
+	n.load()
+	for range 3 * forgedEvents {
+		sleep(300)
+		n.hand(c, c.extend(1).Number)
+		n.askBlock()
+		if p := n.dial(newIP()); p != nil {
+			for range 10 {
+				n.askOnce(p)
+				n.askForChain(p)
+			}
+			p.Close()
+		}
+		for range 10 {
+			n.readSome(1)
+		}
+	}
+	n.finish("calm", 0)
+	for range 3 { // so that each event has others after it
+		sleep(300)
+		n.hand(c, c.extend(1).Number)
+	}
+	n.reaches(c, "recovers", "its last blocks")
+	stop(n)
+}
 
 // forgeries each spoil one kind of event, in a way that the named claim must notice. They return false for other kinds.
 var forgeries = map[string]func(e *event) bool{
@@ -22,7 +69,7 @@ var forgeries = map[string]func(e *event) bool{
 	}),
 	"read": ofProof(func(e *event) { e.Read.Block-- }),
 	"willing": ofProof(func(e *event) {
-		e.Read.reply = reply{}
+		e.Read.Block, e.Read.reply = calmBlock, reply{}
 		check(json.Unmarshal([]byte(`{"Error": {"Code": -32001}}`), &e.Read.reply))
 	}),
 	"served":   ofRange(func(e *event) { e.Served.Block-- }),
@@ -33,6 +80,15 @@ var forgeries = map[string]func(e *event) bool{
 		blocks := e.node().chain.all()
 		later := blocks[min(int(e.Head.Number)+1, len(blocks)-1)]
 		e.Head, e.Got = &head{Hash: later.id}, max(e.Got, later.madeMs)
+	}),
+	"kept": ofSynced(func(e *event) { e.Status.IsEmpty = true }),
+	"passes on": of(func(e *event) bool { return e.Kind == "passed on" }, func(e *event) {
+		switch p := e.Passed; {
+		case p.Item != nil:
+			p.Item[0]++
+		default:
+			p.Header.Signatures[1] = p.Header.Signatures[0]
+		}
 	}),
 	"commands": of(func(e *event) bool { return e.Kind == "command" }, func(e *event) { *e.Root = e.node().chain.all()[0].Root }),
 }
@@ -70,28 +126,34 @@ func ofHead(spoil func(*event)) func(*event) bool {
 	return of(func(e *event) bool { return e.Kind == "head" && e.Head.StateRoot != nil }, spoil)
 }
 
-// notices tells whether the judge sees a forgery against the claim. A forgery may happen to be harmless where it
-// stands, so each node's first few are tried, among that node's other events.
-func (v *verdict) notices(claim string) bool {
-	tried := map[string]int{}
-	for i, forged := range v.events {
-		if tried[forged.Node] >= 10 || !forgeries[claim](&forged) {
+// noticesForgeries tells whether the judge sees each of the first forgeries against a claim, among the node's other events.
+// A run that leaves the calm node out has none.
+func (v *verdict) noticesForgeries(claim string) bool {
+	events := slices.DeleteFunc(slices.Clone(v.events), func(e event) bool { return e.Node != calmNode && e.Kind != "hiccup" })
+	from := slices.IndexFunc(events, func(e event) bool { return e.Kind == "begin" && e.What == "calm" })
+	if forgeries[claim] == nil || from < 0 {
+		return forgeries[claim] == nil || *only != ""
+	}
+	tried, streams := 0, map[int64]bool{}
+	for i := from; tried < forgedEvents && !(events[i].Kind == "end" && events[i].What == "calm"); i++ {
+		forged := events[i]
+		if forged.Kind == "head" && !streams[forged.Value] {
+			streams[forged.Value] = true // a stream may begin anywhere
 			continue
 		}
-		tried[forged.Node]++
-		forged.isForged = true
-		events := []event{forged}
-		for j, e := range v.events {
-			if e.Got > forged.Got+3000 {
-				break
-			}
-			if j != i && e.Node == forged.Node {
-				events = append(events, e)
-			}
+		if !forgeries[claim](&forged) {
+			continue
 		}
-		if slices.ContainsFunc(judge(events).broken[claim], func(e event) bool { return e.isForged }) {
-			return true
+		tried++
+		forged.isForged = true
+		until := v.hiccups.after(events[i].Got, 4000)
+		spoiled := slices.DeleteFunc(slices.Concat(events[:i], []event{forged}, events[i+1:]), func(e event) bool {
+			return !e.isForged && (e.Got > until || e.Kind == "read" || e.Kind == "served") // which are slow to judge
+		})
+		if !slices.ContainsFunc(judge(spoiled).broken[claim], func(e event) bool { return e.isForged }) {
+			fmt.Printf("The judge passes this forgery: %.600s\n", must(json.Marshal(forged)))
+			return false
 		}
 	}
-	return false
+	return tried > 0
 }

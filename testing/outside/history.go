@@ -16,11 +16,10 @@ type history struct {
 	chains  []*chain            // all that it may follow at any time
 
 	// These are as of the event that is being judged.
-	started   int64
-	firstHead uint64 // that it has named since then
-	marks     marks
-	floors    []floor
-	streams   map[int64]place // the last head of each filter and subscription
+	started int64
+	marks   marks
+	floors  []floor
+	streams map[int64]place // the last head of each filter and subscription
 }
 
 type period struct{ from, until int64 }
@@ -40,6 +39,8 @@ type floor struct {
 // marks are the highest blocks that a node has confirmed and named since its disk was harmed or its chain changed.
 type marks struct {
 	since           int64
+	storing         int64 // since when it has said that it stores something
+	hasStored       bool  // for so long that some of it was durable
 	latest, atStart struct{ confirmed, claimed uint64 }
 }
 
@@ -147,12 +148,13 @@ func (h *history) remember(e event) {
 	if e.Kind == "harm" || e.Kind == "damage" || e.Kind == "begin" && chainNamed(e.What) != nil {
 		h.marks = marks{since: e.Sent}
 	}
-	if e.Kind == "status" && e.Status.Head != nil && h.firstHead == 0 && e.Sent >= h.started {
-		h.firstHead = *e.Status.Head
+	if e.Kind == "status" && e.Sent >= h.marks.since {
+		h.rememberStored(e)
 	}
 	switch m := &h.marks; {
 	case e.Kind == "start":
-		h.started, h.firstHead, m.atStart = e.Got, 0, m.latest
+		m.storing = 0
+		h.started, m.atStart = e.Got, m.latest
 	case e.Sent < m.since:
 	case e.Kind == "confirmed":
 		m.latest.confirmed = max(m.latest.confirmed, uint64(e.Value))
@@ -171,6 +173,20 @@ func (h *history) remember(e event) {
 			}
 		}
 		m.latest.claimed = max(m.latest.claimed, held)
+	}
+}
+
+// rememberStored lets no node call its store empty once that has had something for longer than a checkpoint.
+func (h *history) rememberStored(e event) {
+	m, s := &h.marks, e.Status
+	if m.hasStored {
+		h.hold("kept", e, !s.IsEmpty || h.during(e, "no accounts", "repairing"))
+	}
+	if s.Stored > 0 && m.storing == 0 {
+		m.storing = e.Got
+	}
+	if s.Stored > 0 && (s.Number != nil || e.Sent > h.hiccups.after(m.storing, 2000) && !h.during(e, "disk_stalled", "disk_full")) {
+		m.hasStored = true
 	}
 }
 

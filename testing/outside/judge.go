@@ -78,6 +78,14 @@ func (h *history) judge(i int) {
 		h.served(i)
 	case "head":
 		h.head(i)
+	case "passed on":
+		h.passedOn(e)
+	case "status hung":
+		h.hold("alive", e, h.during(e, "down", "pause") || h.hiccups.between(e.Sent, e.Got) > hearingMs)
+	case "memory":
+		h.hold("memory", e, e.Value <= e.Limit)
+	case "counted":
+		h.hold(e.Claim, e, e.Value <= e.Limit)
 	case "filter lost":
 		h.hold("in order", e, h.during(e, "down", "reload"))
 	case "refetched":
@@ -120,7 +128,7 @@ func (v *verdict) report() (failed int) {
 			word = "known"
 		case *only != "" && v.tested[claim] == 0:
 			continue
-		case *only == "" && (v.tested[claim] == 0 || forgeries[claim] != nil && !v.notices(claim)):
+		case v.tested[claim] == 0 || !v.noticesForgeries(claim):
 			word, failed = "BLIND", failed+1
 		}
 		fmt.Printf("%-6s %5d of %6d wrong  %-9s  %s\n", word, len(v.broken[claim]), v.tested[claim], claim, claims[claim])
@@ -147,11 +155,13 @@ func (v *verdict) printFigures() {
 	calls, faults, figures := map[string]int{}, map[string]int{}, map[string][]int64{}
 	for _, e := range v.events {
 		switch e.Kind {
-		case "status", "ready", "read", "served", "head", "confirmed", "command":
+		case "status", "ready", "read", "served", "head", "confirmed", "command", "passed on":
 			calls[e.Kind]++
 		case "fault":
 			faults[e.What]++
-		case "figure", "span":
+		case "memory":
+			figures["peak memory after "+e.What+", MiB"] = append(figures["peak memory after "+e.What+", MiB"], e.Value)
+		case "figure", "span", "counted":
 			figures[e.What] = append(figures[e.What], e.Value)
 		case "repaired":
 			figures["fetched after "+e.What+", KiB"] = append(figures["fetched after "+e.What+", KiB"], e.Value>>10)

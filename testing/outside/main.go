@@ -80,6 +80,9 @@ func play() {
 			{"spreading", spreadAfterRestarts}, {"proof-of-headers", keepProofOfHeaders}, {"proof-of-histories", keepProofOfHistories}, {"blocked", blockWithCommands}, {"logging", blockTheLog}}),
 		piecewise(),
 		{{"extremes", applyExtremes}},
+		{{"gang-follower", followAmongGang}, {"gang-surrounded", followWhileSurrounded}, {"gang-joiner", joinAmongGang}, {"fifty", joinFromFifty},
+			{"sybils", joinAmongSybils}, {"exact", loseNothingOld}, {"repair-once", repairWithOneLimit}, {"absence", returnAfterAbsence}, {"habits", keepHabits}},
+		{{"large-heal", healPastTheLimit}, {"clients", floodWithClients}, {"flicker", flicker}, {"tools", useTools}, {"calm", stayCalm}},
 	} {
 		var plays []func()
 		for _, s := range act {
@@ -145,7 +148,6 @@ func playNetwork() {
 	anchor.until("stored", "having had every block, it holds the whole window", func(s status) bool {
 		return s.Unbroken != nil && number(s)-*s.Unbroken == retained-1
 	})
-	each(func(n *node) { n.weigh("its stories") })
 	// The whole network loses power, just as a handover and then as the block after one is spreading.
 	for after := range uint64(2) {
 		c.await((c.head().Number/epochSize+1)*epochSize + after)

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,7 +14,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,12 +29,15 @@ type node struct {
 	network            string // the name of its network file
 	disk               *disk
 	flags              []string
+	savedPeers         []string // what `peers.txt` has at each start, if any
+	isSourced          bool
 	id                 []byte
 	process            atomic.Pointer[os.Process] // nil while it is meant to be down
 	ended              chan struct{}
 	exitCode           int
 	logsOnItsDisk      bool
 	hasHung, isRetired atomic.Bool
+	hasLargeBlocks     atomic.Bool
 
 	current atomic.Pointer[chain] // the one that it must follow now
 	mu      sync.Mutex
@@ -49,7 +52,10 @@ type status struct {
 	Root                 *hash
 	Progress             float64
 	Stored               int64 `json:"stored_bytes"`
+	Undurable            int64 `json:"undurable_bytes"`
+	IsEmpty              bool  `json:",omitempty"` // `stored_bytes` is zero, and not null
 	Lies, Equivocations  int
+	Pivots               int
 	Epoch                uint64
 	Peers                []struct{}
 	Enode, Enr           string `json:",omitempty"`
@@ -97,8 +103,6 @@ func (n *node) addr() string   { return n.ip + ":30311" }
 func (n *node) url() string    { return "http://" + n.ip + ":8511" }
 func (n *node) enode() string  { return fmt.Sprintf("enode://%x@%s", n.id, n.addr()) }
 
-func (n *node) isSourced() bool { return slices.Contains(n.flags, "--root-source") }
-
 func (n *node) logPath() string {
 	if n.logsOnItsDisk {
 		return filepath.Join(n.disk.path, "log")
@@ -123,6 +127,10 @@ func (n *node) launch() {
 	defer log.Close()
 	cmd := n.command(append([]string{"run"}, append(n.flags, strings.Fields(*plant)...)...)...)
 	cmd.Stdout, cmd.Stderr = log, log
+	if n.savedPeers != nil {
+		n.id = n.keyOfFolder() // a folder that has no key yet may not have that file
+		check(os.WriteFile(filepath.Join(n.folder(), "peers.txt"), []byte(strings.Join(n.savedPeers, "\n")+"\n"), 0o644))
+	}
 	record(event{Node: n.name, Kind: "start"})
 	n.finish("down", 0)
 	check(cmd.Start())
@@ -142,12 +150,14 @@ func (n *node) start() {
 	n.launch()
 	n.until("alive", "it answers /status", func(s status) bool {
 		if n.id == nil {
-			n.id = common.FromHex(s.Enode[len("enode://"):][:128])
+			n.id = idOf(s.Enode)
 		}
 		n.expect("identity", s.Enode == n.enode(), "it keeps its identity")
 		return true
 	})
 }
+
+func idOf(enode string) []byte { return common.FromHex(enode[len("enode://"):][:128]) }
 
 func (n *node) end(signal syscall.Signal) {
 	if process := n.process.Swap(nil); process != nil {
@@ -163,19 +173,24 @@ func (n *node) weigh(after string) {
 		_, rest, _ := strings.Cut(string(text), "VmHWM:")
 		var kib int64
 		fmt.Sscan(rest, &kib)
-		n.measure("peak memory after "+after+", MiB", kib>>10)
-		n.expect("alive", kib>>10 <= mostMemoryMiB, "it had %d MiB after %s", kib>>10, after)
+		if n.hasLargeBlocks.Load() {
+			after = "large blocks"
+			n.expect("memory", kib>>10 <= 2*memoryMiB, "even so it has at most twice the setting: %d MiB", kib>>10)
+		}
+		record(event{Node: n.name, Kind: "memory", What: after, Value: kib >> 10, Limit: memoryMiB})
 	}
 }
 
 func (n *node) kill() {
 	n.fault("kill")
+	n.weigh("a process's life")
 	n.begin("down")
 	n.end(syscall.SIGKILL)
 }
 
 // terminate stops the node as a service manager does, and times that.
 func (n *node) terminate() {
+	n.weigh("a process's life")
 	n.begin("down")
 	sent, wasUp := now(), n.process.Load() != nil
 	n.end(syscall.SIGTERM)
@@ -189,6 +204,7 @@ func (n *node) losePower() {
 		n.kill()
 		return
 	}
+	n.weigh("a process's life")
 	n.begin("down")
 	if process := n.process.Swap(nil); process != nil {
 		process.Signal(syscall.SIGKILL)
@@ -197,12 +213,16 @@ func (n *node) losePower() {
 	n.fault("power-loss")
 }
 
-func (n *node) pause(length time.Duration) {
+func (n *node) pause(length time.Duration) { n.whilePaused(func() { time.Sleep(length) }) }
+
+func (n *node) whilePaused(step func()) {
 	if process := n.process.Load(); process != nil {
 		n.fault("pause")
+		n.begin("pause")
 		process.Signal(syscall.SIGSTOP)
-		time.Sleep(length)
+		step()
 		process.Signal(syscall.SIGCONT)
+		n.finish("pause", 0)
 	}
 }
 
@@ -246,7 +266,12 @@ func (n *node) fetchWith(client *http.Client, path string, body []byte, header .
 		request.Header.Set(header[0], header[1])
 		request.Host = request.Header.Get("Host")
 	}
+	sent := now()
 	response, err := client.Do(request)
+	var failure net.Error
+	if path == "/status" && errors.As(err, &failure) && failure.Timeout() {
+		record(event{Node: n.name, Kind: "status hung", Sent: sent})
+	}
 	if err != nil {
 		return 0, nil
 	}
@@ -284,9 +309,11 @@ func (n *node) call(method string, params ...any) (r reply) {
 // status asks, and records the answer.
 func (n *node) status() (s status, ok bool) {
 	sent := now()
-	if code, answer := n.fetch("/status", nil); code != 200 || json.Unmarshal(answer, &s) != nil {
+	code, answer := n.fetch("/status", nil)
+	if code != 200 || json.Unmarshal(answer, &s) != nil {
 		return s, false
 	}
+	s.IsEmpty = bytes.Contains(answer, []byte(`"stored_bytes":0,`))
 	short := s
 	short.Enode, short.Enr = "", ""
 	record(event{Node: n.name, Kind: "status", Sent: sent, Status: &short})

@@ -27,6 +27,11 @@ func piecewise() []story {
 	)
 }
 
+// flatBytes is at least the flat size of the crowd, with a few more slots each, and of the genesis.
+func (w crowd) flatBytes() int64 {
+	return int64(w.contracts*(110+(w.slots+4)*(32+w.valueBytes))) + 1<<20
+}
+
 // change makes a block that does the same to each contract that is chosen.
 func (w crowd) change(c *chain, isChosen func(int) bool, wipe bool, slots map[hash][]byte) {
 	c.make(func(d *draft) {
@@ -69,16 +74,21 @@ func (w crowd) clearMost(c *chain) { w.change(c, func(i int) bool { return i%9 >
 
 func changeOne(c *chain) { c.make(func(d *draft) { d.write(keccak(address(0).Bytes()), nil, nil) }) }
 
-// gather leaves the node one block ahead of its peer, and with that block only on its disk.
-func (w crowd) gather(t *trial) {
-	c, slots := t.chain, w.slotsUnder(0, 11, w.slots)
-	t.expectLargeBlocks()
-	t.behind.expectLargeBlocks()
-	inBlock := mostBlockBytes * 7 / 8 / (w.slots * (34 + w.valueBytes))
+// fill gives every contract its slots, in blocks of nearly the largest size, and hands those to a node.
+func (w crowd) fill(c *chain, n *node) {
+	slots, inBlock := w.slotsUnder(0, 11, w.slots), mostBlockBytes*7/8/(w.slots*(34+w.valueBytes))
 	for first := 0; first < w.contracts; first += inBlock {
 		w.change(c, func(i int) bool { return first <= i && i < first+inBlock }, false, slots)
-		t.hand(c, c.head().Number)
+		n.hand(c, c.head().Number)
 	}
+}
+
+// gather leaves the node one block ahead of its peer, and with that block only on its disk.
+func (w crowd) gather(t *trial) {
+	c := t.chain
+	t.expectLargeBlocks()
+	t.behind.expectLargeBlocks()
+	w.fill(c, t.node)
 	if t.relay != nil {
 		t.behind.hand(c, 1)
 	}
@@ -90,6 +100,7 @@ func (w crowd) gather(t *trial) {
 func (w crowd) try(t *trial) {
 	c, large := t.chain, func(c *chain) { w.large(w, c) }
 	w.gather(t)
+	defer t.watchFolder(w.flatBytes())()
 	wrong := c.withWrongRoot(large)
 	t.fault("a large block with a wrong root")
 	t.refuses(wrong, "a large block with a wrong root")

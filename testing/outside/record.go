@@ -23,6 +23,7 @@ type event struct {
 	Read         *read   `json:",omitempty"`
 	Served       *served `json:",omitempty"`
 	Head         *head   `json:",omitempty"`
+	Passed       *passed `json:",omitempty"`
 	Root         *hash   `json:",omitempty"` // that a command went by
 	Chain        string  `json:",omitempty"` // of the block that was named or confirmed
 	isForged     bool
@@ -134,6 +135,11 @@ func (n *node) chains() []*chain {
 
 func (n *node) measure(what string, value int64) {
 	record(event{Node: n.name, Kind: "figure", What: what, Value: value})
+}
+
+// atMost records a count that has a limit.
+func (n *node) atMost(claim, what string, value, limit int64) {
+	record(event{Node: n.name, Kind: "counted", Claim: claim, What: what, Value: value, Limit: limit})
 }
 
 // expect records the outcome of a step that has only one right one.

@@ -25,6 +25,8 @@ type link struct {
 	delivered     atomic.Int64      // when an honest relay last passed leaves on
 	barred        [256]atomic.Bool  // by their id, the requests that do not pass
 	answers       [256]atomic.Int64 // by their request's id, the bytes of the answers that honest relays passed on
+	allowed       atomic.Int64      // if it is set, no request passes once `stateBytes` is more
+	wasted        atomic.Int64      // the bytes of a gang's chatter and refusals
 
 	mu        sync.Mutex
 	outages   int
@@ -51,6 +53,10 @@ type relay struct {
 	isOneWay       bool        // the server hears nothing of the joiner's blocks, and so stays behind
 	isDown, isHeld atomic.Bool // it hangs up; it lets messages wait
 	hasSentHeader  atomic.Bool
+	isFound        bool         // the joiner has it in `peers.txt`, so it has none of a static peer's privileges
+	move           atomic.Int32 // see gangs.go
+	pongs          chan struct{}
+	asked, inGiant atomic.Int64 // the requests that it got; those for the storage of the first account
 }
 
 // oneWay adds an honest peer that does not learn from the joiner.
@@ -65,11 +71,16 @@ func (l *link) relay(server *node, lieEvery int) *relay {
 	return l.add(server, &relay{lieEvery: lieEvery})
 }
 
-// add puts a relay among the joiner's flags.
+// add makes a relay known to the joiner.
 func (l *link) add(server *node, r *relay) *relay {
 	key, ip := newKey(), newIP()
 	listener := must(net.Listen("tcp", ip+":0"))
-	l.joiner.flags = append(l.joiner.flags, "--peer", fmt.Sprintf("enode://%x@%s", public(key), listener.Addr()))
+	r.pongs = make(chan struct{}, 1)
+	if r.isFound {
+		l.joiner.savedPeers = append(l.joiner.savedPeers, recordOf(key, listener.Addr().(*net.TCPAddr)))
+	} else {
+		l.joiner.flags = append(l.joiner.flags, "--peer", fmt.Sprintf("enode://%x@%s", public(key), listener.Addr()))
+	}
 	serve := func(conn net.Conn) {
 		defer conn.Close()
 		if r.isDown.Load() {
@@ -97,7 +108,7 @@ func (l *link) add(server *node, r *relay) *relay {
 // pass carries one direction of a connection. `codes` has the hashes that each request for code named, by its id.
 func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 	defer to.Close()
-	lieEvery := r.lieEvery
+	chatter := sync.OnceFunc(func() { go l.chatter(to, r) })
 	for {
 		id, message, err := from.receive()
 		if err != nil || r.isDown.Load() {
@@ -116,6 +127,16 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 			fields := decode[[]rlp.RawValue](message)
 			codes.Store(string(fields[0]), decode[[]hash](fields[1]))
 		}
+		lieEvery := r.lieEvery
+		if r.move.Load() == alters {
+			lieEvery = 1
+		}
+		if r.move.Load() == chatters && id == holding && !isJoiners {
+			chatter()
+		}
+		if !l.lets(r, from, id, message, isJoiners) {
+			continue
+		}
 		if r.isOneWay && isJoiners && (id == headers || id == holding) {
 			continue
 		}
@@ -126,7 +147,7 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 			l.noteBlocks(message)
 		}
 		switch lies := lieEvery > 0 && rand.N(lieEvery) == 0; {
-		case asks && id != getHandovers && l.withheld.Load(), l.barred[id].Load():
+		case asks && id != getHandovers && l.isWithheld(), l.barred[id].Load():
 			continue
 		case asks && lies:
 			message = l.atAnotherRoot(message)
@@ -144,6 +165,11 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 		}
 		to.send(id, message)
 	}
+}
+
+func (l *link) isWithheld() bool {
+	allowed := l.allowed.Load()
+	return l.withheld.Load() || allowed > 0 && l.stateBytes() > allowed
 }
 
 func (l *link) atAnotherRoot(request []byte) []byte {

@@ -25,8 +25,39 @@ func (n *node) largestLog() string {
 	return slices.MaxFunc(n.files("*.log"), func(a, b string) int { return cmp.Compare(size(a), size(b)) })
 }
 
-// repairInPlace harms a follower's store, crashes it during the repair, and counts what it then fetches.
+// repairInPlace harms a follower's store, crashes it during the repair, and counts what it then fetches. A quick repair
+// is followed by a heal, and the crash may cost all of that. So each process is judged by itself.
 func repairInPlace(l *link, server *node) {
+	l.repairEachHarm(server, func(before int64) int64 { l.joiner.stumble(); return l.stateBytes() - before })
+	if l.joiner.disk.own {
+		followOnFullDisk(l.chain, l.joiner)
+	}
+}
+
+// repairOnce has the crash come a checkpoint after the last answer, so it may cost nothing: both processes share one limit.
+func repairOnce(l *link, server *node) {
+	n := l.joiner
+	l.repairEachHarm(server, func(before int64) int64 {
+		head, enough := l.chain.head().Number, before+rand.N[int64](1<<rand.N(22))
+		n.start()
+		n.until("repair", "it repairs", func(s status) bool { return l.stateBytes() > enough || number(s) > head })
+		l.withheld.Store(true)
+		n.awaitCheckpoint()
+		n.crashAtRandom()
+		l.withheld.Store(false)
+		return 0
+	})
+	stop(n)
+}
+
+// awaitCheckpoint gives a node that gets no more answers the time to make all durable, and waits until it says so.
+func (n *node) awaitCheckpoint() {
+	sleep(2000)
+	n.until("durable", "all that it has verified is durable", func(s status) bool { return s.Undurable == 0 })
+}
+
+// repairEachHarm calls `crash` after each harm, with the bytes fetched so far. That returns how many more may be lost.
+func (l *link) repairEachHarm(server *node, crash func(before int64) int64) {
 	n, c := l.joiner, l.chain
 	l.relay(server, 0) // the only one, so that no late request is copied to another
 	n.start()
@@ -70,9 +101,7 @@ func repairInPlace(l *link, server *node) {
 		n.harm(harm.what)
 		from, before, destroyed := c.head().Number, l.stateBytes(), harm.do()
 		n.disk.sync()
-		n.stumble()
-		// A quick repair is followed by a heal, and the crash may cost all of that. So each process is judged by itself.
-		beforeCrash := l.stateBytes() - before
+		beforeCrash := crash(before)
 		n.start()
 		synced := n.recovers(c, harm.what)
 		claimed := number(synced)
@@ -81,9 +110,6 @@ func repairInPlace(l *link, server *node) {
 			Limit: destroyed + int64(claimed-from+1)*bytesPerBlock})
 		n.measure("fetched after damage and before a crash, KiB", beforeCrash>>10)
 		n.audit(c, claimed)
-	}
-	if n.disk.own {
-		followOnFullDisk(c, n)
 	}
 }
 

@@ -4,12 +4,16 @@ package main
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 // startOnOldDisk brings a node back at a root that is still fresh, beside a peer that has gone on and is slow to serve it.
@@ -54,25 +58,61 @@ func (n *node) initFromExport(root hash) {
 	n.expect("stored", err == nil && bytes.Contains(said, []byte(root.Hex())), "init of its export gives its root: %s", said)
 }
 
-// refusesForeignFolder starts a stopped node under the file of another genesis.
+// refusesForeignFolder starts a stopped node under the files of other networks, and then on files of another format.
 func (n *node) refusesForeignFolder() {
-	contents := func() map[string]hash {
-		found := map[string]hash{}
-		filepath.WalkDir(n.folder(), func(path string, _ fs.DirEntry, _ error) error {
-			if text, err := os.ReadFile(path); err == nil {
-				found[path] = keccak(text)
-			}
-			return nil
-		})
-		return found
-	}
 	other, _ := newSlowChain(n.name+"-other", slowInterval)
-	before, cmd := contents(), n.command("run", "--network", other.file)
+	n.refusesFolder("of another genesis", "--network", other.file)
+	replaceFile(other.file, bytes.Replace(readFile(n.network), fmt.Append(nil, "id = ", networkID), []byte("id = 1"), 1))
+	n.refusesFolder("of another network", "--network", other.file)
+	for _, path := range n.files("*.log", "index", "mark") {
+		n.raiseFormat(path)
+	}
+	n.refusesFolder("of another format")
+}
+
+func (n *node) refusesFolder(which string, flags ...string) {
+	before, cmd := contents(n.folder()), n.command(append([]string{"run"}, flags...)...)
 	check(cmd.Start())
 	defer time.AfterFunc(*patience, func() { cmd.Process.Kill() }).Stop()
 	cmd.Wait()
-	n.expect("folder", cmd.ProcessState.ExitCode() == 1, "a folder of another genesis is refused: %v", cmd.ProcessState)
-	n.expect("folder", maps.Equal(before, contents()), "a folder of another genesis is left as it was")
+	n.expect("folder", cmd.ProcessState.ExitCode() == 1, "a folder %s is refused: %v", which, cmd.ProcessState)
+	n.expect("folder", maps.Equal(before, contents(n.folder())), "a folder %s is left as it was", which)
+}
+
+// contents has the hash of each file under a folder, and zero for each folder.
+func contents(folder string) map[string]hash {
+	found := map[string]hash{}
+	filepath.WalkDir(folder, func(path string, _ fs.DirEntry, _ error) error {
+		found[path] = hash{}
+		if text, err := os.ReadFile(path); err == nil {
+			found[path] = keccak(text)
+		}
+		return nil
+	})
+	return found
+}
+
+// raiseFormat makes a file one of the next format. In every format, the second of its first six words is the
+// format, and the last is a checksum of the others.
+func (n *node) raiseFormat(path string) {
+	text := must(os.ReadFile(path))
+	n.expect("folder", binary.LittleEndian.Uint64(text[40:]) == checksum(text[:40]), "%s has a heading", filepath.Base(path))
+	text[8]++
+	binary.LittleEndian.PutUint64(text[40:], checksum(text[:40]))
+	check(os.WriteFile(path, text, 0o644))
+}
+
+// checksum is XXH3-64, for an input of 33 to 64 bytes.
+func checksum(input []byte) uint64 {
+	secret := common.FromHex("b8fe6c3923a44bbe7c01812cf721ad1cded46de9839097db7240a4a4b7b3671f" +
+		"cb79e64eccc0e578825ad07dccff7221b8084674f743248ee03590e6813a264c")
+	word, sum := binary.LittleEndian.Uint64, uint64(len(input))*0x9e3779b185ebca87
+	for i, at := range []int{0, len(input) - 16, 16, len(input) - 32} {
+		high, low := bits.Mul64(word(input[at:])^word(secret[16*i:]), word(input[at+8:])^word(secret[16*i+8:]))
+		sum += high ^ low
+	}
+	sum = (sum ^ sum>>37) * 0x165667919e3779f9
+	return sum ^ sum>>32
 }
 
 // startWithoutTrustPeriod hands a handover to a node whose file allows none.

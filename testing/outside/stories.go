@@ -13,8 +13,8 @@ import (
 // Longer than freshness lasts, and than peers keep roots and blocks.
 const longOutageMs = (retained + 2) * intervalMs
 
-// Twice the `--memory` that nodes are given.
-const mostMemoryMiB = 512
+// The `--memory` that nodes are given.
+const memoryMiB = 256
 
 func number(s status) uint64 {
 	if s.Number == nil {
@@ -293,7 +293,6 @@ func goStale(c *chain, n *node) {
 }
 
 func stop(n *node) {
-	n.weigh("the run")
 	n.terminate()
 	n.isRetired.Store(true)
 	n.expect("alive", !bytes.Contains(must(os.ReadFile(n.logPath())), []byte("panicked")), "its log has no panic")
