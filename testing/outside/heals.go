@@ -70,6 +70,7 @@ func (l *link) deliveredBlocks() []delivery {
 // than the next was lost, and a later one leaves those between to healing.
 func rollForwardThroughCrashes(l *link, server *node) {
 	n := l.joiner
+	l.timesBlocks = true
 	l.relay(server, 0) // the only one, so that no block overtakes another
 	n.start()
 	n.load()
@@ -99,6 +100,7 @@ func rollForwardThroughCrashes(l *link, server *node) {
 			Sent: lost, Value: ended - lost, Limit: 2000})
 	}
 	n.losePowerWhenSynced(l.chain, "crashes while it rolled forward")
+	n.expect("rolled", slices.ContainsFunc(l.deliveredBlocks(), func(d delivery) bool { return d.read.Load() > 0 }), "it is seen to read blocks")
 	stop(n)
 }
 
@@ -109,6 +111,7 @@ func meetLaggardAfterCrash() {
 	writeNetwork(c, c.file, time.Hour)
 	server, laggard := founder(c, genesis, "laggard-server", nil), founder(c, genesis, "laggard", nil)
 	l := newJoiner(c, "laggard-joiner", "--download-rate", "250KB")
+	l.timesBlocks = true
 	n, current, behind := l.joiner, l.relay(server, 0), l.oneWay(laggard)
 	laggard.hand(c, c.extend(1).Number)
 	go c.keepGrowing()
@@ -147,11 +150,14 @@ func meetLaggardAfterCrash() {
 	}
 }
 
-// lastDelivery is when a block was last passed on, or `ended` if that was later or never.
+// lastDelivery is when the joiner last read a block, or `ended` if that was later or never.
 func lastDelivery(had []delivery, number uint64, ended int64) int64 {
 	for _, d := range slices.Backward(had) {
+		if d.number == number && d.read.Load() > 0 {
+			return min(d.read.Load(), ended)
+		}
 		if d.number == number {
-			return min(d.at, ended)
+			break
 		}
 	}
 	return ended

@@ -22,6 +22,7 @@ type link struct {
 	chain         *chain
 	cut, withheld atomic.Bool       // nothing passes; no request for state or blocks passes
 	hidesBlocks   bool              // its peers say that they have none
+	timesBlocks   bool              // a ping follows each answer with blocks, since under a cap that can lie unread for seconds
 	delivered     atomic.Int64      // when an honest relay last passed leaves on
 	barred        [256]atomic.Bool  // by their id, the requests that do not pass
 	answers       [256]atomic.Int64 // by their request's id, the bytes of the answers that honest relays passed on
@@ -39,6 +40,13 @@ type link struct {
 type delivery struct {
 	number uint64
 	at     int64
+	read   *atomic.Int64 // when the joiner had taken it from its socket, if the link asks that
+}
+
+// A connection is what the two directions of a relay share.
+type connection struct {
+	codes sync.Map           // the hashes that each request for code named, by its id
+	pings chan *atomic.Int64 // that the joiner has yet to answer: where to note the time, or nil for the server's own
 }
 
 // In place of `lieEvery`, for a relay that holds back the last byte of each answer.
@@ -92,9 +100,9 @@ func (l *link) add(server *node, r *relay) *relay {
 		}
 		defer up.Close()
 		if down, err := shake(conn, key, nil, hello(key)); err == nil {
-			var codes sync.Map
-			go l.pass(down, up, r, true, &codes)
-			l.pass(up, down, r, false, &codes)
+			shared := &connection{pings: make(chan *atomic.Int64, 1000)}
+			go l.pass(down, up, r, true, shared)
+			l.pass(up, down, r, false, shared)
 		}
 	}
 	go func() {
@@ -105,9 +113,10 @@ func (l *link) add(server *node, r *relay) *relay {
 	return r
 }
 
-// pass carries one direction of a connection. `codes` has the hashes that each request for code named, by its id.
-func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
+// pass carries one direction of a connection.
+func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection) {
 	defer to.Close()
+	codes := &shared.codes
 	chatter := sync.OnceFunc(func() { go l.chatter(to, r) })
 	for {
 		id, message, err := from.receive()
@@ -143,8 +152,12 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 		if id == holding && l.hidesBlocks {
 			message = encode(decode[[]rlp.RawValue](message)[0], []uint64{})
 		}
+		if l.timesBlocks && shared.isOurPong(id, isJoiners) {
+			continue
+		}
+		var read atomic.Int64
 		if id == getBlocks+1 {
-			l.noteBlocks(message)
+			l.noteBlocks(message, &read)
 		}
 		switch lies := lieEvery > 0 && rand.N(lieEvery) == 0; {
 		case asks && id != getHandovers && l.isWithheld(), l.barred[id].Load():
@@ -164,7 +177,26 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, codes *sync.Map) {
 			l.count(id, message, codes)
 		}
 		to.send(id, message)
+		if l.timesBlocks && id == getBlocks+1 {
+			shared.pings <- &read
+			to.send(ping, encode())
+		}
 	}
+}
+
+// isOurPong pairs the joiner's pongs with the pings that it was sent, and notes the time of those that followed blocks.
+func (c *connection) isOurPong(id byte, isJoiners bool) bool {
+	if id == ping && !isJoiners {
+		c.pings <- nil
+	}
+	if id != pong || !isJoiners || len(c.pings) == 0 {
+		return false
+	}
+	read := <-c.pings
+	if read != nil {
+		read.Store(now())
+	}
+	return read != nil
 }
 
 func (l *link) isWithheld() bool {
@@ -278,12 +310,12 @@ func (l *link) hasAnnounced(b block) bool {
 	return l.announced[b.id]
 }
 
-func (l *link) noteBlocks(message []byte) {
+func (l *link) noteBlocks(message []byte, read *atomic.Int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, pair := range decode[[][2]rlp.RawValue](decode[[2]rlp.RawValue](message)[1]) {
 		number := decode[header](decode[[3]rlp.RawValue](pair[0])[0]).Number
-		l.blocks = append(l.blocks, delivery{number, now()})
+		l.blocks = append(l.blocks, delivery{number, now(), read})
 		record(event{Node: l.joiner.name, Kind: "block", Value: int64(number)})
 	}
 }
