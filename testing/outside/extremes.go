@@ -153,7 +153,6 @@ func applyExtremes() {
 
 // expectLargeBlocks allows for writes that take seconds, and for `syncing` while one is under way.
 func (n *node) expectLargeBlocks() {
-	n.hasLargeBlocks.Store(true)
 	n.begin("large block")
 	n.begin("disk_stalled")
 }

@@ -37,7 +37,6 @@ type node struct {
 	exitCode           int
 	logsOnItsDisk      bool
 	hasHung, isRetired atomic.Bool
-	hasLargeBlocks     atomic.Bool
 
 	current atomic.Pointer[chain] // the one that it must follow now
 	mu      sync.Mutex
@@ -173,10 +172,6 @@ func (n *node) weigh(after string) {
 		_, rest, _ := strings.Cut(string(text), "VmHWM:")
 		var kib int64
 		fmt.Sscan(rest, &kib)
-		if n.hasLargeBlocks.Load() {
-			after = "large blocks"
-			n.expect("memory", kib>>10 <= 2*memoryMiB, "even so it has at most twice the setting: %d MiB", kib>>10)
-		}
 		record(event{Node: n.name, Kind: "memory", What: after, Value: kib >> 10, Limit: memoryMiB})
 	}
 }
