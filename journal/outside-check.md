@@ -488,3 +488,48 @@ was not checked were each found within 500 seeds. A floor of zero was not found 
 Of the failures that were never explained, the store's fuzzer with no readable file has the marks of a defect that was mended later: bad sectors under all
 of a small store's files were taken for a dead device. The fuzzer's exception was for exactly those stores, and went with the fix (`a3c57a2`), which has a test of its own.
 All eight of its stories held at `64bdcc8`. An earlier run of one was spoiled by the harness, whose validator dropped each confirmation that took over 300 ms.
+
+## The rows that nothing guarded
+
+Someone who wrote none of the node gave each of [the 66 promises](../testing/outside/PROMISES.md) a claim. That makes 55 claims, and adds about two minutes.
+Each new check was also made to fail, by the last column.
+
+| story or claim | what it demands | it failed with |
+|---|---|---|
+| `gang-follower`, `gang-surrounded` | Five peers of six hear of each block first, and sit on it, refuse it, hide it or alter it. The follower has it within three roots. One with four slots finds its one honest peer among nine. | a link of 1 kB/s |
+| `gang-joiner` | 16 bad peers of 48 waste no more than their allowances, and cost a quarter and two dozen deadlines at most, beside a joiner without them. | the gang as static peers, which have no allowance: 5.2 MB for 1.3 |
+| `fifty` | At least ten peers of fifty share a giant. A join goes on after all have refused, been silent and lied. | five slots |
+| `sybils` | 100 keys on two addresses get at most seven times a newcomer's bytes, and keep no joiner out. | the newcomer at their address |
+| `clients` | One address passes each limit of rpc.md. Another gets every answer, and keeps its filter. | both at one address |
+| `large-heal` | A heal of 74 MB, cut short: the node says `syncing` or its root is whole, and it then finishes. | a server that lacked the blocks |
+| `absence` | After three windows away it fetches at most 15 kB for each block. | a wipe at each start |
+| `tools`, `old-disk` | `init`, `backup`, `export` and `network current --to` when they fail or are killed; no command writes to the folder; a folder of another network or format. | a script that writes a file |
+| `habits` | Odd settings, a root source for a while, a log of requests on a bad disk, no file descriptors, a lost network file, a moved folder, a copy made while it ran. | a pause that nobody asked for |
+| `as given` | All of a source's block, with fields of no known fork. No read of state reaches the source. | a field left out |
+| `passes on` | Each header that a peer hears is signed. Each block, handover and code is the chain's, and the one that was asked for. | forged events |
+| `memory`, `bounded` | Every process is weighed before it ends, against `--memory` itself. The folder is also measured during large blocks and heals. | `652b751`, which had 448 MiB of 256 |
+
+One defect came of it: a refusal of a packed range in the form that lark-1.md gives, with every string empty, was taken for a lie.
+
+### What had been looser
+
+| check | now |
+|---|---|
+| The forged events that test the judge | Each of the first ten must be noticed, for 15 claims. They are made in the record of a node to which nothing is done, where none can be harmless. |
+| `no_fresh_root` at a stored header, during a reload, or on a node that has ever known two chains | Gone. It is allowed while the node may follow two chains, and for a second after `starting`, like any head that has just been heard of. |
+| A loss smaller than what recent blocks removed | `exact` cuts the power up to 16 times on a chain whose blocks remove nothing, so nothing is allowed for. The older story keeps its allowance. |
+| The cost of a repair, for each process | `repair-once` has the crash come a checkpoint after the last answer, and holds the sum against the same limit. The older story still crashes at once. |
+| Twice `--memory` | Once. |
+
+### The failures that were never explained
+
+- **A restarted joiner that heard no header for 5.1 s.** The judge now fails a `/status` that takes 5 s, and one that calls a store empty which had something durable. The program of `6811c89` does
+  that just after a start, and today's does not. In 1,001 restarts of three joiners no status hung or showed an empty store, but 31 waited 3 to 5.6 s for a header. In a second run, the two waits of over a second
+  were in the server's handshake with the relay, in whole seconds, which is how it holds a banned address. An address that greets a node several times a second overdraws its allowance. After 5 s the relay gives up and is dialled again,
+  which would make 5.1 s. Nothing is lost or wrong meanwhile. The first record is gone, so this is the likely cause and no more.
+- **Blocks that were fetched again 3.0 s after they were sent.** It came back once in 120 crashes, and the check was at fault. Those blocks lay in the joiner's socket behind a range of 845 kB, under a cap of 250 kB/s,
+  until half a second before the crash. The promise counts from verification. A ping now follows each answer with blocks, and a block is dated from the pong. In 123 more crashes blocks lay unread for up to 2.2 s, and the oldest that was lost
+  had been read 572 ms before. The program of `6811c89` still fails this check beside a laggard. No joiner skipped a block in those 243 crashes.
+- **A read that was answered while the node said `syncing`.** The claim `one voice` fails any answer between two statuses that say `syncing` with the same root, head and reason. `flicker` hands in 100 blocks that each go stale within 100 ms, while
+  a client asks for the status and a read in turn. No answer was out of place, and planted ones are found.
+- **A write that seemed to wait 3.0 s.** `exact` would show that, and does with `--checkpoint-interval 8s`. With the default, the oldest data lost in its power cuts was under a second old.
