@@ -501,7 +501,7 @@ Each new check was also made to fail, by the last column.
 | `fifty` | At least ten peers of fifty share a giant. A join goes on after all have refused, been silent and lied. | five slots |
 | `sybils` | 100 keys on two addresses get at most seven times a newcomer's bytes, and keep no joiner out. | the newcomer at their address |
 | `clients` | One address passes each limit of rpc.md. Another gets every answer, and keeps its filter. | both at one address |
-| `large-heal` | A heal of 74 MB, cut short: the node says `syncing` or its root is whole, and it then finishes. | a server that lacked the blocks |
+| `large-heal` | A heal of 72 MB, cut short: the node says `syncing` or its root is whole, and it then finishes. | a server that lacked the blocks |
 | `absence` | After three windows away it fetches at most 15 kB for each block. | a wipe at each start |
 | `tools`, `old-disk` | `init`, `backup`, `export` and `network current --to` when they fail or are killed; no command writes to the folder; a folder of another network or format. | a script that writes a file |
 | `habits` | Odd settings, a root source for a while, a log of requests on a bad disk, no file descriptors, a lost network file, a moved folder, a copy made while it ran. | a pause that nobody asked for |
