@@ -7,9 +7,11 @@
 | attack | can it stop a node? |
 |---|---|
 | A flood of requests to a synced node | It could, and [is now limited](bug-flood-of-requests.md). |
-| Messages that are never finished | A peer could [avoid their charge](bug-unfinished-messages.md), or [take memory with their heads](bug-heads-of-large-frames.md). Both are fixed. |
+| Messages that are never finished | A peer could [avoid their charge](bug-unfinished-messages.md), or [take memory with their heads](bug-heads-of-large-frames.md). Both are fixed, and a join beside 100 such subnets [took 12 s in place of 9](attacking-the-network-again.md#tried-and-held). |
 | A flood of the port | Yes, for as long as it fills the link. The bytes have used the link before the node sees them, so only the network in front of it can help. |
-| A gang that gets 83% of the dials | It slows. One honest peer is enough, fifty dials at that share are all bad one time in 11,000, and a node that is behind goes on swapping peers. |
+| A flood of UDP from forged addresses | It could keep a joiner from all servers but the bootnodes, and [now cannot](bug-forged-flood-hides-the-network.md). |
+| Sybils that fill a server and keep asking | They could keep a joiner out, and [now make it wait](bug-sybils-that-keep-asking.md). |
+| A gang that gets 83% of the dials | [It slows](bug-gang-calls-on-everyone.md). One honest peer is enough, and a node goes on swapping peers. |
 | Peers that pose as followers | They slow. No peer waits for its turn longer than a root interval, and a follower that is three roots behind looks for more peers. [Thin uplinks](bug-jam-on-thin-uplinks.md) can stop followers without any gang. |
 | True answers that come late | They slow. Each answers a request of ours, and state is asked for twice only while peers are idle and the link has room. |
 | False diffs | They slow. They draw on their sender's allowance, and a peer that has overdrawn it is asked for nothing. |

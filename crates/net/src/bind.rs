@@ -2,7 +2,7 @@
 //! the system's default is.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
@@ -53,6 +53,18 @@ pub(crate) async fn connect(local: SocketAddr, remote: SocketAddr) -> io::Result
         socket.bind(SocketAddr::new(local.ip(), 0))?;
     }
     socket.connect(remote).await
+}
+
+/// The same for UDP, from a port of its own.
+pub(crate) async fn connect_udp(local: SocketAddr, remote: SocketAddr) -> io::Result<UdpSocket> {
+    let ip = match remote {
+        _ if local.is_ipv4() == remote.is_ipv4() => local.ip(),
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = udp_socket(SocketAddr::new(ip, 0))?;
+    socket.connect(remote).await?;
+    Ok(socket)
 }
 
 fn tcp_socket(addr: SocketAddr) -> io::Result<TcpSocket> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use larkspur_wire::{PeerId, Raw, Reputation, eth};
 use parking_lot::Mutex;
 use tokio::runtime::{self, Runtime};
+use tokio::sync::mpsc;
 
 use crate::close_reasons::CloseReason;
 use crate::config::{Config, Error};
@@ -59,8 +60,9 @@ impl NetworkHandle {
         if let Some(advertise) = config.advertise.as_mut().filter(|addr| addr.port() == 0) {
             advertise.set_port(config.listen.port());
         }
-        let hub = Arc::new(Hub::new(config, Box::new(on_event)));
-        let discovery = Discovery::start(&hub, udp)?;
+        let (to_discovery, exchanges) = mpsc::unbounded_channel();
+        let hub = Arc::new(Hub::new(config, to_discovery, Box::new(on_event)));
+        let discovery = Discovery::start(&hub, udp, exchanges)?;
         tokio::spawn(listener::run(hub.clone(), tcp));
         tokio::spawn(dialler::run(hub.clone()));
         tokio::spawn(hub.clone().share_uplink());

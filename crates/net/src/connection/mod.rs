@@ -24,12 +24,13 @@ use self::end::ConnectionError;
 use self::handshake::Established;
 use self::socket::{Reader, Writer};
 use crate::close_reasons::CloseReason;
+use crate::discovery::Received;
 use crate::event::Event;
 use crate::handle::{ConnectionHandle, Next, Outbox, Traffic};
 use crate::hub::Hub;
 use crate::identity::Contact;
 use crate::limits::{MessageKind, RequestAllowance};
-use crate::rlpx::{Breach, PING, PONG};
+use crate::rlpx::{Breach, PING, PONG, RECORDS};
 
 /// How long the other side gets to read our Disconnect. RLPx suggests two seconds.
 const LINGER: Duration = Duration::from_secs(2);
@@ -138,7 +139,7 @@ fn charge_unfinished(
 async fn read(
     hub: &Hub,
     peer: PeerId,
-    handle: &ConnectionHandle,
+    handle: &Arc<ConnectionHandle>,
     reader: &mut Reader,
 ) -> Result<Infallible, ConnectionError> {
     let mut requests = RequestAllowance::new(hub.unearned_requests.meter(handle.budget.host()));
@@ -148,6 +149,7 @@ async fn read(
         if frame.id == PING {
             handle.outbox.push_empty(PONG);
         }
+        let records = (frame.id == RECORDS && handle.info.lark).then(|| frame.payload.clone());
         let raw = handle.layout.raw(frame)?;
         let kind = classify(raw.as_ref(), handle);
         // It was let in because a reply is awaited, but it is something else.
@@ -166,13 +168,17 @@ async fn read(
             }
         })
         .map_err(|_| ConnectionError::Overdrawn)?;
-        match raw {
-            Some(raw) if raw.protocol == Protocol::Eth => answer_eth(&raw, handle)?,
-            Some(raw) => {
+        match (raw, records) {
+            (Some(raw), _) if raw.protocol == Protocol::Eth => answer_eth(&raw, handle)?,
+            (Some(raw), _) => {
                 let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
                 hub.emit(Event::Message { peer, raw, permit });
             }
-            None => drop(memory),
+            (None, Some(payload)) => {
+                let permit = handle.traffic.pause_for(handle.budget.permit(kind, memory)).await;
+                hub.exchanges.send(Received { peer: handle.clone(), payload, permit }).ok();
+            }
+            (None, None) => drop(memory),
         }
         // The request has gone ahead, and it is the next message that waits.
         if kind == MessageKind::Request {

@@ -6,6 +6,7 @@
 //!    heaviest senders for a while. That makes room for everyone else's.
 
 use std::collections::HashMap;
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,26 +86,40 @@ pub(super) fn thread_time() -> Duration {
 
 async fn block_heavy_senders(socket: Arc<UdpSocket>, mut overload: watch::Receiver<()>) {
     let mut blocked: Vec<(Prefix, Instant)> = Vec::new();
+    let mut next_warning = Instant::now();
     loop {
         let next_release = blocked.first().map(|(_, until)| *until);
         tokio::select! {
             Ok(()) = overload.changed() => {
                 let until = Instant::now() + BLOCK_TIME;
-                for prefix in heavy_senders(&sample(&socket).await) {
+                let heavy = heavy_senders(&sample(&socket).await);
+                // Forged addresses never run out, so a line for each would fill the log.
+                if let Some(prefix) = heavy.first() && Instant::now() >= next_warning {
                     warn!("ignoring discovery packets from {prefix} for a minute: it sends too many");
-                    blocked.push((prefix, until));
+                    next_warning = Instant::now() + BLOCK_TIME;
                 }
+                blocked.extend(heavy.into_iter().map(|prefix| (prefix, until)));
                 blocked.drain(..blocked.len().saturating_sub(MAX_BLOCKED));
             }
             () = sleep_until(next_release.unwrap_or_else(Instant::now)), if next_release.is_some() => {}
             else => return,
         }
         blocked.retain(|(_, until)| Instant::now() < *until);
-        if let Err(error) =
-            socket_filter::drop_from(&socket, blocked.iter().map(|(prefix, _)| *prefix))
-        {
+        if let Err(error) = set_filter(&socket, &mut blocked) {
             return warn!(%error, "cannot filter discovery packets by their sender");
         }
+    }
+}
+
+/// A kernel may lack the memory for a long filter beside the last one, which would then stay for good.
+/// So the oldest senders are released until it fits.
+fn set_filter(socket: &UdpSocket, blocked: &mut Vec<(Prefix, Instant)>) -> io::Result<()> {
+    loop {
+        let set = socket_filter::drop_from(socket, blocked.iter().map(|(prefix, _)| *prefix));
+        if set.is_ok() || blocked.is_empty() {
+            return set;
+        }
+        blocked.drain(..blocked.len().div_ceil(2));
     }
 }
 
@@ -169,6 +184,38 @@ mod tests {
         let host = std::iter::repeat_n([10, 0, 0, 200], 200);
         assert_eq!(blocked(bystanders().chain(host)), ["10.0.0.200/32"]);
         assert_eq!(blocked(bystanders().chain((0..200).map(|n| [10, 1, 0, n]))), ["10.1.0.0/24"]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_filter_that_is_too_long_for_the_kernel_still_takes_the_place_of_the_last_one() {
+        let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let entry = |ip: [u8; 4]| (Prefix::from((ip.into(), 32)), Instant::now());
+        set_filter(&socket, &mut vec![entry([127, 0, 0, 1])]).unwrap();
+        set_filter(&socket, &mut vec![entry([127, 0, 0, 2]); 2000]).unwrap();
+        socket.send_to(b"1", socket.local_addr().unwrap()).await.unwrap();
+        assert!(tokio::time::timeout(BLOCK_TIME, socket.recv(&mut [0])).await.is_ok());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_ever_new_addresses_takes_one_line_of_the_log_a_minute() {
+        let (reader, writer) = io::pipe().unwrap();
+        let log = tracing::subscriber::set_default(
+            tracing_subscriber::fmt().with_writer(Arc::new(writer)).finish(),
+        );
+        let socket = Arc::new(UdpSocket::bind("127.0.0.1:0").await.unwrap());
+        let pace = Pace::start([&socket].into_iter());
+        for subnet in 1..=10 {
+            let sender = UdpSocket::bind((IpAddr::from([127, 9, subnet, 1]), 0)).await.unwrap();
+            sender.send_to(b"1", socket.local_addr().unwrap()).await.unwrap();
+            socket.peek_sender().await.unwrap();
+            pace.overload.send_replace(());
+            sleep(2 * SAMPLE_INTERVAL * SAMPLES as u32).await;
+            socket.recv(&mut [0]).await.unwrap();
+        }
+        drop(log);
+        assert_eq!(io::read_to_string(reader).unwrap().matches("ignoring").count(), 1);
     }
 
     #[test]

@@ -6,11 +6,13 @@ use std::time::{Duration, SystemTime};
 use larkspur_wire::Host;
 use tracing::info;
 
+use super::dial_back::{self, Outcome};
 use super::own_address::OwnAddress;
 use super::reachability::Reachability;
 use super::record::{Content, ForkId, Queryable};
 use super::scope::{Scope, may_relay};
 use crate::Enr;
+use crate::discv5::Request;
 use crate::hub::Hub;
 use crate::identity::Contact;
 
@@ -82,21 +84,22 @@ impl LocalNode {
         self.address.on_report(now, node.addr().ip(), seen);
     }
 
-    /// If it is time to have our address tried: the node that `choose` picks for it, and the address.
+    /// If it is time to have our address tried: the node that `choose` picks for it, and the request.
     pub(super) fn take_dial_back(
         &mut self,
         now: Duration,
         choose: impl FnOnce() -> Option<Queryable>,
-    ) -> Option<(Queryable, Contact)> {
+    ) -> Option<(Queryable, Request)> {
         let witness = self.reachability.is_request_due(now).then(choose)??;
-        let addr = self.address.toward(witness.addr().ip())?.tcp();
+        let ours = self.address.toward(witness.addr().ip())?;
         self.reachability.on_request(now);
-        may_relay(addr.ip(), witness.addr().ip())
-            .then_some((witness, Contact { addr, ..self.snapshot.contact }))
+        let us = Contact { addr: ours.tcp(), ..self.snapshot.contact };
+        may_relay(ours.udp.ip(), witness.addr().ip())
+            .then_some((witness, dial_back::request(us, ours.udp.port())))
     }
 
-    pub(super) fn on_dial_back(&mut self, now: Duration, witness: Host, connected: bool) {
-        self.reachability.on_report(now, witness, connected);
+    pub(super) fn on_dial_back(&mut self, now: Duration, witness: Host, outcome: Outcome) {
+        self.reachability.on_report(now, witness, outcome);
     }
 }
 

@@ -7,6 +7,7 @@
 //! | `bootnodes` | where to start |
 //! | `crawl`, `schedule` | whom to ask for nodes, and when |
 //! | `sample` | asking for nodes by subnet, and answering |
+//! | `exchange` | asking a peer by TCP, when UDP does not get through |
 //! | `record`, `scope` | which addresses in a record we may use |
 //! | `table` | whom we list to those who ask us |
 //! | `lost` | whom we keep trying after they have stopped answering |
@@ -21,6 +22,7 @@
 mod bootnodes;
 mod crawl;
 mod dial_back;
+mod exchange;
 mod flood;
 mod local_node;
 mod lost;
@@ -41,8 +43,10 @@ mod votes;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use self::bootnodes::Bootnodes;
+pub(crate) use self::exchange::Received;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
 pub use self::record::record;
@@ -63,7 +67,11 @@ pub(crate) struct Discovery {
 
 impl Discovery {
     /// Starts it on the current runtime, and has the peer manager keep the static peers.
-    pub(crate) fn start(hub: &Arc<Hub>, mut sockets: UdpSockets) -> Result<Self, Error> {
+    pub(crate) fn start(
+        hub: &Arc<Hub>,
+        mut sockets: UdpSockets,
+        exchanges: UnboundedReceiver<Received>,
+    ) -> Result<Self, Error> {
         let config = &hub.config;
         let urls = parse_all(&config.bootnodes)?;
         let bootnode_ips: Vec<_> = urls.iter().flat_map(NodeUrl::ips).collect();
@@ -81,7 +89,7 @@ impl Discovery {
         let table = Table::new(local.snapshot().record.node_id(), recommend_only);
         let service = Service::new(hub.clone(), families, local, bootnodes, table);
         let discovery = Self { local: service.published() };
-        tokio::spawn(service.run(Sockets::new(sockets)));
+        tokio::spawn(service.run(Sockets::new(sockets), exchanges));
         Ok(discovery)
     }
 

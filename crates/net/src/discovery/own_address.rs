@@ -5,6 +5,9 @@
 //! that they see. One report is enough to follow, so one bootnode is enough; and reports keep
 //! coming, so a wrong one lasts only until it is outvoted. An interface with a public address is seldom
 //! behind NAT, so it has a vote of its own, and one report does not move it.
+//!
+//! Between a liar and one honest node there is no telling who is right, and while our record is wrong no third
+//! node may ever hear of us. So addresses that tie take turns.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
@@ -18,6 +21,9 @@ use super::votes::Votes;
 /// Each change costs a new handshake with every node in the routing table.
 const MIN_TIME_BETWEEN_CHANGES: Duration = Duration::from_secs(5);
 
+/// How long an address stays when it has won a tie: time enough for a node that looks for peers to find it.
+const TURN: Duration = Duration::from_secs(30);
+
 /// Addresses that are reserved for documentation, and so lie along the default route.
 const DISTANT_IPV4: Ipv4Addr = Ipv4Addr::new(198, 51, 100, 1);
 const DISTANT_IPV6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
@@ -26,9 +32,12 @@ pub(super) struct OwnAddress {
     /// At most one for each address family, IPv4 first.
     endpoints: Vec<Endpoint>,
     tcp_port: u16,
+    /// Those that we started with.
+    interfaces: Vec<IpAddr>,
     /// `None` if the operator has named the address.
     reports: Option<Votes<SocketAddr>>,
     next_change: Duration,
+    next_turn: Duration,
 }
 
 impl OwnAddress {
@@ -45,10 +54,12 @@ impl OwnAddress {
             reports.cast(Duration::ZERO, Host::of(ip), (ip, port).into());
         }
         Self {
-            endpoints: ips.into_iter().map(|ip| Endpoint::at((ip, port).into())).collect(),
+            endpoints: ips.iter().map(|&ip| Endpoint::at((ip, port).into())).collect(),
             tcp_port: port,
+            interfaces: ips,
             reports: (!is_known).then_some(reports),
             next_change: Duration::ZERO,
+            next_turn: Duration::ZERO,
         }
     }
 
@@ -89,15 +100,37 @@ impl OwnAddress {
     }
 
     /// The IP address is settled first, because some NATs show every node another port.
-    fn elect(&self, now: Duration, family: IpAddr) -> Option<Endpoint> {
-        let reports = self.reports.as_ref()?;
+    fn elect(&mut self, now: Duration, family: IpAddr) -> Option<Endpoint> {
         let current = self.toward(family).map_or((family, self.tcp_port).into(), |ours| ours.udp);
         let in_family =
             |seen: SocketAddr| (seen.is_ipv4() == family.is_ipv4()).then_some(seen.ip());
-        let ip = reports.winner(now, current.ip(), in_family)?;
+        let ips = self.reports.as_ref()?.leaders(now, in_family);
+        let ip = if ips.contains(&current.ip()) {
+            self.take_turns(now, current.ip(), &ips)
+        } else {
+            *ips.first()?
+        };
+        let reports = self.reports.as_ref()?;
+        let at_ip = |seen: SocketAddr| (seen.ip() == ip).then_some(seen.port());
+        // A port that is forwarded to us is our own, and no other is of use to a stranger.
+        let is_own_port = reports.leaders(now, at_ip).contains(&self.tcp_port);
         let port =
-            reports.winner(now, current.port(), |seen| (seen.ip() == ip).then_some(seen.port()))?;
+            if is_own_port { self.tcp_port } else { reports.winner(now, current.port(), at_ip)? };
         Some(Endpoint { udp: (ip, port).into(), tcp_port: self.tcp_port })
+    }
+
+    /// Which of the `tied` addresses comes after `current`. An interface's address needs no second opinion,
+    /// and a neighbour that sees our private address does not contradict a node that sees the public one.
+    fn take_turns(&mut self, now: Duration, current: IpAddr, tied: &[IpAddr]) -> IpAddr {
+        let rivals =
+            tied.iter().filter(|&&ip| ip != current && Scope::of(ip) == Scope::of(current));
+        match rivals.min_by_key(|&&ip| (ip < current, ip)) {
+            Some(&next) if now >= self.next_turn && !self.interfaces.contains(&current) => {
+                self.next_turn = now + TURN;
+                next
+            }
+            _ => current,
+        }
     }
 }
 
@@ -151,11 +184,27 @@ mod tests {
     }
 
     #[test]
-    fn one_report_is_followed_until_it_is_outvoted() {
+    fn one_report_is_followed_and_two_that_disagree_take_turns_until_a_third_decides() {
         let own = &mut listening_on("0.0.0.0:7");
         assert_eq!(report(own, 1, "192.0.2.66:66"), "192.0.2.66:66 192.0.2.66:7");
-        assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.66:66 192.0.2.66:7");
+        assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7");
+        assert_eq!(changes(own, 6..66), [35, 65]);
+        assert_eq!(changes(own, 66..96), [95]);
         assert_eq!(report(own, 3, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7");
+        assert!(changes(own, 101..500).is_empty());
+    }
+
+    /// Those of the `seconds` in which the address changes.
+    fn changes(own: &mut OwnAddress, seconds: std::ops::Range<u64>) -> Vec<u64> {
+        seconds.filter(|&now| own.update(Duration::from_secs(now))).collect()
+    }
+
+    #[test]
+    fn a_neighbour_that_sees_the_private_address_makes_no_node_take_turns() {
+        let own = &mut on_interface([10, 0, 0, 1]);
+        report(own, 1, "192.0.2.1:7");
+        own.on_report(Duration::ZERO, [10, 0, 0, 2].into(), "10.0.0.1:7".parse().unwrap());
+        assert!(changes(own, 0..500).is_empty());
     }
 
     fn on_interface(ip: [u8; 4]) -> OwnAddress {
@@ -171,11 +220,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it follows the liar")]
-    fn known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address() {
+    fn one_liar_cannot_keep_a_new_node_behind_nat_at_a_wrong_address() {
         let own = &mut on_interface([10, 0, 0, 1]);
         report(own, 1, "192.0.2.66:7");
         assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7", "it follows the liar");
+    }
+
+    #[test]
+    fn a_liar_who_was_first_to_name_a_port_does_not_keep_a_node_from_its_own() {
+        let own = &mut on_interface([10, 0, 0, 1]);
+        report(own, 1, "192.0.2.1:66");
+        assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7");
     }
 
     #[test]

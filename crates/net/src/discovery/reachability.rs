@@ -2,11 +2,13 @@
 //!
 //! An inbound peer proves that they can. Having none proves nothing, because a node that has just
 //! dialled everyone leaves nobody to dial it. So such a node asks others to dial it back.
+//! They also try its UDP port, of which no peer proves anything.
 
 use std::time::Duration;
 
 use larkspur_wire::Host;
 
+use super::dial_back::Outcome;
 use super::votes::{LIFETIME, Votes};
 use crate::backoff::Backoff;
 
@@ -20,28 +22,51 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub(super) struct Reachability {
     since: Duration,
     last_inbound: Option<Duration>,
-    reports: Votes<bool>,
-    failures: u32,
+    tcp: Port,
+    udp: Port,
     last_request: Duration,
     requests: u32,
 }
 
-impl Reachability {
-    pub(super) fn new(now: Duration) -> Self {
-        let reports = Votes::new();
-        Self {
-            since: now,
-            last_inbound: None,
-            reports,
-            failures: 0,
-            last_request: now,
-            requests: 0,
-        }
+/// What others have reported of one of our ports.
+struct Port {
+    reports: Votes<bool>,
+    /// Since the last time that it was open.
+    failures: u32,
+}
+
+impl Port {
+    fn new() -> Self {
+        Self { reports: Votes::new(), failures: 0 }
     }
 
-    /// A peer that dialled us is connected, so there is no need to ask anyone.
+    fn on_report(&mut self, now: Duration, reporter: Host, is_open: bool) {
+        self.reports.cast(now, reporter, is_open);
+        self.failures = if self.majority(now) == Some(true) { 0 } else { self.failures + 1 };
+    }
+
+    /// Whether most reports say that it is open, if there are any.
+    fn majority(&self, now: Duration) -> Option<bool> {
+        self.reports.winner(now, true, Some)
+    }
+
+    fn is_closed(&self, now: Duration) -> bool {
+        self.majority(now) == Some(false) && self.failures >= MIN_FAILURES
+    }
+}
+
+impl Reachability {
+    pub(super) fn new(now: Duration) -> Self {
+        let (tcp, udp) = (Port::new(), Port::new());
+        Self { since: now, last_inbound: None, tcp, udp, last_request: now, requests: 0 }
+    }
+
+    /// A peer that dialled us is connected. If our UDP port is open too, there is no need to ask anyone.
     pub(super) fn on_inbound_peer(&mut self, now: Duration) {
-        (self.last_inbound, self.last_request) = (Some(now), now);
+        self.last_inbound = Some(now);
+        if self.udp.majority(now) == Some(true) {
+            self.last_request = now;
+        }
     }
 
     pub(super) fn is_request_due(&self, now: Duration) -> bool {
@@ -52,21 +77,26 @@ impl Reachability {
         (self.last_request, self.requests) = (now, self.requests + 1);
     }
 
-    pub(super) fn on_report(&mut self, now: Duration, reporter: Host, connected: bool) {
-        self.reports.cast(now, reporter, connected);
-        self.failures = self.failures.saturating_add((!connected).into());
+    pub(super) fn on_report(&mut self, now: Duration, reporter: Host, outcome: Outcome) {
+        self.tcp.on_report(now, reporter, outcome != Outcome::TcpClosed);
+        if outcome != Outcome::TcpClosed {
+            self.udp.on_report(now, reporter, outcome == Outcome::BothOpen);
+        }
     }
 
     /// `None` while we cannot tell. A node on loopback does not expect strangers.
     pub(super) fn verdict(&self, now: Duration, is_on_loopback: bool) -> Option<bool> {
+        if self.udp.is_closed(now) {
+            return Some(false);
+        }
         if self.last_inbound.is_some_and(|time| now < time + LIFETIME) {
             return Some(true);
         }
-        match self.reports.winner(now, true, Some) {
-            Some(true) => Some(true),
-            Some(false) if self.failures >= MIN_FAILURES => Some(false),
-            _ => (now >= self.since + PATIENCE && !is_on_loopback).then_some(false),
+        if self.tcp.majority(now) == Some(true) {
+            return (self.udp.majority(now) == Some(true)).then_some(true);
         }
+        let has_waited = now >= self.since + PATIENCE && !is_on_loopback;
+        (self.tcp.is_closed(now) || has_waited).then_some(false)
     }
 }
 
@@ -81,7 +111,11 @@ mod tests {
         let mut reachability = Reachability::new(START);
         for subnet in 0..MIN_FAILURES {
             assert_eq!(reachability.verdict(START, false), None);
-            reachability.on_report(START, Host::of([10, 0, subnet as u8, 1].into()), false);
+            reachability.on_report(
+                START,
+                Host::of([10, 0, subnet as u8, 1].into()),
+                Outcome::TcpClosed,
+            );
         }
         assert_eq!(reachability.verdict(START, false), Some(false));
         reachability.on_inbound_peer(START);

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
 use super::bootnodes::{Bootnodes, Located};
 use super::crawl::{Crawl, Query};
 use super::dial_back::{self, Responder};
+use super::exchange::{Asked, Received};
 use super::flood::{Pace, thread_time};
 use super::local_node::{LocalNode, Snapshot};
 use super::lost::Lost;
@@ -24,7 +26,7 @@ use super::table::Table;
 use crate::Enr;
 use crate::discv5::{Asker, Event, Protocol, Request, Response, Target};
 use crate::hub::Hub;
-use crate::identity::key_of_record;
+use crate::identity::{key_of_record, node_id};
 use crate::peer_manager::{Discovered, PeerManager};
 
 /// Requests in flight. Their answers fit a socket's default receive buffer many times over.
@@ -60,6 +62,7 @@ pub(super) struct Service {
     schedule: Schedule,
     table: Table,
     lost: Lost,
+    asked: Asked,
     responder: Responder,
     started: Instant,
 }
@@ -80,6 +83,7 @@ impl Service {
             responder: Responder::new(hub.config.listen),
             schedule: Schedule::new(Duration::ZERO),
             lost: Lost::default(),
+            asked: Asked::default(),
             started: Instant::now(),
             hub,
             families,
@@ -103,7 +107,11 @@ impl Service {
         self.published.clone()
     }
 
-    pub(super) async fn run(mut self, mut sockets: Sockets) {
+    pub(super) async fn run(
+        mut self,
+        mut sockets: Sockets,
+        mut exchanges: UnboundedReceiver<Received>,
+    ) {
         let mut pace = Pace::start(sockets.all());
         let mut located = self.bootnodes.locate(self.hub.config.listen);
         let hub = self.hub.clone();
@@ -127,6 +135,7 @@ impl Service {
                     self.protocol.respond(self.now(), asker, response);
                 }
                 Some(bootnode) = located.recv() => self.on_located(&bootnode),
+                Some(received) = exchanges.recv() => self.on_exchange(received),
             }
             self.step(&sockets);
             if let Some(began) = unasked_since {
@@ -211,10 +220,9 @@ impl Service {
         for node in self.crawl.take_due_checks(now, CHECKS_PER_TICK) {
             self.send_query(Query { node, requests: vec![vec![0]], sample: None });
         }
-        if let Some((witness, us)) =
+        if let Some((witness, request)) =
             self.local.take_dial_back(now, || self.table.random_larkspur_node())
         {
-            let request = dial_back::request(us);
             self.protocol.request(now, witness.target(), request, Purpose::DialBack(witness));
         }
         self.send_burst();
@@ -229,6 +237,14 @@ impl Service {
             let purpose = Purpose::Record(target);
             self.protocol.request(self.now(), target, Request::FindNode(vec![0]), purpose);
         }
+    }
+
+    fn on_exchange(&mut self, received: Received) {
+        let began = thread_time();
+        for record in received.open(&self.hub, &self.local.snapshot().record) {
+            self.learn(&self.node(record, Source::Relayed(received.sender())));
+        }
+        received.permit.handled(thread_time().saturating_sub(began));
     }
 
     fn on_request(&mut self, asker: Asker, request: Request) {
@@ -281,9 +297,9 @@ impl Service {
                 }
             }
             (Purpose::DialBack(node), Response::Talk(body)) => {
-                if let Some(connected) = dial_back::decode_response(&body) {
+                if let Some(outcome) = dial_back::decode_response(&body) {
                     self.on_answer(&node);
-                    self.local.on_dial_back(now, node.host(), connected);
+                    self.local.on_dial_back(now, node.host(), outcome);
                 }
             }
             // The protocol passes on only a response of the type that the request calls for.
@@ -292,8 +308,15 @@ impl Service {
     }
 
     fn on_timeout(&mut self, purpose: Purpose) {
-        let (Purpose::Query(node) | Purpose::Ping(node)) = purpose else { return };
-        let (now, id) = (self.now(), node.id());
+        let (now, ours) = (self.now(), &self.local.snapshot().record);
+        let id = match purpose {
+            Purpose::Query(node) | Purpose::Ping(node) => node.id(),
+            Purpose::Record(target) => {
+                return self.asked.ask(now, &self.hub, node_id(&target.key), ours);
+            }
+            Purpose::DialBack(_) => return,
+        };
+        self.asked.ask(now, &self.hub, id.raw().into(), ours);
         if !self.crawl.on_timeout(now, id) {
             self.table.ping_soon(|other| other == id);
         } else if let Some(node) = self.table.remove(id) {

@@ -13,6 +13,7 @@ use super::crawl::{Crawl, Query, distance};
 use super::record::{Content, Endpoint, Families, Node, Queryable, Source};
 use super::schedule::Schedule;
 use super::table::RECORDS_PER_ANSWER;
+use crate::census::MAX_NODES;
 use crate::hub::SEARCHING_TICK;
 use crate::identity::random_key;
 use crate::order::SubnetOrder;
@@ -31,6 +32,18 @@ enum Trick {
     SpareKeys,
     /// It also lists servers that do not exist, in subnets that come before all real ones.
     MadeUpRecords,
+    /// It calls on every honest node from each of its subnets, and so fills their lists.
+    CallsOnEveryone,
+}
+
+/// How a gang serves the joiners that have dialled it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Serving {
+    /// Like any other server.
+    Well,
+    /// Just enough not to be found useless.
+    Trickle,
+    Nothing,
 }
 
 /// The real subnets are those of 10.0.0.0/8.
@@ -89,6 +102,20 @@ impl Network {
         distance(&a.id(), &b.id()).wrapping_to::<usize>() % self.servers.len() < 600
     }
 
+    /// Whether `other` is in the list from which the honest `node` answers requests for a sample.
+    fn is_in_list(&self, node: &Queryable, other: &Queryable) -> bool {
+        if self.trick != Trick::CallsOnEveryone {
+            return self.has_met(node, other);
+        }
+        // It keeps the first in its own order. It has looked for those, so a hundred of them are honest.
+        let lot = distance(&node.id(), &other.id()).wrapping_to::<usize>();
+        if is_bad(other.addr().ip()) {
+            lot % self.gang.len() < MAX_NODES - 100
+        } else {
+            lot % (self.servers.len() - self.gang.len()) < 100
+        }
+    }
+
     /// The records that come of a query. A bad node's sample is the next of the `advertised`.
     fn answer<'a>(
         &self,
@@ -118,7 +145,7 @@ impl Network {
                 records.extend(advertised.take(RECORDS_PER_ANSWER).map(|it| it.record().clone()))
             }
             Some(sample) => records
-                .extend(sample.choose(self.servers.iter().filter(|it| self.has_met(&node, it)))),
+                .extend(sample.choose(self.servers.iter().filter(|it| self.is_in_list(&node, it)))),
             None => {}
         }
         let own = Node::new(node.record().clone(), Source::Owner(ip), Families::Ipv4);
@@ -128,7 +155,7 @@ impl Network {
     }
 
     /// The peers that a joiner has after so many `seconds`. Two of its six bootnodes are bad.
-    fn join(&self, seconds: u64) -> Vec<IpAddr> {
+    fn join(&self, seconds: u64, serving: Serving) -> Vec<IpAddr> {
         let (local, bootnodes) = (NodeId::random(), &self.servers[..6]);
         let mut manager = PeerManager::new(local.raw().into(), SLOTS, true, None, rand::random());
         let order = manager.order();
@@ -158,7 +185,13 @@ impl Network {
                     dialled.push((peer, ip));
                     let arrival = Arrival { peer, node, host: Host::of(ip), inbound: false };
                     manager.admit(now, arrival).unwrap();
-                    manager.report_peer(now, peer, Reputation::Useful);
+                    let is_useless = is_bad(ip) && serving == Serving::Nothing;
+                    let reputation =
+                        if is_useless { Reputation::Useless } else { Reputation::Useful };
+                    manager.report_peer(now, peer, reputation);
+                    if !is_bad(ip) && serving == Serving::Trickle {
+                        manager.report_delivered(now, peer, 1 << 30);
+                    }
                 }
                 manager.dial_ended(now, node);
             }
@@ -168,9 +201,13 @@ impl Network {
         dialled.into_iter().map(|(_, ip)| ip).collect()
     }
 
+    fn honest_peers(&self, seconds: u64, serving: Serving) -> usize {
+        self.join(seconds, serving).into_iter().filter(|ip| !is_bad(*ip)).count()
+    }
+
     /// The gang's share of the peers of so many `joiners`.
     fn bad_share(&self, joiners: usize) -> f64 {
-        let peers = (0..joiners).flat_map(|_| self.join(30));
+        let peers = (0..joiners).flat_map(|_| self.join(30, Serving::Well));
         peers.filter(|ip| is_bad(*ip)).count() as f64 / (joiners * SLOTS) as f64
     }
 }
@@ -178,7 +215,7 @@ impl Network {
 #[test]
 fn a_crowd_stays_neither_with_the_servers_that_are_listed_first_nor_with_a_clique() {
     let network = Network::new(400, Trick::None);
-    let peers: Vec<_> = (0..24).flat_map(|_| network.join(20)).collect();
+    let peers: Vec<_> = (0..24).flat_map(|_| network.join(20, Serving::Well)).collect();
 
     let mut joiners = HashMap::<_, usize>::new();
     peers.iter().filter(|ip| !is_bad(**ip)).for_each(|ip| *joiners.entry(ip).or_default() += 1);
@@ -192,6 +229,36 @@ fn a_clique_in_a_network_too_large_to_find_whole_gets_about_its_share_whatever_i
     for trick in [Trick::None, Trick::SpareKeys, Trick::MadeUpRecords] {
         let share = Network::new(5_000, trick).bad_share(4);
         assert!(share < 0.55, "{share:.2} of the peers are bad, with {trick:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "of the peers are bad")]
+fn known_issue_a_clique_that_calls_on_every_node_gets_about_its_share() {
+    let share = Network::new(40_000, Trick::CallsOnEveryone).bad_share(2);
+    assert!(share < 0.45, "{share:.2} of the peers are bad");
+}
+
+#[test]
+fn a_clique_that_calls_on_every_node_and_serves_little_or_nothing_does_not_keep_honest_peers_out() {
+    let network = Network::new(40_000, Trick::CallsOnEveryone);
+    assert!(network.honest_peers(60, Serving::Nothing) > 0);
+    assert!(network.honest_peers(600, Serving::Trickle) > 0);
+}
+
+#[test]
+#[ignore = "it prints the figures in journal/bug-gang-calls-on-everyone.md"]
+fn the_honest_peers_of_joiners_when_a_clique_calls_on_every_node() {
+    let network = Network::new(40_000, Trick::CallsOnEveryone);
+    let cases = [
+        (30, Serving::Well),
+        (60, Serving::Nothing),
+        (60, Serving::Trickle),
+        (600, Serving::Trickle),
+    ];
+    for (seconds, serving) in cases {
+        let honest: Vec<_> = (0..16).map(|_| network.honest_peers(seconds, serving)).collect();
+        println!("{serving:?}, after {seconds} s: {honest:?} of {SLOTS}");
     }
 }
 

@@ -4,8 +4,7 @@
 //! the square root of n: one party's subnet then counts for little on the open internet, and a
 //! network that lives in one subnet still outweighs a few outsiders. Every vote expires.
 
-use std::collections::HashMap;
-use std::hash::Hash;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use larkspur_wire::Host;
@@ -42,25 +41,35 @@ impl<T: Copy> Votes<T> {
 
     /// The choice with the most weight, where `choice` says what a vote is for, if anything. A tie
     /// goes to `incumbent`.
-    pub(super) fn winner<C: Copy + Eq + Hash>(
+    pub(super) fn winner<C: Copy + Ord>(
         &self,
         now: Duration,
         incumbent: C,
         choice: impl Fn(T) -> Option<C>,
     ) -> Option<C> {
+        let leaders = self.leaders(now, choice);
+        if leaders.contains(&incumbent) { Some(incumbent) } else { leaders.first().copied() }
+    }
+
+    /// All the choices that have the most weight, in order.
+    pub(super) fn leaders<C: Copy + Ord>(
+        &self,
+        now: Duration,
+        choice: impl Fn(T) -> Option<C>,
+    ) -> Vec<C> {
         let live = self.votes.iter().filter(|(_, (_, expiry))| now < *expiry);
         let votes: Vec<_> =
             live.filter_map(|(&host, &(value, _))| Some((host, choice(value)?))).collect();
         let census = Census::count(votes.iter().map(|(host, _)| *host));
-        let mut weights = HashMap::new();
+        let mut weights = BTreeMap::new();
         for (host, choice) in votes {
             // In whole numbers, so that equal sums are equal.
             *weights.entry(choice).or_insert(0) +=
                 (u64::from(u32::MAX) / census.share(host).subnet).isqrt();
         }
-        let heaviest =
-            weights.into_iter().max_by_key(|&(choice, weight)| (weight, choice == incumbent));
-        heaviest.map(|(choice, _)| choice)
+        let most = weights.values().max().copied();
+        weights.retain(|_, weight| Some(*weight) == most);
+        weights.into_keys().collect()
     }
 }
 

@@ -49,6 +49,11 @@ impl ConnectionHandle {
         self.outbox.push(if is_reply { Priority::Bulk } else { Priority::Urgent }, frame);
     }
 
+    /// Queues a message of the base protocol.
+    pub(crate) fn send_frame(&self, frame: Frame) {
+        self.outbox.push(Priority::Urgent, frame);
+    }
+
     /// The frame that carries `raw` on this connection, if the peer speaks its protocol.
     pub(crate) fn frame(&self, raw: Raw) -> Option<Frame> {
         Some(Frame { id: self.layout.id(&raw)?, payload: raw.payload.0 })

@@ -16,7 +16,7 @@ use super::FEW_ROUND_TRIPS;
 use super::bans::Banned;
 use super::demand::Demand;
 use super::draw::Draw;
-use super::node::Rank;
+use super::node::{Node, Rank};
 use super::slots::{Newcomer, PeerSlots};
 use super::table::Table;
 use crate::census::{Census, Share};
@@ -115,14 +115,16 @@ impl DialScheduler {
 fn candidates(round: &Round) -> Vec<Candidate> {
     // Most rounds find no room, and should not cost more in a large network.
     let has_room = round.slots.has_room_for_any();
-    let idle = (round.table.nodes())
-        .filter(|(_, node)| node.is_idle() && (has_room || node.expected_rank() == Rank::Static));
+    let has_own_slot =
+        |node: &Node| node.expected_rank() == Rank::Static || node.lost_peer(round.now).is_some();
+    let idle =
+        round.table.nodes().filter(|(_, node)| node.is_idle() && (has_room || has_own_slot(node)));
     let mut candidates: Vec<_> = idle
         .filter_map(|(id, node)| {
             let due = node.due(round.starving);
             Some(Candidate {
                 contact: node.contact().filter(|_| due <= round.now)?,
-                newcomer: Newcomer::new(node, node.host()?),
+                newcomer: Newcomer::new(round.now, node, node.host()?),
                 sponsor: node.sponsor()?,
                 is_hearsay: node.relay().is_some(),
                 failures: node.failures(),
@@ -170,7 +172,7 @@ fn reserve_for_dials_under_way(round: &mut Round) -> usize {
         if round.now < since + FEW_ROUND_TRIPS
             && node.connection().is_none()
             && let Some(host) = node.host()
-            && let Some(room) = round.slots.for_dialled(Newcomer::new(node, host))
+            && let Some(room) = round.slots.for_dialled(Newcomer::new(round.now, node, host))
         {
             round.slots.reserve(host, room);
         }

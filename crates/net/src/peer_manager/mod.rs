@@ -3,10 +3,12 @@
 //!
 //! - Slots are shared out by subnet and host, but only when they run out (`slots`).
 //! - Inbound peers cannot take the slots that are kept for peers that we dial (`demand`).
-//! - A subnet that has not had an inbound slot lately gets that of an idle peer (`turns`).
+//! - A subnet that has not had an inbound slot lately gets that of an idle peer, and any other
+//!   gets one by waiting (`turns`).
 //! - No node is banned for good. Every back-off ends, and soon if no peer is useful (`node`).
 //! - Rank earns work, not tenure. All of a synced node's dialled peers, and half of a joiner's, are
 //!   kept at random, and one is swapped now and then (`draw`).
+//! - A useful peer that was lost gets its own slot back, unless its stand-in has been useful too (`node`).
 //! - A peer that overdraws its allowance for unasked bytes is dropped, unless we cannot do without it.
 //! - The wait after that or after a lie belongs to the address, not to the key (`bans`).
 //! - However many promising strangers are discovered, every node gets its dial (`dialling`).
@@ -34,7 +36,7 @@ pub use self::node::Discovered;
 use self::node::{Connection, Node, Rank};
 use self::slots::{Newcomer, PeerSlots, Room};
 use self::table::Table;
-use self::turns::Turns;
+use self::turns::{Queue, Turns};
 use crate::identity::{Contact, NodeId};
 use crate::order::SubnetOrder;
 use crate::rlpx::DisconnectReason;
@@ -88,6 +90,7 @@ pub struct PeerManager {
     /// The number and the size of the newest header.
     head: (u64, usize),
     turns: Turns,
+    queue: Queue,
     scheduler: DialScheduler,
     /// When a peer may next be disconnected only to give another a turn.
     next_rotation: Duration,
@@ -114,6 +117,7 @@ impl PeerManager {
             floor,
             head: (0, 0),
             turns: Turns::default(),
+            queue: Queue::default(),
             scheduler: DialScheduler::default(),
             next_rotation: Duration::ZERO,
             actions: Vec::new(),
@@ -142,7 +146,7 @@ impl PeerManager {
     pub fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
         let id = discovered.contact.id();
         if id != self.local {
-            self.table.entry(now, id).on_discovered(discovered);
+            self.table.entry(now, id).on_discovered(now, discovered);
             self.has_discovered = true;
         }
     }
@@ -150,6 +154,7 @@ impl PeerManager {
     /// A dial is over. It has failed unless the node was admitted meanwhile.
     pub fn dial_ended(&mut self, now: Duration, id: NodeId) {
         self.table.entry(now, id).end_dial(now);
+        self.table.forget_if_gone(now, id);
     }
 
     /// Gives a connection a slot, if need be that of another, or says why not.
@@ -160,10 +165,10 @@ impl PeerManager {
         }
         let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table, inbound));
         let node = self.table.entry(now, id);
-        let newcomer = Newcomer::new(node, host);
+        let newcomer = Newcomer::new(now, node, host);
         let must_wait = (inbound && node.is_liar() && now < node.due(starving))
             || (newcomer.rank != Rank::Static && banned.contains(host));
-        match node.connection() {
+        let room = match node.connection() {
             _ if must_wait => return Err(DisconnectReason::USELESS_PEER),
             Some(old) if outlives(old, now, inbound, id < self.local) => {
                 return Err(DisconnectReason::ALREADY_CONNECTED);
@@ -174,17 +179,26 @@ impl PeerManager {
                 self.settle(now, old);
                 self.actions
                     .push(Action::Disconnect(old.peer, DisconnectReason::ALREADY_CONNECTED));
+                Room::Free
             }
             Some(old) => {
                 self.disconnect(now, old.peer, DisconnectReason::ALREADY_CONNECTED);
-                self.make_room(now, newcomer, inbound)?;
+                self.make_room(now, newcomer, inbound)?
             }
             None => self.make_room(now, newcomer, inbound)?,
-        }
+        };
+        let mut connection = Connection::new(peer, host, inbound, now);
         if inbound {
+            connection.has_waited = self.queue.is_due(now, host.subnet());
+            self.queue.on_admitted(host.subnet());
             self.turns.on_admitted(now, host.subnet());
+        } else if newcomer.lost_peer.is_none() {
+            connection.stands_in_for = match room {
+                Room::Free => self.table.lost_peer_without_stand_in(now),
+                Room::Displace(slot) | Room::Swap(slot) => slot.connection.stands_in_for,
+            };
         }
-        self.table.connect(id, Connection::new(peer, host, inbound, now));
+        self.table.connect(id, connection);
         Ok(())
     }
 
@@ -262,10 +276,12 @@ impl PeerManager {
 
     /// A connection has ended.
     pub fn closed(&mut self, now: Duration, peer: PeerId) {
-        if let Some(connection) = self.table.connection(peer) {
-            self.settle(now, connection);
+        if self.demand.needs_peers
+            && let Some(node) = self.table.node_of(peer)
+        {
+            node.on_lost(now);
         }
-        self.table.disconnect(now, peer);
+        self.free_slot(now, peer);
     }
 
     /// Whether we are syncing or have fallen behind.
@@ -398,7 +414,7 @@ impl PeerManager {
         now: Duration,
         newcomer: Newcomer,
         inbound: bool,
-    ) -> Result<(), DisconnectReason> {
+    ) -> Result<Room, DisconnectReason> {
         let slots = self.slots(now);
         let mut room =
             if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
@@ -410,14 +426,19 @@ impl PeerManager {
         if inbound && room.is_none() && self.turns.is_due(now, newcomer.host.subnet()) {
             room = slots.for_first_turn(newcomer);
         }
-        if inbound && room.is_none() && now >= self.next_rotation {
-            room = slots.for_rotation(newcomer);
+        let has_waited = inbound && self.queue.is_due(now, newcomer.host.subnet());
+        if inbound && room.is_none() && (now >= self.next_rotation || has_waited) {
+            room = slots.for_rotation(newcomer, has_waited);
             if room.is_some() {
                 self.next_rotation = now + ROTATION_INTERVAL;
             }
         }
+        if inbound && room.is_none() && self.demand.has_synced {
+            self.queue.on_refused(now, newcomer.host.subnet());
+        }
         let reason = DisconnectReason::TOO_MANY_PEERS;
-        match room.ok_or(reason)? {
+        let room = room.ok_or(reason)?;
+        match room {
             Room::Free => {}
             Room::Displace(slot) => self.disconnect(now, slot.connection.peer, reason),
             Room::Swap(slot) => {
@@ -425,7 +446,7 @@ impl PeerManager {
                 self.disconnect(now, slot.connection.peer, reason);
             }
         }
-        Ok(())
+        Ok(room)
     }
 
     /// Drops half of the dialled peers that a synced node has too many of, now and then. When the
@@ -441,8 +462,15 @@ impl PeerManager {
         }
     }
 
+    fn free_slot(&mut self, now: Duration, peer: PeerId) {
+        if let Some(connection) = self.table.connection(peer) {
+            self.settle(now, connection);
+        }
+        self.table.disconnect(now, peer);
+    }
+
     fn disconnect(&mut self, now: Duration, peer: PeerId, reason: DisconnectReason) {
-        self.closed(now, peer);
+        self.free_slot(now, peer);
         self.actions.push(Action::Disconnect(peer, reason));
     }
 }

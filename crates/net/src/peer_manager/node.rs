@@ -29,6 +29,16 @@ const USEFUL_FAILURES: u32 = 60;
 const USEFUL_BACKOFF: Backoff =
     Backoff { first: Duration::from_millis(250), last: Duration::from_secs(2) };
 
+/// A useful peer that was lost may take its slot back for this long. It is time enough for a restart.
+const RETURN_TIME: Duration = Duration::from_secs(120);
+
+/// It may do so only this often, or it could keep its slot by being away whenever a swap is due.
+const RETURN_INTERVAL: Duration = Duration::from_secs(300);
+
+/// A node is gone when for this long we have had neither a connection to it nor its record. Discovery
+/// asks each of its nodes several times meanwhile.
+const GONE_TIME: Duration = Duration::from_secs(3600);
+
 /// With no useful peer we have nothing to lose, so no back-off is longer than this.
 const STARVING_BACKOFF: Duration = Duration::from_secs(4);
 
@@ -63,6 +73,10 @@ pub(super) struct Connection {
     pub(super) allowance: Allowance,
     /// When it last sent us a request.
     pub(super) asked_at: Option<Duration>,
+    /// Whether it waited in the [queue](super::turns::Queue) for its slot.
+    pub(super) has_waited: bool,
+    /// The useful peer that had this slot until it was lost.
+    pub(super) stands_in_for: Option<PeerId>,
 }
 
 impl Connection {
@@ -79,6 +93,8 @@ impl Connection {
             delivered_at,
             allowance,
             asked_at,
+            has_waited: false,
+            stands_in_for: None,
         }
     }
 
@@ -94,6 +110,8 @@ pub(super) struct Node {
     connection: Option<Connection>,
     /// A dial may still be under way when the node has connected to us.
     dialling_since: Option<Duration>,
+    /// Its last connection, which may have ended.
+    last_peer: Option<PeerId>,
     /// Where its last connection came from or went to.
     proven_host: Option<Host>,
     /// Unknown for a node that has only ever dialled us.
@@ -113,11 +131,21 @@ pub(super) struct Node {
     failures: u32,
     /// When it was first discovered, or last tried.
     idle_since: Duration,
+    /// When we last had a connection to it, or its record.
+    heard_at: Duration,
+    /// The last connection to it that was lost while it was useful.
+    loss: Option<Loss>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Loss {
+    peer: PeerId,
+    at: Duration,
 }
 
 impl Node {
     pub(super) fn new(now: Duration) -> Self {
-        Self { idle_since: now, ..Self::default() }
+        Self { idle_since: now, heard_at: now, ..Self::default() }
     }
 
     /// Makes it a static peer, which is dialled at `contact` whatever its records say.
@@ -183,6 +211,16 @@ impl Node {
         self.reputation == Reputation::Useful
     }
 
+    /// The connection whose slot it may take back.
+    pub(super) fn lost_peer(&self, now: Duration) -> Option<PeerId> {
+        let loss = self.loss?;
+        (now < loss.at + RETURN_TIME && self.last_peer == Some(loss.peer)).then_some(loss.peer)
+    }
+
+    pub(super) fn is_gone(&self, now: Duration) -> bool {
+        self.is_idle() && !self.is_static && now >= self.heard_at + GONE_TIME
+    }
+
     pub(super) fn failures(&self) -> u32 {
         self.failures
     }
@@ -223,7 +261,8 @@ impl Node {
     }
 
     /// Takes in a record, if it is newer than the one that we have.
-    pub(super) fn on_discovered(&mut self, discovered: Discovered) {
+    pub(super) fn on_discovered(&mut self, now: Duration, discovered: Discovered) {
+        self.heard_at = now;
         let Discovered { record, contact, sequence, holds_state, relay } = discovered;
         // Once the node itself has vouched for an address, no relay answers for it.
         if self.contact != Some(contact) && (self.contact.is_none() || sequence > self.sequence) {
@@ -262,6 +301,7 @@ impl Node {
 
     pub(super) fn connect(&mut self, connection: Connection) {
         (self.connection, self.proven_host) = (Some(connection), Some(connection.host));
+        self.last_peer = Some(connection.peer);
         if !connection.inbound {
             self.relay = None;
         }
@@ -276,10 +316,21 @@ impl Node {
         }
     }
 
+    /// Its connection is about to end, and not by our choice.
+    pub(super) fn on_lost(&mut self, now: Duration) {
+        if let Some(connection) = self.connection
+            && connection.reputation == Reputation::Useful
+            && !connection.inbound
+            && self.loss.is_none_or(|last| now >= last.at + RETURN_INTERVAL)
+        {
+            self.loss = Some(Loss { peer: connection.peer, at: now });
+        }
+    }
+
     /// Ends its connection, if it has one, and starts its back-off.
     pub(super) fn disconnect(&mut self, now: Duration) {
         let Some(connection) = self.connection.take() else { return };
-        (self.idle_since, self.is_invited) = (now, false);
+        (self.idle_since, self.heard_at, self.is_invited) = (now, now, false);
         // A node that accepts us and then disconnects must not be dialled in a loop.
         if self.has_disappointed() || now < connection.since + FEW_ROUND_TRIPS {
             self.fail(now);

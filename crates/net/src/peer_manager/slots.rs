@@ -8,6 +8,8 @@
 //!   one. While we need peers the fastest half of those that we dialled are exempt, or else anyone
 //!   with enough subnets could displace honest servers that happen to share one.
 //! - It is useless, or the newcomer is more promising than it was when it came.
+//! - It has the slot of a useful peer that was lost and is back, and has not been useful itself. That is the
+//!   only slot which past service wins, so a gang gains none by leaving and coming back.
 //! - We dialled it, a swap is due, and it has drawn the lowest ticket. The same fastest half are
 //!   exempt. That is all that speed earns, and a synced node takes no notice of it. That exempts only the
 //!   one that delivered last, which may be the only one with new blocks.
@@ -37,6 +39,10 @@ const MIN_STAY: Duration = Duration::from_secs(5);
 /// only now and then.
 const IDLE_TIME: Duration = Duration::from_secs(30);
 
+/// A peer that has waited for its slot, and uses it, is the last to be rotated out for this long, and then
+/// only for another that has waited.
+const AWAITED_STAY: Duration = Duration::from_secs(60);
+
 /// One in this many of the inbound slots stays with the peers that have been connected longest.
 const SENIOR_DIVISOR: usize = 4;
 
@@ -46,11 +52,14 @@ pub(super) struct Newcomer {
     pub(super) host: Host,
     pub(super) rank: Rank,
     pub(super) holds_state: bool,
+    /// The connection whose slot it may take back.
+    pub(super) lost_peer: Option<PeerId>,
 }
 
 impl Newcomer {
-    pub(super) fn new(node: &Node, host: Host) -> Self {
-        Self { host, rank: node.expected_rank(), holds_state: node.holds_state() }
+    pub(super) fn new(now: Duration, node: &Node, host: Host) -> Self {
+        let (rank, holds_state) = (node.expected_rank(), node.holds_state());
+        Self { host, rank, holds_state, lost_peer: node.lost_peer(now) }
     }
 }
 
@@ -180,6 +189,9 @@ impl PeerSlots {
         if newcomer.rank == Rank::Static || !(has_all_dials || self.is_full()) {
             return Some(Room::Free);
         }
+        if let Some(room) = self.for_return(newcomer) {
+            return Some(room);
+        }
         // A joiner is not worth a server that was found useless, which in a crowd is often only busy.
         let eligible = |slot: &PeerSlot| {
             (self.starving || newcomer.holds_state || slot.initial_rank < Rank::Server)
@@ -208,10 +220,19 @@ impl PeerSlots {
             .or_else(|| self.for_swap(newcomer, eligible))
     }
 
-    /// Whether there is room for the best newcomer that is not static: a server from a new subnet.
+    /// The slot that `newcomer` had until it was lost.
+    fn for_return(&self, newcomer: Newcomer) -> Option<Room> {
+        let lost_peer = newcomer.lost_peer.filter(|_| self.demand.needs_peers)?;
+        self.first(|slot| {
+            slot.connection.stands_in_for == Some(lost_peer) && slot.rank < Rank::Useful
+        })
+    }
+
+    /// Whether there is room for the best newcomer that is neither static nor lost: a server from a new subnet.
     pub(super) fn has_room_for_any(&self) -> bool {
         let host = Host::of(Ipv4Addr::BROADCAST.into());
-        self.for_dialled(Newcomer { host, rank: Rank::Server, holds_state: true }).is_some()
+        let best = Newcomer { host, rank: Rank::Server, holds_state: true, lost_peer: None };
+        self.for_dialled(best).is_some()
     }
 
     /// Whether `newcomer` may have `slot` without waiting for a swap. A new peer is given work before it
@@ -272,8 +293,9 @@ impl PeerSlots {
     }
 
     /// The room that a node which dialled us may have when slots are next rotated.
-    pub(super) fn for_rotation(&self, newcomer: Newcomer) -> Option<Room> {
-        self.next_to_rotate(newcomer).map(Room::Displace)
+    pub(super) fn for_rotation(&self, newcomer: Newcomer, has_waited: bool) -> Option<Room> {
+        let slot = self.next_to_rotate(newcomer)?;
+        (has_waited || !self.is_owed_its_stay(&slot)).then_some(Room::Displace(slot))
     }
 
     /// Counts `room` as taken by a dial to `host`.
@@ -322,9 +344,16 @@ impl PeerSlots {
                 && !seniors.contains(&slot.connection.peer)
         };
         let order = |slot: &&PeerSlot| {
-            (slot.rank >= Rank::Useful, !self.is_idle(slot), !self.has_had_turn(slot))
+            // Of those that are owed their stay, the one that came first goes first.
+            let owed_since = self.is_owed_its_stay(slot).then_some(slot.connection.since);
+            (owed_since, slot.rank >= Rank::Useful, !self.is_idle(slot), !self.has_had_turn(slot))
         };
         self.occupied.iter().filter(may_go).min_by_key(order).copied()
+    }
+
+    fn is_owed_its_stay(&self, slot: &PeerSlot) -> bool {
+        let stay = if self.is_idle(slot) { MIN_STAY } else { AWAITED_STAY };
+        slot.connection.has_waited && self.now < slot.connection.since + stay
     }
 
     fn has_had_turn(&self, slot: &PeerSlot) -> bool {

@@ -98,6 +98,20 @@ impl Table {
         self.connected.remove(&peer);
     }
 
+    /// A useful peer that was lost, and whose slot is still free.
+    pub(super) fn lost_peer_without_stand_in(&self, now: Duration) -> Option<PeerId> {
+        let mut lost = self.nodes.values().filter_map(|node| node.lost_peer(now));
+        lost.find(|&peer| self.connections().all(|(_, it)| it.stands_in_for != Some(peer)))
+    }
+
+    /// Otherwise whoever has filled the table once would have us dial its addresses for ever. A few
+    /// nodes stay in any case, since it may be our own link that is down.
+    pub(super) fn forget_if_gone(&mut self, now: Duration, id: NodeId) {
+        if self.nodes.len() > MAX_KNOWN_PEERS && self.nodes[&id].is_gone(now) {
+            self.nodes.remove(&id);
+        }
+    }
+
     /// The records of nodes that have been useful, and of peers that hold state. The best of every
     /// subnet comes before the second best of any, so that one subnet cannot own our next start.
     pub(super) fn known_peers(&self) -> Vec<String> {

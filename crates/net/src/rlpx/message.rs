@@ -11,6 +11,8 @@ pub const DISCONNECT: u8 = 1;
 pub const PING: u8 = 2;
 /// The id of the answer to a [`PING`].
 pub const PONG: u8 = 3;
+/// The id of a list of node records. It has that meaning only on a connection that speaks lark/1.
+pub const RECORDS: u8 = 4;
 
 /// How messages travel after the Hellos.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -56,6 +56,24 @@ fn liars_who_were_first_to_tell_a_node_its_address_are_outvoted_by_honest_nodes(
     until("it leads them to each other", || honest[1..].iter().all(|it| has_peer(&honest[0], it)));
 }
 
+#[test]
+fn one_honest_node_is_enough_to_be_found_after_a_liar_was_first_to_tell_a_node_its_address() {
+    let liar = liar(1);
+    let (listen, bootnodes) = ((Ipv4Addr::UNSPECIFIED, 0).into(), vec![liar.network.enr()]);
+    // It dials nobody, and so has a peer only if it is found.
+    let node = Node::start(Config { listen, bootnodes, hold_dials: true, ..config() });
+    until("it believes the liar", || node.contact().addr.ip() == Ipv4Addr::new(127, 66, 0, 1));
+
+    let bootnodes = vec![node.network.enode().replace("127.66.0.1", "127.0.0.1")];
+    let listen = ([127, 7, 0, 1], 0).into();
+    let honest = Node::start(Config { listen, bootnodes, hold_dials: true, ..config() });
+    let (listen, bootnodes) = (([127, 7, 1, 1], 0).into(), vec![honest.network.enr()]);
+    // The newcomer's record is wrong too, so nobody leads the node to it.
+    let advertise = Some(([127, 66, 0, 1], 1).into());
+    let newcomer = Node::start(Config { listen, advertise, bootnodes, ..config() });
+    until("a newcomer finds it through the honest node", || has_peer(&newcomer, &node));
+}
+
 fn has_peer(node: &Node, peer: &Node) -> bool {
     node.network.peers().iter().any(|(_, info)| info.node == peer.contact().id())
 }
@@ -78,26 +96,55 @@ fn a_node_that_has_no_inbound_peer_finds_out_whether_it_could_have_one() {
 }
 
 #[test]
-#[should_panic(expected = "it takes itself for reachable")]
-fn known_issue_a_node_whose_udp_port_alone_is_closed_finds_that_out() {
+fn a_node_whose_udp_port_alone_is_closed_finds_that_out() {
     let bootnode = Node::start(Config { max_peers: 0, ..config() });
     let (router, bootnodes) =
         (TcpListener::bind("127.0.0.1:0").unwrap(), vec![bootnode.network.enr()]);
     let advertise = Some(router.local_addr().unwrap());
     let node = Node::start(Config { advertise, max_peers: 0, bootnodes, ..config() });
+    forward_tcp(router, &node);
+    until("it can tell", || node.network.is_reachable().is_some());
+    assert_eq!(node.network.is_reachable(), Some(false), "it takes itself for reachable");
+}
+
+#[test]
+fn a_peer_that_has_dialled_a_node_does_not_hide_that_its_udp_port_is_closed() {
+    let bootnode = Node::start(Config { max_peers: 0, ..config() });
+    let router = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (advertise, bootnodes) = (router.local_addr().ok(), vec![bootnode.network.enr()]);
+    let node = Node::start(Config { advertise, bootnodes, ..config() });
+    forward_tcp(router, &node);
+    let caller = Node::start(config());
+    caller.network.dial(node.contact());
+    caller.connected();
+    until("it can tell", || node.network.is_reachable() == Some(false));
+}
+
+/// Makes `router` one that forwards TCP to `node`, and not UDP.
+fn forward_tcp(router: TcpListener, node: &Node) {
     let inside = node.network.local_addr();
-    // The router forwards TCP and not UDP.
     thread::spawn(move || {
         for outer in router.incoming().flatten() {
             let Ok(inner) = TcpStream::connect(inside) else { return };
-            thread::scope(|scope| {
-                scope.spawn(|| io::copy(&mut &outer, &mut &inner));
-                io::copy(&mut &inner, &mut &outer).ok();
-            });
+            let (outer_copy, inner_copy) = (outer.try_clone().unwrap(), inner.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut &outer_copy, &mut &inner_copy));
+            thread::spawn(move || io::copy(&mut &inner, &mut &outer));
         }
     });
-    until("it can tell", || node.network.is_reachable().is_some());
-    assert_eq!(node.network.is_reachable(), Some(false), "it takes itself for reachable");
+}
+
+/// A flood from forged addresses has the same effect, at either end.
+#[test]
+fn a_newcomer_finds_the_servers_although_no_udp_packet_of_its_reaches_the_bootnode() {
+    let bootnode = Node::start(config());
+    let server = || Config { bootnodes: vec![bootnode.network.enr()], ..config() };
+    let servers = [(); 3].map(|()| Node::start(Config { needs_peers: false, ..server() }));
+    until("the bootnode knows them", || bootnode.network.known_peers().len() == 3);
+
+    let full = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let url = format!("{}?discport={}", bootnode.contact(), full.local_addr().unwrap().port());
+    let newcomer = Node::start(Config { bootnodes: vec![url], ..config() });
+    until("it has them all", || servers.iter().all(|server| has_peer(&newcomer, server)));
 }
 
 #[test]

@@ -187,8 +187,8 @@ fn warnings(status: &Status, disk: &Disk, heal_gaining: Option<bool>) -> Vec<Str
     if status.reachable == Some(false) {
         let address = status.enode.rsplit('@').next().unwrap_or_default();
         warnings.push(format!(
-            "Other nodes cannot connect to this one at {address}. It still syncs, but nobody can join \
-             from it unless it dials them. Open or forward that port for TCP and UDP, or set \
+            "Other nodes cannot connect to this one at {address}, by TCP or by UDP. It still syncs, \
+             but newcomers may not find it. Open or forward that port for both, or set \
              --advertise if the address is wrong."
         ));
     }

@@ -155,8 +155,7 @@ fn a_useful_peer_that_was_lost_is_back_within_two_seconds_of_its_return() {
 }
 
 #[test]
-#[should_panic(expected = "it is not back")]
-fn known_issue_a_useful_peer_that_was_lost_is_back_as_soon_among_nodes_that_claim_state() {
+fn a_useful_peer_that_was_lost_is_back_as_soon_among_nodes_that_claim_state() {
     assert_lost_peer_is_back_in_two_seconds(true);
 }
 
@@ -234,7 +233,7 @@ fn both_ends_of_two_dials_that_cross_keep_the_same_connection() {
             let remote = contact(1 - local);
             for peer in [first, 1 - first] {
                 let (node, host, inbound) =
-                    (remote.id(), Host::of(remote.addr.ip()), peer != local.into());
+                    (remote.id(), Host::of(remote.addr.ip()), peer != u64::from(local));
                 let _ = manager.admit(Duration::ZERO, Arrival { peer, node, host, inbound });
             }
             manager.table.connections().map(|(_, it)| it.peer).collect::<Vec<_>>()
@@ -270,6 +269,19 @@ fn a_flood_of_strangers_is_bounded_and_does_not_make_us_forget_a_useful_node() {
     world.discover(1..2 * MAX_NODES as u32, true);
     assert_eq!(world.manager.table.nodes().count(), MAX_NODES);
     assert!(world.manager.table.nodes().any(|(id, _)| id == contact(0).id()));
+}
+
+#[test]
+fn records_that_lead_nowhere_are_not_dialled_for_ever() {
+    let mut world = World::new(10, false);
+    world.discover(0..100, true);
+    world.run(3500, |_| None);
+    world.discover([0], true);
+    world.run(200, |_| None);
+    world.dials.clear();
+    world.run(30, |_| None);
+    assert!(world.dials.len() <= 32, "{} dials", world.dials.len());
+    assert_eq!(world.dials_of(0), 1, "discovery has heard from that one since");
 }
 
 proptest! {

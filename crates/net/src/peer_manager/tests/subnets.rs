@@ -260,3 +260,27 @@ fn the_peers_saved_for_the_next_run_are_of_as_many_subnets_as_possible() {
     let saved = world.manager.known_peers();
     assert!((0..12).all(|n| saved.contains(&n.to_string())));
 }
+
+#[test]
+fn a_joiner_gets_in_and_stays_although_sybils_with_more_subnets_than_slots_keep_asking() {
+    for reputation in [Unknown, Useful] {
+        let mut world = world(30, false, sybils_in::<400>);
+        // The sybils dial just before the joiner, so they win every race.
+        let second = |world: &mut World| {
+            world.peers.keys().for_each(|peer| world.manager.on_request(world.now, *peer));
+            world.run(1, |n| Some(if HONEST.contains(&n) { Unknown } else { reputation }));
+            let connected = world.connected();
+            (1000..1060).filter(|n| !connected.contains(n)).for_each(|n| _ = world.inbound(n));
+        };
+        (0..100).for_each(|_| second(&mut world));
+        let mut dial = |_| {
+            (0..4).for_each(|_| second(&mut world));
+            world.inbound(0).is_ok()
+        };
+        // Forty subnets are before it, and each takes two seconds.
+        assert!((0..23).any(&mut dial), "it never gets in");
+        // Fifteen slots are rotated, one every two seconds.
+        (0..20).for_each(|_| second(&mut world));
+        assert_eq!(honest_peers(&world), 1, "it does not stay");
+    }
+}
