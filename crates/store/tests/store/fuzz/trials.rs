@@ -56,7 +56,9 @@ impl Life {
         let store = self.disk.open_store(self.features.options.clone())?;
         let numbers =
             [&base, &store.head(), &store.tip()].map(|it| it.as_ref().map(|it| it.number));
-        assert!(store.head() == base && store.tip() == base, "base, head and tip are {numbers:?}");
+        // Blocks that change nothing may have been replayed for good, and never declared.
+        let is_tip_at_base = store.tip().map(|tip| tip.root) == base.as_ref().map(|base| base.root);
+        assert!(store.head() == base && is_tip_at_base, "base, head and tip are {numbers:?}");
         self.is_replayable = true;
         Ok(store)
     }
