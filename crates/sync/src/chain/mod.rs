@@ -246,7 +246,8 @@ impl Chain {
     /// Notes what a signed header shows of the validators, and returns whether it may be kept.
     fn admit(&mut self, header: &TrustedHeader) -> bool {
         let epoch = self.known.validators.newest_epoch();
-        let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0);
+        let is_trusted = self.known.validators.record(header, self.known.unix_ms, self.freshness.0)
+            || self.is_parent_below_fresh_head(header);
         if self.known.validators.newest_epoch() > epoch {
             self.check_against_handovers();
             self.review_base();
@@ -259,6 +260,17 @@ impl Chain {
             None => {}
         }
         is_trusted && !self.is_impossible(header)
+    }
+
+    /// Whether a known header names this one as its parent, and the chain has gone on to a fresh head. It is then
+    /// in the chain, even if a misdated handover makes it seem that its validators had retired by its time.
+    fn is_parent_below_fresh_head(&self, header: &TrustedHeader) -> bool {
+        let Snapshot { headers, validators, unix_ms, .. } = &self.known;
+        let child = header.number.checked_add(1).and_then(|number| headers.get(number));
+        child.is_some_and(|child| child.parent == header.hash())
+            && headers.fresh_head(*unix_ms).is_some_and(|head| head.epoch > header.epoch)
+            && validators.signers(header, *unix_ms).is_ok()
+            && !validators.conflicts_with_a_handover(header)
     }
 
     fn check_for_equivocation(&mut self, header: &TrustedHeader) {

@@ -267,3 +267,39 @@ fn no_block_is_asked_for_whose_validators_a_newer_network_file_has_left_behind()
         });
     }
 }
+
+#[test]
+fn a_node_that_was_away_takes_the_fresh_blocks_before_a_handover_that_is_dated_far_ahead() {
+    let mut chain = Chain::new();
+    let mut joiner = joiner(&chain);
+    joiner.connect(0);
+    joiner.finish(&chain);
+    joiner.disconnect(0);
+    joiner.unix_ms = 10_000;
+
+    let mut blocks: Vec<(SignedHeader, _)> = Vec::new();
+    for (number, timestamp_ms) in (1..).zip([7_000, 8_000, 3_600_000, 10_000]) {
+        let parent = blocks.last().map_or(**chain.head(), |(last, _)| last.header);
+        chain.change_every(50);
+        let block = chain.blocks[number].clone();
+        let header = parent.child(timestamp_ms, chain.head().root, &block);
+        let next = if number == 3 { vec![address_of(&key(2))] } else { Vec::new() };
+        let signer = key(if number <= 3 { 1 } else { 2 });
+        blocks.push((SignedHeader::sign_handover(header, next, &[signer]), block));
+    }
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![blocks[3].0.clone()]));
+    joiner.gossip(5, &Gossip::Holding { roots: None, blocks: Some(1..=4), state_bytes: None });
+    let send = |exchange: &mut Exchange| {
+        exchange.response = match exchange.request {
+            Request::GetHandovers { .. } => Response::Handovers(vec![blocks[2].0.clone()]),
+            Request::GetBlocks { first, count, bytes } => {
+                Response::blocks(blocks.iter().skip(first as usize - 1).cloned(), count, bytes)
+            }
+            _ => return false,
+        };
+        true
+    };
+    joiner.run_for(&chain, Duration::from_secs(2), send);
+    assert_eq!(joiner.synced_at().map(|header| *header), Some(blocks[3].0.header));
+}
