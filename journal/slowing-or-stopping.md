@@ -12,7 +12,7 @@
 | A flood of UDP from forged addresses | It could keep a joiner from all servers but the bootnodes, and [now cannot](bug-forged-flood-hides-the-network.md). |
 | Sybils that fill a server and keep asking | They could keep a joiner out, and [now make it wait](bug-sybils-that-keep-asking.md). |
 | A gang that gets 83% of the dials | [It slows](bug-gang-calls-on-everyone.md). One honest peer is enough, and a node goes on swapping peers. |
-| Peers that pose as followers | They slow. No peer waits for its turn longer than a root interval, and a follower that is three roots behind looks for more peers. [Thin uplinks](bug-jam-on-thin-uplinks.md) can stop followers without any gang. |
-| True answers that come late | They slow. Each answers a request of ours, and state is asked for twice only while peers are idle and the link has room. |
+| Peers that pose as followers | They slow, unless uplinks are thin and they ask for the blocks. [That can stop followers](bug-gang-takes-thin-uplinks.md). `traps/thin_uplinks.rs` tests both. |
+| True answers that come late | They slow. Each answers a request of ours, and state is asked for twice only while peers are idle and the link has room. `peers_that_answer_truly_but_only_when_it_is_too_late…` tests that. |
 | False diffs | They slow. They draw on their sender's allowance, and a peer that has overdrawn it is asked for nothing. |
 | `siege` on a busy machine | It slowed. Both slow joins ended, at 1.26 and 1.28 times a plain copy. |

@@ -98,6 +98,9 @@ impl Engine {
         let was_applying = self.syncer.as_ref().is_some_and(Syncer::is_applying_blocks);
         self.writer_load.on_time_passed(passed, was_applying);
         self.chain.set_time(&self.clock);
+        for (peer, number) in self.chain.reader().take_sent_blocks() {
+            self.announcer.on_block_sent(peer, number, self.chain.headers(), self.clock.now());
+        }
         for event in events {
             self.handle(event);
         }
@@ -212,7 +215,7 @@ impl Engine {
     fn on_connected(&mut self, peer: PeerId, connection: Connection) {
         self.peers.add(peer, connection, self.clock.now());
         if connection.lark {
-            self.announcer.add_peer(peer, connection.dialled);
+            self.announcer.add_peer(peer, connection);
             // Before any other header, or it could answer from one of the two chains meanwhile.
             for proof in self.chain.proofs() {
                 self.actions.push(Action::Send(peer, proof_message(proof)));
@@ -240,7 +243,7 @@ impl Engine {
             (Ok(Class::Gossip), Some(peer)) => match Gossip::decode(&raw) {
                 Ok(Gossip::Holding { roots, blocks, state_bytes }) => {
                     peer.announced(roots.clone(), blocks.clone(), state_bytes);
-                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes });
+                    self.announcer.on_offer(from, Offer { roots, blocks, state_bytes }, now);
                     self.on_offers_changed();
                 }
                 Ok(Gossip::Headers(headers)) => self.on_gossiped_headers(from, headers),
@@ -381,6 +384,10 @@ impl Engine {
                 unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {
+                let now = self.clock.now();
+                let took = (now - reply.asked_at()) / blocks.len().max(1) as u32;
+                let behind = self.chain.lag_without(&blocks);
+                self.announcer.on_blocks_received(reply.peer(), took, behind, now);
                 for (header, block) in blocks {
                     syncer.on_block(&header, self.clock.now());
                     self.chain.insert_block(header, block);
@@ -415,8 +422,8 @@ impl Engine {
         self.peers.review_allowances(now);
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);
-        let unix_ms = self.clock.unix_ms();
-        let context = Context { chain, peers, requests, now, unix_ms };
+        let (unix_ms, is_uplink_thin) = (self.clock.unix_ms(), self.announcer.is_uplink_thin());
+        let context = Context { chain, peers, requests, now, unix_ms, is_uplink_thin };
         syncer.advance(context);
         let sketches = std::iter::from_fn(|| syncer.next_to_sketch());
         let sketches = sketches.map(|job| job.for_opening(self.openings));
@@ -433,6 +440,8 @@ impl Engine {
         let state_bytes = self.syncer.as_ref().and_then(Syncer::served_bytes);
         let offer = Offer { roots, blocks: self.chain.blocks().numbers(), state_bytes };
         let (headers, now) = (self.chain.headers(), self.clock.now());
+        let since = now.saturating_sub(self.config.network.root_interval);
+        self.announcer.set_senders(&self.requests.asked_for_blocks_since(since));
         let mut messages =
             self.announcer.announce(headers, &offer, || self.peers.median_rate(), now);
         for equivocation in self.chain.take_equivocations() {
@@ -451,6 +460,7 @@ impl Engine {
         {
             self.actions.push(Action::Run(Job::Verify(verify)));
         }
+        self.requests.set_blocks_are_slow(self.announcer.is_uplink_thin());
         let dispatched = self.requests.dispatch(&mut self.peers, syncer, backlog, now);
         self.actions
             .extend(dispatched.requests.into_iter().map(|(peer, raw)| Action::Send(peer, raw)));

@@ -138,6 +138,7 @@ impl Server {
                     let began = Instant::now();
                     let response = store.answer(chain, &request, encoding, ANSWER_TIME);
                     charge = cost(&request, &response, began.elapsed());
+                    chain.on_answered(peer, &response);
                     self.record(peer, &request, &response);
                     net.send(peer, response.encode(id, encoding));
                 }

@@ -8,6 +8,9 @@
 //! send it. Told at once, they would all ask at once, every reply would be late, and each would be asked
 //! for again elsewhere. Nothing that a peer does keeps another waiting for more than a root interval, and
 //! every other turn is for a peer that we dialled, since anyone can dial us and pose as a follower.
+//!
+//! That is still too many for a [thin](super::uplink) uplink, on which peers take [turns](super::turns) with
+//! the uplink itself. A peer then knows of our later blocks only by our roots.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -20,7 +23,10 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::headers::Headers;
+use super::turns::{Turns, Waiting};
+use super::uplink::{Sending, Uplink};
 use crate::config::Config;
+use crate::peers::Connection;
 
 /// A peer that is behind is sent this many of the newest headers. Each costs it a check of the
 /// signatures, and the rest come with their blocks.
@@ -45,7 +51,7 @@ const UPLINK_FACTOR: f64 = 2.0;
 /// far too low.
 const MIN_UPLINK_RATE: f64 = 500_000.0;
 
-/// However slow that is, a root interval has this many turns.
+/// However slow that is, a root interval has this many turns, once our uplink has been quick.
 const MIN_TURNS: u32 = 8;
 
 /// What a node offers.
@@ -65,9 +71,20 @@ impl Offer {
         self.blocks.as_ref().map(|blocks| *blocks.end())
     }
 
+    /// Whether its sender has no more need of block `number`.
+    pub(super) fn covers(&self, number: u64) -> bool {
+        self.newest_root() >= Some(number)
+            || self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
+    }
+
     fn without_newest_block(&self) -> Self {
-        let several = self.blocks.clone().filter(|blocks| blocks.start() < blocks.end());
-        Self { blocks: several.map(|blocks| *blocks.start()..=blocks.end() - 1), ..self.clone() }
+        self.with_blocks_before(self.newest_block().unwrap_or(0))
+    }
+
+    fn with_blocks_before(&self, number: u64) -> Self {
+        let earlier = self.blocks.clone().filter(|blocks| *blocks.start() < number);
+        let blocks = earlier.map(|blocks| *blocks.start()..=(number - 1).min(*blocks.end()));
+        Self { blocks, ..self.clone() }
     }
 
     fn encode(&self) -> Raw {
@@ -86,6 +103,8 @@ pub(crate) struct Announcer {
     has_line: bool,
     /// Whether that turn is for a peer that we dialled.
     is_dialled_turn: bool,
+    uplink: Uplink,
+    turns: Turns,
     rng: ChaCha8Rng,
 }
 
@@ -101,9 +120,24 @@ struct Listener {
     lacks_header_since: Option<Duration>,
     outdated_since: Option<Duration>,
     in_line_since: Option<Duration>,
+    /// Whether it is sending us a block. If another's copy comes first we keep that from it, or it would
+    /// take its own to have been quick.
+    is_sending: bool,
+    /// Whether it has sent us a block, and has not been told that it came.
+    awaits_receipt: bool,
 }
 
 impl Listener {
+    /// The first of our `blocks` that it must wait for on a thin uplink. A joiner waits only for the newest.
+    fn next_block(&self, blocks: &RangeInclusive<u64>) -> u64 {
+        let first = match self.theirs.newest_root() {
+            Some(root) => root.saturating_add(1).max(*blocks.start()),
+            None => *blocks.end(),
+        };
+        let has_first = self.theirs.blocks.as_ref().filter(|theirs| theirs.contains(&first));
+        has_first.map_or(first, |theirs| theirs.end().saturating_add(1))
+    }
+
     /// Whether it may ask for our newest block as soon as it hears of that.
     fn lacks_block(&self, ours: &Offer) -> bool {
         let told = self.told.as_ref().and_then(Offer::newest_block);
@@ -133,6 +167,10 @@ impl Listener {
             self.newest_header = newest;
             self.lacks_header_since = None;
         }
+        if self.is_sending && self.told.as_ref().is_some_and(|told| told.roots.is_some()) {
+            return;
+        }
+        self.awaits_receipt = false;
         if self.told.as_ref() != Some(&offer) {
             send(offer.encode());
             self.told = Some(offer);
@@ -152,16 +190,21 @@ impl Announcer {
             next_turn: Duration::ZERO,
             has_line: false,
             is_dialled_turn: true,
+            uplink: Uplink::new(root_interval),
+            turns: Turns::new(root_interval),
             rng,
         }
     }
 
-    pub(crate) fn add_peer(&mut self, peer: PeerId, dialled: bool) {
-        self.listeners.insert(peer, Listener { dialled, ..Listener::default() });
+    pub(crate) fn add_peer(&mut self, peer: PeerId, connection: Connection) {
+        self.listeners
+            .insert(peer, Listener { dialled: connection.dialled, ..Listener::default() });
+        self.uplink.add_peer(peer, connection);
     }
 
     pub(crate) fn remove_peer(&mut self, peer: PeerId) {
         self.listeners.remove(&peer);
+        self.uplink.remove_peer(peer);
     }
 
     /// Notes that `peer` has the header `number`, and so need not be sent those up to it. That holds
@@ -178,9 +221,47 @@ impl Announcer {
         }
     }
 
-    pub(crate) fn on_offer(&mut self, peer: PeerId, offer: Offer) {
+    pub(crate) fn on_offer(&mut self, peer: PeerId, offer: Offer, now: Duration) {
+        self.uplink.on_offer(peer, &offer, now);
         if let Some(listener) = self.listeners.get_mut(&peer) {
             listener.theirs = offer;
+        }
+    }
+
+    /// Notes that `peer` is being sent the block `number`.
+    pub(crate) fn on_block_sent(
+        &mut self,
+        peer: PeerId,
+        number: u64,
+        headers: &Headers,
+        now: Duration,
+    ) {
+        // A joiner's own link is full, so it shows nothing about ours.
+        let theirs = self.listeners.get(&peer).map(|listener| &listener.theirs);
+        if theirs.is_some_and(|it| it.roots.is_some() && !it.covers(number)) {
+            let bytes = headers.get(number).map_or(0, |header| header.block_bytes);
+            self.uplink.on_sending(peer, Sending { number, bytes, since: now });
+        }
+    }
+
+    /// Notes that `peer` has sent us blocks, how long each `took`, and how far we were `behind` without them.
+    pub(crate) fn on_blocks_received(
+        &mut self,
+        peer: PeerId,
+        took: Duration,
+        behind: u64,
+        now: Duration,
+    ) {
+        self.uplink.on_fetched(peer, took, behind, now);
+        if let Some(listener) = self.listeners.get_mut(&peer) {
+            listener.awaits_receipt = true;
+        }
+    }
+
+    /// Notes which peers are sending us blocks.
+    pub(crate) fn set_senders(&mut self, senders: &BTreeSet<PeerId>) {
+        for (peer, listener) in &mut self.listeners {
+            listener.is_sending = senders.contains(peer);
         }
     }
 
@@ -202,14 +283,65 @@ impl Announcer {
         peer_rate: impl FnOnce() -> Option<u64>,
         now: Duration,
     ) -> Vec<(PeerId, Raw)> {
+        // The head goes down when a fresh header displaces one with an impossible time.
+        let newest = newest_signed(headers);
+        for listener in self.listeners.values_mut().filter(|it| it.newest_header > newest) {
+            listener.newest_header = None;
+        }
+        let newest_block = ours.newest_block().and_then(|number| headers.get(number));
+        let block_bytes = newest_block.map_or(0, |header| header.block_bytes);
+        match (self.uplink.review(now), &ours.blocks) {
+            (Some(time), Some(blocks)) => self.announce_thinly(headers, ours, blocks, time, now),
+            _ => {
+                let (most, least) =
+                    (self.root_interval / MIN_TURNS, self.uplink.least_turn(block_bytes));
+                let time = || turn_time(block_bytes, peer_rate()).min(most).max(least);
+                self.announce_widely(headers, ours, time, now)
+            }
+        }
+    }
+
+    /// Offers each peer only those of our `blocks` that it has, and one more while it is its turn. All
+    /// hear of every change at once, so that they waste no turn on us.
+    fn announce_thinly(
+        &mut self,
+        headers: &Headers,
+        ours: &Offer,
+        blocks: &RangeInclusive<u64>,
+        block_time: Duration,
+        now: Duration,
+    ) -> Vec<(PeerId, Raw)> {
+        let waiting = |(&peer, it): (&PeerId, &Listener)| Waiting {
+            peer,
+            dialled: it.dialled,
+            next: it.next_block(blocks),
+        };
+        let mut line: Vec<_> = self.listeners.iter().map(waiting).collect();
+        line.retain(|it| blocks.contains(&it.next));
+        self.has_line = !line.is_empty();
+        let turn = self.turns.review(line, &self.uplink, block_time, now, &mut self.rng);
+        self.next_turn = now;
+
+        let mut messages = Vec::new();
+        for (peer, listener) in &mut self.listeners {
+            let end = listener.next_block(blocks).saturating_add((turn == Some(*peer)).into());
+            listener.tell(headers, ours.with_blocks_before(end), |raw| messages.push((*peer, raw)));
+        }
+        messages
+    }
+
+    /// Offers each peer all that we have, as soon as it has had its turn for the newest block.
+    fn announce_widely(
+        &mut self,
+        headers: &Headers,
+        ours: &Offer,
+        turn_time: impl FnOnce() -> Duration,
+        now: Duration,
+    ) -> Vec<(PeerId, Raw)> {
         let (newest, interval) = (newest_signed(headers), self.root_interval);
         let without_newest = ours.without_newest_block();
         let (mut due, mut line) = (BTreeSet::new(), Vec::new());
         for (peer, listener) in &mut self.listeners {
-            // The head goes down when a fresh header displaces one with an impossible time.
-            if listener.newest_header > newest {
-                listener.newest_header = None;
-            }
             let lacks_block = listener.lacks_block(ours);
             let (lacks_header, is_outdated) =
                 (listener.newest_header < newest, listener.told.as_ref() != Some(ours));
@@ -231,13 +363,12 @@ impl Announcer {
             }
             let is_overdue = lacked_for >= Some(MAX_HEADER_DELAY.min(interval / 2))
                 || outdated_for >= Some(interval * LAZY_ROOTS);
-            if listener.awaits_roots(ours) || lacks_older_block || (is_overdue && !lacks_block) {
+            let is_awaited = listener.awaits_roots(ours) || listener.awaits_receipt;
+            if is_awaited || lacks_older_block || (is_overdue && !lacks_block) {
                 due.insert(*peer);
             }
         }
-        let newest_block = ours.newest_block().and_then(|number| headers.get(number));
-        let block_bytes = newest_block.map_or(0, |header| header.block_bytes);
-        let turns = self.take_turns(line, || turn_time(block_bytes, peer_rate()), now);
+        let turns = self.take_turns(line, turn_time, now);
 
         let mut messages = Vec::new();
         for &peer in due.union(&turns) {
@@ -251,6 +382,11 @@ impl Announcer {
             listener.tell(headers, offer, |raw| messages.push((peer, raw)));
         }
         messages
+    }
+
+    /// Whether our uplink was thin at the last announcement.
+    pub(crate) fn is_uplink_thin(&self) -> bool {
+        self.uplink.is_thin()
     }
 
     /// Whether any peer is waiting for its turn.
@@ -272,7 +408,7 @@ impl Announcer {
             self.next_turn = self.next_turn.max(now);
         }
         if !line.is_empty() && self.next_turn <= now {
-            let turn_time = turn_time().min(self.root_interval / MIN_TURNS);
+            let turn_time = turn_time();
             line.shuffle(&mut self.rng);
             while self.next_turn <= now && !line.is_empty() {
                 line.sort_by_key(|it| (it.is_follower, it.dialled == self.is_dialled_turn));
@@ -332,6 +468,7 @@ fn newest_after(known: Option<u64>, headers: &Headers) -> Gossip {
 mod tests {
     use alloy_primitives::B256;
     use larkspur_chain::{Header, Network, TrustedHeader};
+    use larkspur_wire::Subnet;
 
     use super::*;
     use crate::chain::Freshness;
@@ -348,6 +485,10 @@ mod tests {
         Offer { roots: Some(0..=root), blocks: Some(0..=block), state_bytes: None }
     }
 
+    fn dialled(peer: PeerId) -> Connection {
+        Connection { lark: true, subnet: Subnet::of([10, 0, peer as u8, 1].into()), dialled: true }
+    }
+
     impl Node {
         /// It and its peers are at block 10, and have told each other so.
         fn new(peers: u64) -> Self {
@@ -357,9 +498,15 @@ mod tests {
             let header = Header { number: 11, block_bytes: 100_000, ..Header::default() };
             headers.insert_vouched(TrustedHeader::vouched(header, B256::ZERO));
             for peer in 0..peers {
-                announcer.add_peer(peer, true);
-                announcer.on_offer(peer, offer(10, 10));
+                announcer.add_peer(peer, dialled(peer));
+                announcer.on_offer(peer, offer(10, 10), Duration::ZERO);
             }
+            // An earlier peer got a block quickly.
+            announcer.add_peer(peers, dialled(peers));
+            announcer.on_offer(peers, offer(9, 9), Duration::ZERO);
+            announcer.on_block_sent(peers, 10, &headers, Duration::ZERO);
+            announcer.on_offer(peers, offer(10, 10), Duration::ZERO);
+            announcer.remove_peer(peers);
             let mut node = Self { announcer, headers };
             assert_eq!(node.told(&offer(10, 10), 0).len() as u64, peers);
             node
@@ -393,8 +540,8 @@ mod tests {
     #[test]
     fn a_follower_that_has_the_block_is_told_later_and_a_joiner_as_soon_as_the_root_is_held() {
         let mut node = Node::new(3);
-        node.announcer.on_offer(0, offer(10, 11));
-        node.announcer.on_offer(1, Offer::default());
+        node.announcer.on_offer(0, offer(10, 11), Duration::ZERO);
+        node.announcer.on_offer(1, Offer::default(), Duration::ZERO);
         assert_eq!(node.told(&offer(10, 11), 0), [2]);
         assert_eq!(node.told(&offer(11, 11), 60), [1]);
         assert_eq!(node.told(&offer(11, 11), 100), [1]);
@@ -405,7 +552,7 @@ mod tests {
     fn peers_that_connect_together_hear_of_our_roots_at_once_and_of_our_newest_block_in_turn() {
         let mut node = Node::new(0);
         let offered = [0, 1, 2].map(|peer| {
-            node.announcer.add_peer(peer, true);
+            node.announcer.add_peer(peer, dialled(peer));
             assert_eq!(node.told(&offer(11, 11), peer * 10), [peer]);
             node.announcer.listeners[&peer].told.clone()
         });

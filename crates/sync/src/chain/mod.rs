@@ -12,6 +12,8 @@ mod own;
 mod proofs;
 mod reader;
 mod standing;
+mod turns;
+mod uplink;
 
 use std::time::Duration;
 
@@ -102,6 +104,13 @@ impl Chain {
 
     pub(crate) fn reader(&self) -> &ChainReader {
         &self.reader
+    }
+
+    /// How many roots we are behind for want of these `blocks`. That is none if they are second copies.
+    pub(crate) fn lag_without(&self, blocks: &[(TrustedHeader, Bytes)]) -> u64 {
+        let lacked = blocks.iter().find(|(header, _)| !self.blocks().contains(header.number));
+        let Some(((first, _), head)) = lacked.zip(self.headers().newest()) else { return 0 };
+        head.number.saturating_sub(first.number).saturating_add(1)
     }
 
     pub(crate) fn headers(&self) -> &Headers {

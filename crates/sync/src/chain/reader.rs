@@ -1,11 +1,12 @@
 //! What other threads may know of the chain: those that serve peers, verify replies and answer reads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::B256;
 use larkspur_chain::{Distrust, SignedHeader, TrustedHeader, ValidatorHistory};
-use larkspur_wire::{Request, Response};
-use parking_lot::RwLock;
+use larkspur_wire::{PeerId, Request, Response};
+use parking_lot::{Mutex, RwLock};
 
 use super::blocks::Blocks;
 use super::standing::Standing;
@@ -27,11 +28,14 @@ pub struct ChainReader {
     blocks: Blocks,
     freshness: Freshness,
     snapshot: Arc<RwLock<Snapshot>>,
+    /// The first block that each peer has been sent since the engine's last step.
+    sent_blocks: Arc<Mutex<BTreeMap<PeerId, u64>>>,
 }
 
 impl ChainReader {
     pub(super) fn new(blocks: Blocks, freshness: Freshness, snapshot: Snapshot) -> Self {
-        Self { blocks, freshness, snapshot: Arc::new(RwLock::new(snapshot)) }
+        let snapshot = Arc::new(RwLock::new(snapshot));
+        Self { blocks, freshness, snapshot, sent_blocks: Arc::default() }
     }
 
     pub(super) fn publish(&self, snapshot: Snapshot) {
@@ -53,6 +57,19 @@ impl ChainReader {
             }
             _ => None,
         }
+    }
+
+    /// Notes that `peer` is being sent `response`. New blocks are offered no faster than they arrive.
+    pub fn on_answered(&self, peer: PeerId, response: &Response) {
+        if let Response::Blocks(blocks) = response
+            && let Some((signed, _)) = blocks.first()
+        {
+            self.sent_blocks.lock().entry(peer).or_insert(signed.header.number);
+        }
+    }
+
+    pub(crate) fn take_sent_blocks(&self) -> BTreeMap<PeerId, u64> {
+        std::mem::take(&mut self.sent_blocks.lock())
     }
 
     /// The number of the newest trusted header, for a node that is `synced` at a header or at none.

@@ -54,6 +54,12 @@ impl Holdings {
         self.blocks.as_ref().is_some_and(|blocks| blocks.contains(&number))
     }
 
+    /// Whether it offers block `number`, or has applied that and is waiting for our turn.
+    pub(crate) fn will_offer_block(&self, number: u64) -> bool {
+        let has_root = self.roots().is_some_and(|roots| roots.contains(&number));
+        self.has_block(number) || (has_root && self.has_block(number.saturating_sub(1)))
+    }
+
     /// The oldest of its blocks from `number` on.
     pub(crate) fn first_block_from(&self, number: u64) -> Option<u64> {
         let first = number.max(*self.blocks.as_ref()?.start());

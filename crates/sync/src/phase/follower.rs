@@ -9,8 +9,8 @@ use std::time::Duration;
 use alloy_primitives::Bytes;
 use larkspur_chain::TrustedHeader;
 
+use super::Context;
 use crate::chain::{Blocks, Chain, Headers, MERGED_BYTES};
-use crate::peers::Peers;
 
 /// A complete store waits this many root intervals for its next block before it heals instead. It
 /// is half of what stays fresh by default, which leaves the other half for the heal.
@@ -20,6 +20,10 @@ const PATIENCE_ROOTS: u32 = 4;
 /// has caught up, more than a third of them must say so. A finished join waits as long for the blocks after
 /// its pivot, before it answers.
 pub(super) const SHORT_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Where uplinks are thin it waits this many times as long. A heal would come over the same uplinks, and is
+/// larger than the blocks, so a network that turned to healing would never catch up.
+const JAM_PATIENCE_FACTOR: u32 = 8;
 
 /// The state of following.
 #[derive(Debug)]
@@ -139,7 +143,8 @@ impl Follower {
     }
 
     /// Whether a complete store should give up waiting for the next block.
-    pub(super) fn must_heal(&mut self, chain: &Chain, peers: &Peers, now: Duration) -> bool {
+    pub(super) fn must_heal(&mut self, context: Context<'_>) -> bool {
+        let Context { chain, peers, now, is_uplink_thin, .. } = context;
         let Some(head) = &self.tip else {
             self.behind_since.get_or_insert(now);
             return true;
@@ -162,8 +167,8 @@ impl Follower {
         self.least_lag = (lag > u64::from(PATIENCE_ROOTS)).then_some(least);
         let not_gaining_for = self.least_lag.map_or(Duration::ZERO, |(_, since)| now - since);
         let next = head.number.saturating_add(1);
-        let offered = if self.caught_up {
-            peers.all().any(|peer| peer.holdings().has_block(next))
+        let offered = if self.caught_up || is_uplink_thin {
+            peers.all().any(|peer| peer.holdings().will_offer_block(next))
         } else {
             peers.first_common_block(next, now) == Some(next)
         };
@@ -171,11 +176,12 @@ impl Follower {
         // Anyone can claim a later root, so its header must be known too.
         let passed = newest.number > next
             && peers.all().any(|peer| peer.holdings().newest_root() > Some(next));
+        let patience = self.patience() * if is_uplink_thin { JAM_PATIENCE_FACTOR } else { 1 };
         !newest.is_signed()
             || self.bad_block_after == Some(head.number)
             || next < headers.oldest_number()
             || (passed && !offered && waited > SHORT_PATIENCE)
-            || waited.max(not_gaining_for) > self.patience()
+            || waited.max(not_gaining_for) > patience
     }
 
     /// Notes that the store has become complete at a newer root.

@@ -72,6 +72,7 @@ pub(crate) struct Context<'a> {
     pub requests: &'a Scheduler,
     pub now: Duration,
     pub unix_ms: u64,
+    pub is_uplink_thin: bool,
 }
 
 /// The engine's side of one opening of the store.
@@ -415,7 +416,7 @@ impl Syncer {
 
     /// Takes the store one step further, if it can go without a peer's reply.
     pub(crate) fn advance(&mut self, context: Context<'_>) {
-        let Context { chain, peers, now, .. } = context;
+        let Context { chain, now, .. } = context;
         let head = match &self.mode {
             Mode::Committing { .. } | Mode::Replaying | Mode::TakingBack => return,
             Mode::Complete(head) => Some(head.clone()),
@@ -437,7 +438,7 @@ impl Syncer {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
             Some((change, last)) => self.replay(change, last, now),
-            None if complete && !self.follower.must_heal(chain, peers, now) => self.snap.cancel(),
+            None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
             None => match reached {
                 Some(header) => self.commit(Change::Declare(header), now),
                 None => self.sync(lowest, complete, context),

@@ -98,6 +98,8 @@ pub(crate) struct Joiner {
     pub disk_stalled: bool,
     /// While this is set, jobs that read the store for a heal are put here and not run.
     pub held_sketches: Option<Vec<Job>>,
+    /// While this is set, all that it sends is put here, for the test to carry.
+    pub sent: Option<Vec<(PeerId, Raw)>>,
     /// How many answers its link carries in a turn.
     pub answers_per_turn: usize,
     /// Each peer, and what it last said that it holds.
@@ -137,6 +139,7 @@ impl Joiner {
             ready: None,
             disk_stalled: false,
             held_sketches: None,
+            sent: None,
             answers_per_turn: usize::MAX,
             peers: (0..peers).map(|peer| (peer, None)).collect(),
             asked: Vec::new(),
@@ -404,6 +407,9 @@ impl Joiner {
             Action::Run(job @ Job::Sketch(_)) if self.held_sketches.is_some() => {
                 self.held_sketches.get_or_insert_default().push(job)
             }
+            Action::Send(peer, raw) if self.sent.is_some() => {
+                self.sent.get_or_insert_default().push((peer, raw))
+            }
             Action::Send(peer, raw) if raw.class() == Ok(Class::Request) => {
                 self.asked.push((peer, raw))
             }
@@ -421,7 +427,8 @@ impl Joiner {
                     Err(Error::Full) => return self.on_full_disk(),
                     event => event.unwrap(),
                 };
-                if matches!(event, Event::Written(_)) {
+                // A whole network makes too many writes for this, and none of a new kind.
+                if matches!(event, Event::Written(_)) && self.sent.is_none() {
                     self.assert_invariant(chain);
                 }
                 self.handle(event);

@@ -307,3 +307,73 @@ fn peers_that_feed_a_stale_node_one_block_at_a_time_do_not_keep_it_from_looking_
         }
     }
 }
+
+#[test]
+fn a_node_whose_busy_writer_outlasts_its_peers_asks_for_others_soon_after_its_last_block() {
+    let (mut chain, mut joiner) = back_after(20);
+    joiner.disk_stalled = true;
+    let apply_slowly = |joiner: &mut Joiner| {
+        joiner.run_for(&chain, Duration::from_secs(2), |_| true);
+        joiner.do_one_disk_job(&chain);
+    };
+    (0..8).for_each(|_| apply_slowly(&mut joiner));
+    (0..2).for_each(|peer| joiner.disconnect(peer));
+    assert!(!joiner.needs_peers);
+    while joiner.store().head().is_some_and(|head| head.number < 20) {
+        apply_slowly(&mut joiner);
+    }
+    joiner.run_for(&chain, Duration::from_millis(2_100), |_| true);
+    assert!(joiner.needs_peers);
+
+    joiner.disk_stalled = false;
+    chain.change_every(100);
+    joiner.connect(5);
+    joiner.finish(&chain);
+}
+
+#[test]
+fn peers_that_answer_truly_but_only_when_it_is_too_late_stop_neither_a_join_nor_a_follower() {
+    const HONEST: u64 = 0;
+    let mut chain = Chain::new();
+    chain.offers_blocks = true;
+    let mut joiner = Joiner::with(&chain, 12, |_| {});
+    let mut late_answers = 0;
+    for _ in 0..20 {
+        let deadline = joiner.now + REPLY_TIMEOUT;
+        while joiner.synced_at().as_ref() != Some(chain.head()) {
+            assert!(joiner.now < deadline, "it is not at root {}", chain.head().number);
+            joiner.turn(&chain, |exchange| exchange.peer == HONEST);
+            // They answer whenever the honest peer has, and so has taken over from them.
+            if !std::mem::take(&mut joiner.answered).is_empty() {
+                joiner.run_for(&chain, Duration::from_millis(200), |it| it.peer == HONEST);
+                late_answers += joiner.withheld.len();
+                std::mem::take(&mut joiner.withheld).into_iter().for_each(|it| joiner.deliver(it));
+                joiner.answered.clear();
+            }
+        }
+        chain.change_every(10);
+    }
+    assert!(late_answers >= 11, "not all of them were asked");
+}
+
+#[test]
+fn a_header_goes_on_at_once_with_its_block_and_else_after_half_an_interval_whatever_the_disk_does()
+{
+    const HEARER: u64 = 5;
+    for (is_stalled, has_block) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+        joiner.connect_quietly(HEARER);
+        joiner.turn(&chain, |_| true);
+        (joiner.disk_stalled, chain.offers_blocks) = (is_stalled, has_block);
+        chain.change_every(100);
+        let (start, told) = (joiner.now, (HEARER, **chain.head()));
+        joiner.run(&chain, |_| true, |joiner| joiner.announced.contains(&told));
+        let delay = if has_block { Duration::ZERO } else { chain.network.root_interval / 2 };
+        assert!(
+            (delay..delay + TURN * 5).contains(&(joiner.now - start)),
+            "{:?}",
+            joiner.now - start
+        );
+    }
+}

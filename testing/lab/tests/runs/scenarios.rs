@@ -202,18 +202,8 @@ fn without_client_reads_a_joiner_is_timed_and_audited_and_nothing_is_read() {
     );
 }
 
-/// The jam depends on timing, so it is only printed. It can fail the run too, but must break no promise.
 #[test]
-fn known_issue_followers_keep_up_when_blocks_need_a_third_of_their_uplinks() {
-    let (_room, folder) = (room(), tempfile::tempdir().unwrap());
-    let mut lab = lab(folder.path(), "run", scenario("thin-uplinks"), "--report report.json");
-    let said = String::from_utf8_lossy(&lab.output().unwrap().stderr).into_owned();
-    let Some(report) = json(folder.path().join("report.json")) else {
-        assert!(said.contains("does not follow the chain"), "{said}");
-        return println!("It failed, as expected: the jam began with the first blocks.");
-    };
-    assert_eq!(report["violations"], Value::Array(Vec::new()));
-    let lag = number(&report["serving_max_lag_roots"]);
-    let outcome = if lag > 8.0 { "It failed, as expected" } else { "It passed this time" };
-    println!("{outcome}: a follower was {lag} roots behind.");
+fn followers_keep_up_when_blocks_need_a_third_of_their_uplinks() {
+    let report = pass("thin-uplinks");
+    assert!(number(&report["serving_max_lag_roots"]) <= 8.0, "{report}");
 }

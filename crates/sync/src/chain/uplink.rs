@@ -1,0 +1,173 @@
+//! Whether our uplink is *thin*: too slow for all the followers that would ask us for a new block.
+//!
+//! The kernel takes a whole block at once, so we learn that one has arrived only when its receiver says
+//! that it has it. The blocks that we fetch count too, so that we know of a jam before we add to it.
+//!
+//! A gang can be as slow as it likes. So only peers that we dialled count, nearly two thirds of those must
+//! have been slow, and any peer to which a block gets quickly refutes them all.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur_wire::{PeerId, Subnet};
+
+use super::Offer;
+use super::fetcher::CROWDED_RATE;
+use crate::engine::QUIET_ROOTS;
+use crate::peers::{Connection, GANG_SHARE, quantile};
+
+/// A block is slow if it takes over one part in this many of a root interval.
+const SLOW_PARTS: u32 = 4;
+
+/// It is quick if it takes at most one part in this many. Between the two nothing changes, since blocks
+/// that are sent one at a time arrive sooner than the same uplink could bring them to all who ask.
+const QUICK_PARTS: u32 = 6;
+
+/// A peer has this many times as long to get a block as blocks usually take.
+const TURN_FACTOR: f64 = 1.25;
+
+/// That is at most this share of a root interval, since the few that have been timed may be a gang. If most
+/// are slow it may be longer, to let the blocks through that are on their way already.
+const MAX_TURN_SHARE: f64 = 0.5;
+const MAX_SWAMPED_TURN_SHARE: f64 = 2.0;
+
+/// What was quick before a jam is forgotten at most once in this many root intervals, since a gang
+/// could otherwise keep honest peers from counting.
+const FORGET_ROOTS: u32 = 16;
+
+/// How long blocks have taken between us and each peer.
+#[derive(Debug)]
+pub(super) struct Uplink {
+    root_interval: Duration,
+    links: BTreeMap<PeerId, Link>,
+    /// The size of the last block that was slow to send. A far smaller one refutes nothing.
+    slow_bytes: u64,
+    forgot_at: Option<Duration>,
+    has_been_quick: bool,
+    is_thin: bool,
+}
+
+#[derive(Debug)]
+struct Link {
+    connection: Connection,
+    sending: Option<Sending>,
+    /// How long the last block took, in either direction.
+    took: Option<Duration>,
+}
+
+/// A block that a peer has asked for, and does not have yet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sending {
+    pub number: u64,
+    pub bytes: u64,
+    pub since: Duration,
+}
+
+impl Uplink {
+    pub(super) fn new(root_interval: Duration) -> Self {
+        Self {
+            root_interval,
+            links: BTreeMap::new(),
+            slow_bytes: 0,
+            forgot_at: None,
+            has_been_quick: false,
+            is_thin: false,
+        }
+    }
+
+    pub(super) fn add_peer(&mut self, peer: PeerId, connection: Connection) {
+        self.links.insert(peer, Link { connection, sending: None, took: None });
+    }
+
+    pub(super) fn remove_peer(&mut self, peer: PeerId) {
+        self.links.remove(&peer);
+    }
+
+    /// Notes that `peer` is being sent a block that it lacks.
+    pub(super) fn on_sending(&mut self, peer: PeerId, sending: Sending) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.sending.get_or_insert(sending);
+        }
+    }
+
+    /// Notes what `peer` says that it has.
+    pub(super) fn on_offer(&mut self, peer: PeerId, offer: &Offer, now: Duration) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let Some(sent) = link.sending.take_if(|it| offer.covers(it.number)) else { return };
+        let (took, slow) = (now - sent.since, self.root_interval / SLOW_PARTS);
+        link.took = Some(took);
+        if took > slow {
+            self.slow_bytes = sent.bytes;
+        } else if took <= self.root_interval / QUICK_PARTS && sent.bytes >= self.slow_bytes / 2 {
+            self.has_been_quick = true;
+            for link in self.links.values_mut() {
+                link.took = link.took.map(|before| before.min(took));
+            }
+        }
+    }
+
+    /// Notes how long `peer` `took` to send us a block, and by how many roots we were `behind` without it.
+    pub(super) fn on_fetched(&mut self, peer: PeerId, took: Duration, behind: u64, now: Duration) {
+        let slow = self.root_interval / SLOW_PARTS;
+        // No gang can put us this far behind on a network that is quick.
+        if took > slow
+            && behind >= QUIET_ROOTS.into()
+            && self.forgot_at.is_none_or(|at| now >= at + self.root_interval * FORGET_ROOTS)
+        {
+            self.forgot_at = Some(now);
+            for link in self.links.values_mut() {
+                link.took = link.took.filter(|took| *took > slow);
+            }
+        }
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.took = Some(took);
+        }
+    }
+
+    /// Whether a block is on its way to `peer`.
+    pub(super) fn is_sending_to(&self, peer: PeerId) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.sending.is_some())
+    }
+
+    /// The least time between two offers of a block of `bytes`. It takes many seconds to clear a jam, so
+    /// offers are slow until one block has been quick.
+    pub(super) fn least_turn(&self, bytes: u64) -> Duration {
+        if self.has_been_quick {
+            return Duration::ZERO;
+        }
+        Duration::from_secs_f64(bytes as f64 / CROWDED_RATE).min(self.root_interval / SLOW_PARTS)
+    }
+
+    /// Whether it was thin at the last review.
+    pub(super) fn is_thin(&self) -> bool {
+        self.is_thin
+    }
+
+    /// How long one peer may have the uplink for a block, if it is thin.
+    pub(super) fn review(&mut self, now: Duration) -> Option<Duration> {
+        let limit = self.root_interval / if self.is_thin { QUICK_PARTS } else { SLOW_PARTS };
+        let time = |link: &Link| {
+            let waited = link.sending.map(|it| now - it.since).filter(|waited| *waited > limit);
+            (link.connection.subnet, link.took.max(waited))
+        };
+        let times = || self.links.values().filter(|link| link.connection.dialled).map(time);
+        self.is_thin = false;
+        // This spares most nodes the sorting.
+        if times().all(|(_, time)| time <= Some(limit)) {
+            return None;
+        }
+        let known = times().filter(|(_, time)| time.is_some());
+        let usual = quantile(by_subnet(known.collect()), GANG_SHARE)?.filter(|it| *it > limit)?;
+        self.is_thin = true;
+        let most_are_slow = quantile(by_subnet(times().collect()), 0.5)? > Some(limit);
+        let share = if most_are_slow { MAX_SWAMPED_TURN_SHARE } else { MAX_TURN_SHARE };
+        Some(usual.mul_f64(TURN_FACTOR).min(self.root_interval.mul_f64(share)))
+    }
+}
+
+/// Weighs `values` so that each subnet counts once.
+fn by_subnet<T>(values: Vec<(Subnet, T)>) -> Vec<(T, f64)> {
+    let mut counts = BTreeMap::<Subnet, f64>::new();
+    values.iter().for_each(|(subnet, _)| *counts.entry(*subnet).or_default() += 1.0);
+    values.into_iter().map(|(subnet, value)| (value, 1.0 / counts[&subnet])).collect()
+}

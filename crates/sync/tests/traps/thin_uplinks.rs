@@ -1,0 +1,273 @@
+//! A network of followers that get their blocks from each other, over uplinks with little to spare.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use larkspur_sync::{Connection, Event, PeerId, Subnet};
+use larkspur_wire::{Class, Gossip, Raw, Request};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
+
+use crate::chain::{Chain, GIANT};
+use crate::joiner::{Joiner, TURN};
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const ONE_WAY: Duration = Duration::from_millis(30);
+const FOLLOWERS: PeerId = 24;
+
+/// The first few followers get each block from this peer, whose uplink has no limit.
+const VALIDATOR: PeerId = 100;
+const FED: PeerId = 4;
+
+/// The peer from which each follower joins.
+const SERVER: PeerId = 101;
+
+/// A gang's members come from here on. Each follower has dialled the first few, and the rest have dialled it.
+const FIRST_POSER: PeerId = 200;
+const DIALLED_POSERS: PeerId = 4;
+
+/// Messages that wait for an uplink, each with how many of its bytes are left to send.
+type Queue = VecDeque<(usize, Raw)>;
+
+struct Follower {
+    node: Joiner,
+    queues: BTreeMap<PeerId, Queue>,
+    /// The newest root that it has been complete at.
+    reached: u64,
+}
+
+struct Network {
+    chain: Chain,
+    followers: Vec<Follower>,
+    /// How much of every uplink the blocks need.
+    load_percent: usize,
+    /// Peers that tell each follower that they lack only its newest root, and pass nothing on.
+    posers: Vec<PeerId>,
+    /// Whether they also ask for each block that they are offered, and never read it.
+    posers_ask: bool,
+    /// When each message arrives, its sender and its recipient.
+    on_the_way: VecDeque<(Duration, PeerId, PeerId, Raw)>,
+    now: Duration,
+}
+
+fn change(chain: &mut Chain) {
+    chain.change_slots(GIANT, |slots| slots.values_mut().for_each(|value| *value += 1));
+    chain.window = 0..=chain.head().number;
+}
+
+impl Network {
+    /// All are synced, and each has dialled about half of the others.
+    fn new(load_percent: usize) -> Self {
+        let mut chain = Chain::new();
+        (chain.network.root_interval, chain.offers_blocks) = (INTERVAL, true);
+        change(&mut chain);
+        let follower = |seed| {
+            let mut node = Joiner::with(&chain, 0, |config| {
+                (config.max_request_bytes, config.seed) = (1 << 20, seed)
+            });
+            node.connect(SERVER);
+            node.finish(&chain);
+            node.disconnect(SERVER);
+            node.sent = Some(Vec::new());
+            Follower { node, queues: BTreeMap::new(), reached: 1 }
+        };
+        let followers = (0..FOLLOWERS).map(follower).collect();
+        let (posers, posers_ask, on_the_way, now) = Default::default();
+        let mut network =
+            Self { chain, followers, load_percent, posers, posers_ask, on_the_way, now };
+        let mut rng = StdRng::seed_from_u64(0);
+        for from in (0..FOLLOWERS / 2).flat_map(|_| 0..FOLLOWERS) {
+            let known = &network.followers[from as usize].queues;
+            let strangers = (0..FOLLOWERS).filter(|to| *to != from && !known.contains_key(to));
+            if let Some(to) = strangers.choose(&mut rng) {
+                network.connect(from, to, true);
+                network.connect(to, from, false);
+            }
+        }
+        (0..FED).for_each(|follower| network.connect(follower, VALIDATOR, false));
+        network
+    }
+
+    fn add_posers(&mut self, count: PeerId) {
+        self.posers = Vec::from_iter(FIRST_POSER..FIRST_POSER + count);
+        for follower in 0..FOLLOWERS {
+            for poser in self.posers.clone() {
+                self.connect(follower, poser, poser < FIRST_POSER + DIALLED_POSERS);
+            }
+        }
+    }
+
+    fn connect(&mut self, follower: PeerId, peer: PeerId, dialled: bool) {
+        let subnet = Subnet::of([10, 1, peer as u8, 1].into());
+        let Follower { node, queues, .. } = &mut self.followers[follower as usize];
+        node.handle(Event::Connected(peer, Connection { lark: true, subnet, dialled }));
+        queues.insert(peer, Queue::new());
+    }
+
+    fn send(&mut self, from: PeerId, to: PeerId, raw: Raw) {
+        self.on_the_way.push_back((self.now + ONE_WAY, from, to, raw));
+    }
+
+    fn make_block(&mut self) {
+        self.chain.unix_ms = self.now.as_millis() as u64;
+        change(&mut self.chain);
+        let headers = Gossip::Headers(vec![self.chain.head().signed().clone()]);
+        let blocks = Some(self.chain.window.clone());
+        let holding = Gossip::Holding { roots: None, blocks, state_bytes: None };
+        for to in 0..FED {
+            self.send(VALIDATOR, to, headers.encode());
+            self.send(VALIDATOR, to, holding.encode());
+        }
+    }
+
+    fn deliver(&mut self, from: PeerId, to: PeerId, raw: Raw) {
+        if to >= FIRST_POSER {
+            return self.tell_poser(from, to, &raw);
+        }
+        if raw.class() != Ok(Class::Request) {
+            if let Some(follower) = self.followers.get_mut(to as usize) {
+                follower.node.handle(Event::Message(from, raw));
+            }
+            return;
+        }
+        let (id, encoding, request) = Request::decode(&raw).unwrap();
+        let Some(Follower { node, queues, .. }) = self.followers.get_mut(to as usize) else {
+            return self.send(to, from, self.chain.answer(&request, encoding).encode(id, encoding));
+        };
+        let response = node.engine.chain().answer(&request).unwrap_or_else(|| {
+            larkspur_serve::answer(&node.store().reader(), &request, encoding).unwrap()
+        });
+        node.engine.chain().on_answered(from, &response);
+        let raw = response.encode(id, encoding);
+        queues.get_mut(&from).unwrap().push_back((raw.payload.len(), raw));
+    }
+
+    fn tell_poser(&mut self, follower: PeerId, poser: PeerId, raw: &Raw) {
+        let Follower { node, reached, .. } = &self.followers[follower as usize];
+        if self.posers_ask
+            && let Ok(Gossip::Holding { blocks: Some(blocks), .. }) = Gossip::decode(raw)
+            && blocks.contains(reached)
+        {
+            let request = Request::GetBlocks { first: *reached, count: 1, bytes: u64::MAX };
+            let chain = node.engine.chain();
+            chain.on_answered(poser, &chain.answer(&request).unwrap());
+        }
+    }
+
+    fn turn(&mut self) {
+        self.now += TURN;
+        while let Some((_, from, to, raw)) = self.on_the_way.pop_front_if(|it| it.0 <= self.now) {
+            self.deliver(from, to, raw);
+        }
+        let turns = INTERVAL.div_duration_f64(TURN) as usize;
+        let uplink_bytes = self.chain.blocks[1].len() * 100 / self.load_percent / turns;
+        for from in 0..FOLLOWERS {
+            let Follower { node, queues, reached } = &mut self.followers[from as usize];
+            node.unix_ms = self.now.as_millis() as u64;
+            node.turn(&self.chain, |_| true);
+            if let Some(number) = node.store().head().map(|head| head.number)
+                && number > std::mem::replace(reached, number)
+            {
+                let (roots, blocks) = (Some(0..=number - 1), Some(0..=number - 1));
+                let claim = Gossip::Holding { roots, blocks, state_bytes: None };
+                self.posers.iter().for_each(|poser| node.gossip(*poser, &claim));
+            }
+            for (to, raw) in node.sent.replace(Vec::new()).unwrap() {
+                queues.get_mut(&to).unwrap().push_back((raw.payload.len(), raw));
+            }
+            for (to, raw) in share_uplink(queues, uplink_bytes) {
+                self.send(from, to, raw);
+            }
+        }
+    }
+
+    /// Runs for so many `roots`, and returns the most that any follower was behind as the next one came.
+    fn worst_lag(&mut self, roots: u32) -> u64 {
+        let mut worst = 0;
+        for _ in 0..roots {
+            self.make_block();
+            let end = self.now + INTERVAL;
+            while self.now < end {
+                self.turn();
+            }
+            let last = self.followers.iter().map(|follower| follower.reached).min().unwrap();
+            worst = worst.max(self.chain.head().number - last);
+        }
+        worst
+    }
+
+    fn assert_lag(&mut self, roots: u32, most: u64) {
+        let lag = self.worst_lag(roots);
+        assert!(lag <= most, "a follower was {lag} behind by root {}", self.chain.head().number);
+    }
+}
+
+/// Sends `bytes`, in equal shares for the busy connections. Returns the messages that this finishes.
+fn share_uplink(queues: &mut BTreeMap<PeerId, Queue>, mut bytes: usize) -> Vec<(PeerId, Raw)> {
+    let mut finished = Vec::new();
+    loop {
+        let busy = queues.values().filter(|queue| !queue.is_empty()).count();
+        if busy == 0 || bytes < busy {
+            return finished;
+        }
+        let share = bytes / busy;
+        for (to, queue) in queues.iter_mut() {
+            let Some((left, _)) = queue.front_mut() else { continue };
+            let sent = share.min(*left);
+            (*left, bytes) = (*left - sent, bytes - sent);
+            if let Some((_, raw)) = queue.pop_front_if(|(left, _)| *left == 0) {
+                finished.push((*to, raw));
+            }
+        }
+    }
+}
+
+#[test]
+fn followers_whose_uplinks_are_a_third_full_keep_up_and_make_up_for_ten_blocks_at_once() {
+    let mut network = Network::new(33);
+    network.assert_lag(12, 7);
+    network.assert_lag(8, 3);
+    (0..10).for_each(|_| network.make_block());
+    network.worst_lag(30);
+    network.assert_lag(5, 3);
+}
+
+#[test]
+fn followers_whose_uplinks_suddenly_become_thin_catch_up_again() {
+    let mut network = Network::new(1);
+    network.assert_lag(10, 0);
+    network.load_percent = 33;
+    network.worst_lag(40);
+    network.assert_lag(5, 3);
+}
+
+#[test]
+fn peers_that_pose_as_the_nearest_followers_do_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(10);
+    network.assert_lag(15, 7);
+    network.assert_lag(15, 3);
+}
+
+#[test]
+fn a_gang_that_asks_for_blocks_and_never_gets_them_does_not_make_quick_uplinks_seem_thin() {
+    let mut network = Network::new(2);
+    network.add_posers(30);
+    network.posers_ask = true;
+    network.assert_lag(5, 1);
+    network.assert_lag(10, 0);
+    // For a moment the uplinks really are crowded.
+    (0..6).for_each(|_| network.make_block());
+    network.worst_lag(4);
+    network.assert_lag(10, 0);
+}
+
+#[test]
+#[should_panic(expected = "a follower was")]
+fn known_issue_a_gang_that_asks_for_every_block_does_not_jam_thin_uplinks() {
+    let mut network = Network::new(33);
+    network.add_posers(10);
+    network.posers_ask = true;
+    network.assert_lag(30, 7);
+}
