@@ -20,7 +20,7 @@ The mark has a *note*: where the last final commit ends, and the base after it (
 If the pages then have the note's root and nothing is owed, that header is the base. If some of them were lost with the commit, the base stays the one before, so that the block can be applied again.
 
 A sync writes the note only when it has changed, and a repair's own commits do not change it. At first every sync wrote it, sealed for the mark's position. A kill between the copies and the note
-then lost it in the middle of a repair, which ended without a root.
+then lost it in the middle of a repair, which ended without a root. The fuzzer then showed that the note is also needed after that repair, if its snapshot is lost before the next write.
 
 A copy of each provisional commit would not outlast a sector either. The copy of a commit that moves the base stays, for when the mark is damaged as well.
 

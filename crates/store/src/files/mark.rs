@@ -18,8 +18,8 @@ const COPIES: usize = 4;
 /// Where the note starts.
 const NOTE_OFFSET: usize = COPIES * HEADER_BYTES as usize;
 
-/// No more is read of a mark. Its note has one signed header, which is far smaller.
-const MAX_BYTES: u64 = 1 << 20;
+/// No more is read of a mark. Its note has one header, which is far smaller even with a root source's JSON.
+const MAX_BYTES: u64 = 64 << 20;
 
 /// The size of a mark that has `note`.
 pub(super) fn mark_bytes(note: &Note) -> u64 {

@@ -85,6 +85,10 @@ fn a_bad_sector_under_both_commits_of_the_last_block_does_not_cost_its_root() {
         let disk = zeroed(&sound, &last, at);
         assert_repair_can_be_interrupted("a block", &disk);
         assert_is_repaired_to(&disk, world.header());
+
+        // No commit has that header yet.
+        disk.replace(Path::new("/state/index"), None);
+        assert_is_repaired_to(&disk, world.header());
     }
 }
 
