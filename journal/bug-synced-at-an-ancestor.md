@@ -23,3 +23,4 @@ After a reorganisation a node refuses reads until it has healed, where it answer
 `reads_stop_while_the_disk_has_an_abandoned_root_and_go_on_if_the_source_returns_to_it` in `crates/sync/tests/traps/root_source.rs`.
 
 The story that first showed it waits for the node to claim the ancestor, and so can no longer go on. In its record the node never did: it said `syncing` throughout.
+With that wait taken out, it claims nothing until it has healed, also after a power cut, and its backup, export and disk then have the new branch. The old code still fails that story.
