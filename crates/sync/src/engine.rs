@@ -331,6 +331,8 @@ impl Engine {
         let Some(peer) = self.peers.get_mut(reply.peer()) else { return };
         match (verdict, task) {
             (_, Task::ByteCodes(_) | Task::Blocks(_) | Task::Handovers(_)) => {}
+            // An answer is empty also if the first guess was of an account that has gone.
+            (_, Task::Guesses { .. }) => {}
             (Verdict::Refusal, _) => {
                 let waited_ms = (self.clock.now() - reply.asked_at()).as_millis() as u64;
                 let asked_ms = self.clock.unix_ms().saturating_sub(waited_ms);
@@ -380,7 +382,14 @@ impl Engine {
                     self.on_lie(liar, &"the true nodes refute its diff");
                 }
             }
-            (verdict @ (Verdict::Healed(_) | Verdict::Handovers(_)), task) => {
+            (Verdict::Guessed(nodes), Task::Guesses { pass, places }) => {
+                syncer.accept_guessed(*pass, places, nodes, self.clock.now());
+                self.recorder.on_healed(reply.bytes());
+            }
+            (
+                verdict @ (Verdict::Healed(_) | Verdict::Guessed(_) | Verdict::Handovers(_)),
+                task,
+            ) => {
                 unreachable!("{verdict:?} was verified for {task:?}")
             }
             (Verdict::Blocks(blocks), _) => {

@@ -43,6 +43,8 @@ pub(crate) type Place = (Tree, Path);
 pub(crate) struct HealNode {
     pub target: Arc<Target>,
     pub dispute: Option<Dispute>,
+    /// Whether a snap/1 peer is asked for all the nodes below it that may differ, to save round trips.
+    pub is_hurried: bool,
 }
 
 /// A diff that did not give its node's hash. Either two fingerprints were equal by chance, or the
@@ -73,6 +75,7 @@ impl HealNode {
     pub(crate) fn paths(&self) -> Vec<Path> {
         match self.disputed_diff() {
             Some((_, diff)) => self.target.paths_to_judge(&diff),
+            None if self.is_hurried => self.target.all_paths(),
             None => self.target.paths(),
         }
     }
@@ -93,6 +96,8 @@ pub(crate) enum Task {
     ByteCodes(Vec<B256>),
     /// Nodes of one heal pass, and the salt of its fingerprints. Either all are disputed, or none.
     Heal { pass: u64, salt: u8, nodes: Vec<HealNode> },
+    /// Trie nodes that a heal pass is likely to need, and whose hashes it does not know yet.
+    Guesses { pass: u64, places: Vec<Place> },
     /// Consecutive blocks, by number.
     Blocks(Range<u64>),
     /// Consecutive handovers, from the one that ended this epoch.
@@ -114,6 +119,8 @@ pub(crate) struct Capacity {
     pub bytes: usize,
     /// A smaller size, for a request that others wait on, such as one level of a heal.
     pub urgent_bytes: usize,
+    /// How much it may be asked for that may not be needed. None, if its link or ours is the limit.
+    pub spare_bytes: usize,
 }
 
 impl Capacity {
@@ -160,6 +167,9 @@ pub(crate) trait TaskSource {
 
     /// About how many bytes have yet to be asked for, if that is known.
     fn free_bytes(&self) -> Option<f64>;
+
+    /// Whether round trips count for more than bytes, because heals have not been ending in time.
+    fn is_hurried(&self) -> bool;
 }
 
 /// A task, as given to one peer.
@@ -247,6 +257,11 @@ impl Assignment {
                     bytes,
                 }
             }
+            Task::Guesses { places, .. } => Request::GetTrieNodes {
+                root,
+                paths: places.iter().copied().map(Some).collect(),
+                bytes,
+            },
             Task::Handovers(first) => Request::GetHandovers { first: *first, bytes },
             Task::Blocks(numbers) => {
                 let count = (numbers.end - numbers.start) as u32;

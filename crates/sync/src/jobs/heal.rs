@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use alloy_primitives::Bytes;
+use alloy_primitives::{B256, Bytes, keccak256};
 use larkspur_trie::{DiffVerifier, Forgery, NodeSet, ProvenDiff, Target};
 
 use crate::task::{HealNode, Place};
@@ -10,6 +10,19 @@ use crate::task::{HealNode, Place};
 /// The longest diff that is kept to be judged later. Nearly all are a tenth of this, and it bounds
 /// the memory that liars can tie up.
 const MAX_DISPUTED_BYTES: usize = 2048;
+
+/// No trie node is longer than a branch with sixteen hashes.
+const MAX_NODE_BYTES: usize = 532;
+
+/// The nodes that answer `asked` guesses, each with its hash.
+pub(super) fn hash_guesses(asked: usize, items: &[Bytes]) -> Result<Vec<(B256, Bytes)>, Forgery> {
+    let nodes: Vec<_> = items.iter().filter(|item| !item.is_empty()).collect();
+    if nodes.len() > asked || nodes.iter().any(|node| node.len() > MAX_NODE_BYTES) {
+        return Err(Forgery::Surplus);
+    }
+    // Copies, so that keeping a node does not keep the whole reply.
+    Ok(nodes.into_iter().map(|node| (keccak256(node), Bytes::copy_from_slice(node))).collect())
+}
 
 /// What a reply has shown of the nodes that it was asked for.
 #[derive(Debug, Default)]

@@ -13,7 +13,7 @@ use larkspur_trie::{Forgery, Proven, keccak_all, verify_accounts, verify_storage
 use larkspur_wire::{Inline, Raw, Response};
 
 use super::headers::{verify_blocks, verify_handovers};
-use super::heal::HealReply;
+use super::heal::{HealReply, hash_guesses};
 use super::surplus::refuse_surplus;
 use crate::chain::{ChainReader, Handovers};
 use crate::task::{Assignment, Task, storage_span};
@@ -50,6 +50,8 @@ pub(crate) enum Verdict {
     /// Ranges or code.
     Proven(Proven),
     Healed(HealReply),
+    /// Trie nodes that nothing has named yet, each with its hash. They prove nothing so far.
+    Guessed(Vec<(B256, Bytes)>),
     Blocks(Vec<(TrustedHeader, Bytes)>),
     Handovers(Handovers),
 }
@@ -132,6 +134,9 @@ impl Verify {
                 let reply = HealReply::of_nodes(nodes, &items)?;
                 Ok(if reply.len() == 0 { Verdict::Refusal } else { Verdict::Healed(reply) })
             }
+            (Task::Guesses { places, .. }, Response::TrieNodes(items)) => {
+                hash_guesses(places.len(), &items).map(Verdict::Guessed)
+            }
             (Task::Blocks(asked), Response::Blocks(blocks)) => {
                 let blocks = verify_blocks(asked.clone(), blocks, &self.chain)?;
                 Ok(if blocks.is_empty() { Verdict::Refusal } else { Verdict::Blocks(blocks) })
@@ -161,7 +166,7 @@ impl Verdict {
     /// The size of what it proves.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Lie(_) | Self::Refusal => 0,
+            Self::Lie(_) | Self::Refusal | Self::Guessed(_) => 0,
             Self::Proven(proven) => proven.bytes(),
             Self::Healed(reply) => reply.bytes,
             Self::Blocks(blocks) => blocks.iter().map(|(_, block)| block.len()).sum(),
@@ -184,6 +189,8 @@ impl Verdict {
             }
             (Self::Proven(proven), Task::ByteCodes(asked)) => proven.codes().len() == asked.len(),
             (Self::Healed(reply), Task::Heal { nodes, .. }) => reply.len() == nodes.len(),
+            // Whatever has come of guesses, they are not made again.
+            (_, Task::Guesses { .. }) => true,
             (Self::Blocks(blocks), Task::Blocks(asked)) => {
                 blocks.iter().filter(|(_, block)| !block.is_empty()).count()
                     == asked.clone().count()

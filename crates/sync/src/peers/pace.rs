@@ -38,6 +38,14 @@ const PIPELINE_SLACK: Duration = Duration::from_millis(100);
 /// Small requests count too, so that a peer's queue of them stays short.
 const MAX_REQUESTS: usize = 12;
 
+/// A heal that is in a hurry may keep this many requests open, with this many bytes expected, whatever the
+/// rate. A rate that was measured in narrow levels shows only the round trip, and would split a wide level in several.
+const HURRIED_REQUESTS: usize = 64;
+const HURRIED_BYTES: usize = 32_000;
+
+/// Replies that take this many times the round trip have waited behind others.
+const QUEUEING_FACTOR: f64 = 1.5;
+
 /// After a short answer to a heal, a peer is asked for this many times as much as it sent. An answer of
 /// the same size then has over half of that, and is no failure. Each whole answer adds as much again.
 const HEAL_GROWTH: f64 = 1.25;
@@ -51,6 +59,8 @@ pub(crate) struct Pace {
     rate: Ewma,
     /// The least time that a verified reply has taken.
     round_trip: Option<Duration>,
+    /// The seconds that its recent replies have taken.
+    reply_seconds: Ewma,
     /// The most that it is asked for in a heal, once it has ended an answer early. Servers limit their
     /// lookups and their time too, and in some states those run out long before the bytes.
     heal_limit_bytes: Option<f64>,
@@ -146,6 +156,18 @@ impl Pace {
             && (self.expected_bytes as f64) < max_bytes
     }
 
+    pub(super) fn has_room_in_a_hurry(&self) -> bool {
+        self.requests < HURRIED_REQUESTS && self.expected_bytes < HURRIED_BYTES
+    }
+
+    /// Whether its replies wait for a link or a processor, so that more bytes would take more time.
+    pub(super) fn is_queueing(&self) -> bool {
+        let (Some(round_trip), Some(seconds)) = (self.round_trip, self.reply_seconds.get()) else {
+            return true;
+        };
+        seconds > round_trip.as_secs_f64() * QUEUEING_FACTOR
+    }
+
     /// Notes a request, and returns when its reply is due.
     pub(crate) fn on_request(&mut self, expected_bytes: usize, now: Duration) -> Duration {
         self.busy_until = self.due(expected_bytes, now);
@@ -163,6 +185,7 @@ impl Pace {
 
     /// Times a reply to a request sent at `sent`.
     pub(crate) fn on_reply(&mut self, sent: Duration, now: Duration) -> Timing {
+        self.reply_seconds.add((now - sent).as_secs_f64(), 1.0);
         let began = sent.max(std::mem::replace(&mut self.last_reply_at, now));
         Timing { elapsed: now - sent, working: now - began }
     }

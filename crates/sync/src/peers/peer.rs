@@ -36,6 +36,8 @@ pub(crate) struct Peer {
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
+    /// The size of its answers to guesses, which never gets far past that.
+    guessed_bytes: u64,
     /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
@@ -66,6 +68,7 @@ impl Peer {
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
             delivered_bytes: 0,
+            guessed_bytes: 0,
             allowance,
             is_suspended: false,
             is_late_with_blocks: false,
@@ -180,6 +183,10 @@ impl Peer {
         self.allowance.spend(wasted_bytes, Floor::LEAST, now);
     }
 
+    pub(crate) fn on_guessed(&mut self, bytes: usize) {
+        self.guessed_bytes += bytes as u64;
+    }
+
     /// Notes an answer that verified, and whether it `is_complete`.
     pub(crate) fn on_verified(&mut self, is_complete: bool, elapsed: Duration) {
         self.was_prompt = is_complete && elapsed <= PATIENCE;
@@ -229,6 +236,21 @@ impl Peer {
         }
     }
 
+    /// Whether it may be sent another request all the same, when round trips are what counts.
+    pub(crate) fn has_room_in_a_hurry(&self) -> bool {
+        self.spare_bytes() > 0 && self.pace.has_room_in_a_hurry()
+    }
+
+    /// How much it may be asked for that may not be needed: no more in all than it has delivered, and
+    /// nothing while its answers queue.
+    fn spare_bytes(&self) -> usize {
+        if !self.conduct.is_good() || self.pace.is_queueing() {
+            return 0;
+        }
+        let spent = self.guessed_bytes + self.pace.expected_bytes() as u64;
+        self.delivered_bytes.saturating_sub(spent) as usize
+    }
+
     /// What it can take on, with `seconds_left` of the download to go.
     pub(crate) fn capacity(&self, seconds_left: f64) -> Capacity {
         let holdings = if self.is_suspended { &Holdings::default() } else { &self.holdings };
@@ -239,6 +261,7 @@ impl Peer {
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.heal_bytes(),
+            spare_bytes: self.spare_bytes(),
         }
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use alloy_primitives::{B256, Bytes};
 use larkspur_chain::TrustedHeader;
 use larkspur_store::NextBlock;
 use larkspur_trie::Proven;
@@ -25,7 +26,7 @@ use crate::jobs::{
 use crate::peers::Peers;
 use crate::requests::Scheduler;
 use crate::snap::{NewWrite, Roll, RollInputs, Roller, SnapSync};
-use crate::task::{Assignment, Capacity, Pivot, Task, TaskSource};
+use crate::task::{Assignment, Capacity, Pivot, Place, Task, TaskSource};
 
 /// Healing starts this long before the download ends.
 const LEAD_SECONDS: f64 = 1.0;
@@ -93,6 +94,7 @@ pub(crate) struct Syncer {
     /// When the oldest of the healed leaves that wait for their write was verified.
     healed_since: Option<Duration>,
     held: Held,
+    freshness: Freshness,
     readiness: Readiness,
     /// When ranges and healing last made the store complete.
     declared_at: Option<Duration>,
@@ -125,6 +127,7 @@ impl Syncer {
             held,
             healed_since: None,
             declared_at: None,
+            freshness: Freshness(config.max_age()),
             readiness: Readiness::new(Freshness(config.max_age()), config.network.root_interval),
             outbox: Outbox::default(),
         }
@@ -317,6 +320,20 @@ impl Syncer {
         self.snap.accept_healed(pass, reply, from)
     }
 
+    /// Takes in the `nodes` that came for the guesses at `places`, each with its hash.
+    pub(crate) fn accept_guessed(
+        &mut self,
+        pass: u64,
+        places: &[Place],
+        nodes: Vec<(B256, Bytes)>,
+        now: Duration,
+    ) {
+        if self.snap.unwritten_bytes() == 0 {
+            self.healed_since = Some(now);
+        }
+        self.snap.accept_guessed(pass, places, nodes);
+    }
+
     /// The next job that reads the store for the heal pass, if there is one.
     pub(crate) fn next_to_sketch(&mut self) -> Option<ReadSketches> {
         self.snap.next_to_sketch()
@@ -430,17 +447,22 @@ impl Syncer {
         if complete {
             self.fetcher.want_after(tip, chain);
         } else if let Some(header) = reached {
-            return self.commit(Change::Declare(header), now);
+            return self.declare(header, context);
         }
         match self.next_blocks(context) {
-            Some((change, _)) if complete => self.commit(change, now),
+            Some((change, last)) if complete => {
+                if self.freshness.admits(&last, context.unix_ms) {
+                    self.snap.on_following();
+                }
+                self.commit(change, now);
+            }
             Some((change @ Change::Confirmed(..), _)) => {
                 self.write(NewWrite { change, bytes: 0, pivot: None }, now)
             }
             Some((change, last)) => self.replay(change, last, now),
             None if complete && !self.follower.must_heal(context) => self.snap.cancel(),
             None => match reached {
-                Some(header) => self.commit(Change::Declare(header), now),
+                Some(header) => self.declare(header, context),
                 None => self.sync(lowest, complete, context),
             },
         }
@@ -600,6 +622,12 @@ impl Syncer {
         }
     }
 
+    fn declare(&mut self, header: TrustedHeader, context: Context<'_>) {
+        let age = Duration::from_millis(context.unix_ms.saturating_sub(header.timestamp_ms));
+        self.snap.on_healed_at(age.div_duration_f64(self.freshness.0));
+        self.commit(Change::Declare(header), context.now);
+    }
+
     fn commit(&mut self, change: Change, now: Duration) {
         assert!(!self.backlog.is_writing(), "a commit must see every earlier write");
         self.snap.cancel();
@@ -652,5 +680,9 @@ impl TaskSource for Syncer {
 
     fn free_bytes(&self) -> Option<f64> {
         self.snap.known_free_bytes()
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.snap.is_hurried()
     }
 }

@@ -23,6 +23,10 @@ struct OneCode {
 }
 
 impl TaskSource for OneCode {
+    fn is_hurried(&self) -> bool {
+        false
+    }
+
     fn take(&mut self, peer: &Capacity) -> Option<Assignment> {
         let task = Task::ByteCodes(vec![B256::ZERO]);
         let assignment = Assignment::new(task, Pivot::default(), CODE_BYTES, CODE_BYTES);

@@ -55,6 +55,12 @@ impl Frontier {
         self.closed
     }
 
+    /// Whether the pass has yet to sketch its first node.
+    pub(super) fn is_starting(&self) -> bool {
+        let root = self.open.get(&(Tree::Accounts, Path::ROOT));
+        matches!(root, Some(Open::Unsketched(_)))
+    }
+
     /// The paths of the open nodes of the account tree, in order.
     pub(super) fn account_paths(&self) -> impl Iterator<Item = &Path> {
         self.open.keys().take_while(|(tree, _)| *tree == Tree::Accounts).map(|(_, path)| path)
@@ -100,26 +106,42 @@ impl Frontier {
             Open::Unsketched(node) => (tree, path, node),
             Open::Sketched(_) => unreachable!("an unread node has no sketch"),
         };
-        pop_first(&mut self.unread, NODES_PER_JOB).into_iter().map(missing).collect()
+        pop_first(&mut self.unread, NODES_PER_JOB, &BTreeSet::new())
+            .into_iter()
+            .map(missing)
+            .collect()
     }
 
     pub(super) fn on_sketched(&mut self, target: Target) {
         let place = (target.tree, target.path);
         if let Some(open @ Open::Unsketched(_)) = self.open.get_mut(&place) {
-            *open = Open::Sketched(HealNode { target: Arc::new(target), dispute: None });
+            *open = Open::Sketched(HealNode {
+                target: Arc::new(target),
+                dispute: None,
+                is_hurried: false,
+            });
             self.unread.remove(&place);
             self.free.insert(place);
         }
     }
 
-    /// Takes up to `most` nodes for one request. Disputed ones are a round trip late, and go first.
-    pub(super) fn take(&mut self, most: usize) -> Vec<HealNode> {
+    /// The node that is open at `place`, if it has been sketched.
+    pub(super) fn sketched(&self, place: &Place) -> Option<&Target> {
+        match self.open.get(place)? {
+            Open::Sketched(node) => Some(&node.target),
+            Open::Unsketched(_) => None,
+        }
+    }
+
+    /// Takes up to `most` nodes for one request, but none that is `awaited` already. Disputed ones are
+    /// a round trip late, and go first.
+    pub(super) fn take(&mut self, most: usize, awaited: &BTreeSet<Place>) -> Vec<HealNode> {
         let set = if self.disputed.is_empty() { &mut self.free } else { &mut self.disputed };
         let sketched = |place| match &self.open[&place] {
             Open::Sketched(node) => node.clone(),
             Open::Unsketched(_) => unreachable!("a free node has a sketch"),
         };
-        pop_first(set, most).into_iter().map(sketched).collect()
+        pop_first(set, most, awaited).into_iter().map(sketched).collect()
     }
 
     /// Frees a node that was asked for, unless it has been closed or disputed since.
@@ -148,10 +170,11 @@ impl Frontier {
     }
 }
 
-/// Removes the first `most` places, counting storage before accounts.
-fn pop_first(places: &mut BTreeSet<Place>, most: usize) -> Vec<Place> {
+/// Removes the first `most` places that are not to be `kept`, counting storage before accounts.
+fn pop_first(places: &mut BTreeSet<Place>, most: usize, kept: &BTreeSet<Place>) -> Vec<Place> {
+    let is_taken = |place: &Place| !kept.contains(place);
     let storage = (Tree::Storage(B256::ZERO), Path::ROOT);
-    let mut first: Vec<_> = places.extract_if(storage.., |_| true).take(most).collect();
-    first.extend(places.extract_if(..storage, |_| true).take(most - first.len()));
+    let mut first: Vec<_> = places.extract_if(storage.., is_taken).take(most).collect();
+    first.extend(places.extract_if(..storage, is_taken).take(most - first.len()));
     first
 }

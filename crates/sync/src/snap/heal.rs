@@ -11,16 +11,18 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use alloy_primitives::{B256, Bytes};
 use larkspur_store::Gaps;
 use larkspur_trie::{HealedSpan, Path, ProvenDiff, Span, Target, Tree};
 use larkspur_wire::PeerId;
 
 use super::debts::DebtQueue;
 use super::frontier::Frontier;
+use super::guesses::Guesses;
 use super::known::KnownNodes;
 use crate::ewma::Ewma;
 use crate::jobs::{Backlog, ReadSketches};
-use crate::task::{Assignment, Dispute, HealNode, Pivot, Place, Task};
+use crate::task::{Assignment, Capacity, Dispute, HealNode, Pivot, Place, Task};
 
 /// A server reads about four nodes for each diff, and 4,096 for one request. This leaves it room
 /// for denser changes, so that few sketches are sent in vain.
@@ -28,6 +30,9 @@ const MAX_NODES: usize = 768;
 
 /// A guess for the first request: the top nodes are full branches in which every child differs.
 const NODE_BYTES: f64 = 500.0;
+
+/// A pass with more open nodes than this is limited by its bytes, and hurrying would add to them.
+const MAX_HURRIED_NODES: usize = 1024;
 
 /// A branch with this many missing children has dozens of leaves or more. If we have none of them,
 /// ranges are cheaper.
@@ -52,6 +57,7 @@ pub(crate) struct Heal {
     last_id: u64,
     wide_passes: u64,
     known: KnownNodes,
+    guesses: Guesses,
     node_bytes: Ewma,
 }
 
@@ -136,7 +142,10 @@ impl Heal {
         match HealedSpan::empty_tree(Tree::Accounts, pivot.root) {
             _ if is_equal => {}
             Some(empty) => pass.add_healed([empty]),
-            None => pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into())),
+            None => {
+                pass.frontier.open((Tree::Accounts, Path::ROOT, pivot.root.into()));
+                self.guesses.make();
+            }
         }
     }
 
@@ -150,6 +159,7 @@ impl Heal {
     pub(super) fn stop(&mut self, debts: &mut DebtQueue) -> Option<Healed> {
         let mut pass = self.pass.take()?;
         debts.stop_healing();
+        self.guesses.end_pass(pass.scope == Scope::Everything && pass.frontier.len() == 0);
         pass.take_healed()
     }
 
@@ -179,6 +189,7 @@ impl Heal {
         if pass.scope > Scope::Debts {
             for (account, root) in debts.start_healing(pass.pivot) {
                 pass.frontier.open((Tree::Storage(account), Path::ROOT, root.into()));
+                self.guesses.on_opened((Tree::Storage(account), Path::ROOT));
             }
         }
         let is_idle = pass.frontier.len() == 0 && pass.unwritten.is_empty();
@@ -210,7 +221,8 @@ impl Heal {
         let mut answers = Vec::new();
         for target in targets {
             let place = (target.tree, target.path);
-            if let Some(diff) = self.known.recall(&target) {
+            if let Some(diff) = self.known.recall(&target).or_else(|| self.guesses.answer(&target))
+            {
                 answers.push((place, diff));
             }
             pass.frontier.on_sketched(target);
@@ -218,17 +230,61 @@ impl Heal {
         answers
     }
 
-    /// Nodes whose reply should have about `size` bytes.
-    pub(super) fn take(&mut self, size: usize) -> Option<Assignment> {
-        let pass = self.pass.as_mut()?;
-        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
-        let nodes = pass.frontier.take(count);
-        if nodes.is_empty() {
-            return None;
+    /// Keeps the `nodes` that came for the guesses at `places`, and answers the open nodes among them.
+    pub(super) fn on_guessed(
+        &mut self,
+        pass: u64,
+        places: &[Place],
+        nodes: Vec<(B256, Bytes)>,
+    ) -> Vec<(Place, ProvenDiff)> {
+        let Some(pass) = self.pass.as_ref().filter(|_| pass == self.last_id) else {
+            return Vec::new();
+        };
+        self.guesses.insert(nodes);
+        let mut answers = Vec::new();
+        for place in places {
+            if let Some(target) = pass.frontier.sketched(place)
+                && let Some(diff) = self.guesses.answer(target)
+            {
+                answers.push((*place, diff));
+            }
         }
+        answers
+    }
+
+    /// Nodes for `peer`. A pass that `is_hurried` spends what the peer has to spare on saving round trips.
+    pub(super) fn take(&mut self, peer: &Capacity, is_hurried: bool) -> Option<Assignment> {
+        let (pass, size) = (self.pass.as_mut()?, peer.urgent_bytes);
+        let is_hurried =
+            is_hurried && peer.spare_bytes > 0 && pass.frontier.len() <= MAX_HURRIED_NODES;
+        let (count, each) = self.node_bytes.fit(size, NODE_BYTES, MAX_NODES);
+        let mut nodes = pass.frontier.take(count, self.guesses.asked());
+        if nodes.is_empty() {
+            return if is_hurried { self.take_guesses(peer) } else { None };
+        }
+        nodes.iter_mut().for_each(|node| node.is_hurried = is_hurried);
         let expected = nodes.len() * each;
         let task = Task::Heal { pass: self.last_id, salt: pass.salt, nodes };
         Some(Assignment::new(task, pass.pivot, expected, size))
+    }
+
+    fn take_guesses(&mut self, peer: &Capacity) -> Option<Assignment> {
+        // They must not get to a peer before the root does, which is still being sketched.
+        let pass = self.pass.as_ref().filter(|pass| !pass.frontier.is_starting())?;
+        let size = peer.urgent_bytes.min(peer.spare_bytes);
+        let places = self.guesses.take(size.div_ceil(NODE_BYTES as usize));
+        if places.is_empty() {
+            return None;
+        }
+        let expected = places.len() * NODE_BYTES as usize;
+        let task = Task::Guesses { pass: self.last_id, places };
+        Some(Assignment::new(task, pass.pivot, expected, peer.urgent_bytes))
+    }
+
+    pub(super) fn release_guesses(&mut self, pass: u64, places: &[Place]) {
+        if pass == self.last_id {
+            self.guesses.release(places);
+        }
     }
 
     pub(super) fn release(&mut self, pass: u64, nodes: &[HealNode]) {
@@ -278,6 +334,7 @@ impl Heal {
         pass.add_healed(diff.healed.into_iter().filter(|healed| in_scope(healed.place().1)));
         for (path, node) in diff.missing.into_iter().filter(|(path, _)| in_scope(path.span())) {
             pass.frontier.open((tree, path, node));
+            self.guesses.on_opened((tree, path));
         }
     }
 

@@ -10,6 +10,7 @@ mod debt_limit;
 mod debts;
 mod doubt;
 mod frontier;
+mod guesses;
 mod heal;
 mod known;
 mod ranges;
@@ -37,6 +38,13 @@ use crate::task::{Assignment, Capacity, Dispute, Pivot, Place, Task};
 /// that, and the download leaves the uplink idle. Starting sooner would heal hot leaves more often.
 const EARLY_HEAL_SHARE: f64 = 0.1;
 
+/// Heals are in a hurry once this many passes have been lost. One may be lost by chance.
+const HURRIED_AFTER_PASSES: u32 = 2;
+
+/// No more lost passes than this are held against the next heal. A majority of twenty to one has then
+/// lost its say over leaving the pivot.
+const MAX_CARRIED_PASSES: u32 = 4;
+
 /// A change for the store. The caller must make it the backlog's next write.
 #[derive(Debug)]
 pub(crate) struct NewWrite {
@@ -58,7 +66,8 @@ pub(crate) struct SnapSync {
     debt_limit: DebtLimit,
     heal: Heal,
     doubt: Doubt,
-    /// The heal passes that moves of the pivot have cut short since the store was last complete.
+    /// The heal passes that moves of the pivot have cut short, or that ended late, since the store was last
+    /// complete in good time.
     passes_lost: u32,
     /// Whether some debt may not be confirmed at the pivot, and no pass has begun to confirm it.
     has_unconfirmed: bool,
@@ -113,6 +122,28 @@ impl SnapSync {
 
     pub(crate) fn passes_lost(&self) -> u32 {
         self.passes_lost
+    }
+
+    /// Whether round trips count for more than bytes, because heals have not been ending in time.
+    pub(crate) fn is_hurried(&self) -> bool {
+        self.passes_lost >= HURRIED_AFTER_PASSES && self.heal.scope().is_some()
+    }
+
+    /// Notes that a heal has ended when its root had been fresh for this `share` of the time that it is.
+    /// A late one counts as lost. Only one with much time to spare ends the hurry, which may be what saved it.
+    pub(crate) fn on_healed_at(&mut self, share: f64) {
+        if share > 0.5 {
+            self.passes_lost = self.passes_lost.saturating_add(1).min(MAX_CARRIED_PASSES);
+        } else if share > 0.25 {
+            self.passes_lost = self.passes_lost.min(MAX_CARRIED_PASSES);
+        } else {
+            self.passes_lost = 0;
+        }
+    }
+
+    /// Notes that blocks are taking the store on, so that it needs no heal.
+    pub(crate) fn on_following(&mut self) {
+        self.passes_lost = 0;
     }
 
     pub(crate) fn accounts(&self) -> &Ranges {
@@ -200,7 +231,9 @@ impl SnapSync {
             Task::ByteCodes(_) => {
                 self.debts.accept_codes(proven.codes().iter().map(|(hash, _)| hash))
             }
-            Task::Heal { .. } | Task::Blocks(_) | Task::Handovers(_) => false,
+            Task::Heal { .. } | Task::Guesses { .. } | Task::Blocks(_) | Task::Handovers(_) => {
+                false
+            }
         };
         wanted.then_some(proven)
     }
@@ -218,6 +251,17 @@ impl SnapSync {
             self.heal.dispute(pass, &target, Dispute { peer: from, diff });
         }
         self.accept_diffs(pass, reply.proven)
+    }
+
+    /// Takes in the `nodes` that came for the guesses at `places`, each with its hash.
+    pub(crate) fn accept_guessed(
+        &mut self,
+        pass: u64,
+        places: &[Place],
+        nodes: Vec<(B256, Bytes)>,
+    ) {
+        let answers = self.heal.on_guessed(pass, places, nodes);
+        self.accept_diffs(pass, answers);
     }
 
     fn accept_diffs(&mut self, pass: u64, diffs: Vec<(Place, ProvenDiff)>) -> BTreeSet<PeerId> {
@@ -280,7 +324,6 @@ impl SnapSync {
     pub(crate) fn on_complete(&mut self, root: B256, stored_bytes: Option<u64>) {
         self.root = root;
         self.stored_bytes = stored_bytes.unwrap_or(self.stored_bytes);
-        self.passes_lost = 0;
         self.heal.forget();
         self.doubt = Doubt::default();
     }
@@ -393,13 +436,15 @@ impl SnapSync {
         // A heal opens debts faster than its turns let them be paid. At the limit it gets only the peers
         // that can pay none. It cannot be stopped, since it is what confirms debts at a new pivot.
         let is_heals_turn = self.is_heals_turn && !self.debt_limit.is_reached(self.debts.payable());
+        let is_hurried = self.is_hurried();
         let (heal, debts) = (&mut self.heal, &mut self.debts);
         let assignment = match is_heals_turn {
-            true => heal.take(peer.urgent_bytes).or_else(|| debts.take(peer)),
-            false => debts.take(peer).or_else(|| heal.take(peer.urgent_bytes)),
+            true => heal.take(peer, is_hurried).or_else(|| debts.take(peer)),
+            false => debts.take(peer).or_else(|| heal.take(peer, is_hurried)),
         };
         if let Some(assignment) = assignment {
-            self.is_heals_turn = !matches!(assignment.task, Task::Heal { .. });
+            self.is_heals_turn =
+                !matches!(assignment.task, Task::Heal { .. } | Task::Guesses { .. });
             return Some(assignment);
         }
         if !self.debt_limit.may_request(self.debts.payable(), &self.accounts) {
@@ -425,6 +470,7 @@ impl SnapSync {
             }
             Task::ByteCodes(hashes) => self.debts.release_codes(hashes),
             Task::Heal { pass, nodes, .. } => self.heal.release(*pass, nodes),
+            Task::Guesses { pass, places } => self.heal.release_guesses(*pass, places),
             Task::Blocks(_) | Task::Handovers(_) => {}
         }
     }

@@ -21,7 +21,11 @@ const LIKELY_DIVISOR: usize = 2;
 
 /// The local leaves under a path, as the top nodes of disjoint subtrees in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Sketch(Vec<(Path, NodeRef)>);
+pub struct Sketch {
+    parts: Vec<(Path, NodeRef)>,
+    /// Whether each part is one leaf.
+    is_of_leaves: bool,
+}
 
 /// A [`Sketch`] as it is sent.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +56,7 @@ impl Sketch {
         }
         parts.extend(unopened);
         parts.sort_by_key(|(path, _)| *path);
-        Ok(Self(parts))
+        Ok(Self { parts, is_of_leaves: false })
     }
 
     /// Has one part for each leaf, at the depth where its key parts from its neighbours'.
@@ -67,17 +71,18 @@ impl Sketch {
             paths.push(Path::new(key, depth));
         }
         let hashed = hasher.finish();
-        Self(paths.into_iter().zip((0..).map_while(|index| hashed.top(index))).collect())
+        let parts = paths.into_iter().zip((0..).map_while(|index| hashed.top(index))).collect();
+        Self { parts, is_of_leaves: true }
     }
 
     /// Whether there are no local leaves.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.parts.is_empty()
     }
 
     /// What is sent of the sketch that was read at `path`.
     pub fn fingerprints(&self, path: Path, salt: u8) -> Fingerprints {
-        let below = self.0.iter().filter(|(at, _)| *at != path);
+        let below = self.parts.iter().filter(|(at, _)| *at != path);
         Fingerprints {
             path,
             parts: below.map(|(at, node)| (*at, fingerprint(node, salt))).collect(),
@@ -86,14 +91,28 @@ impl Sketch {
 
     /// Appends the paths of the nodes at and under `path` that hold much of the sketch.
     pub(crate) fn likely_paths(&self, path: Path, out: &mut Vec<Path>) {
-        inner_paths(&self.0, path, self.0.len() / LIKELY_DIVISOR + 1, out);
+        inner_paths(&self.parts, path, self.parts.len() / LIKELY_DIVISOR + 1, out);
+    }
+
+    /// Appends the paths of all the nodes at and under `path` whose children the sketch has, and then
+    /// those of its leaves. Where it has one leaf or none, new leaves may be in any child.
+    pub(crate) fn possible_paths(&self, path: Path, out: &mut Vec<Path>) {
+        inner_paths(&self.parts, path, 1, out);
+        if !self.is_of_leaves {
+            return;
+        }
+        if self.parts.len() > 1 {
+            out.extend(self.parts.iter().map(|(at, _)| *at));
+        } else if path.depth() < 64 {
+            out.extend((0..16).map(|nibble| path.child(nibble)));
+        }
     }
 
     /// The part at exactly `path`.
     pub(crate) fn part(&self, path: &Path) -> Option<NodeRef> {
         // A linear search is faster here than a binary one: a sketch is short, and no longer in the
         // cache.
-        self.0.iter().find(|(at, _)| at == path).map(|(_, node)| *node)
+        self.parts.iter().find(|(at, _)| at == path).map(|(_, node)| *node)
     }
 
     /// The local node at `path`, which may have several parts below it.
@@ -101,7 +120,7 @@ impl Sketch {
         if let Some(part) = self.part(path) {
             return Some(part);
         }
-        let parts = under(&self.0, path);
+        let parts = under(&self.parts, path);
         if parts.len() < 2 {
             return None;
         }
@@ -110,13 +129,13 @@ impl Sketch {
 
     /// Whether any part has a longer path that starts with `path`.
     pub(crate) fn has_parts_below(&self, path: &Path) -> bool {
-        under(&self.0, path).iter().any(|(at, _)| at != path)
+        under(&self.parts, path).iter().any(|(at, _)| at != path)
     }
 
     /// Whether `span` may have local leaves.
     pub(crate) fn overlaps(&self, span: &Span) -> bool {
-        let up_to_end =
-            &self.0[..self.0.partition_point(|(path, _)| !precedes(&span.last, path.first_key()))];
+        let up_to_end = &self.parts
+            [..self.parts.partition_point(|(path, _)| !precedes(&span.last, path.first_key()))];
         up_to_end.last().is_some_and(|(path, _)| path.span().last >= span.first)
     }
 }

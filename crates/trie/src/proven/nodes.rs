@@ -27,6 +27,15 @@ impl Target {
         paths
     }
 
+    /// What it is asked for when round trips count for more than bytes: every node below that can be
+    /// compared with the sketch.
+    pub fn all_paths(&self) -> Vec<Path> {
+        let mut paths = vec![self.path];
+        self.local.possible_paths(self.path, &mut paths);
+        paths.dedup();
+        paths
+    }
+
     /// Follows hashes down from the node through `nodes`, the reply to a request that had these
     /// `paths` for it. `None` if the node is not among them.
     pub fn verify_nodes(

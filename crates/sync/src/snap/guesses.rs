@@ -1,0 +1,100 @@
+//! Asking for trie nodes before their parents have shown that they differ.
+//!
+//! A heal learns one level of the trie in a round trip. But the top of the trie, and the way to a busy
+//! account or slot, differ under every root. So a pass that is in a hurry asks at its start for the
+//! places at which the last passes found a difference. What comes back is kept by its hash, and is used
+//! only when a verified parent names that hash. A wrong guess or a false answer costs only its bytes.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use alloy_primitives::map::B256Map;
+use alloy_primitives::{B256, Bytes};
+use larkspur_trie::{NodeSet, ProvenDiff, Target};
+
+use crate::task::Place;
+
+/// The most guesses in a pass: the top three levels of the account tree and some long paths, in 170 kB.
+const MAX_GUESSES: usize = 320;
+
+/// The most places whose past is remembered.
+const MAX_PLACES: usize = 2048;
+
+/// A place is guessed once it has differed in this many passes in a row. Once may be chance.
+const PASSES_IN_A_ROW: u8 = 2;
+
+/// Where the recent passes have found differences, and what the current one has guessed from that.
+#[derive(Debug, Default)]
+pub(super) struct Guesses {
+    /// In how many of the earlier passes in a row each place has differed.
+    streaks: BTreeMap<Place, u8>,
+    /// The places that have differed in the current pass.
+    differing: BTreeSet<Place>,
+    /// The guesses that have not been asked for, parents first.
+    waiting: VecDeque<Place>,
+    /// Those whose answers are awaited. The pass does not ask for these places meanwhile.
+    asked: BTreeSet<Place>,
+    /// The answers, by their hashes. Nothing is known of them but that.
+    nodes: B256Map<Bytes>,
+}
+
+impl Guesses {
+    /// Notes that the pass has found the node at `place` to differ.
+    pub(super) fn on_opened(&mut self, place: Place) {
+        if self.differing.len() < MAX_PLACES {
+            self.differing.insert(place);
+        }
+    }
+
+    /// Makes the guesses for a pass that is starting.
+    pub(super) fn make(&mut self) {
+        let likely = self.streaks.iter().filter(|(_, streak)| **streak >= PASSES_IN_A_ROW);
+        let mut places: Vec<Place> = likely.map(|(place, _)| *place).collect();
+        places.sort_by_key(|(_, path)| path.depth());
+        places.truncate(MAX_GUESSES);
+        self.waiting = places.into();
+    }
+
+    /// Ends a pass. One that was cut short says nothing of the places that it did not reach.
+    pub(super) fn end_pass(&mut self, is_finished: bool) {
+        let Self { mut streaks, differing, .. } = std::mem::take(self);
+        if is_finished || streaks.len() + differing.len() > MAX_PLACES {
+            streaks.retain(|place, _| differing.contains(place));
+        }
+        for place in differing {
+            let streak = streaks.entry(place).or_default();
+            *streak = streak.saturating_add(1);
+        }
+        self.streaks = streaks;
+    }
+
+    /// Takes up to `most` guesses for one request, leaving out places that the pass has reached.
+    pub(super) fn take(&mut self, most: usize) -> Vec<Place> {
+        self.waiting.retain(|place| !self.differing.contains(place));
+        let places: Vec<Place> = self.waiting.drain(..most.min(self.waiting.len())).collect();
+        self.asked.extend(&places);
+        places
+    }
+
+    pub(super) fn asked(&self) -> &BTreeSet<Place> {
+        &self.asked
+    }
+
+    /// Stops waiting for `places`. A guess is made only once.
+    pub(super) fn release(&mut self, places: &[Place]) {
+        for place in places {
+            self.asked.remove(place);
+        }
+    }
+
+    /// Keeps what a peer has sent, each with its hash.
+    pub(super) fn insert(&mut self, nodes: Vec<(B256, Bytes)>) {
+        self.nodes.extend(nodes);
+    }
+
+    /// The answer for `target`, if its node is among those that have been sent.
+    pub(super) fn answer(&self, target: &Target) -> Option<ProvenDiff> {
+        let node = self.nodes.get(&target.node.hash())?;
+        let mut sent = NodeSet::new(std::slice::from_ref(node), 1).ok()?;
+        target.verify_nodes(vec![target.path], &mut sent).ok()?
+    }
+}
