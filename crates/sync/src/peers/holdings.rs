@@ -129,7 +129,7 @@ impl Holdings {
     }
 
     /// Whether it has served root `number`, or a later one.
-    pub(super) fn has_served_from(&self, number: u64) -> bool {
+    pub(crate) fn has_served_from(&self, number: u64) -> bool {
         self.served >= Some(number)
     }
 

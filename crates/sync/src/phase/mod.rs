@@ -6,6 +6,7 @@ mod readiness;
 mod resume;
 mod submissions;
 mod syncer;
+mod waits;
 
 pub use self::readiness::Ready;
 pub use self::resume::Resume;

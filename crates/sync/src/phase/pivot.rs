@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use larkspur_chain::{Network, TrustedHeader};
 
+use super::waits::Waits;
 use crate::chain::{Freshness, Headers};
 use crate::peers::{Peer, Peers};
 use crate::task::Pivot;
@@ -62,6 +63,7 @@ pub(super) struct PivotSelector {
     provisional: bool,
     /// The last [`PivotInputs::rolled_to`], and since when that has been known, in Unix time.
     rolled_to: Option<(u64, u64)>,
+    waits: Waits,
 }
 
 /// All that a choice of the pivot depends on.
@@ -74,7 +76,7 @@ pub(super) struct PivotInputs<'a> {
     pub rolled_to: u64,
     /// Where the store was last complete, if it has been healed or joined since it was opened.
     pub healed_from: Option<&'a TrustedHeader>,
-    /// How many heal passes have been cut short by a move.
+    /// How many heal passes have been cut short by a move, or have ended late.
     pub passes_lost: u32,
     /// Whether blocks would make up for a move.
     pub may_advance: bool,
@@ -109,6 +111,7 @@ impl PivotSelector {
             needs_review: true,
             provisional: false,
             rolled_to: None,
+            waits: Waits::default(),
         }
     }
 
@@ -135,6 +138,14 @@ impl PivotSelector {
         if !std::mem::take(&mut self.needs_review) && inputs.pivot.is_some() {
             return inputs.pivot;
         }
+        let chosen = self.review(inputs);
+        if let Some(pivot) = inputs.pivot.filter(|pivot| Some(*pivot) != chosen) {
+            self.waits.on_left(pivot, inputs.peers);
+        }
+        chosen
+    }
+
+    fn review(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
         let floor = self.floor(inputs);
         // Peers that are not credible get a vote only if no credible peer offers anything.
         let mut candidates = self.count_votes(inputs, floor, |peer| peer.is_credible(inputs.now));
@@ -177,16 +188,18 @@ impl PivotSelector {
 
     /// Whether the pivot stays whatever the votes, because a pass has been lost and some peer is about to
     /// get it. A majority could otherwise always leave a root before an honest peer has it.
-    fn is_awaited(&self, inputs: PivotInputs<'_>) -> bool {
+    fn is_awaited(&mut self, inputs: PivotInputs<'_>) -> bool {
         let PivotInputs { headers, peers, unix_ms, .. } = inputs;
         let Some(pivot) = inputs.pivot.filter(|_| inputs.passes_lost > 0) else { return false };
         let header = headers.get(pivot.number).filter(|header| Pivot::of(header) == pivot);
         let oldest_fresh = headers.window().find(|it| self.freshness.admits(it, unix_ms));
         let oldest_fresh = oldest_fresh.map(|header| header.number);
+        let approaching =
+            peers.iter().filter(|(_, peer)| peer.is_approaching(pivot.number, oldest_fresh));
         !inputs.may_advance
             && pivot.number >= inputs.lowest
             && header.is_some_and(|header| self.is_young(header, unix_ms))
-            && peers.all().any(|peer| peer.is_approaching(pivot.number, oldest_fresh))
+            && self.waits.keeps(pivot, approaching.map(|(id, _)| id).collect())
     }
 
     fn is_young(&self, header: &TrustedHeader, unix_ms: u64) -> bool {

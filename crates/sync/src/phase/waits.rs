@@ -1,0 +1,54 @@
+//! Whether it has paid to keep a pivot for peers that were about to get it.
+//!
+//! An honest peer may be a few roots late, and must then be waited for. But a peer that never delivers can
+//! always seem about to, and each root that the node waits for it makes the heal longer. Until the wait is
+//! over the two look alike. So after each wait that was in vain, more pivots go without one.
+
+use larkspur_wire::PeerId;
+
+use crate::peers::Peers;
+use crate::task::Pivot;
+
+/// How many pivots go without a wait after the first that was in vain. It is four times as many each time.
+const FIRST_PIVOTS: u32 = 16;
+
+/// A late peer that connects afterwards is waited for again within this many.
+const MAX_PIVOTS: u32 = 256;
+
+/// The current wait, and what the earlier ones have shown.
+#[derive(Debug, Default)]
+pub(super) struct Waits {
+    /// The pivot that has been kept, and the peers that were then about to get it.
+    current: Option<(Pivot, Vec<PeerId>)>,
+    /// For how many pivots waiting was last given up, and how many of those are left.
+    given_up_for: u32,
+    pivots_left: u32,
+}
+
+impl Waits {
+    /// Whether `pivot` is kept for the peers that are `approaching` it.
+    pub(super) fn keeps(&mut self, pivot: Pivot, approaching: Vec<PeerId>) -> bool {
+        if approaching.is_empty() || self.pivots_left > 0 {
+            return false;
+        }
+        if self.current.as_ref().is_none_or(|(kept, _)| *kept != pivot) {
+            self.current = Some((pivot, approaching));
+        }
+        true
+    }
+
+    /// Notes that `pivot` is being left before the store is complete.
+    pub(super) fn on_left(&mut self, pivot: Pivot, peers: &Peers) {
+        self.pivots_left = self.pivots_left.saturating_sub(1);
+        let Some((_, awaited)) = self.current.take().filter(|(kept, _)| *kept == pivot) else {
+            return;
+        };
+        let mut awaited = awaited.into_iter().filter_map(|id| peers.get(id));
+        if awaited.any(|peer| peer.holdings().has_served_from(pivot.number)) {
+            self.given_up_for = 0;
+        } else {
+            self.given_up_for = (self.given_up_for * 4).clamp(FIRST_PIVOTS, MAX_PIVOTS);
+            self.pivots_left = self.given_up_for;
+        }
+    }
+}
