@@ -36,7 +36,7 @@ pub enum Reason {
     /// New roots keep arriving, and even the promptest was this late by our clock. A clock that is
     /// ahead and a steady delay look just the same, so neither is blamed.
     LateRoots(Duration),
-    /// Roots come as promptly as ever, and our clock has been set this far ahead of them.
+    /// Our clock is this far ahead of the roots, and that is not for their delay.
     ClockAhead(Duration),
     /// The newest root is dated this far in the future, which no delay can explain.
     ClockBehind(Duration),

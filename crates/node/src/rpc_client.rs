@@ -4,12 +4,13 @@
 //! `SSL_CERT_FILE` names.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, Error as _};
 use serde_json::{Value, json};
 use ureq::Agent;
-use ureq::http::Uri;
+use ureq::http::{HeaderMap, Uri, header};
 use ureq::tls::{RootCerts, TlsConfig};
 
 /// A header takes milliseconds to look up, so an endpoint that needs this long is down.
@@ -47,6 +48,7 @@ pub enum CallError {
 pub struct RpcClient {
     agent: Agent,
     url: Uri,
+    clock_lead: Arc<Mutex<Duration>>,
 }
 
 impl RpcClient {
@@ -68,11 +70,16 @@ impl RpcClient {
             .https_only(url.scheme_str() == Some("https"))
             .timeout_global(Some(timeout))
             .proxy(None);
-        Self { agent: config.build().into(), url }
+        Self { agent: config.build().into(), url, clock_lead: Arc::default() }
     }
 
     pub(crate) fn host(&self) -> &str {
         self.url.host().unwrap_or_default()
+    }
+
+    /// The least that our clock was ahead of the endpoint's at its last reply. Zero if that had no date.
+    pub(crate) fn clock_lead(&self) -> Duration {
+        *self.clock_lead.lock()
     }
 
     /// Calls `method`, and returns its result.
@@ -82,7 +89,11 @@ impl RpcClient {
         params: Value,
     ) -> Result<T, CallError> {
         let call = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
+        let sent = SystemTime::now();
         let response = self.agent.post(&self.url).send_json(call);
+        if let Ok(response) = &response {
+            *self.clock_lead.lock() = clock_lead(sent, response.headers()).unwrap_or_default();
+        }
         let body = response
             .and_then(|mut it| it.body_mut().with_config().limit(MAX_REPLY_BYTES).read_to_vec())
             .map_err(|error| match error {
@@ -102,4 +113,11 @@ impl RpcClient {
         };
         T::deserialize(result.take()).map_err(malformed)
     }
+}
+
+/// By how much the time at which a request was `sent` is after the date of its reply. No delay can cause that.
+fn clock_lead(sent: SystemTime, reply: &HeaderMap) -> Option<Duration> {
+    let date = httpdate::parse_http_date(reply.get(header::DATE)?.to_str().ok()?).ok()?;
+    // A date is rounded down to the second.
+    sent.duration_since(date + Duration::from_secs(1)).ok()
 }

@@ -3,6 +3,8 @@
 //! Its URL may hold a key, which its refusals may quote in any form. So no error here repeats a
 //! word of what the source sent, nor any part of the URL.
 
+use std::time::Duration;
+
 use alloy_primitives::U64;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -74,6 +76,11 @@ impl SourceClient {
             return Err(SourceError::OtherChain { theirs, ours: self.chain_id });
         }
         Ok(())
+    }
+
+    /// The least that our clock was ahead of the source's at its last reply.
+    pub(crate) fn clock_lead(&self) -> Duration {
+        self.client.clock_lead()
     }
 
     fn describe(&self, error: &ureq::Error) -> String {

@@ -181,6 +181,15 @@ mod tests {
         }
     }
 
+    /// It sees the same as a node with a right clock whose headers all take a minute.
+    #[test]
+    #[should_panic(expected = "only suspected")]
+    fn known_issue_a_clock_that_has_been_ahead_since_the_start_is_known_to_be_off() {
+        let mut watch = Watch::new(60);
+        assert_eq!(watch.deliver(0..20, |header| header), 60);
+        assert!(watch.check.was_set_ahead(watch.now(19)), "the clock is only suspected");
+    }
+
     #[test]
     fn late_headers_after_a_suspension_do_not_prove_that_the_clock_was_set() {
         let mut watch = Watch::new(0);

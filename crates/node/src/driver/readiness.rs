@@ -81,7 +81,10 @@ fn clock_trouble(shared: &Shared, head: &Header) -> Option<Reason> {
     // A smaller error is ordinary latency, and explains too little of the head's age.
     let clock = shared.clock.lock();
     let by = clock.ahead_by(now).filter(|by| *by > shared.freshness.0 / 2)?;
-    Some(if clock.was_set_ahead(now) { Reason::ClockAhead(by) } else { Reason::LateRoots(by) })
+    // The operator trusts the root source, so its clock settles which it is.
+    let is_known =
+        clock.was_set_ahead(now) || *shared.lead_over_source.lock() > shared.freshness.0 / 2;
+    Some(if is_known { Reason::ClockAhead(by) } else { Reason::LateRoots(by) })
 }
 
 /// Why there are no peers, judged by the commonest way in which the latest connections ended.

@@ -55,6 +55,7 @@ pub(super) fn start(url: Uri, network: &Network, shared: Arc<Shared>, net: Net) 
     let watch = move || {
         while !shared.is_stopping() {
             let has_moved = watcher.poll();
+            *shared.lead_over_source.lock() = watcher.source.clock_lead();
             note_trouble(&shared, has_moved.as_ref().err());
             if matches!(has_moved, Ok(true)) {
                 new_heads.try_send(()).ok();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::B256;
 use larkspur_chain::{Header, Network};
@@ -32,6 +32,8 @@ pub(super) struct Shared {
     pub report: Mutex<Report>,
     pub reported_at: Mutex<Instant>,
     pub clock: Mutex<ClockCheck>,
+    /// The least that our clock is ahead of the root source's.
+    pub lead_over_source: Mutex<Duration>,
     pub offenders: Mutex<Offenders>,
     /// Why the root source cannot be used, if it cannot.
     pub source_trouble: Mutex<Option<String>>,
@@ -65,6 +67,7 @@ impl Shared {
             reported_at: Mutex::new(Instant::now()),
             clock: Mutex::new(ClockCheck::new(network.root_interval)),
             offenders: Mutex::default(),
+            lead_over_source: Mutex::default(),
             source_trouble: Mutex::default(),
             awaited_head: Mutex::default(),
             started: Instant::now(),

@@ -1,6 +1,7 @@
 //! A root source of chain 7, whose blocks and faults a test chooses.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use alloy_primitives::{B256, U64};
 use axum::routing::post;
@@ -23,6 +24,11 @@ pub(crate) struct Source {
 
 impl Source {
     pub(crate) fn start() -> Self {
+        Self::with_clock_behind(Duration::ZERO)
+    }
+
+    /// One that dates its replies this much earlier than this machine would.
+    pub(crate) fn with_clock_behind(by: Duration) -> Self {
         let (runtime, blocks) = (Runtime::new().unwrap(), Arc::<Mutex<Vec<Value>>>::default());
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
@@ -33,7 +39,8 @@ impl Source {
             let fault = current_fault.lock().clone();
             let reply = tokio::task::block_in_place(|| fault(method, params));
             let honest = || json!({ "id": 1, "result": result(&known.lock(), method, &params[0]) });
-            Json(reply.unwrap_or_else(honest))
+            let date = httpdate::fmt_http_date(SystemTime::now() - by);
+            ([("date", date)], Json(reply.unwrap_or_else(honest)))
         };
         runtime.spawn(axum::serve(listener, Router::new().fallback(post(answer))).into_future());
         Self { blocks, url, fault, runtime: Some(runtime) }

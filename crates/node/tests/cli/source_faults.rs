@@ -9,6 +9,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use alloy_primitives::{B256, U64};
+use larkspur_sync::Now;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -506,4 +507,35 @@ fn a_pinned_state_does_not_deny_a_transaction_of_an_earlier_block() {
     let for_fork = it.place.pin(&format!("{line} --for-fork"));
     let receipt = for_fork.call("eth_getTransactionReceipt", json!([B256::ZERO]));
     assert_eq!(receipt.get("result"), Some(&Value::Null));
+}
+
+#[test]
+fn the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all_late() {
+    const LATE_SECONDS: u64 = 600;
+    for (source_behind, code) in [(LATE_SECONDS, "clock_off"), (0, "no_fresh_root")] {
+        let place = Place::new();
+        let source = Source::with_clock_behind(Duration::from_secs(source_behind));
+        place.write("network.toml", NETWORK);
+        let root = common::genesis(&place.path("data/state")).root();
+        let hash = |number: u64| B256::left_padding_from(&(number + 1).to_be_bytes());
+        let add = |number: u64| {
+            source.blocks.lock().push(json!({
+                "number": U64::from(number),
+                "hash": hash(number),
+                "parentHash": hash(number - 1),
+                "stateRoot": root,
+                "timestamp": U64::from(Now::unix_ms() / 1_000 - LATE_SECONDS),
+            }));
+        };
+        add(1);
+        let node = place.start(&format!("{RUN} --root-source {}", source.url));
+        let mut statuses = (2..300).map(|number| {
+            // The chain's own pace.
+            thread::sleep(Duration::from_millis(500));
+            add(number);
+            node.status()
+        });
+        let status = statuses.find(|status| status["reason"].to_string().contains("clock"));
+        assert_eq!(status.expect("the clock is never named")["reason_code"], code);
+    }
 }
