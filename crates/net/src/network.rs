@@ -112,6 +112,11 @@ impl NetworkHandle {
         self.hub.report_peer(peer, reputation);
     }
 
+    /// Takes back the report that `peer` has lied. Its node and its address wait no longer for that.
+    pub fn pardon(&self, peer: PeerId) {
+        self.hub.update(|manager, now| manager.pardon(now, peer));
+    }
+
     /// Says how many verified bytes each peer has delivered in all. They add to what it may send
     /// unasked, and while we need peers the fastest half keep their slots.
     pub fn report_delivered(&self, totals: impl IntoIterator<Item = (PeerId, u64)>) {

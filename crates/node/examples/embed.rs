@@ -45,7 +45,10 @@ fn main() -> Result<()> {
                     ready = Some(permission);
                     continue;
                 }
-                Action::ReportPeer(..) | Action::Blame(..) | Action::NeedPeers(_) => continue,
+                Action::ReportPeer(..)
+                | Action::Pardon(_)
+                | Action::Blame(..)
+                | Action::NeedPeers(_) => continue,
             });
         }
     }

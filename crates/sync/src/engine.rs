@@ -16,6 +16,7 @@ use crate::peers::{Connection, Peers};
 use crate::phase::{Carried, Context, Submissions, Syncer};
 use crate::report::{Contents, Recorder, Report};
 use crate::requests::{Reply, Scheduler};
+use crate::snap::Pardons;
 use crate::task::{Assignment, Task};
 use crate::writer_load::WriterLoad;
 
@@ -38,6 +39,7 @@ pub struct Engine {
     chain: Chain,
     announcer: Announcer,
     peers: Peers,
+    pardons: Pardons,
     requests: Scheduler,
     /// Present while the store is open.
     syncer: Option<Syncer>,
@@ -66,6 +68,7 @@ impl Engine {
             clock: Clock::default(),
             announcer: Announcer::new(&config),
             peers: Peers::new(config.request_limit_bytes()),
+            pardons: Pardons::default(),
             requests: Scheduler::new(&config, chain.reader().clone()),
             chain,
             syncer: None,
@@ -320,6 +323,10 @@ impl Engine {
         };
         if verdict.bytes() > 0 {
             self.recorder.on_served(now);
+            for peer in self.pardons.on_answered(reply.assignment()) {
+                tracing::warn!("a peer was blamed for a hash that was wrong in our own memory");
+                self.actions.push(Action::Pardon(peer));
+            }
         }
         self.learn_holdings(&reply, &verdict);
         self.accept(&reply, verdict);
@@ -350,6 +357,7 @@ impl Engine {
     fn accept(&mut self, reply: &Reply, verdict: Verdict) {
         let (Some(syncer), assignment) = (&mut self.syncer, reply.assignment()) else { return };
         match (verdict, &assignment.task) {
+            (Verdict::Lie(_), _) if self.pardons.was_mistaken(assignment) => {}
             (Verdict::Lie(forgery), task) => {
                 let subnet = self.peers.get_mut(reply.peer()).map(|peer| peer.connection().subnet);
                 let connected = self.peers.all().map(|peer| peer.connection().subnet).collect();
@@ -358,6 +366,7 @@ impl Engine {
                         "peers keep contradicting a trie node that we hold; healing again from the root"
                     );
                 } else if !self.is_excused(reply, &forgery) {
+                    self.pardons.on_blamed(reply.peer(), assignment);
                     self.on_lie(reply.peer(), &forgery);
                 }
             }
@@ -383,7 +392,7 @@ impl Engine {
                 }
             }
             (Verdict::Guessed(nodes), Task::Guesses { pass, places }) => {
-                syncer.accept_guessed(*pass, places, nodes, self.clock.now());
+                syncer.accept_guessed(*pass, places, nodes, reply.peer(), self.clock.now());
                 self.recorder.on_healed(reply.bytes());
             }
             (
@@ -428,6 +437,11 @@ impl Engine {
     /// Takes the store as far as it can go without another reply.
     fn advance_store(&mut self) {
         let (Some(syncer), now) = (&mut self.syncer, self.clock.now()) else { return };
+        for (id, bytes) in syncer.take_used_guesses() {
+            if let Some(peer) = self.peers.get_mut(id) {
+                peer.on_guess_used(bytes, now);
+            }
+        }
         self.peers.review_allowances(now);
         self.requests.expire(&mut self.peers, now);
         let (chain, peers, requests) = (&self.chain, &self.peers, &self.requests);

@@ -51,6 +51,8 @@ pub enum Action {
     Run(Job),
     /// Our opinion of a peer has changed. A liar should be disconnected.
     ReportPeer(PeerId, Reputation),
+    /// A peer that was reported as a liar is proven not to have been one. It should be let in again.
+    Pardon(PeerId),
     /// A peer has done harm that an operator would want to know of.
     Blame(PeerId, Offence),
     /// Whether more and better peers should be looked for.

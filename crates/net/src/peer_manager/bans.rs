@@ -42,13 +42,23 @@ impl Banned {
 }
 
 impl Bans {
-    pub(super) fn on_lie(&mut self, now: Duration, host: Host) {
+    /// Returns the host, if this lie is the one that it now waits for.
+    pub(super) fn on_lie(&mut self, now: Duration, host: Host) -> Option<Host> {
         let record = self.record(now, host);
         // Connections that were open together count once.
-        if now >= record.waits_until {
-            record.lies += 1;
-            record.waits_until = now + wait_after_lies(record.lies);
+        if now < record.waits_until {
+            return None;
         }
+        record.lies += 1;
+        record.waits_until = now + wait_after_lies(record.lies);
+        Some(host)
+    }
+
+    /// Takes back a lie that `host` was made to wait for.
+    pub(super) fn on_pardon(&mut self, now: Duration, host: Host) {
+        let record = self.record(now, host);
+        record.lies = record.lies.saturating_sub(1);
+        record.waits_until = now;
     }
 
     /// Takes over the debt of a connection that has ended, so that a new one gains nothing. The host

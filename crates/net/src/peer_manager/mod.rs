@@ -207,8 +207,18 @@ impl PeerManager {
         let Some(node) = self.table.node_of(peer) else { return };
         node.report(reputation);
         if let Some(host) = node.proven_host().filter(|_| reputation == Reputation::Liar) {
-            self.bans.on_lie(now, host);
+            node.on_lie(peer, self.bans.on_lie(now, host));
             self.disconnect(now, peer, DisconnectReason::PROTOCOL_BREACH);
+        }
+    }
+
+    /// Takes back the report that `peer` has lied, unless its node has been called a liar again since.
+    pub fn pardon(&mut self, now: Duration, peer: PeerId) {
+        let Some((id, _)) = self.table.nodes().find(|(_, node)| node.has_lied_as(peer)) else {
+            return;
+        };
+        if let Some(host) = self.table.entry(now, id).pardon() {
+            self.bans.on_pardon(now, host);
         }
     }
 

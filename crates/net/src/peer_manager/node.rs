@@ -127,6 +127,8 @@ pub(super) struct Node {
     is_invited: bool,
     /// The last report on any of its connections.
     reputation: Reputation,
+    /// The last connection on which it lied, and the host that was made to wait for that, if one was.
+    last_lie: Option<(PeerId, Option<Host>)>,
     /// How many tries in a row have come to nothing: failed dials, and connections that disappointed.
     failures: u32,
     /// When it was first discovered, or last tried.
@@ -325,6 +327,23 @@ impl Node {
         {
             self.loss = Some(Loss { peer: connection.peer, at: now });
         }
+    }
+
+    /// Notes that it has lied on the connection `peer`, and which host was `banned` for that.
+    pub(super) fn on_lie(&mut self, peer: PeerId, banned: Option<Host>) {
+        self.last_lie = Some((peer, banned));
+    }
+
+    pub(super) fn has_lied_as(&self, peer: PeerId) -> bool {
+        self.last_lie.is_some_and(|(liar, _)| liar == peer)
+    }
+
+    /// Forgets its last lie and the back-off for it. Returns the host that was banned for that lie.
+    pub(super) fn pardon(&mut self) -> Option<Host> {
+        if self.is_liar() {
+            (self.reputation, self.failures) = (Reputation::Unknown, 0);
+        }
+        self.last_lie.take()?.1
     }
 
     /// Ends its connection, if it has one, and starts its back-off.

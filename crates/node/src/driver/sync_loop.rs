@@ -107,6 +107,7 @@ impl SyncLoop<'_> {
             }
             (Action::NeedPeers(needed), _) => self.net.set_needs_peers(needed),
             (Action::ReportPeer(peer, reputation), _) => self.net.report_peer(peer, reputation),
+            (Action::Pardon(peer), _) => self.net.pardon(peer),
             (Action::Blame(peer, offence), _) => self.blame(peer, offence),
             (Action::Run(Job::Write(write)), Some(store)) => {
                 store.writes.send(write).ok();

@@ -20,7 +20,8 @@ pub struct ReadSketches {
 pub struct Sketches {
     pub(crate) opening: u64,
     pub(crate) pass: u64,
-    pub(crate) targets: Vec<Target>,
+    /// The nodes, each with what the store has in its place.
+    pub targets: Vec<Target>,
 }
 
 impl ReadSketches {

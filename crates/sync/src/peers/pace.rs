@@ -38,10 +38,9 @@ const PIPELINE_SLACK: Duration = Duration::from_millis(100);
 /// Small requests count too, so that a peer's queue of them stays short.
 const MAX_REQUESTS: usize = 12;
 
-/// A heal that is in a hurry may keep this many requests open, with this many bytes expected, whatever the
-/// rate. A rate that was measured in narrow levels shows only the round trip, and would split a wide level in several.
+/// A heal that is in a hurry may keep this many requests open, whatever the rate. A rate that was
+/// measured in narrow levels shows only the round trip, and would have a wide level take several.
 const HURRIED_REQUESTS: usize = 64;
-const HURRIED_BYTES: usize = 32_000;
 
 /// Replies that take this many times the round trip have waited behind others.
 const QUEUEING_FACTOR: f64 = 1.5;
@@ -157,7 +156,7 @@ impl Pace {
     }
 
     pub(super) fn has_room_in_a_hurry(&self) -> bool {
-        self.requests < HURRIED_REQUESTS && self.expected_bytes < HURRIED_BYTES
+        self.requests < HURRIED_REQUESTS
     }
 
     /// Whether its replies wait for a link or a processor, so that more bytes would take more time.

@@ -14,6 +14,9 @@ use crate::task::Capacity;
 /// That many are fresh by default.
 const MAX_AWAITED_ROOTS: u64 = 8;
 
+/// Our wrong guesses may take this share of a peer's allowance. The rest is for its own mishaps.
+const SPARE_ALLOWANCE_SHARE: f64 = 0.75;
+
 /// What is known of a peer as soon as it has connected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Connection {
@@ -36,8 +39,6 @@ pub(crate) struct Peer {
     conduct: Conduct,
     /// The size of its answers that have proved something new.
     delivered_bytes: u64,
-    /// The size of its answers to guesses, which never gets far past that.
-    guessed_bytes: u64,
     /// For its other answers.
     allowance: Allowance,
     /// Whether it is asked for nothing, because it has overdrawn that.
@@ -68,7 +69,6 @@ impl Peer {
             pace: Pace::new(request_limit_bytes),
             conduct: Conduct::default(),
             delivered_bytes: 0,
-            guessed_bytes: 0,
             allowance,
             is_suspended: false,
             is_late_with_blocks: false,
@@ -183,8 +183,10 @@ impl Peer {
         self.allowance.spend(wasted_bytes, Floor::LEAST, now);
     }
 
-    pub(crate) fn on_guessed(&mut self, bytes: usize) {
-        self.guessed_bytes += bytes as u64;
+    /// Books `bytes` of its answers to guesses, which were charged as waste, and have now verified.
+    pub(crate) fn on_guess_used(&mut self, bytes: usize, now: Duration) {
+        self.allowance.grant(bytes as f64, Floor::LEAST, now);
+        self.on_answer(bytes, 0, now);
     }
 
     /// Notes an answer that verified, and whether it `is_complete`.
@@ -237,22 +239,23 @@ impl Peer {
     }
 
     /// Whether it may be sent another request all the same, when round trips are what counts.
-    pub(crate) fn has_room_in_a_hurry(&self) -> bool {
-        self.spare_bytes() > 0 && self.pace.has_room_in_a_hurry()
+    pub(crate) fn has_room_in_a_hurry(&self, now: Duration) -> bool {
+        self.spare_bytes(now) > 0 && self.pace.has_room_in_a_hurry()
     }
 
-    /// How much it may be asked for that may not be needed: no more in all than it has delivered, and
-    /// nothing while its answers queue.
-    fn spare_bytes(&self) -> usize {
+    /// How much it may be asked for that may not be needed: no more than its allowance would bear
+    /// if all that it owes us were waste, and nothing while its answers queue.
+    fn spare_bytes(&self, now: Duration) -> usize {
         if !self.conduct.is_good() || self.pace.is_queueing() {
             return 0;
         }
-        let spent = self.guessed_bytes + self.pace.expected_bytes() as u64;
-        self.delivered_bytes.saturating_sub(spent) as usize
+        let most = Floor::LEAST.burst_bytes as f64 * SPARE_ALLOWANCE_SHARE;
+        let room = (most - self.allowance.owed_bytes(Floor::LEAST, now).max(0.0)) as u64;
+        (room.min(self.delivered_bytes) as usize).saturating_sub(self.pace.expected_bytes())
     }
 
     /// What it can take on, with `seconds_left` of the download to go.
-    pub(crate) fn capacity(&self, seconds_left: f64) -> Capacity {
+    pub(crate) fn capacity(&self, seconds_left: f64, now: Duration) -> Capacity {
         let holdings = if self.is_suspended { &Holdings::default() } else { &self.holdings };
         Capacity {
             roots: holdings.roots(),
@@ -261,7 +264,7 @@ impl Peer {
             handovers_from: holdings.handovers_from(),
             bytes: self.pace.request_bytes(seconds_left),
             urgent_bytes: self.pace.heal_bytes(),
-            spare_bytes: self.spare_bytes(),
+            spare_bytes: self.spare_bytes(now),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Taking an open store to the next root: by blocks if it is complete and they can be had, and
 //! otherwise by ranges and healing toward a pivot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -326,12 +326,18 @@ impl Syncer {
         pass: u64,
         places: &[Place],
         nodes: Vec<(B256, Bytes)>,
+        from: PeerId,
         now: Duration,
     ) {
         if self.snap.unwritten_bytes() == 0 {
             self.healed_since = Some(now);
         }
-        self.snap.accept_guessed(pass, places, nodes);
+        self.snap.accept_guessed(pass, places, nodes, from);
+    }
+
+    /// The bytes of each peer's answers to guesses that have verified since the last call.
+    pub(crate) fn take_used_guesses(&mut self) -> BTreeMap<PeerId, usize> {
+        self.snap.take_used_guesses()
     }
 
     /// The next job that reads the store for the heal pass, if there is one.

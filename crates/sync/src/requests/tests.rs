@@ -192,7 +192,7 @@ fn a_reply_that_comes_after_its_request_has_timed_out_is_charged_as_waste() {
     let raw = Response::ByteCodes(vec![vec![0; CODE_BYTES].into()]).encode(id, Encoding::Snap);
     bench.scheduler.on_reply((late, &mut bench.peers[late]), id, raw, now).unwrap();
     bench.peers.review_allowances(now);
-    assert_eq!(bench.peers[late].capacity(0.0).roots, None);
+    assert_eq!(bench.peers[late].capacity(0.0, bench.now).roots, None);
 }
 
 #[test]

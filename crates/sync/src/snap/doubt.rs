@@ -7,10 +7,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use larkspur_trie::{Path, Tree};
-
+use super::pardons::premises;
 use crate::Subnet;
-use crate::task::{HealNode, Place, Task};
+use crate::task::{Place, Task};
 
 /// How many subnets must contradict one node, the first time. It doubles each time, so liars who
 /// agree on a node can have work dropped only three times before the store is next complete.
@@ -35,14 +34,10 @@ impl Doubt {
         subnet: Subnet,
         connected: &BTreeSet<Subnet>,
     ) -> bool {
-        let places: BTreeSet<Place> = match task {
-            Task::Heal { nodes, .. } => nodes.iter().map(HealNode::place).collect(),
-            Task::StorageRanges { trees, .. } => {
-                trees.iter().map(|(account, _)| (Tree::Storage(*account), Path::ROOT)).collect()
-            }
-            // These are checked against a signed header or their own hashes.
-            _ => return false,
-        };
+        let places: BTreeSet<Place> = premises(task).into_keys().collect();
+        if places.is_empty() {
+            return false;
+        }
         let votes_against = |place| {
             let against = self.forgeries.iter().filter(|(_, places)| places.contains(place));
             let against = Vec::from_iter(against.map(|(subnet, _)| *subnet).chain([subnet]));

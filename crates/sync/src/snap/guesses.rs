@@ -3,13 +3,15 @@
 //! A heal learns one level of the trie in a round trip. But the top of the trie, and the way to a busy
 //! account or slot, differ under every root. So a pass that is in a hurry asks at its start for the
 //! places at which the last passes found a difference. What comes back is kept by its hash, and is used
-//! only when a verified parent names that hash. A wrong guess or a false answer costs only its bytes.
+//! only when a verified parent names that hash. A wrong guess or a false answer costs only its bytes,
+//! which come out of the peer's allowance for answers that prove nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use alloy_primitives::map::B256Map;
 use alloy_primitives::{B256, Bytes};
 use larkspur_trie::{NodeSet, ProvenDiff, Target};
+use larkspur_wire::PeerId;
 
 use crate::task::Place;
 
@@ -33,8 +35,10 @@ pub(super) struct Guesses {
     waiting: VecDeque<Place>,
     /// Those whose answers are awaited. The pass does not ask for these places meanwhile.
     asked: BTreeSet<Place>,
-    /// The answers, by their hashes. Nothing is known of them but that.
-    nodes: B256Map<Bytes>,
+    /// The answers by their hashes, each with who sent it. Nothing else is known of them.
+    nodes: B256Map<(Bytes, PeerId)>,
+    /// The bytes of each peer's answers that have verified, and that it has yet to be credited with.
+    used_bytes: BTreeMap<PeerId, usize>,
 }
 
 impl Guesses {
@@ -56,7 +60,7 @@ impl Guesses {
 
     /// Ends a pass. One that was cut short says nothing of the places that it did not reach.
     pub(super) fn end_pass(&mut self, is_finished: bool) {
-        let Self { mut streaks, differing, .. } = std::mem::take(self);
+        let Self { mut streaks, differing, used_bytes, .. } = std::mem::take(self);
         if is_finished || streaks.len() + differing.len() > MAX_PLACES {
             streaks.retain(|place, _| differing.contains(place));
         }
@@ -65,6 +69,7 @@ impl Guesses {
             *streak = streak.saturating_add(1);
         }
         self.streaks = streaks;
+        self.used_bytes = used_bytes;
     }
 
     /// Takes up to `most` guesses for one request, leaving out places that the pass has reached.
@@ -86,15 +91,21 @@ impl Guesses {
         }
     }
 
-    /// Keeps what a peer has sent, each with its hash.
-    pub(super) fn insert(&mut self, nodes: Vec<(B256, Bytes)>) {
-        self.nodes.extend(nodes);
+    /// Keeps what `from` has sent, each with its hash.
+    pub(super) fn insert(&mut self, nodes: Vec<(B256, Bytes)>, from: PeerId) {
+        self.nodes.extend(nodes.into_iter().map(|(hash, node)| (hash, (node, from))));
     }
 
     /// The answer for `target`, if its node is among those that have been sent.
-    pub(super) fn answer(&self, target: &Target) -> Option<ProvenDiff> {
-        let node = self.nodes.get(&target.node.hash())?;
-        let mut sent = NodeSet::new(std::slice::from_ref(node), 1).ok()?;
-        target.verify_nodes(vec![target.path], &mut sent).ok()?
+    pub(super) fn answer(&mut self, target: &Target) -> Option<ProvenDiff> {
+        let (node, from) = self.nodes.remove(&target.node.hash())?;
+        let mut sent = NodeSet::new(std::slice::from_ref(&node), 1).ok()?;
+        let diff = target.verify_nodes(vec![target.path], &mut sent).ok()??;
+        *self.used_bytes.entry(from).or_default() += node.len();
+        Some(diff)
+    }
+
+    pub(super) fn take_used_bytes(&mut self) -> BTreeMap<PeerId, usize> {
+        std::mem::take(&mut self.used_bytes)
     }
 }

@@ -8,7 +8,7 @@
 //! A pass also confirms at its pivot the accounts that have debts (see `debts.rs`). For most of
 //! the download, passes do only that, and visit only the paths that lead to those accounts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use alloy_primitives::{B256, Bytes};
@@ -236,11 +236,12 @@ impl Heal {
         pass: u64,
         places: &[Place],
         nodes: Vec<(B256, Bytes)>,
+        from: PeerId,
     ) -> Vec<(Place, ProvenDiff)> {
         let Some(pass) = self.pass.as_ref().filter(|_| pass == self.last_id) else {
             return Vec::new();
         };
-        self.guesses.insert(nodes);
+        self.guesses.insert(nodes, from);
         let mut answers = Vec::new();
         for place in places {
             if let Some(target) = pass.frontier.sketched(place)
@@ -279,6 +280,10 @@ impl Heal {
         let expected = places.len() * NODE_BYTES as usize;
         let task = Task::Guesses { pass: self.last_id, places };
         Some(Assignment::new(task, pass.pivot, expected, peer.urgent_bytes))
+    }
+
+    pub(super) fn take_used_guesses(&mut self) -> BTreeMap<PeerId, usize> {
+        self.guesses.take_used_bytes()
     }
 
     pub(super) fn release_guesses(&mut self, pass: u64, places: &[Place]) {

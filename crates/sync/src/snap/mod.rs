@@ -13,10 +13,11 @@ mod frontier;
 mod guesses;
 mod heal;
 mod known;
+mod pardons;
 mod ranges;
 mod roll_forward;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use alloy_primitives::{B256, Bytes};
 use larkspur_store::{Debt, DebtChange, Gaps, NextBlock, Written};
@@ -27,6 +28,7 @@ use self::debt_limit::DebtLimit;
 use self::debts::DebtQueue;
 use self::doubt::Doubt;
 use self::heal::{Findings, Heal, Healed, Scope};
+pub(crate) use self::pardons::Pardons;
 use self::ranges::Ranges;
 pub(crate) use self::roll_forward::{Roll, RollInputs, Roller};
 use crate::Subnet;
@@ -259,8 +261,9 @@ impl SnapSync {
         pass: u64,
         places: &[Place],
         nodes: Vec<(B256, Bytes)>,
+        from: PeerId,
     ) {
-        let answers = self.heal.on_guessed(pass, places, nodes);
+        let answers = self.heal.on_guessed(pass, places, nodes, from);
         self.accept_diffs(pass, answers);
     }
 
@@ -276,6 +279,11 @@ impl SnapSync {
             }
         }
         findings.liars
+    }
+
+    /// The bytes of each peer's answers to guesses that have verified since the last call.
+    pub(crate) fn take_used_guesses(&mut self) -> BTreeMap<PeerId, usize> {
+        self.heal.take_used_guesses()
     }
 
     /// The next job that reads the store for the heal pass, if there is one.

@@ -293,18 +293,52 @@ fn a_node_with_one_peer_comes_to_doubt_itself() {
     joiner.finish_with(&chain, |_| true);
 }
 
-/// A flipped bit in a hash that the node asks for would make its honest peers' answers look like these.
+/// How many peers are liars by the last that was said of them.
+fn liars(joiner: &Joiner) -> usize {
+    let verdicts = BTreeMap::from_iter(joiner.judged.iter().copied());
+    verdicts.values().filter(|it| **it == Reputation::Liar).count()
+}
+
 #[test]
-#[should_panic(expected = "two peers stay blamed")]
-fn known_issue_no_peer_stays_blamed_for_an_answer_that_made_a_node_doubt_itself() {
+fn liars_who_agree_can_make_a_node_doubt_itself_but_stay_blamed() {
     let mut chain = Chain::new();
     let mut joiner = Joiner::with(&chain, 3, |config| config.packed = false);
     joiner.finish(&chain);
     chain.change_every(10);
     contradict_until_it_doubts(&mut joiner, &chain);
     joiner.finish_with(&chain, |_| true);
-    let verdicts = BTreeMap::from_iter(joiner.judged);
-    let liars = verdicts.values().filter(|it| **it == Reputation::Liar).count();
-    assert_ne!(liars, 2, "two peers stay blamed");
-    assert_eq!(liars, 0);
+    assert_eq!(liars(&joiner), 2);
+}
+
+/// Flips a bit in the hash of the first node at `depth` that a heal asks for.
+fn flip_a_bit(joiner: &mut Joiner, chain: &Chain, depth: usize) {
+    let mut is_flipped = false;
+    while !is_flipped {
+        joiner.held_sketches = Some(Vec::new());
+        joiner.run(chain, |_| true, |joiner| joiner.held_sketches.iter().flatten().count() > 0);
+        for job in joiner.held_sketches.take().unwrap() {
+            let Job::Sketch(sketch) = job else { unreachable!() };
+            let mut sketches = sketch.run(&joiner.store().reader()).unwrap();
+            let target = &mut sketches.targets[0];
+            if target.path.depth() == depth && !is_flipped {
+                target.node = (target.node.hash() ^ B256::with_last_byte(1)).into();
+                is_flipped = true;
+            }
+            joiner.handle(Event::Sketched(sketches));
+        }
+    }
+}
+
+#[test]
+fn no_peer_stays_blamed_for_a_true_answer_to_a_hash_that_was_wrong_in_our_memory() {
+    for (peers, depth) in [(3, 0), (3, 1), (8, 2)] {
+        let mut chain = Chain::new();
+        let mut joiner = Joiner::with(&chain, peers, |config| config.packed = false);
+        joiner.finish(&chain);
+        chain.change_every(10);
+        flip_a_bit(&mut joiner, &chain, depth);
+        joiner.finish_with(&chain, |_| true);
+        assert!(joiner.has_judged(Reputation::Liar), "the flipped bit did no harm");
+        assert_eq!(liars(&joiner), 0, "peers stay blamed");
+    }
 }

@@ -421,6 +421,7 @@ impl Joiner {
             Action::Ready(ready) => self.ready = Some(ready),
             Action::NeedPeers(needs_peers) => self.needs_peers = needs_peers,
             Action::Blame(..) => {}
+            Action::Pardon(peer) => self.judged.push((peer, Reputation::Unknown)),
             Action::ReportPeer(peer, reputation) => self.judged.push((peer, reputation)),
             Action::Run(job) => {
                 let event = match job.run(self.store.as_mut().unwrap()) {

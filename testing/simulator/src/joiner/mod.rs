@@ -366,6 +366,8 @@ impl Joiner {
             match action {
                 Action::Send(link, raw) => self.send(link, raw, env),
                 Action::ReportPeer(link, reputation) => self.judge(link, reputation, env)?,
+                // No memory fails here, so only a defect can have the engine ask by a wrong hash.
+                Action::Pardon(link) => panic!("link {link} was blamed for the node's own mistake"),
                 Action::Blame(link, offence) => {
                     env.time.trace(format_args!("link {link}: {offence:?}"))
                 }

@@ -124,6 +124,18 @@ fn beside_a_useful_peer_a_liar_is_tried_ever_more_rarely_but_not_never() {
 }
 
 #[test]
+fn a_peer_that_is_pardoned_gets_a_slot_again_at_once_and_other_liars_still_wait() {
+    let mut world = World::new(10, false);
+    let [useful, honest, liar] = [0, 1, 2].map(|n| world.inbound(n).unwrap());
+    world.manager.report_peer(world.now, useful, Useful);
+    world.manager.report_peer(world.now, honest, Liar);
+    world.manager.report_peer(world.now, liar, Liar);
+    assert!(world.inbound(1).is_err());
+    world.manager.pardon(world.now, honest);
+    assert!(world.inbound(1).is_ok() && world.inbound(2).is_err());
+}
+
+#[test]
 fn a_liar_cannot_dial_its_way_around_its_back_off() {
     let mut world = World::new(10, false);
     let peer = world.inbound(0).unwrap();
