@@ -22,7 +22,7 @@ that clock still come as promptly, then the wall clock has been set ahead, and t
 
 For a clock that has been ahead since the start there is no such evidence. A prompt peer with a short round trip shows only that
 the last hop is quick: that peer may have the roots late itself, or the validators may date them early. The test below has just
-that, with a right clock. Peers could send their clocks, but may lie, and snap/1 peers and root sources send none.
+that, with a right clock. Peers could send their clocks, but may lie, and snap/1 peers send none. A root source [does](bug-clock-ahead-since-the-start.md).
 The kernel's word that it is synchronised is missing in many containers.
 
 ## Cost

@@ -15,7 +15,7 @@ It took three subnets that contradict one node to have the pass and those nodes 
 
 Once every connected subnet has contradicted a node, each contradiction counts, also from the same subnet.
 
-The first two are [still blamed](bug-blamed-before-the-doubt.md), and their addresses wait. Until another peer has answered, a true answer to a wrong premise is the
+The first two are blamed [until the mistake is proven](bug-blamed-before-the-doubt.md). Until another peer has answered, a true answer to a wrong premise is the
 same as a lie, and to blame nobody meanwhile [would let a liar go on](doubting-ourselves.md).
 
 ## Cost

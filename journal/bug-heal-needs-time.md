@@ -1,33 +1,43 @@
-# A node that gets no blocks stays syncing if its heals are slow beside the chain
+# A node that gets no blocks stayed syncing if its heals were slow beside the chain
 
-Open.
+Fixed. What is left, where the link is the limit as well, is [open](bug-heal-through-a-thin-link.md).
 
 ## How it showed
 
-Four cases, in each of which no honest peer has blocks. No wrong answer is given.
+No honest peer had blocks. No wrong answer was given.
 
-- The only peer is 400 ms away and keeps one root, for a second. An account seven levels deep changes in every block. The node is not synced in 200 s.
-- In seed 1000000000437 every heal ends, but at a root that is no longer fresh ([more](distant-seeds.md)).
-- Seed 1000000000083 does the same, with deep keys and an honest peer that is 2.4 intervals late. It is among those that the tests sweep. It passed once, after 101 s,
-  and has failed since a change to the store moved two disk jobs. So it now runs as a known issue.
-- In seed 1000000001074 two nodes heal deep keys by snap/1's trie nodes from one peer with an uplink of 32 kB a second. Each receives 9 MB in
-  ten minutes, which together fills that link, and neither is synced.
+- The only peer was 400 ms away and kept one root, for a second. An account seven levels deep changed in every block. The node was not synced in 200 s.
+- In seeds 1000000000083 and 1000000000437 the honest peer is 0.6 root intervals away and over two late. Every heal ended, but at a root that was stale or nearly so.
 
 ## Cause
 
-A heal learns one level of the trie in a round trip, and all that it asks must be of one root. That root must be held until the heal has reached the
-leaves, and be fresh when it ends.
+A heal learnt one level of the trie in a round trip, and all that it asks must be of one root. The traces showed more that cost round trips:
+
+- A peer had twelve requests open at most, however small, so a wide level took several.
+- Near the leaves, each extension and each branch took one.
+- The count of lost passes began anew with each heal, so a majority that keeps one root cut short the first passes of every one.
 
 ## Fix
 
-None. Leaving out the second that a node waits between two heals was tried, and did not help. Nodes that have been fetched are kept for the next pass, but those above a leaf that changes in every block are new each time.
-A heal that guessed where the changes are could need fewer round trips; that has not been tried. A node that gets blocks needs no heal.
+A heal that ends after half of its root's freshness now counts as a lost pass. The count is kept until one ends within a quarter, or blocks take over. From two on, a pass is *in a hurry*:
+
+- It *guesses*: it asks at its start for the places that differed in the last two passes, 320 at most (`snap/guesses.rs`). The answers are kept by their hashes, and one is used only when a verified parent names it.
+- A snap/1 peer is asked for all of a small subtree at once, and for the children of a place where we have one leaf or none.
+- A peer may have 64 requests open.
+
+These spend bytes, so they apply only to a peer whose replies take at most 1.5 round trips, and to a pass with few open nodes. An answer to a guess is charged to the peer's
+[allowance](../docs/design/bound.md#bytes-that-prove-nothing), and credited if it is used. Guesses stop at three quarters of the allowance, so they get no honest peer suspended, and they are never a failure.
+
+Tried and not kept: healing again without the usual wait for blocks, and fewer nodes in a request. The two seeds passed as well without either.
+Small subtrees as ranges were [measured earlier](healing-by-nodes.md): each costs a proof.
+
+When this was written, seed 1000000000083 settled in 25 s, and is back in the sweep. Seed 1000000000437 settled in 89 s.
 
 ## Cost
 
-None.
+A pass in a hurry fetches nodes that it does not need, and plain nodes where diffs would be smaller. Other passes are as they were. No format or protocol has changed.
 
 ## Test
 
-`known_issue_a_node_heals_from_a_far_peer_that_keeps_only_the_newest_root` in `crates/sync/tests/traps/live_chain.rs`, and
-`known_issue_a_node_whose_every_heal_outlasts_what_is_fresh_becomes_synced` and `known_issue_a_node_that_heals_deep_keys_from_a_late_peer_becomes_synced` in `testing/simulator/src/tests.rs`.
+`a_node_heals_from_a_far_peer_that_keeps_only_the_newest_root` and `false_answers_to_guesses_are_never_used_and_use_up_the_allowance` in `crates/sync/tests/traps/live_chain.rs`.
+`a_node_whose_heals_would_outlast_what_is_fresh_hurries_and_becomes_synced` and the sweep of distant seeds in `testing/simulator/src/tests.rs`.

@@ -342,3 +342,19 @@ fn no_peer_stays_blamed_for_a_true_answer_to_a_hash_that_was_wrong_in_our_memory
         assert_eq!(liars(&joiner), 0, "peers stay blamed");
     }
 }
+
+/// Another root may have another hash in that place, so the proof cannot be had any more.
+#[test]
+#[should_panic(expected = "stays blamed")]
+fn known_issue_no_peer_stays_blamed_for_our_wrong_hash_if_the_pivot_moves_before_the_doubt() {
+    let mut chain = Chain::new();
+    let mut joiner = Joiner::with(&chain, 3, |config| config.packed = false);
+    joiner.finish(&chain);
+    chain.change_every(10);
+    flip_a_bit(&mut joiner, &chain, 0);
+    joiner.run(&chain, |_| true, |joiner| liars(joiner) > 0);
+    chain.change_every(10);
+    chain.window = 2..=2;
+    joiner.finish_with(&chain, |_| true);
+    assert_eq!(liars(&joiner), 0, "a peer stays blamed");
+}
