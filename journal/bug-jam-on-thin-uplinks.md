@@ -21,7 +21,7 @@ They got the block together and late, and nobody was left to pass it on to. Once
 - **A new node offers slowly,** as for 100 kB/s and at least four times in an interval, until one block has been quick. All still hear within an interval.
 - **A node on a thin uplink waits for blocks.** It asks no punctual peer for a second copy, and is eight times as patient before it heals.
 
-The lab's case then gave greatest lags of 4, 6 and 5 roots under three seeds, with the first form of these rules. The rest was measured on 24 real engines in virtual time, under two seeds:
+The lab's case then gave greatest lags of 5, 4, 5 and 4 roots in four runs. The rest was measured on 24 real engines in virtual time, under two seeds, before a new node offered slowly:
 
 | | the last follower's lag, in roots |
 |---|---|

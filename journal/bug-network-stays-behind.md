@@ -28,6 +28,8 @@ Applying the missed blocks together would be much quicker, but the node would th
 
 Blocks are still kept only in memory. A node that lacks one which no restarted peer has looks for more peers, and heals once others are synced.
 
+A node that loses its peers asks for others about two seconds after its last block, however busy its writer was.
+
 ## Cost
 
 A node that is behind and short of processor time swaps a peer every 25 s, and not every 6 s. Catching up still takes the longer the less time is spare.
@@ -35,5 +37,5 @@ A node that is behind and short of processor time swaps a peer every 25 s, and n
 ## Test
 
 In `crates/sync/tests/traps/waste.rs`: `a_node_that_is_behind_asks_for_more_peers_only_while_it_is_not_waiting_for_its_own_writer`, and against the first of the
-other ways `peers_that_feed_a_stale_node_one_block_at_a_time_do_not_keep_it_from_looking_for_others`. In the lab's `report/tests.rs`:
+other ways `peers_that_feed_a_stale_node_one_block_at_a_time_do_not_keep_it_from_looking_for_others`. For lost peers, `a_node_whose_busy_writer_outlasts_its_peers…`. In the lab's `report/tests.rs`:
 `an_honest_peer_that_never_comes_back_from_a_fault_fails_the_run_unless_the_chain_stopped`.

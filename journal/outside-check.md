@@ -463,7 +463,8 @@ Someone who wrote neither version compared this check with that of `6811c89`. Al
 With the three restored, `network`, `wrong-root`, `old-disk`, `spreading` and the nine stories of network files were run once, and every claim that they test held.
 
 On a stalled disk, all headers but the first now take about 550 ms to be passed on, where the target is 100 ms. That figure is only reported. It is the same under the old check,
-and for the program of `6811c89`. Its cause was not looked for.
+and for the program of `6811c89`. The disk is not the cause. The check sends a header without its block, and that [waits half a root interval](../docs/design/lark-1.md#headers) on a healthy disk too.
+With its block it goes on at once, stalled disk or not: `a_header_goes_on_at_once_with_its_block…` in `traps/waste.rs`.
 
 ## Loosened tests, restored
 
@@ -471,7 +472,7 @@ and for the program of `6811c89`. Its cause was not looked for.
 |---|---|
 | The simulator's bound on the disk | Restored, with no allowance. A rare seed fails it for the exceptions that store.md names. |
 | Its lost blocks | One interval and 100 ms, where it was two, and over any number of stops. A misdated header excuses nothing, a second header only the loser's block, and damage only a loss that a repair reports or cannot see. |
-| Its three roots | Restored under a root source. Without blocks a node waits before each heal and fails it, so there it must be synced at three roots in a row. |
+| Its three roots | Restored under a root source. Without blocks it is **not restored**, and a node must be synced at three roots in a row. With the old rule seeds 0 to 399 passed, but at 1061 and 1338 a node never stayed that near for three roots. |
 | Its follower that keeps up | Only a block that takes a whole interval to send disturbs it, where a quarter did. With few slots it must find good peers too. A fault still suspends the rule. |
 | Its node that goes back | Judged while it runs too. Seed 47438 was no false alarm: the node went from a misdated header 3 to header 2, which the check saw only if the store failed at that moment. |
 | The lab's read between two `syncing` statuses | Accepted only at a root that was reached during the visit, and was fresh when that very call was sent. The old rule cannot come back, as a node can rightly be synced for a moment. |
@@ -479,7 +480,7 @@ and for the program of `6811c89`. Its cause was not looked for.
 | The lab's `unbroken_from` | A process cannot take back a root that it has said it holds. |
 | The lab's measuring of folders; the short siege's sybils | Restored. |
 | `a_useful_peer_that_was_lost…` | Restored, and [fails](bug-lost-peer-waits-for-a-swap.md). |
-| The lab's 0.5 to 4 s for replies in flight | **Not restored.** A request is sized to take up to 2 s, so a fixed second would charge a node with replies that never reached it. |
+| The lab's 0.5 to 4 s for replies in flight | Restored: a second at most, and less if its sender was asked again. A reply that takes longer counts against the node. The eight short scenarios that were run with it pass. |
 | The block that aborted a node; the laggard | **Not restored.** A fuzzer whose pages changed size at each opening did not find that block in 92 seeds. The store's own test guards against it. |
 
 The lonely seeds were tried against four planted bugs. Pieces that are not on trial, a commit that is not synced, and a success for a block whose root

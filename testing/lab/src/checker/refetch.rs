@@ -31,8 +31,9 @@ const CHECKPOINT_BYTES: u64 = 128 << 20;
 /// what that peer owes it is nearly there: two round trips and a little more, which is under this.
 const PIPELINE_MS: u64 = 500;
 
-/// An answer that no request follows has arrived after this long. Requests are sized to take half.
-const MAX_FLIGHT_MS: u64 = 4_000;
+/// Any other answer is taken to have arrived after this long. A large one may take twice that, and then
+/// counts against the node.
+const MAX_FLIGHT_MS: u64 = 1_000;
 
 /// Healing fetches a changed leaf with its neighbours, a few pages at most. In a larger piece
 /// nearly all leaves are unchanged whatever else it holds.

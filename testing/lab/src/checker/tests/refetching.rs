@@ -87,10 +87,16 @@ fn hedged_requests_and_replies_in_flight_are_counted_apart() {
 #[test]
 fn a_reply_has_arrived_once_its_sender_is_asked_again() {
     // The first and third are from one node, and the second from another.
-    let mut served = vec![(7, accounts(0, 0)), (7, accounts(1, 2)), (8, accounts(9, 9))];
+    let mut served = vec![(9, accounts(0, 0)), (9, accounts(1, 2)), (9, accounts(9, 9))];
     served.push((20, accounts(0, 2)));
     let total = count(&[(10, Action::Kill)], &served);
     assert_eq!([total.refetched_bytes, total.in_flight_bytes], [MB, 2 * MB]);
+}
+
+#[test]
+fn a_reply_has_arrived_after_a_second_even_if_its_sender_is_not_asked_again() {
+    let total = count(&[(10, Action::Kill)], &[(8, accounts(0, 2)), (20, accounts(0, 2))]);
+    assert_eq!([total.refetched_bytes, total.in_flight_bytes], [3 * MB, 0]);
 }
 
 #[test]
