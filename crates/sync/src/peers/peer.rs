@@ -246,7 +246,9 @@ impl Peer {
     /// How much it may be asked for that may not be needed: no more than its allowance would bear
     /// if all that it owes us were waste, and nothing while its answers queue.
     fn spare_bytes(&self, now: Duration) -> usize {
-        if !self.conduct.is_good() || self.pace.is_queueing() {
+        // Replies that are all held back for as long do not seem to queue.
+        let is_near = self.pace.round_trip().is_some_and(|time| time <= PATIENCE);
+        if !self.conduct.is_good() || !is_near || self.pace.is_queueing() {
             return 0;
         }
         let most = Floor::LEAST.burst_bytes as f64 * SPARE_ALLOWANCE_SHARE;
