@@ -34,6 +34,8 @@ pub(crate) struct Chain {
     blocks: BTreeMap<B256, Bytes>,
     /// The headers whose places others have taken.
     replaced: Vec<(TrustedHeader, State)>,
+    /// The hashes of the headers that were signed with a wrong root.
+    wrong: Arc<Mutex<BTreeSet<B256>>>,
     /// When each header was really made.
     made_ms: BTreeMap<B256, u64>,
     signers: Signers,
@@ -108,6 +110,7 @@ impl Chain {
             head_block: Bytes::new(),
             blocks: BTreeMap::new(),
             replaced: Vec::new(),
+            wrong: Arc::default(),
             made_ms: BTreeMap::new(),
             signers: setup.signers,
             tides: Default::default(),
@@ -179,10 +182,14 @@ impl Chain {
         }
     }
 
-    /// Whether the chain made a header that differs from this one in its root at most.
-    pub(crate) fn has_but_for_root(&self, header: &Header) -> bool {
-        let mut made = self.headers.iter().chain(self.replaced.iter().map(|(real, _)| real));
-        made.any(|real| Header { root: header.root, ..**real } == *header)
+    /// Notes that the validators have signed `header`, and that it has a wrong root.
+    pub(crate) fn note_wrong(&self, header: &TrustedHeader) {
+        self.wrong.lock().insert(header.hash());
+    }
+
+    /// Whether the chain made `header`, or its validators did with a wrong root.
+    pub(crate) fn has_made(&self, header: &TrustedHeader) -> bool {
+        self.state_of(header).is_some() || self.wrong.lock().contains(&header.hash())
     }
 
     pub(crate) fn is_replaced(&self, header: &Header) -> bool {

@@ -45,14 +45,15 @@ impl Operator {
         let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
         if let Distrust::Equivocated(Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
-            let is_made = |header: &TrustedHeader| {
-                env.chain.state_of(header).is_some()
-                    || (env.setup.wrong_roots > 0.0 && env.chain.has_but_for_root(header))
-            };
-            promise(4, is_made(first) && is_made(second), || {
+            promise(4, env.chain.has_made(first) && env.chain.has_made(second), || {
                 format!("it halts on {} and {}", name(first), name(second))
             })?;
-            return Ok(false);
+            // Two handovers are two histories, and a person has to choose.
+            let must_choose = first.is_handover() && second.is_handover();
+            if must_choose {
+                self.network = Some(env.chain.current_file.clone());
+            }
+            return Ok(must_choose);
         }
         let (period_ms, synced_ms) = (period.as_millis() as u64, self.synced_ms);
         let slack_ms = (slack + env.setup.clock_error()).as_millis() as u64;

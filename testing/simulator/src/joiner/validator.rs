@@ -120,6 +120,9 @@ impl Joiner {
         has_wrong_root: bool,
         env: &mut Env<'_>,
     ) -> Verdict {
+        if has_wrong_root {
+            env.chain.note_wrong(&header);
+        }
         let Some(process) = &self.process else { return Ok(()) };
         let (trust, known, now) = (process.trust(), process.engine().chain(), env.time.now());
         if self.active_faults.is_validator_away(now) {
