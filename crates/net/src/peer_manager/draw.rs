@@ -77,6 +77,10 @@ impl Draw {
         now >= self.drawn_at + REDRAW_INTERVAL
     }
 
+    pub(super) fn has_swapped_since(self, time: Duration) -> bool {
+        self.drawn_at > time
+    }
+
     pub(super) fn on_swap(&mut self, now: Duration) {
         self.drawn_at = now;
     }

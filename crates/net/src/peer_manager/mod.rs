@@ -166,6 +166,7 @@ impl PeerManager {
         let (starving, banned) = (self.is_starving(), self.bans.banned(now, &self.table, inbound));
         let node = self.table.entry(now, id);
         let newcomer = Newcomer::new(now, node, host);
+        let dialled_at = node.dialling_since();
         let must_wait = (inbound && node.is_liar() && now < node.due(starving))
             || (newcomer.rank != Rank::Static && banned.contains(host));
         let room = match node.connection() {
@@ -183,9 +184,9 @@ impl PeerManager {
             }
             Some(old) => {
                 self.disconnect(now, old.peer, DisconnectReason::ALREADY_CONNECTED);
-                self.make_room(now, newcomer, inbound)?
+                self.make_room(now, newcomer, inbound, dialled_at)?
             }
-            None => self.make_room(now, newcomer, inbound)?,
+            None => self.make_room(now, newcomer, inbound, dialled_at)?,
         };
         let mut connection = Connection::new(peer, host, inbound, now);
         if inbound {
@@ -424,8 +425,15 @@ impl PeerManager {
         now: Duration,
         newcomer: Newcomer,
         inbound: bool,
+        dialled_at: Option<Duration>,
     ) -> Result<Room, DisconnectReason> {
-        let slots = self.slots(now);
+        let mut slots = self.slots(now);
+        // A slow dial keeps no slot from others. A far node would then lose every swap to a near one.
+        if let Some(at) = dialled_at.filter(|_| !inbound && self.demand.needs_peers)
+            && self.draw.has_swapped_since(at)
+        {
+            slots.allow_swap(at);
+        }
         let mut room =
             if inbound { slots.for_inbound(newcomer) } else { slots.for_dialled(newcomer) };
         // We may have synced since we dialled it. The surplus is dropped at random, where refusing it

@@ -298,6 +298,14 @@ impl PeerSlots {
         (has_waited || !self.is_owed_its_stay(&slot)).then_some(Room::Displace(slot))
     }
 
+    /// Makes a swap due for a node that was dialled at `since`. The peers that have overtaken it may go too.
+    pub(super) fn allow_swap(&mut self, since: Duration) {
+        (self.is_swap_due, self.is_redraw_due) = (true, true);
+        for slot in &mut self.occupied {
+            slot.is_settled |= !slot.connection.inbound && slot.connection.since > since;
+        }
+    }
+
     /// Counts `room` as taken by a dial to `host`.
     pub(super) fn reserve(&mut self, host: Host, room: Room) {
         if matches!(room, Room::Swap(_)) {
