@@ -59,7 +59,7 @@ func refusalOf(id byte, request []byte) []byte {
 	number, none := decode[[]rlp.RawValue](request)[0], []any{}
 	switch id {
 	case getAccounts, getStorage:
-		return encode(number, uint(0), none, "", []byte{1}, "", none) // its bits say that there are no accounts
+		return encode(number, uint(0), none, "", pick([]byte{}, []byte{1}), "", none) // its bits may say that there are no accounts
 	case getPackedCode:
 		return encode(number, uint(0), "")
 	case getAccountRange, getSlots:
