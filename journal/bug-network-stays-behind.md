@@ -21,6 +21,9 @@ of the blocks that it lacks.
 In three runs of the same case all 120 were then synced 129, 86 and 112 s after the fault. The machine's speed varied: the load before the fault was 50 to 67%.
 With the engine still stepping twenty times a second, one run took 164 s.
 
+It was run four more times once [thin uplinks](bug-jam-on-thin-uplinks.md) had turns of their own, on a busy machine. All were back after 151 s and 138 s, from loads of 53 to 78% and 72 to 80%.
+From a load of 64 to 69%, seven were not synced after 180 s. The median lag was 1 by then, but the last node had made no progress since its restart. One run had no time to spare, at 88%.
+
 The lab now waits for honest peers to come back from their faults, and fails the run if one does not.
 
 Two other ways were not taken. Asking for no peers while any block has come lately lets a gang keep a node stale, by feeding it old blocks at the chain's pace.
