@@ -1,6 +1,6 @@
 # A second attack on discovery and connections
 
-**Status: stands.**
+**Status: partly overturned.** The fixes below let [any peer aim a node's dials](bug-records-unasked.md), [a burst outlast itself in the queue](bug-queue-outlasts-a-burst.md), and [a bootnode be forgotten](bug-bootnode-forgotten.md). Those are fixed, and the rest stands.
 
 **Problem.** Discovery was written anew, and most limits on connections had changed. Someone who had written neither looked for anything that grows without bound,
 or any harm that outlasts its attack. The runs used real nodes in a network namespace, on two cores of a busy machine.

@@ -16,7 +16,7 @@ In the model of [the first subnets](first-subnets.md#left), a third of 40,000 su
     cargo test --release -p larkspur-net --lib the_honest_peers_of_joiners -- --ignored --nocapture
 
 So it slows a join, and does not stop one, for which [one honest peer is enough](../docs/design/bound.md#when-most-peers-are-bad). With only 30 honest nodes in each list, 4 joiners of 12 had no honest peer
-after a minute, beside a gang that served like anyone. Swaps go on, and an honest peer that is faster than the gang stays.
+after a minute, beside a gang that served like anyone. Such a joiner [could stay so for good, and now turns to its bootnodes after ten minutes](bug-servers-passed-over.md). An honest peer that is faster than the gang stays.
 
 ## Cause
 

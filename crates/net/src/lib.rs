@@ -36,7 +36,7 @@ pub mod rlpx;
 
 pub use close_reasons::CloseReason;
 pub use config::{Config, Error};
-pub use discovery::record;
+pub use discovery::{RecordList, record};
 pub use event::{Event, PeerInfo};
 pub use identity::{Contact, Enr, NodeId, node_id, random_key};
 pub use larkspur_wire::{PeerId, Reputation};

@@ -4,13 +4,13 @@
 //! either end. It cannot touch TCP. docs/design/lark-1.md has the format.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 use rand::seq::IteratorRandom;
 
+use super::record::Source;
 use super::table::RECORDS_PER_ANSWER;
 use crate::Enr;
 use crate::handle::ConnectionHandle;
@@ -20,18 +20,35 @@ use crate::limits::Permit;
 use crate::peer_manager::PeerManager;
 use crate::rlpx::{Frame, RECORDS};
 
-/// A peer is asked at most this often. Its answers then take under half of its allowance for unasked bytes.
+/// A peer is asked at most this often. Its answers then fit its allowance for unasked bytes.
 const PAUSE: Duration = Duration::from_secs(10);
 
 /// Seven records of the largest size take less. A longer message could take many times its size to decode.
 const MAX_BYTES: usize = 4 << 10;
 
-/// Records are passed on as they are kept, as text.
+/// A message of the exchange. It is public for the fuzzer.
 #[derive(RlpEncodable, RlpDecodable)]
-struct Message {
+pub struct RecordList {
     wants_answer: bool,
-    /// The sender's own comes first.
+    /// As they are kept, as text. The sender's own comes first.
     records: Vec<String>,
+}
+
+impl RecordList {
+    /// `None` if it is too long, or cannot be read.
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        if payload.len() > MAX_BYTES {
+            return None;
+        }
+        alloy_rlp::decode_exact(payload).ok()
+    }
+
+    /// The records that are valid. Each costs a signature check, so a request is read no further than
+    /// its sender's own, and a long answer is cut short.
+    pub fn records(&self) -> impl Iterator<Item = Enr> {
+        let most = if self.wants_answer { 1 } else { RECORDS_PER_ANSWER };
+        self.records.iter().take(most).flat_map(|text| text.parse())
+    }
 }
 
 /// A message that a connection has received.
@@ -41,53 +58,73 @@ pub(crate) struct Received {
     pub(crate) permit: Permit,
 }
 
-impl Received {
-    pub(super) fn sender(&self) -> IpAddr {
-        self.peer.info.addr.ip()
-    }
-
-    /// Answers it if it wants that, and returns its valid records.
-    pub(super) fn open(&self, hub: &Hub, ours: &Enr) -> Vec<Enr> {
-        if self.payload.len() > MAX_BYTES {
-            return Vec::new();
-        }
-        let Ok(message) = alloy_rlp::decode_exact::<Message>(&self.payload) else {
-            return Vec::new();
-        };
-        if message.wants_answer {
-            // A flood empties discovery's own lists, but not that of the servers which we have as peers.
-            let servers = match &hub.config.recommend_only {
-                Some(recommended) => recommended.clone(),
-                None => hub.inspect(PeerManager::known_peers),
-            };
-            let mut records = vec![ours.to_base64()];
-            records.extend(
-                servers.into_iter().choose_multiple(&mut rand::rng(), RECORDS_PER_ANSWER - 1),
-            );
-            send(&self.peer, &Message { wants_answer: false, records });
-        }
-        message.records.iter().take(RECORDS_PER_ANSWER).flat_map(|text| text.parse()).collect()
-    }
+/// The peers that we have lately asked, and answered. Anyone can become a peer, so it is we who decide
+/// when one may tell us of other nodes, and how often it is worth an answer.
+#[derive(Default)]
+pub(super) struct Exchanges {
+    asked: HashMap<NodeId, Question>,
+    /// When each may be answered again.
+    answered: HashMap<NodeId, Duration>,
 }
 
-/// When each peer that was lately asked may be asked again.
-#[derive(Default)]
-pub(super) struct Asked(HashMap<NodeId, Duration>);
+struct Question {
+    at: Duration,
+    is_open: bool,
+}
 
-impl Asked {
+impl Exchanges {
     /// Asks node `id` for records, if it is a peer and we want more.
     pub(super) fn ask(&mut self, now: Duration, hub: &Hub, id: NodeId, ours: &Enr) {
-        self.0.retain(|_, until| now < *until);
-        if !self.0.contains_key(&id)
+        self.asked.retain(|_, question| now < question.at + PAUSE);
+        if !self.asked.contains_key(&id)
             && hub.inspect(PeerManager::wanted_nodes) > 0
             && let Some(peer) = hub.handle_of_node(id).filter(|peer| peer.info.lark)
         {
-            self.0.insert(id, now + PAUSE);
-            send(&peer, &Message { wants_answer: true, records: vec![ours.to_base64()] });
+            self.asked.insert(id, Question { at: now, is_open: true });
+            send(&peer, &RecordList { wants_answer: true, records: vec![ours.to_base64()] });
         }
+    }
+
+    /// Answers a message that wants that, and returns the records that its sender may tell us of.
+    pub(super) fn receive(
+        &mut self,
+        now: Duration,
+        hub: &Hub,
+        Received { peer, payload, .. }: &Received,
+        ours: &Enr,
+    ) -> Vec<(Enr, Source)> {
+        let Some(list) = RecordList::decode(payload) else { return Vec::new() };
+        let (id, ip) = (peer.info.node, peer.info.addr.ip());
+        if !list.wants_answer {
+            let Some(question) = self.asked.get_mut(&id).filter(|it| it.is_open) else {
+                return Vec::new();
+            };
+            question.is_open = false;
+            return list.records().map(|record| (record, Source::Relayed(ip))).collect();
+        }
+        self.answered.retain(|_, until| now < *until);
+        if self.answered.contains_key(&id) {
+            return Vec::new();
+        }
+        // An honest peer's requests may arrive closer together than they were sent.
+        self.answered.insert(id, now + PAUSE / 2);
+        send(peer, &answer(hub, ours));
+        let own = list.records().filter(|record| id == record.node_id().raw());
+        own.map(|record| (record, Source::Owner(ip))).collect()
     }
 }
 
-fn send(peer: &ConnectionHandle, message: &Message) {
-    peer.send_frame(Frame { id: RECORDS, payload: alloy_rlp::encode(message).into() });
+/// A flood empties discovery's own lists, but not that of the servers which we have as peers.
+fn answer(hub: &Hub, ours: &Enr) -> RecordList {
+    let servers = match &hub.config.recommend_only {
+        Some(recommended) => recommended.clone(),
+        None => hub.inspect(PeerManager::known_peers),
+    };
+    let mut records = vec![ours.to_base64()];
+    records.extend(servers.into_iter().choose_multiple(&mut rand::rng(), RECORDS_PER_ANSWER - 1));
+    RecordList { wants_answer: false, records }
+}
+
+fn send(peer: &ConnectionHandle, list: &RecordList) {
+    peer.send_frame(Frame { id: RECORDS, payload: alloy_rlp::encode(list).into() });
 }

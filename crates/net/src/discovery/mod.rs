@@ -47,6 +47,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 
 use self::bootnodes::Bootnodes;
 pub(crate) use self::exchange::Received;
+pub use self::exchange::RecordList;
 use self::local_node::{LocalNode, Snapshot};
 use self::own_address::OwnAddress;
 pub use self::record::record;

@@ -38,6 +38,8 @@ pub(super) struct OwnAddress {
     reports: Option<Votes<SocketAddr>>,
     next_change: Duration,
     next_turn: Duration,
+    /// The addresses that had the most votes at the last election.
+    last_leaders: Vec<IpAddr>,
 }
 
 impl OwnAddress {
@@ -60,6 +62,7 @@ impl OwnAddress {
             reports: (!is_known).then_some(reports),
             next_change: Duration::ZERO,
             next_turn: Duration::ZERO,
+            last_leaders: Vec::new(),
         }
     }
 
@@ -107,9 +110,15 @@ impl OwnAddress {
         let ips = self.reports.as_ref()?.leaders(now, in_family);
         let ip = if ips.contains(&current.ip()) {
             self.take_turns(now, current.ip(), &ips)
+        } else if let Some(&steady) = ips.iter().find(|ip| self.last_leaders.contains(ip)) {
+            // Otherwise a liar that names a new address each time would never yield its turn.
+            self.next_turn = now + TURN;
+            steady
         } else {
             *ips.first()?
         };
+        self.last_leaders.retain(|last| last.is_ipv4() != family.is_ipv4());
+        self.last_leaders.extend(ips);
         let reports = self.reports.as_ref()?;
         let at_ip = |seen: SocketAddr| (seen.ip() == ip).then_some(seen.port());
         // A port that is forwarded to us is our own, and no other is of use to a stranger.
@@ -224,6 +233,35 @@ mod tests {
         let own = &mut on_interface([10, 0, 0, 1]);
         report(own, 1, "192.0.2.66:7");
         assert_eq!(report(own, 2, "192.0.2.1:7"), "192.0.2.1:7 192.0.2.1:7", "it follows the liar");
+    }
+
+    #[test]
+    fn a_liar_that_keeps_naming_new_addresses_has_no_more_than_its_turns() {
+        for (seconds_per_lie, first_octet) in [(1, 11), (29, 11), (1, 203), (500, 11)] {
+            let (mut own, truth) = (on_interface([10, 0, 0, 1]), IpAddr::from([192, 0, 2, 1]));
+            let true_seconds = (0..500).filter(|&second| {
+                let now = Duration::from_secs(second);
+                let lie = [first_octet, 0, 0, (second / seconds_per_lie) as u8];
+                own.on_report(now, [198, 18, 1, 1].into(), (lie, 7).into());
+                own.update(now);
+                own.on_report(now, [198, 18, 2, 1].into(), (truth, 7).into());
+                own.endpoints[0].udp.ip() == truth
+            });
+            let true_seconds = true_seconds.count();
+            assert!(true_seconds >= 240, "{true_seconds} s, with a lie every {seconds_per_lie} s");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "it follows the liar")]
+    fn known_issue_one_liar_cannot_give_a_new_node_behind_nat_a_wrong_address() {
+        let own = &mut on_interface([10, 0, 0, 1]);
+        report(own, 1, "192.0.2.1:7");
+        assert_eq!(
+            report(own, 2, "192.0.2.66:7"),
+            "192.0.2.1:7 192.0.2.1:7",
+            "it follows the liar"
+        );
     }
 
     #[test]

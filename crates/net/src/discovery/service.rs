@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use super::bootnodes::{Bootnodes, Located};
 use super::crawl::{Crawl, Query};
 use super::dial_back::{self, Responder};
-use super::exchange::{Asked, Received};
+use super::exchange::{Exchanges, Received};
 use super::flood::{Pace, thread_time};
 use super::local_node::{LocalNode, Snapshot};
 use super::lost::Lost;
@@ -62,7 +62,7 @@ pub(super) struct Service {
     schedule: Schedule,
     table: Table,
     lost: Lost,
-    asked: Asked,
+    exchanges: Exchanges,
     responder: Responder,
     started: Instant,
 }
@@ -83,7 +83,7 @@ impl Service {
             responder: Responder::new(hub.config.listen),
             schedule: Schedule::new(Duration::ZERO),
             lost: Lost::default(),
-            asked: Asked::default(),
+            exchanges: Exchanges::default(),
             started: Instant::now(),
             hub,
             families,
@@ -91,6 +91,9 @@ impl Service {
             bootnodes,
             table,
         };
+        for id in service.bootnodes.ids() {
+            service.hub.note(|manager, _| manager.add_bootnode(id.raw().into()));
+        }
         for node in service.bootnodes.records().to_vec() {
             // A record in the network file is too old for its hint to mean anything.
             service.offer(node.discovered().map(|it| Discovered { holds_state: true, ..it }));
@@ -241,8 +244,9 @@ impl Service {
 
     fn on_exchange(&mut self, received: Received) {
         let began = thread_time();
-        for record in received.open(&self.hub, &self.local.snapshot().record) {
-            self.learn(&self.node(record, Source::Relayed(received.sender())));
+        let (now, ours) = (self.now(), &self.local.snapshot().record);
+        for (record, source) in self.exchanges.receive(now, &self.hub, &received, ours) {
+            self.learn(&self.node(record, source));
         }
         received.permit.handled(thread_time().saturating_sub(began));
     }
@@ -312,11 +316,11 @@ impl Service {
         let id = match purpose {
             Purpose::Query(node) | Purpose::Ping(node) => node.id(),
             Purpose::Record(target) => {
-                return self.asked.ask(now, &self.hub, node_id(&target.key), ours);
+                return self.exchanges.ask(now, &self.hub, node_id(&target.key), ours);
             }
             Purpose::DialBack(_) => return,
         };
-        self.asked.ask(now, &self.hub, id.raw().into(), ours);
+        self.exchanges.ask(now, &self.hub, id.raw().into(), ours);
         if !self.crawl.on_timeout(now, id) {
             self.table.ping_soon(|other| other == id);
         } else if let Some(node) = self.table.remove(id) {

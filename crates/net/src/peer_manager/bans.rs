@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use larkspur_wire::{Allowance, Floor, Host, Reputation, Subnet, wait_after_lies};
 
+use super::HEADERS_AT_ONCE;
 use super::table::Table;
 use crate::census::{Census, MAX_ADDRESSES};
 
@@ -18,8 +19,18 @@ const HOSTS_THAT_BAN_A_SUBNET: u64 = 4;
 /// A host's lies are forgotten when its wait has been over for this long.
 const MEMORY: Duration = Duration::from_secs(3600);
 
+/// What a peer sends on connecting, apart from headers.
+const GREETING_BYTES: usize = 1 << 10;
+
+/// So many of the largest greetings are forgiven in a second, and ten seconds' worth at once.
+const FREE_GREETINGS: usize = 8;
+
 #[derive(Default)]
-pub(super) struct Bans(BTreeMap<Host, Record>);
+pub(super) struct Bans {
+    records: BTreeMap<Host, Record>,
+    /// The greetings that have been forgiven, of all addresses together.
+    greetings: Allowance,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Record {
@@ -61,6 +72,19 @@ impl Bans {
         record.waits_until = now;
     }
 
+    /// Whether a connection that has ended is let off its `owed_bytes`. An honest peer that keeps restarting
+    /// cannot help greeting us each time. A flood can do the same, so all addresses share one small rate.
+    pub(super) fn forgives(&mut self, now: Duration, owed_bytes: f64, header_bytes: usize) -> bool {
+        let greeting_bytes = GREETING_BYTES + HEADERS_AT_ONCE * header_bytes;
+        let bytes_per_second = FREE_GREETINGS * greeting_bytes;
+        let floor = Floor { burst_bytes: 10 * bytes_per_second, bytes_per_second };
+        if owed_bytes > greeting_bytes as f64 || self.greetings.is_overdrawn(floor, now) {
+            return false;
+        }
+        self.greetings.spend(owed_bytes as usize, floor, now);
+        true
+    }
+
     /// Takes over the debt of a connection that has ended, so that a new one gains nothing. The host
     /// waits for as long as it is overdrawn.
     pub(super) fn on_closed(&mut self, now: Duration, host: Host, owed_bytes: f64, floor: Floor) {
@@ -82,7 +106,7 @@ impl Bans {
             useful.extend(table.connections().map(|(_, it)| it.host));
         }
         let (total, useful) = (useful.len() as u64, Census::count(useful));
-        let waiting = self.0.iter().filter(|(_, record)| now < record.waits_until);
+        let waiting = self.records.iter().filter(|(_, record)| now < record.waits_until);
         let waiting: Vec<Host> = waiting.map(|(host, _)| *host).collect();
         let census = Census::count(waiting.iter().copied());
         let bans_subnet = |host: &&Host| {
@@ -97,13 +121,14 @@ impl Bans {
 
     /// In a full table, the host whose wait ends first makes room.
     fn record(&mut self, now: Duration, host: Host) -> &mut Record {
-        self.0.retain(|_, record| now < record.waits_until + MEMORY);
-        if self.0.len() >= MAX_ADDRESSES
-            && !self.0.contains_key(&host)
-            && let Some((&first, _)) = self.0.iter().min_by_key(|(_, record)| record.waits_until)
+        self.records.retain(|_, record| now < record.waits_until + MEMORY);
+        if self.records.len() >= MAX_ADDRESSES
+            && !self.records.contains_key(&host)
+            && let Some((&first, _)) =
+                self.records.iter().min_by_key(|(_, record)| record.waits_until)
         {
-            self.0.remove(&first);
+            self.records.remove(&first);
         }
-        self.0.entry(host).or_default()
+        self.records.entry(host).or_default()
     }
 }

@@ -34,6 +34,10 @@ const RESERVED_DIALS: usize = 16;
 /// last failed us. Otherwise a stream of new strangers could keep a misjudged node out for ever.
 const FAIR_TURN: u64 = 4;
 
+/// Another one in as many goes to a server that has been passed over for this long, bootnodes first. A gang
+/// that is all the first few that we know, and is never found useless, would otherwise get every dial.
+const PASSED_OVER: Duration = Duration::from_secs(600);
+
 /// A joiner that has servers in a quarter of its slots dials a node that is not known to hold state
 /// only this often. In a crowd those are other joiners, and each try costs both sides a handshake.
 const STRANGER_INTERVAL: Duration = Duration::from_secs(2);
@@ -44,6 +48,7 @@ struct Candidate {
     newcomer: Newcomer,
     sponsor: Host,
     is_hearsay: bool,
+    is_bootnode: bool,
     failures: u32,
     /// When its back-off ended.
     due: Duration,
@@ -79,6 +84,7 @@ impl DialScheduler {
         let has_servers = demand.needs_peers && round.slots.servers() > demand.max_peers / 4;
         let under_way = reserve_for_dials_under_way(&mut round);
         let (mut candidates, mut chosen) = (candidates(&round), Vec::new());
+        self.promote_passed_over(&round, &mut candidates);
         while under_way + chosen.len() < MAX_DIALS + RESERVED_DIALS
             && let Some(Candidate { contact, newcomer, turn, .. }) =
                 self.pick(demand, &mut candidates)
@@ -96,8 +102,26 @@ impl DialScheduler {
             }
             self.dials += 1;
             chosen.push(contact);
+            self.promote_passed_over(&round, &mut candidates);
         }
         chosen
+    }
+
+    /// If it is their turn, puts first the server that has been passed over for longest. Among few, the draw
+    /// passes over nobody.
+    fn promote_passed_over(&self, round: &Round, candidates: &mut [Candidate]) {
+        let is_turn = round.demand.needs_peers && self.dials % FAIR_TURN == 1;
+        if !is_turn || candidates.len() <= FIRST_FEW {
+            return;
+        }
+        let passed_over = candidates.iter().enumerate().filter(|(_, it)| {
+            round.now >= it.due + PASSED_OVER
+                && it.newcomer.holds_state
+                && round.slots.for_dialled(it.newcomer).is_some()
+        });
+        if let Some((at, _)) = passed_over.min_by_key(|(_, it)| (!it.is_bootnode, it.due)) {
+            candidates[at..].rotate_left(1);
+        }
     }
 
     fn pick(&self, demand: Demand, candidates: &mut Vec<Candidate>) -> Option<Candidate> {
@@ -127,6 +151,7 @@ fn candidates(round: &Round) -> Vec<Candidate> {
                 newcomer: Newcomer::new(round.now, node, node.host()?),
                 sponsor: node.sponsor()?,
                 is_hearsay: node.relay().is_some(),
+                is_bootnode: node.is_bootnode(),
                 failures: node.failures(),
                 due,
                 ticket: round.draw.ticket(id),

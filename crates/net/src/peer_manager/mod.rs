@@ -132,6 +132,11 @@ impl PeerManager {
         }
     }
 
+    /// Names a node that is never forgotten, and is tried again when we have long needed peers.
+    pub fn add_bootnode(&mut self, id: NodeId) {
+        self.table.entry(Duration::ZERO, id).set_bootnode();
+    }
+
     /// Dials `contact` once, now, whether or not there is room.
     pub fn invite(&mut self, now: Duration, contact: Contact) {
         let node = self.table.entry(now, contact.id());
@@ -408,11 +413,14 @@ impl PeerManager {
         Some(Floor { burst_bytes: floor.burst_bytes + HEADERS_AT_ONCE * header_bytes, ..floor })
     }
 
-    /// Leaves what a connection owes to its address.
+    /// Leaves what a connection owes to its address, unless it is only its greeting.
     fn settle(&mut self, now: Duration, connection: Connection) {
         if let Some(floor) = self.floor() {
             let owed_bytes = connection.allowance.owed_bytes(floor, now);
-            self.bans.on_closed(now, connection.host, owed_bytes, floor);
+            let (_, header_bytes) = self.head;
+            if !self.bans.forgives(now, owed_bytes, header_bytes) {
+                self.bans.on_closed(now, connection.host, owed_bytes, floor);
+            }
         }
     }
 

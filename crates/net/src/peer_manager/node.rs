@@ -123,6 +123,7 @@ pub(super) struct Node {
     /// The host whose word is all that we have for it. Anyone can make up records in any subnet.
     relay: Option<Host>,
     is_static: bool,
+    is_bootnode: bool,
     /// Treated as static for one dial and the connection that comes of it.
     is_invited: bool,
     /// The last report on any of its connections.
@@ -155,6 +156,14 @@ impl Node {
         (self.contact, self.is_static) = (Some(contact), true);
     }
 
+    pub(super) fn set_bootnode(&mut self) {
+        self.is_bootnode = true;
+    }
+
+    pub(super) fn is_bootnode(&self) -> bool {
+        self.is_bootnode
+    }
+
     pub(super) fn contact(&self) -> Option<Contact> {
         self.contact
     }
@@ -179,8 +188,11 @@ impl Node {
         self.relay.or(self.host())
     }
 
-    pub(super) fn record(&self) -> Option<&str> {
-        self.record.as_deref()
+    /// Its record, if it has been at the address there. A peer can sign one that names anybody's.
+    pub(super) fn proven_record(&self) -> Option<&str> {
+        let named = Host::of(self.contact?.addr.ip());
+        let is_proven = self.relay.is_none() || self.proven_host == Some(named);
+        self.record.as_deref().filter(|_| is_proven)
     }
 
     pub(super) fn idle_since(&self) -> Duration {
@@ -219,8 +231,13 @@ impl Node {
         (now < loss.at + RETURN_TIME && self.last_peer == Some(loss.peer)).then_some(loss.peer)
     }
 
+    /// Whether it may be forgotten. Nobody may be left to tell us again of a node that the operator named.
+    pub(super) fn is_spare(&self) -> bool {
+        self.is_idle() && !self.is_bootnode && self.expected_rank() != Rank::Static
+    }
+
     pub(super) fn is_gone(&self, now: Duration) -> bool {
-        self.is_idle() && !self.is_static && now >= self.heard_at + GONE_TIME
+        self.is_spare() && now >= self.heard_at + GONE_TIME
     }
 
     pub(super) fn failures(&self) -> u32 {

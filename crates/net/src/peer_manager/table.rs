@@ -124,7 +124,7 @@ impl Table {
         let mut census = Census::default();
         let mut records: Vec<_> = (good.into_iter())
             .filter_map(|node| {
-                let (record, host) = (node.record()?, node.host()?);
+                let (record, host) = (node.proven_record()?, node.host()?);
                 census.add(host, 1);
                 Some((census.share(host), record))
             })
@@ -136,9 +136,7 @@ impl Table {
     /// Forgets an idle node: one that we could not dial anyway, or else the least promising of the
     /// most crowded subnet. Of equals, it is the last in our order.
     fn forget_one(&mut self) {
-        let is_spare =
-            |(_, node): &(NodeId, &Node)| node.is_idle() && node.expected_rank() != Rank::Static;
-        let spare: Vec<_> = self.nodes().filter(is_spare).collect();
+        let spare: Vec<_> = self.nodes().filter(|(_, node)| node.is_spare()).collect();
         let census = Census::count(spare.iter().filter_map(|(_, node)| node.sponsor()));
         let least = spare.into_iter().min_by_key(|(_, node)| {
             let share = node.sponsor().map(|host| Reverse(census.share(host)));

@@ -58,13 +58,16 @@ impl Queue {
 
     pub(super) fn on_refused(&mut self, now: Duration, subnet: Subnet) {
         self.0.retain(|_, place| now < place.last_dial + ABSENCE);
-        let waiting = self.0.len();
-        if let Some(place) = self.0.get_mut(&subnet) {
-            place.last_dial = now;
-        } else if waiting < MAX_ADDRESSES {
-            let due = now + ROTATION_INTERVAL * (waiting as u32 + 1);
-            self.0.insert(subnet, Place { due, last_dial: now });
-        }
+        let given = match self.0.get(&subnet) {
+            Some(place) => place.due,
+            None if self.0.len() < MAX_ADDRESSES => Duration::MAX,
+            None => return,
+        };
+        // It moves up when others leave, or one burst of dials would make it wait for hours.
+        let is_ahead = |(other, place): &(&Subnet, &Place)| **other != subnet && place.due <= given;
+        let ahead = self.0.iter().filter(is_ahead).count() as u32;
+        let due = given.min(now + ROTATION_INTERVAL * (ahead + 1));
+        self.0.insert(subnet, Place { due, last_dial: now });
     }
 
     pub(super) fn on_admitted(&mut self, subnet: Subnet) {

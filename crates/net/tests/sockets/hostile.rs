@@ -1,11 +1,13 @@
 //! What a hostile or broken peer cannot do.
 
 use std::io::Write;
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
+use std::time::Instant;
 
 use larkspur_net::rlpx::{self, DisconnectReason, Initiator};
-use larkspur_net::{Config, Event, Reputation, random_key};
-use larkspur_wire::Gossip;
+use larkspur_net::{Config, Event, Reputation, random_key, record};
+use larkspur_wire::{Gossip, Protocol};
+use secp256k1::SecretKey;
 
 use crate::support::{Client, Node, PATIENCE, config, pair, reply, until};
 
@@ -123,4 +125,55 @@ fn an_auth_whose_point_has_another_tag_is_refused() {
         auth[rlpx::PREFIX_BYTES] = hybrid_tag;
         assert!(rlpx::accept(&key, &auth).is_err(), "the tag {hybrid_tag} is taken");
     }
+}
+
+/// A peer that speaks lark/1, and returns the node's own Status.
+fn lark_client(node: &Node, key: &SecretKey) -> Client {
+    let mut client = Client::connect(node, key, &[Protocol::Lark, Protocol::Snap]);
+    let status = client.raw();
+    client.send_raw(&status);
+    client
+}
+
+fn send_records(client: &mut Client, wants_answer: bool, records: Vec<String>) {
+    let mut payload = Vec::new();
+    let fields: [&dyn alloy_rlp::Encodable; 2] = [&wants_answer, &records];
+    alloy_rlp::encode_list::<_, dyn alloy_rlp::Encodable>(&fields, &mut payload);
+    client.send(rlpx::RECORDS, &payload).unwrap();
+}
+
+/// How many lists of records the node sends before it answers a ping.
+fn lists_until_pong(client: &mut Client) -> u64 {
+    client.send(rlpx::PING, &[alloy_rlp::EMPTY_LIST_CODE]).unwrap();
+    std::iter::repeat_with(|| client.frame().id).take_while(|id| *id != rlpx::PONG).count() as u64
+}
+
+#[test]
+fn a_peer_that_keeps_asking_for_records_is_seldom_answered() {
+    let (node, start) = (Node::start(config()), Instant::now());
+    let [mut greedy, mut other] = [(); 2].map(|()| lark_client(&node, &random_key()));
+    (0..30).for_each(|_| send_records(&mut greedy, true, Vec::new()));
+    let mut answers = lists_until_pong(&mut greedy);
+    // Requests are handled in order.
+    send_records(&mut other, true, Vec::new());
+    assert_eq!(other.frame().id, rlpx::RECORDS);
+    answers += lists_until_pong(&mut greedy);
+    assert!((1..=1 + start.elapsed().as_secs() / 5).contains(&answers), "{answers} answers");
+}
+
+#[test]
+fn a_peer_that_was_not_asked_can_have_a_node_dial_nobody_but_itself() {
+    let (node, key) = (Node::start(config()), random_key());
+    let [victim, own] = ["127.0.9.1:0", "127.0.0.1:0"].map(|addr| TcpListener::bind(addr).unwrap());
+    let at = |key, port: &TcpListener| record(&key, port.local_addr().unwrap()).to_base64();
+    let mut client = lark_client(&node, &key);
+    send_records(&mut client, false, vec![at(random_key(), &victim)]);
+    send_records(&mut client, true, vec![at(key, &own), at(random_key(), &victim)]);
+    assert_eq!(client.frame().id, rlpx::RECORDS);
+    drop(client);
+
+    victim.set_nonblocking(true).unwrap();
+    own.set_nonblocking(true).unwrap();
+    until("it dials the peer that has left", || own.accept().is_ok());
+    assert!(victim.accept().is_err(), "it has dialled the victim");
 }

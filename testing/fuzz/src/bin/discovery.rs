@@ -1,16 +1,17 @@
 //! Discovery's packets. An edited one is never taken. Anyone can open a session, though, so the record
-//! in a handshake and the messages after it are anything at all.
+//! in a handshake and the messages after it are anything at all. So are the lists of records that peers send.
 
 #![no_main]
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use alloy_rlp::Encodable;
 use arbitrary::Arbitrary;
 use larkspur_chain::SecretKey;
 use larkspur_fuzz::{Edit, Item, edited};
 use larkspur_net::discv5::{Header, Kind, Message, Protocol, handshake};
-use larkspur_net::record;
+use larkspur_net::{RecordList, record};
 
 const NOW: Duration = Duration::ZERO;
 
@@ -19,6 +20,10 @@ enum Input {
     /// What a packet has under its mask, after the name of the protocol.
     Header(Vec<u8>),
     Session(Session),
+    /// A list of records from a peer's connection.
+    Exchange(Vec<Item>),
+    /// One that has a true record, as text, after these edits.
+    ExchangedRecord(Vec<Edit>),
 }
 
 #[derive(Arbitrary, Debug)]
@@ -39,6 +44,20 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
 
     let session = match input {
         Input::Session(session) => session,
+        Input::Exchange(fields) => {
+            let list = RecordList::decode(&Item::List(fields).encode());
+            return assert!(list.is_none_or(|list| list.records().count() <= 7));
+        }
+        Input::ExchangedRecord(edits) => {
+            let text = edited(their_record.to_base64().as_bytes(), &edits);
+            let fields: [&dyn Encodable; 2] = [&false, &vec![text.as_slice()]];
+            let mut payload = Vec::new();
+            alloy_rlp::encode_list::<_, dyn Encodable>(&fields, &mut payload);
+            let records = RecordList::decode(&payload).map(|list| list.records().collect());
+            let records: Vec<_> = records.unwrap_or_default();
+            assert!(records.iter().all(|record| *record == their_record));
+            return assert!(!edits.is_empty() || records.len() == 1);
+        }
         Input::Header(bytes) => {
             // The mask is a stream, so a long header shows all of it.
             let kind = Kind::Handshake {

@@ -3,7 +3,7 @@
 use larkspur_wire::Reputation::{Unknown, Useful};
 use larkspur_wire::{Floor, PeerId};
 
-use super::world::{World, contact};
+use super::world::{STEP, World, contact};
 
 /// A synced node with one useful peer, which is node 0. Each node has a subnet of its own.
 fn world() -> World {
@@ -86,4 +86,33 @@ fn the_only_useful_peer_and_a_static_one_stay_whatever_they_send() {
         assert!((0..100).all(|_| send(&mut world, peer, 90_000)));
     }
     assert_eq!(world.connected(), [0, 1].into());
+}
+
+#[test]
+fn a_peer_in_a_crash_loop_is_not_banned_for_its_greetings() {
+    for header_bytes in [300, 23_000] {
+        let mut world = world();
+        world.manager.report_head(world.now, 1, header_bytes);
+        for _ in 0..1000 {
+            let peer = world.inbound(1).expect("it is banned");
+            assert!(send(&mut world, peer, 4 * header_bytes + 300));
+            world.manager.closed(world.now, peer);
+            world.now += STEP;
+        }
+    }
+}
+
+#[test]
+fn a_flood_in_the_shape_of_greetings_gains_only_a_few_a_second() {
+    let (mut world, mut sent) = (world(), 0);
+    for key in 0..10_000 {
+        if let Ok(peer) = world.arrive(key + 1, (7 + key % 2) << 8, true) {
+            send(&mut world, peer, 1000);
+            world.manager.closed(world.now, peer);
+            sent += 1000;
+        }
+        world.now += STEP / 25;
+    }
+    // In these 100 s each address may send 84 kB, and 880 greetings are free.
+    assert!(sent < 2 * 85_000 + 880 * 1024, "{sent}");
 }

@@ -296,6 +296,27 @@ fn records_that_lead_nowhere_are_not_dialled_for_ever() {
     assert_eq!(world.dials_of(0), 1, "discovery has heard from that one since");
 }
 
+#[test]
+fn a_bootnode_is_still_dialled_after_an_outage_of_an_hour_or_a_flood_of_records() {
+    let is_dialled = |is_bootnode, records, outage| {
+        let mut world = World::new(10, true);
+        if is_bootnode {
+            world.manager.add_bootnode(contact(0).id());
+        }
+        world.discover([0], true);
+        world.run(60, |_| None);
+        world.discover(1..records, true);
+        world.now += Duration::from_secs(outage);
+        world.run(60, |_| None);
+        world.run(200, |n| Some(Useful).filter(|_| n == 0));
+        world.connected().contains(&0)
+    };
+    for (records, outage) in [(100, 3500), (3000, 0)] {
+        assert!(!is_dialled(false, records, outage), "the control, with {records} records");
+        assert!(is_dialled(true, records, outage), "with {records} records");
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 

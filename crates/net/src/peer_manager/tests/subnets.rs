@@ -5,8 +5,8 @@ use std::ops::Range;
 use larkspur_wire::Host;
 use larkspur_wire::Reputation::{Liar, Unknown, Useful, Useless};
 
-use super::world::{World, contact};
-use crate::peer_manager::Action;
+use super::world::{World, contact, discovered};
+use crate::peer_manager::{Action, Discovered};
 
 const HONEST: Range<u32> = 0..100;
 const SYBILS: Range<u32> = 1000..1400;
@@ -283,4 +283,35 @@ fn a_joiner_gets_in_and_stays_although_sybils_with_more_subnets_than_slots_keep_
         (0..20).for_each(|_| second(&mut world));
         assert_eq!(honest_peers(&world), 1, "it does not stay");
     }
+}
+
+#[test]
+fn a_joiner_does_not_wait_for_subnets_that_have_left_the_queue() {
+    let mut world = world(30, false, |n| n << 8);
+    let second = |world: &mut World| {
+        world.peers.keys().for_each(|peer| world.manager.on_request(world.now, *peer));
+        world.run(1, |_| Some(Unknown));
+        let connected = world.connected();
+        (1000..1060).filter(|n| !connected.contains(n)).for_each(|n| _ = world.inbound(n));
+    };
+    (0..100).for_each(|_| second(&mut world));
+    // Each of these dials once.
+    (2000..4000).for_each(|n| _ = world.inbound(n));
+    let mut dial = |_| {
+        (0..4).for_each(|_| second(&mut world));
+        world.inbound(0).is_ok()
+    };
+    // They are gone in a minute, and then forty subnets are before it.
+    assert!((0..15 + 23).any(&mut dial), "it still waits");
+}
+
+#[test]
+fn a_record_that_names_another_address_than_its_peer_has_is_neither_passed_on_nor_saved() {
+    let mut world = world(50, true, |n| n);
+    for (n, from) in [(1, 1), (2, 7 << 8)] {
+        world.arrive(n, from, true).unwrap();
+        let relay = Some(Host::of(from.to_be_bytes().into()));
+        world.manager.on_discovered(world.now, Discovered { relay, ..discovered(n) });
+    }
+    assert_eq!(world.manager.known_peers(), ["1"]);
 }

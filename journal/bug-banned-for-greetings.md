@@ -1,0 +1,24 @@
+# An honest peer in a crash loop was banned
+
+Fixed.
+
+## How it showed
+
+A node that was restarted about 130 times in 40 s was then refused by its peers for 1 to 5 s at each start.
+
+## Cause
+
+A peer sends its newest headers and a `Holding` on every new connection. Those are unasked bytes, and what a connection owes when it ends was left to its address.
+
+## Fix
+
+A connection that ends owing no more than a greeting, which is six headers and 1 KiB, leaves no debt. A flood can look the same, and headers can be large, so all addresses together are let off
+eight such greetings a second, and eighty at once. Beyond that the debt goes to the address as before, so a flood of connections can still make a peer in a crash loop wait.
+
+## Cost
+
+Strangers can make a node read that much more: 22 kB a second with headers of 300 bytes.
+
+## Test
+
+In `crates/net/src/peer_manager/tests/allowance.rs`: `a_peer_in_a_crash_loop_is_not_banned_for_its_greetings`. `a_flood_in_the_shape_of_greetings_gains_only_a_few_a_second` guards against a fix that goes too far.
