@@ -59,7 +59,7 @@ impl Pinned {
         Some(Self { reader, header, state, transactions, is_for_fork: false, commit })
     }
 
-    /// Has it say of any transaction outside its block that it has not been mined, as a fork needs.
+    /// Has it say of any transaction outside its block that it has not been mined, and make up fees, as a fork needs.
     pub fn for_fork(self, is_for_fork: bool) -> Self {
         Self { is_for_fork, ..self }
     }

@@ -539,3 +539,24 @@ fn the_sources_clock_tells_a_clock_that_was_always_ahead_from_roots_that_are_all
         assert_eq!(status.expect("the clock is never named")["reason_code"], code);
     }
 }
+
+#[test]
+fn a_pinned_state_makes_up_fees_only_for_a_fork() {
+    let it = Sourced::start();
+    let mut a2 = block((0xa2, 0xa1, it.root));
+    a2["baseFeePerGas"] = json!("0x8");
+    it.reach_block(a2);
+    it.place.output("backup --datadir data --to backup");
+    let line = format!("pin backup --root {} --http 127.0.0.1:0", it.root);
+    let (pinned, for_fork) = (it.place.pin(&line), it.place.pin(&format!("{line} --for-fork")));
+    for (method, params) in [
+        ("eth_gasPrice", json!([])),
+        ("eth_maxPriorityFeePerGas", json!([])),
+        ("eth_feeHistory", json!(["0x1", "latest"])),
+        ("eth_feeHistory", json!(["0x1", "latest", [50]])),
+    ] {
+        let answer = pinned.call(method, params.clone());
+        assert_eq!(answer["error"]["code"], -32001, "{answer}");
+        assert!(for_fork.call(method, params).get("result").is_some());
+    }
+}

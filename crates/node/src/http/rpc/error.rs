@@ -32,6 +32,11 @@ pub(in crate::http) enum Error {
          own, start `larkspur pin` with --for-fork"
     )]
     UnknownTransaction,
+    #[error(
+        "a backup knows neither tips nor the next base fee. If a fork is asking, start `larkspur pin` \
+         with --for-fork"
+    )]
+    UnknownFees,
     #[error("the call was interrupted")]
     Interrupted,
     #[error(
@@ -51,7 +56,10 @@ impl Error {
         match self {
             Self::Params(_) | Self::NoFilter => "bad_params",
             Self::Syncing(_) => "syncing",
-            Self::NotHeld { .. } | Self::NoTransactions(_) | Self::UnknownTransaction => "not_held",
+            Self::NotHeld { .. }
+            | Self::NoTransactions(_)
+            | Self::UnknownTransaction
+            | Self::UnknownFees => "not_held",
             Self::Submit(SubmitError::Refused(_)) => "refused",
             Self::Submit(SubmitError::Undecided(_)) => "failed",
             Self::Store(_) | Self::RootSource(_) | Self::Interrupted => "failed",
@@ -66,7 +74,10 @@ impl From<Error> for ErrorObjectOwned {
         let code = match error {
             Error::Params(_) => INVALID_PARAMS_CODE,
             Error::NoFilter => -32000,
-            Error::NotHeld { .. } | Error::NoTransactions(_) | Error::UnknownTransaction => -32001,
+            Error::NotHeld { .. }
+            | Error::NoTransactions(_)
+            | Error::UnknownTransaction
+            | Error::UnknownFees => -32001,
             Error::RootSource(SourceError::TooLarge(_)) => OVERSIZED_RESPONSE_CODE,
             Error::Syncing(_) => -32002,
             Error::Submit(SubmitError::Refused(_)) => -32003,

@@ -2,7 +2,7 @@
 //!
 //! A network of Larkspur's own has no transactions, and all its fees are zero. Under a root source the
 //! headers give neither tips nor the next base fee, so the source is asked. A pinned state has nobody
-//! to ask, and its forks need an answer: its tips are zero, and its base fee stays as it is.
+//! to ask, and says so. But a fork needs an answer, and gets tips of zero and a base fee that stays as it is.
 
 use std::iter;
 
@@ -50,17 +50,26 @@ impl Fees {
 
 pub(super) fn gas_price(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
     let base_fee = Fees::of(&source.open(BlockId::Latest)?.0)?.base_fee();
-    Ok(suggest("eth_gasPrice", source, base_fee))
+    suggest("eth_gasPrice", source, base_fee)
 }
 
 pub(super) fn tip(source: &dyn StateSource, _: &mut Params) -> Result<Answer, Error> {
-    Ok(suggest("eth_maxPriorityFeePerGas", source, U256::ZERO))
+    suggest("eth_maxPriorityFeePerGas", source, U256::ZERO)
 }
 
 /// The root source's answer to `method`, or `fee` if there is no source.
-fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Answer {
-    let Some(root_source) = source.root_source() else { return json!(fee).into() };
-    Answer::PassedOn(Box::new(move || Ok(json!(root_source.call::<U256>(method, json!([]))?))))
+fn suggest(method: &'static str, source: &dyn StateSource, fee: U256) -> Result<Answer, Error> {
+    let Some(root_source) = source.root_source() else {
+        ensure_may_go_by_headers(source)?;
+        return Ok(json!(fee).into());
+    };
+    Ok(Answer::PassedOn(Box::new(move || Ok(json!(root_source.call::<U256>(method, json!([]))?)))))
+}
+
+/// Fails for a pinned block of an Ethereum chain, unless it is pinned for a fork.
+fn ensure_may_go_by_headers(source: &dyn StateSource) -> Result<(), Error> {
+    let has_fees = source.open(BlockId::Latest).is_ok_and(|(it, _)| it.is_from_root_source());
+    if has_fees && !source.is_for_fork() { Err(Error::UnknownFees) } else { Ok(()) }
 }
 
 /// The fees of up to `count` blocks that end at the one named: fewer, if older ones are not held.
@@ -73,13 +82,17 @@ pub(super) fn history(source: &dyn StateSource, params: &mut Params) -> Result<A
     let headers = headers.take(count.saturating_to::<usize>().min(MAX_BLOCKS));
     let mut blocks = headers.map(|header| Fees::of(&header)).collect::<Result<Vec<_>, _>>()?;
     blocks.reverse();
-    if let (Some(root_source), Some(newest)) = (source.root_source(), blocks.last())
+    if let Some(newest) = blocks.last()
         && (newest.base_fee_per_gas.is_some() || !percentiles.is_empty())
     {
-        let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
-        let ask =
-            move || Ok(root_source.call::<Map<String, Value>>("eth_feeHistory", params)?.into());
-        return Ok(Answer::PassedOn(Box::new(ask)));
+        if let Some(root_source) = source.root_source() {
+            let params = json!([U64::from(blocks.len()), newest.number, percentiles]);
+            let ask = move || {
+                Ok(root_source.call::<Map<String, Value>>("eth_feeHistory", params)?.into())
+            };
+            return Ok(Answer::PassedOn(Box::new(ask)));
+        }
+        ensure_may_go_by_headers(source)?;
     }
     let base_fees = blocks.iter().chain(blocks.last()).map(Fees::base_fee);
     Ok(json!({
