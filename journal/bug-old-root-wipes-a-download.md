@@ -13,14 +13,21 @@ A store that has never been complete has no floor, unless it is rolled forward b
 
 ## Fix
 
-A download that is resumed takes no pivot until the head is fresh, or in the first quarter of the window by its date. Noting each pivot in the commit would let it go on
-with a stale root that is no older than its own. That is one more notion of where a store stands, for a join that could not end in `synced` anyway.
+A download that is resumed takes no pivot until the head is fresh, or in the first quarter of the window by its date.
+
+That alone kept a halted network halted, if its validator's node was the one that was downloading: the node waited for a new block, and the validator needed the node's state to make one.
+So under validators a download that has a floor goes on at once. One that has none waits for the length of a window, in which any peer can show it a later header. Under a root source nobody waits for the node.
+
+Without a floor a download may still heal to an earlier root within the window of a recent head, as it may without a restart, when peers offer no later one. It has declared and confirmed nothing,
+and it fetches again only what those blocks changed.
 
 ## Cost
 
-A download that is restarted while the chain stands still waits until the chain goes on.
+While the chain stands still, a restarted download waits: under a root source until the chain goes on, and with `--roll-forward never` for a window.
+In that last case it is still lost if for all that time its only peers show a very old root.
 
 ## Test
 
 `a_download_that_restarts_beside_a_source_at_its_first_block_is_kept` in `crates/sync/tests/traps/root_source.rs`, and
-`a_download_without_blocks_that_restarts_beside_a_peer_with_a_very_old_root_is_kept` in `crates/sync/tests/traps/floor.rs`.
+`a_download_without_blocks_that_restarts_beside_a_peer_with_a_very_old_root_is_kept` and
+`a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next_block` in `crates/sync/tests/traps/floor.rs`.

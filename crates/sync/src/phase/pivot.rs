@@ -57,6 +57,9 @@ pub(super) struct PivotSelector {
     max_lag: u64,
     /// See [`Self::wait_for_a_recent_head`].
     needs_recent_head: bool,
+    /// How long roots stay in the window, and since when an old head has been waited at.
+    window: Duration,
+    old_head_since: Option<Duration>,
     /// Whether anything that the choice rests on has changed.
     needs_review: bool,
     /// Whether the pivot was chosen for want of a young root, and so goes when there is one.
@@ -108,6 +111,8 @@ impl PivotSelector {
             stride,
             max_lag,
             needs_recent_head: false,
+            window: network.root_interval * network.retained_roots,
+            old_head_since: None,
             needs_review: true,
             provisional: false,
             rolled_to: None,
@@ -115,7 +120,7 @@ impl PivotSelector {
         }
     }
 
-    /// Has it choose no pivot until the head is fresh or young. A download that is resumed does not know
+    /// Has it choose no pivot until the head is fresh or young. A download that is resumed may not know
     /// which roots it came from, and a heal toward a much older one would delete it.
     pub(super) fn wait_for_a_recent_head(&mut self) {
         self.needs_recent_head = true;
@@ -129,8 +134,7 @@ impl PivotSelector {
     /// The pivot to use from now on.
     pub(super) fn select(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {
         if self.needs_recent_head {
-            let (head, unix_ms) = (inputs.headers.newest()?, inputs.unix_ms);
-            if !self.freshness.admits(head, unix_ms) && !self.is_young(head, unix_ms) {
+            if !self.may_resume_at(inputs.headers.newest()?, inputs) {
                 return None;
             }
             self.needs_recent_head = false;
@@ -143,6 +147,16 @@ impl PivotSelector {
             self.waits.on_left(pivot, inputs.peers);
         }
         chosen
+    }
+
+    /// Whether a resumed download may go on. Validators may need this node's state to make their next
+    /// block, so it does not wait for them if it has a floor, and otherwise only for a window.
+    fn may_resume_at(&mut self, head: &TrustedHeader, inputs: PivotInputs<'_>) -> bool {
+        if self.freshness.admits(head, inputs.unix_ms) || self.is_young(head, inputs.unix_ms) {
+            return true;
+        }
+        let since = *self.old_head_since.get_or_insert(inputs.now);
+        head.is_signed() && (inputs.rolled_to > 0 || inputs.now >= since + self.window)
     }
 
     fn review(&mut self, inputs: PivotInputs<'_>) -> Option<Pivot> {

@@ -303,3 +303,26 @@ fn a_download_without_blocks_that_restarts_beside_a_peer_with_a_very_old_root_is
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_eq!(joiner.synced_at().as_ref(), Some(chain.head()));
 }
+
+/// Its validator can make the next block only once it has the state.
+#[test]
+fn a_download_that_restarts_while_the_chain_stands_still_ends_and_takes_the_next_block() {
+    for roll_forward in [RollForward::Always, RollForward::Never] {
+        let mut chain = Chain::new();
+        chain.change_every(1);
+        let mut joiner = Joiner::with(&chain, 1, |config| config.roll_forward = roll_forward);
+        joiner.unix_ms = 1_000_000;
+        joiner.run(&chain, Exchange::without_code, |joiner| joiner.has_all_leaves(&chain));
+        joiner.run_for(&chain, A_WHILE, Exchange::without_code);
+
+        joiner.crash();
+        if joiner.store().next_block().is_none() {
+            let window = chain.network.root_interval * chain.network.retained_roots;
+            joiner.run_for(&chain, window, |_| true);
+        }
+        joiner.finish(&chain);
+        chain.unix_ms = joiner.unix_ms;
+        chain.change_every(2);
+        assert_eq!(submit_real(&mut joiner, &chain, 2), Ok(()));
+    }
+}
