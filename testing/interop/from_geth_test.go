@@ -149,8 +149,9 @@ func TestWeFollowGethAcrossReorganisations(tt *testing.T) {
 		if fork.mine == 0 {
 			// Until its next block, geth cannot be told from a source that lags.
 			t.await(node, reasonHas("fallen behind"))
-			if err := node.RPC.CallContext(t.ctx, new(string), "eth_getBalance", chain.Sender(), "latest"); err == nil {
-				t.Fatal("a block above the source's head is still read")
+			err := node.RPC.CallContext(t.ctx, new(string), "eth_getBalance", chain.Sender(), "latest")
+			if err == nil || !strings.Contains(err.Error(), "fallen behind") {
+				t.Fatal("a block above the source's head is not refused for that reason:", err)
 			}
 			t.mine(chain, 1)
 		}

@@ -371,3 +371,31 @@ fn a_node_whose_unchecked_block_was_another_asks_for_the_one_after_its_base_agai
     (1..=4).for_each(|number| submit_after_heal(&mut joiner, &chain, number));
     assert_eq!(joiner.store().head().as_ref(), Some(chain.head()));
 }
+
+#[test]
+fn a_block_that_is_first_confirmed_in_the_middle_of_a_heal_is_saved_and_the_heal_goes_on() {
+    for writes in 1.. {
+        let mut chain = Chain::new();
+        chain.change_every(2);
+        let mut joiner = Joiner::synced(&chain, Encoding::Packed);
+        [0, 1].into_iter().for_each(|peer| joiner.disconnect(peer));
+        (0..3).for_each(|_| chain.change_every(3));
+        let Some((mut joiner, mut chain)) = heal_for(writes, (joiner, chain)) else { break };
+
+        // The save waits among the heal's writes, and blocks turn up behind it.
+        joiner.disk_stalled = true;
+        joiner.connect(0);
+        joiner.run_for(&chain, Duration::from_millis(100), |_| true);
+        let (submission, answer) =
+            Submission::new(chain.headers[1].clone(), chain.blocks[1].clone()).unwrap();
+        joiner.handle(Event::Submitted(submission));
+        chain.offers_blocks = writes % 2 == 0;
+        joiner.connect(1);
+        joiner.run_for(&chain, Duration::from_secs(1), |_| true);
+        assert!(answer.try_recv().is_err());
+        joiner.disk_stalled = false;
+        joiner.finish(&chain);
+        assert_eq!(answer.try_recv(), Ok(Ok(())));
+        assert_eq!(joiner.store().submitted().unwrap().unwrap().header, chain.headers[1]);
+    }
+}

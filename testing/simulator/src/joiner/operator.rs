@@ -45,7 +45,8 @@ impl Operator {
         let Some(distrust) = known.distrust(clock_ms) else { return Ok(false) };
         if let Distrust::Equivocated(Equivocation { first, second }) = &distrust {
             // It may wait to see which of two headers the chain goes on from.
-            promise(4, env.chain.has_made(first) && env.chain.has_made(second), || {
+            let are_made = env.chain.has_made(first) && env.chain.has_made(second);
+            promise(4, are_made && are_in_conflict(first, second, env.chain), || {
                 format!("it halts on {} and {}", name(first), name(second))
             })?;
             // Two handovers are two histories, and a person has to choose.
@@ -67,4 +68,12 @@ impl Operator {
         env.time.count("expired network files replaced", 1);
         Ok(true)
     }
+}
+
+/// Whether two headers are a reason to halt. Two of the chain's own never are.
+fn are_in_conflict(first: &TrustedHeader, second: &TrustedHeader, chain: &Chain) -> bool {
+    let is_in_chain = |it: &TrustedHeader| chain.state_of(it).is_some() && !chain.is_replaced(it);
+    let may_end_twice =
+        first.epoch == second.epoch && (first.is_handover() || second.is_handover());
+    (first.contradicts(second) || may_end_twice) && !(is_in_chain(first) && is_in_chain(second))
 }

@@ -57,7 +57,11 @@ impl Life {
         let numbers =
             [&base, &store.head(), &store.tip()].map(|it| it.as_ref().map(|it| it.number));
         // Blocks that change nothing may have been replayed for good, and never declared.
-        let is_tip_at_base = store.tip().map(|tip| tip.root) == base.as_ref().map(|base| base.root);
+        let is_tip_at_base = store.tip().zip(base.as_ref()).is_some_and(|(tip, base)| {
+            tip.root == base.root
+                && tip.number >= base.number
+                && tip == self.chain.header(tip.number)
+        });
         assert!(store.head() == base && is_tip_at_base, "base, head and tip are {numbers:?}");
         self.is_replayable = true;
         Ok(store)
