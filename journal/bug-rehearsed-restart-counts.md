@@ -13,15 +13,18 @@ A restart's epoch is named by its number and by the block that it goes on from. 
 
 ## Fix
 
-The file also has `restarted_ms`. A header of that epoch which is dated earlier is not trusted, and is contradicted if it is on the disk. Its sender is not blamed. A saved
-history counts only under the restart that it was begun under. The first block is dated no earlier than the file, whatever its maker's clock says.
+The epoch's `handover` is a hash of that block and of the time at which the file was written, so each restart's headers name an epoch of their own. The file names the block in `restarted_from`.
+
+At first the file only noted the time, and headers that were dated earlier were refused. That failed both ways. A rehearsal that went on after the real file was written, or whose clock
+was ahead, was still trusted and read. And the real blocks of a validator whose clock was behind the file's were refused.
 
 An epoch number taken from the clock would have been shorter, but people read that number.
 
 ## Cost
 
-The network file has one more key, and `validators.rlp` knows its files by another hash. If a validator's clock is behind that of the machine which wrote the file, its later blocks are refused until it has passed that time.
+The network file has one more key. Validators who build headers with their own code take the first one's `handover` from the file. Two operators who each run `network restart` get two networks, so one file must be handed round.
 
 ## Test
 
-`the_blocks_of_an_earlier_restart_from_the_same_block_count_for_nothing` in `crates/sync/tests/traps/network_files.rs`.
+`the_blocks_of_an_earlier_restart_from_the_same_block_count_for_nothing`, `a_rehearsal_that_goes_on_after_the_real_restart_counts_for_nothing` and
+`a_restarted_network_goes_on_though_its_validators_clocks_are_behind_its_files` in `crates/sync/tests/traps/network_files.rs`.

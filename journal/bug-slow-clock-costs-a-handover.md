@@ -14,13 +14,15 @@ contradicted. The two times were from different clocks, and were compared to the
 
 ## Fix
 
-They must differ by more than eight root intervals, which is as far as clocks may be apart by default. The time of a restart needs no such margin: a real one comes after a halt.
+They must differ by more than clocks may be apart: eight root intervals, or the greatest `--fresh-intervals` under which the history was gathered. A fixed eight left the bug to nodes that allow more.
+The history keeps that margin, since a lower setting later does not make its times any better. The time of a restart needs no such margin: a real one comes after a halt.
 
 ## Cost
 
 A file overrules a false handover only if it is from that much later. After a forged file that is no restart's, the node waits that much longer for a real header that is later than it.
+`validators.rlp` has two more fields.
 
 ## Test
 
 `a_file_from_just_before_a_handover_costs_a_node_whose_clock_is_slow_no_confirmed_block` in `crates/sync/tests/traps/network_files.rs`, and
-`a_header_that_is_dated_a_little_ahead_does_not_contradict_the_file_from_after_its_epoch` in `crates/chain/tests/validators.rs`.
+`a_header_that_is_dated_a_little_ahead_does_not_contradict_the_file_from_after_its_epoch` and `a_file_does_not_overrule_a_handover_for_a_clock_as_slow_as_the_node_allowed` in `crates/chain/tests/validators.rs`.

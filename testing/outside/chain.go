@@ -274,6 +274,12 @@ func (c *chain) fork(last uint64) *chain {
 	return f
 }
 
+// restartedEpoch is how headers name an epoch that a restart began.
+type restartedEpoch struct {
+	number   uint64
+	handover hash
+}
+
 // child starts the header after parent. The last header of an epoch hands over to the next set.
 func (c *chain) child(parent header) header {
 	h := parent
@@ -282,7 +288,7 @@ func (c *chain) child(parent header) header {
 		h.Epoch, h.Handover = parent.Epoch+1, parent.hash()
 	}
 	if epoch, ok := c.restarts.Load(parent.hash()); ok {
-		h.Epoch, h.Handover = epoch.(uint64), parent.hash()
+		h.Epoch, h.Handover = epoch.(restartedEpoch).number, epoch.(restartedEpoch).handover
 	}
 	if h.Number%epochSize == 0 {
 		var joined []byte

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 const briefTrust = 20 * time.Second
@@ -160,12 +162,12 @@ func (n *node) restartNetwork(c *chain, file string) {
 	}
 	said, err := n.command(args...).CombinedOutput()
 	text, _ := os.ReadFile(filepath.Join(work, file))
-	found := regexp.MustCompile(`\[epoch\]\s+number = (\d+)\s+handover = "` + head.hash().Hex()).FindSubmatch(text)
+	found := regexp.MustCompile(`\[epoch\]\s+number = (\d+)\s+handover = "(0x\w{64})"\s+timestamp_ms = \d+\s+restarted_from = "` + head.hash().Hex()).FindSubmatch(text)
 	n.expect("revived", err == nil && found != nil, "the new file goes on from block %d: %s%s", head.Number, said, text)
 	if found != nil {
 		epoch := must(strconv.ParseUint(string(found[1]), 10, 64))
 		c.sets.Store(epoch, c.validators(heirs))
-		c.restarts.Store(head.hash(), epoch)
+		c.restarts.Store(head.hash(), restartedEpoch{epoch, common.HexToHash(string(found[2]))})
 	}
 }
 

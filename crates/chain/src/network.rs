@@ -71,15 +71,21 @@ impl Genesis {
 pub struct Epoch {
     /// How many handovers came before it.
     pub number: u64,
-    /// The hash of the last of them, or zero if there was none. After a restart of the network, that
-    /// of the header which it went on from.
+    /// The hash of the last of them, or zero if there was none. After a restart of the network, a hash
+    /// that no other restart has, not even one from the same block with the same validators.
     pub handover: B256,
     /// A time within it, in milliseconds since 1970. The trust period counts from here.
     pub timestamp_ms: u64,
-    /// When the network was restarted, if that began this epoch. No header of it is dated earlier. An
-    /// earlier restart from the same block may have had the same number and validators.
+    /// The hash of the header that the network went on from, if a restart began this epoch.
     #[serde(default)]
-    pub restarted_ms: Option<u64>,
+    pub restarted_from: Option<B256>,
+}
+
+impl Epoch {
+    /// The hash of the parent of its first header.
+    pub fn parent(&self) -> B256 {
+        self.restarted_from.unwrap_or(self.handover)
+    }
 }
 
 /// A chain as the eth protocol's handshake describes it. Ethereum clients drop a peer that cannot.
@@ -138,29 +144,22 @@ impl Network {
 
     /// The file of this network after a halt: `validators` take over from the header `last`, at
     /// `now_ms`. No handover is signed: the operator's new file replaces it. An epoch number is
-    /// skipped and the time is noted, so that no header signed so far is valid under the new file.
+    /// skipped and the time goes into the epoch's hash, so that no header is valid under two files.
     pub fn restarted(self, last: &Header, validators: Vec<Address>, now_ms: u64) -> Self {
         let number = last.next_epoch().max(self.epoch().number).saturating_add(1);
-        let (handover, restarted_ms) = (last.hash(), Some(now_ms));
-        let epoch = Epoch { number, handover, timestamp_ms: now_ms, restarted_ms };
+        let handover = keccak256([&last.hash()[..], &now_ms.to_be_bytes()].concat());
+        let epoch =
+            Epoch { number, handover, timestamp_ms: now_ms, restarted_from: Some(last.hash()) };
         Self { validators, epoch: Some(epoch), ..self }
     }
 
     /// Like [`Header::child`], but in this file's epoch if the network was restarted at `parent`.
     pub fn child(&self, parent: &Header, timestamp_ms: u64, root: B256, block: &[u8]) -> Header {
         let (child, epoch) = (parent.child(timestamp_ms, root, block), self.epoch());
-        if epoch.handover == child.parent {
-            let timestamp_ms = timestamp_ms.max(epoch.restarted_ms.unwrap_or(0));
-            return Header { epoch: epoch.number, handover: epoch.handover, timestamp_ms, ..child };
+        if epoch.parent() == child.parent {
+            return Header { epoch: epoch.number, handover: epoch.handover, ..child };
         }
         child
-    }
-
-    /// Whether `header` names this file's epoch, and is from before the restart that began it.
-    pub(crate) fn is_before_restart(&self, header: &Header) -> bool {
-        let epoch = self.epoch();
-        header.epoch == epoch.number
-            && epoch.restarted_ms.is_some_and(|at| header.timestamp_ms < at)
     }
 
     /// The hash that its headers name as their genesis.

@@ -148,7 +148,7 @@ fn a_network_file_reads_back_as_it_was_written() {
     network.trust_period = Some(Duration::from_secs(86_400));
     network.genesis = Some(Genesis::new(7, 1, B256::ZERO));
     network.epoch =
-        Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2, restarted_ms: None });
+        Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2, restarted_from: None });
     network.bootnodes.extend(["enr:-abc".into(), "enode://abc@localhost:1".into()]);
     assert_eq!(Network::parse(&network.to_toml()).unwrap(), network);
 }
@@ -233,7 +233,7 @@ fn a_forged_signature_is_a_lie() {
 #[test]
 fn a_node_with_a_root_source_has_no_validators_and_no_trust_that_could_expire() {
     let epoch =
-        Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2, restarted_ms: None });
+        Some(Epoch { number: 1, handover: HEADER.hash(), timestamp_ms: 2, restarted_from: None });
     let file = Network { trust_period: Some(Duration::from_secs(60)), epoch, ..network(1) };
     assert_eq!(file.without_validators(), network(0));
 }

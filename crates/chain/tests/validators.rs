@@ -240,7 +240,7 @@ fn a_file_that_names_other_validators_for_the_oldest_recorded_epoch_overrules_th
 fn on_disk(signed: &SignedHeader, signer: u8) -> TrustedHeader {
     let Header { epoch: number, handover, .. } = signed.header;
     let epoch =
-        Some(larkspur_chain::Epoch { number, handover, timestamp_ms: 0, restarted_ms: None });
+        Some(larkspur_chain::Epoch { number, handover, timestamp_ms: 0, restarted_from: None });
     let file = Network { validators: vec![address_of(&key(signer))], epoch, ..network() };
     file.trust(signed.clone()).unwrap()
 }
@@ -420,5 +420,20 @@ fn a_stale_header_is_no_rival() {
         let mut known = history(network(), &[]);
         known.record_rivals(&pair, 100, DRIFT);
         assert_eq!(known.fresh_rivals(100, DRIFT), None);
+    }
+}
+
+#[test]
+fn a_file_does_not_overrule_a_handover_for_a_clock_as_slow_as_the_node_allowed() {
+    let (drift, slow_ms) = (Duration::from_millis(40), 20);
+    let mut known = history(network(), &[]);
+    for signed in
+        [header(Header::default(), 49, 1, None), header(Header::default(), 50, 1, Some(2))]
+    {
+        known.record(&known.verify(signed, slow_ms).unwrap(), slow_ms, drift);
+    }
+    for (timestamp_ms, newest_epoch) in [(49, 1), (60, 1), (61, 0)] {
+        let epoch = Some(larkspur_chain::Epoch { timestamp_ms, ..Default::default() });
+        assert_eq!(restored(&known, Network { epoch, ..network() }).newest_epoch(), newest_epoch);
     }
 }

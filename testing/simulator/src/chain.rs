@@ -366,7 +366,7 @@ impl Chain {
 fn file_after(header: &TrustedHeader, timestamp_ms: u64, before: &Network) -> Network {
     let (Header { epoch: number, handover, .. }, mut file) =
         (header.child(0, B256::ZERO, &[]), before.clone());
-    file.epoch = Some(Epoch { number, handover, timestamp_ms, restarted_ms: None });
+    file.epoch = Some(Epoch { number, handover, timestamp_ms, restarted_from: None });
     if header.is_handover() {
         file.validators.clone_from(&header.signed().next_validators);
     }

@@ -125,7 +125,7 @@ impl Validators {
         if number == 0 || !self.change() {
             return self.network.trust(signed);
         }
-        let epoch = Some(Epoch { number, handover, timestamp_ms: 0, restarted_ms: None });
+        let epoch = Some(Epoch { number, handover, timestamp_ms: 0, restarted_from: None });
         Network { validators: self.addresses(number), epoch, ..self.network.clone() }.trust(signed)
     }
 

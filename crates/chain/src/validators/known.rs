@@ -1,6 +1,7 @@
 //! One line of validators: a first set, which some network file named, and the handovers since.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, keccak256};
 use alloy_rlp::{RlpDecodable, RlpEncodable};
@@ -10,14 +11,9 @@ use crate::{Equivocation, Network, TrustedHeader, validators_hash};
 /// The most network files that a history remembers having been used under.
 const MAX_FILES: usize = 64;
 
-/// By how many root intervals the clocks behind a network file and behind a saved history may differ.
-/// It is as long as a root stays fresh by default.
+/// By how many root intervals clocks are taken to differ, unless the node has allowed more. It is as long
+/// as a root stays fresh by default.
 const SKEW_INTERVALS: u32 = 8;
-
-/// The latest that another clock can have shown when one showed `time_ms`.
-pub(super) fn at_the_latest(time_ms: u64, network: &Network) -> u64 {
-    time_ms.saturating_add((network.root_interval * SKEW_INTERVALS).as_millis() as u64)
-}
 
 /// What a node knows of one line of validators, and keeps on its disk.
 #[derive(Clone, Debug, RlpEncodable, RlpDecodable)]
@@ -31,8 +27,11 @@ pub(super) struct Known {
     pub first_epoch: u64,
     pub first_handover: B256,
     pub first_validators: Arc<Vec<Address>>,
-    /// A time by which that set had taken office, by any clock.
+    /// A time by which that set had taken office, and whether a restart of the network appointed it.
     pub first_since_ms: u64,
+    pub began_with_restart: bool,
+    /// By how much its times may differ from those of another clock. A slow clock dates all that it sees.
+    skew_ms: u64,
     /// The handover that ended each epoch from the first on.
     pub handovers: Arc<Vec<TrustedHeader>>,
     /// For each of those, the latest time at which its signers are known to have been in office.
@@ -57,9 +56,9 @@ impl Known {
             first_epoch: epoch.number,
             first_handover: epoch.handover,
             first_validators: Arc::new(network.validators.clone()),
-            first_since_ms: epoch
-                .restarted_ms
-                .unwrap_or(at_the_latest(epoch.timestamp_ms, network)),
+            first_since_ms: epoch.timestamp_ms,
+            began_with_restart: epoch.restarted_from.is_some(),
+            skew_ms: (network.root_interval * SKEW_INTERVALS).as_millis() as u64,
             handovers: Arc::default(),
             retired_ms: Arc::default(),
             seen_ms: 0,
@@ -74,17 +73,13 @@ impl Known {
     pub(super) fn follows_from(&self, network: &Network) -> bool {
         let (file, trusts) = (network.epoch(), File::of(network).trusts);
         let has_used_it = self.files.iter().any(|used| used.trusts == trusts);
-        // Two restarts from one block can differ in nothing but their time.
-        if file.restarted_ms.is_some() && !has_used_it {
-            return false;
-        }
         let (descends, retired_ms) = match self.validators(file.number) {
             Some((handover, validators)) => {
                 let is_same =
                     handover == file.handover && sorted(validators) == sorted(&network.validators);
-                (is_same, self.retired_ms(file.number).map(|ms| at_the_latest(ms, network)))
+                (is_same, self.retired_by_ms(file.number))
             }
-            None => (has_used_it, Some(self.first_since_ms)),
+            None => (has_used_it, Some(self.began_by_ms())),
         };
         let is_overruled = retired_ms.is_some_and(|retired_ms| retired_ms < file.timestamp_ms);
         // Only a file from a later epoch ends a proof. One from the same epoch may be from the false
@@ -143,6 +138,23 @@ impl Known {
         self.retired_ms.get(self.index(epoch)?).copied()
     }
 
+    /// The same at the latest, by any clock.
+    pub(super) fn retired_by_ms(&self, epoch: u64) -> Option<u64> {
+        Some(self.retired_ms(epoch)?.saturating_add(self.skew_ms))
+    }
+
+    /// A time by which the oldest set had taken office, by any clock. A restart needs no margin, since
+    /// a real one comes after a halt.
+    pub(super) fn began_by_ms(&self) -> u64 {
+        let margin_ms = if self.began_with_restart { 0 } else { self.skew_ms };
+        self.first_since_ms.saturating_add(margin_ms)
+    }
+
+    /// Notes that the node takes in headers whose times differ from its own by up to `drift`.
+    pub(super) fn allow_for(&mut self, drift: Duration) {
+        self.skew_ms = self.skew_ms.max(drift.as_millis().try_into().unwrap_or(u64::MAX));
+    }
+
     /// The hash of the handover that began `epoch`, and the validators that it appointed.
     pub(super) fn validators(&self, epoch: u64) -> Option<(B256, &Vec<Address>)> {
         if epoch == self.first_epoch {
@@ -156,7 +168,7 @@ impl Known {
 /// What tells one network file from another.
 #[derive(Clone, Debug, PartialEq, Eq, RlpEncodable, RlpDecodable)]
 struct File {
-    /// The hash of its epoch's number, handover and time of restart, and of its validators.
+    /// The hash of its epoch's number and handover, and of its validators.
     trusts: B256,
     timestamp_ms: u64,
 }
@@ -165,9 +177,7 @@ impl File {
     fn of(network: &Network) -> Self {
         let epoch = network.epoch();
         let validators = validators_hash(&sorted(&network.validators));
-        let [number, restart] =
-            [epoch.number, epoch.restarted_ms.unwrap_or(0)].map(u64::to_be_bytes);
-        let bytes = [&number[..], &epoch.handover[..], &restart, &validators[..]];
+        let bytes = [&epoch.number.to_be_bytes()[..], &epoch.handover[..], &validators[..]];
         Self { trusts: keccak256(bytes.concat()), timestamp_ms: epoch.timestamp_ms }
     }
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use alloy_primitives::Address;
 use alloy_rlp::{RlpDecodable, RlpEncodable};
 
-use self::known::{Known, at_the_latest};
+use self::known::Known;
 pub use self::verdict::Verdict;
 use crate::{Epoch, Header, Network, SignedHeader, TrustedHeader, Untrusted};
 
@@ -68,8 +68,8 @@ impl ValidatorHistory {
         let known = &self.known;
         let handover = known.handovers.last().map_or(known.first_handover, TrustedHeader::hash);
         let (number, file) = (known.newest_epoch(), self.network.epoch());
-        let restarted_ms = file.restarted_ms.filter(|_| number == file.number);
-        Epoch { number, handover, timestamp_ms: self.seen_ms(), restarted_ms }
+        let restarted_from = file.restarted_from.filter(|_| number == file.number);
+        Epoch { number, handover, timestamp_ms: self.seen_ms(), restarted_from }
     }
 
     /// The latest time at which the newest set is known to have been in office. What the network
@@ -163,9 +163,6 @@ impl ValidatorHistory {
     /// The validators who must have signed `header`, if they are trusted.
     pub fn signers(&self, header: &Header, now_ms: u64) -> Result<&[Address], Untrusted> {
         self.network.check_chain(header)?;
-        if self.network.is_before_restart(header) {
-            return Err(Untrusted::BeforeRestart);
-        }
         let epoch = header.epoch;
         let oldest = self.oldest_trusted_epoch(now_ms).filter(|oldest| *oldest <= epoch);
         match (oldest, self.known.validators(epoch)) {
@@ -194,6 +191,7 @@ impl ValidatorHistory {
         if self.signers(header, now_ms).is_err() {
             return false;
         }
+        self.known.allow_for(drift);
         if header.epoch < self.newest_epoch() {
             return self.record_of_retired(header, now_ms, drift);
         }
@@ -286,7 +284,8 @@ impl ValidatorHistory {
         if let Some(last) = Arc::make_mut(&mut known.handovers).drain(..count).next_back() {
             known.first_epoch += count as u64;
             known.first_handover = last.hash();
-            known.first_since_ms = at_the_latest(known.retired_ms[count - 1], &self.network);
+            known.first_since_ms = known.retired_ms[count - 1];
+            known.began_with_restart = false;
             Arc::make_mut(&mut known.retired_ms).drain(..count);
             known.first_validators = Arc::new(last.signed().next_validators.clone());
         }

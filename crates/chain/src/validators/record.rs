@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Known, ValidatorHistory, at_the_latest};
+use super::{Known, ValidatorHistory};
 use crate::{Header, Network};
 
 /// The most histories that are set aside. It takes another network file to make one more.
@@ -58,12 +58,9 @@ impl ValidatorHistory {
     /// retired at a time when they were still in office.
     fn rules_out(&self, other: &Known) -> bool {
         let epoch = self.newest_epoch();
-        match other.retired_ms(epoch) {
-            Some(retired_ms) => {
-                !other.agrees_on(epoch, &self.known)
-                    || at_the_latest(retired_ms, &self.network) < self.seen_ms()
-            }
-            None => other.first_since_ms < self.seen_ms(),
+        match other.retired_by_ms(epoch) {
+            Some(retired_ms) => !other.agrees_on(epoch, &self.known) || retired_ms < self.seen_ms(),
+            None => other.began_by_ms() < self.seen_ms(),
         }
     }
 

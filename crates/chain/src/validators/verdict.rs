@@ -24,11 +24,11 @@ impl ValidatorHistory {
         if self.network.validators.is_empty() || header.is_from_root_source() {
             return Verdict::Unknown;
         }
-        if self.network.check_chain(header).is_err() || self.network.is_before_restart(header) {
+        if self.network.check_chain(header).is_err() {
             return Verdict::Contradicted;
         }
         let file = self.network.epoch();
-        if header.signed().header.hash() == file.handover {
+        if header.signed().header.hash() == file.parent() {
             return Verdict::Vouched;
         }
         if header.epoch < file.number {

@@ -221,7 +221,7 @@ fn a_store_of_a_history_that_the_network_file_rules_out_is_no_rival_whenever_it_
     let chain = Chain::new();
     let joiner = synced(&chain);
     let chosen = Header { root: hashed(1), ..**chain.head() };
-    let epoch = Epoch { number: 1, handover: chosen.hash(), timestamp_ms: 0, restarted_ms: None };
+    let epoch = Epoch { number: 1, handover: chosen.hash(), timestamp_ms: 0, restarted_from: None };
     let network = Network { epoch: Some(epoch), ..chain.network.clone() };
     let header = Header { epoch: 1, handover: chosen.hash(), ..chosen.child(0, chosen.root, &[]) };
     let header = network.trust(SignedHeader::sign(header, &[key(1)])).unwrap();
@@ -253,7 +253,7 @@ fn no_block_is_asked_for_whose_validators_a_newer_network_file_has_left_behind()
             number: 1,
             handover: chain.headers[19].hash(),
             timestamp_ms: 0,
-            restarted_ms: None,
+            restarted_from: None,
         };
         chain.network.epoch = Some(epoch);
         let head = Header { epoch: 1, handover: epoch.handover, ..**chain.head() };

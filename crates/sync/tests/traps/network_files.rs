@@ -190,3 +190,45 @@ fn a_file_from_just_before_a_handover_costs_a_node_whose_clock_is_slow_no_confir
     meet_peer_at(&mut joiner, &mut chain, 1);
     assert_eq!(joiner.synced_at().map(|head| *head), Some(third));
 }
+
+#[test]
+fn a_rehearsal_that_goes_on_after_the_real_restart_counts_for_nothing() {
+    let (mut joiner, mut chain) = left_behind();
+    let rehearsal = restarted_at(&chain, 0);
+    start_under(&mut joiner, &rehearsal);
+    joiner.unix_ms = 2_000;
+    let mut last = chain.headers[0].clone();
+    for number in 1..=2 {
+        let (root, block) = (chain.headers[number].root, &chain.blocks[number]);
+        last = sign(&rehearsal, rehearsal.child(&last, 2_000, root, block));
+        submit(&mut joiner, &chain, last.clone()).unwrap();
+    }
+
+    let network = chain.network.clone().restarted(&chain.headers[0], rehearsal.validators, 1_000);
+    joiner.validators = Some(joiner.engine.chain().validators().to_record());
+    start_under(&mut joiner, &network);
+    joiner.connect_quietly(5);
+    joiner.gossip(5, &Gossip::Headers(vec![last.signed().clone()]));
+    joiner.turn(&chain, |_| false);
+    assert_eq!(joiner.synced_at(), None);
+
+    let first = sign(&network, network.child(&chain.headers[0], 2_000, chain.headers[4].root, &[]));
+    hear(&mut joiner, &chain, &first);
+    chain.window = 4..=4;
+    joiner.run(&chain, |_| true, |joiner| joiner.synced_at().as_ref() == Some(&first));
+    assert!(!joiner.has_judged(Reputation::Liar));
+}
+
+#[test]
+fn a_restarted_network_goes_on_though_its_validators_clocks_are_behind_its_files() {
+    let (mut joiner, chain) = left_behind();
+    let validators = vec![address_of(&new_key())];
+    let network = chain.network.clone().restarted(&chain.headers[0], validators, 3_000);
+    joiner.unix_ms = 3_000;
+    start_under(&mut joiner, &network);
+    let first = network.child(&chain.headers[0], 1_000, chain.headers[1].root, &chain.blocks[1]);
+    let second = first.child(2_000, chain.headers[2].root, &chain.blocks[2]);
+    for header in [first, second] {
+        assert_eq!(submit(&mut joiner, &chain, sign(&network, header)), Ok(()));
+    }
+}

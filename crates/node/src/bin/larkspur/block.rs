@@ -63,7 +63,7 @@ pub(crate) fn main(args: Args) -> Result<()> {
     let (parent, root, block) = args.source.with(|store| {
         let (parent, state) = store.reader().latest().context("the node holds no complete root")?;
         ensure!(!parent.is_from_root_source(), "this node follows a root source, and no blocks");
-        let is_restarted = network.as_ref().is_some_and(|it| it.epoch().handover == parent.hash());
+        let is_restarted = network.as_ref().is_some_and(|it| it.epoch().parent() == parent.hash());
         if !is_restarted {
             ensure_has_confirmed(store)?;
             ensure!(

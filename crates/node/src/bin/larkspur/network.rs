@@ -183,7 +183,7 @@ fn in_office_after(
     let history =
         read_validators(&OsFileSystem, &source.datadir().validators(), Arc::new(network.clone()))?;
     let newest = history.current_network();
-    if newest.epoch().handover == last.hash() {
+    if newest.epoch().parent() == last.hash() {
         return Ok(newest.validators);
     }
     if last.is_handover() {
