@@ -92,10 +92,15 @@ impl LocalNode {
     ) -> Option<(Queryable, Request)> {
         let witness = self.reachability.is_request_due(now).then(choose)??;
         let ours = self.address.toward(witness.addr().ip())?;
-        self.reachability.on_request(now);
+        self.reachability.on_request(now, witness.addr());
         let us = Contact { addr: ours.tcp(), ..self.snapshot.contact };
         may_relay(ours.udp.ip(), witness.addr().ip())
             .then_some((witness, dial_back::request(us, ours.udp.port())))
+    }
+
+    /// It may be the packet with which a witness tries our UDP port.
+    pub(super) fn on_unasked_packet(&mut self, now: Duration, sender: SocketAddr) {
+        self.reachability.on_unasked_packet(now, sender);
     }
 
     pub(super) fn on_dial_back(&mut self, now: Duration, witness: Host, outcome: Outcome) {

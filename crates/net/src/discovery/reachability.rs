@@ -2,8 +2,9 @@
 //!
 //! An inbound peer proves that they can. Having none proves nothing, because a node that has just
 //! dialled everyone leaves nobody to dial it. So such a node asks others to dial it back.
-//! They also try its UDP port, of which no peer proves anything.
+//! They also try its UDP port, of which no peer proves anything. If we see that packet come, no report can deny it.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use larkspur_wire::Host;
@@ -24,6 +25,10 @@ pub(super) struct Reachability {
     last_inbound: Option<Duration>,
     tcp: Port,
     udp: Port,
+    /// The node that we asked last.
+    witness: Option<SocketAddr>,
+    /// When a witness's packet last came from a port that we had not written to.
+    last_probe: Option<Duration>,
     last_request: Duration,
     requests: u32,
 }
@@ -58,13 +63,23 @@ impl Port {
 impl Reachability {
     pub(super) fn new(now: Duration) -> Self {
         let (tcp, udp) = (Port::new(), Port::new());
-        Self { since: now, last_inbound: None, tcp, udp, last_request: now, requests: 0 }
+        let (last_inbound, witness, last_probe) = (None, None, None);
+        Self {
+            since: now,
+            last_inbound,
+            tcp,
+            udp,
+            witness,
+            last_probe,
+            last_request: now,
+            requests: 0,
+        }
     }
 
     /// A peer that dialled us is connected. If our UDP port is open too, there is no need to ask anyone.
     pub(super) fn on_inbound_peer(&mut self, now: Duration) {
         self.last_inbound = Some(now);
-        if self.udp.majority(now) == Some(true) {
+        if self.last_probe.is_some_and(|time| now < time + LIFETIME) {
             self.last_request = now;
         }
     }
@@ -73,8 +88,16 @@ impl Reachability {
         now >= self.last_request + Backoff::USUAL.after(self.requests + 1)
     }
 
-    pub(super) fn on_request(&mut self, now: Duration) {
+    pub(super) fn on_request(&mut self, now: Duration, witness: SocketAddr) {
         (self.last_request, self.requests) = (now, self.requests + 1);
+        self.witness = Some(witness);
+    }
+
+    /// A packet has come that answers no request of ours.
+    pub(super) fn on_unasked_packet(&mut self, now: Duration, sender: SocketAddr) {
+        if self.witness.is_some_and(|it| it.ip() == sender.ip() && it.port() != sender.port()) {
+            self.last_probe = Some(now);
+        }
     }
 
     pub(super) fn on_report(&mut self, now: Duration, reporter: Host, outcome: Outcome) {
@@ -86,14 +109,16 @@ impl Reachability {
 
     /// `None` while we cannot tell. A node on loopback does not expect strangers.
     pub(super) fn verdict(&self, now: Duration, is_on_loopback: bool) -> Option<bool> {
-        if self.udp.is_closed(now) {
+        // We begin to ask again after half of this time, so it takes twenty liars in a row to end it.
+        let was_probed = self.last_probe.is_some_and(|time| now < time + 2 * LIFETIME);
+        if self.udp.is_closed(now) && !was_probed {
             return Some(false);
         }
         if self.last_inbound.is_some_and(|time| now < time + LIFETIME) {
             return Some(true);
         }
         if self.tcp.majority(now) == Some(true) {
-            return (self.udp.majority(now) == Some(true)).then_some(true);
+            return (was_probed || self.udp.majority(now) == Some(true)).then_some(true);
         }
         let has_waited = now >= self.since + PATIENCE && !is_on_loopback;
         (self.tcp.is_closed(now) || has_waited).then_some(false)
@@ -102,6 +127,10 @@ impl Reachability {
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
+    use rand::prelude::*;
+
     use super::*;
 
     const START: Duration = Duration::ZERO;
@@ -120,6 +149,33 @@ mod tests {
         assert_eq!(reachability.verdict(START, false), Some(false));
         reachability.on_inbound_peer(START);
         assert_eq!(reachability.verdict(START, false), Some(true));
+    }
+
+    /// The seconds of a day in which a node with an inbound peer takes itself for unreachable, if every third
+    /// witness, at random, sends no packet and says that the UDP port is closed.
+    fn seconds_of_false_alarm(sees_probes: bool) -> usize {
+        let (mut reachability, mut rng) = (Reachability::new(START), StdRng::seed_from_u64(0));
+        let is_false_alarm = |now: &Duration| {
+            reachability.on_inbound_peer(*now);
+            if reachability.is_request_due(*now) {
+                let ip = IpAddr::from([10, 0, rng.random(), 1]);
+                reachability.on_request(*now, (ip, 1).into());
+                let is_liar = rng.random_ratio(1, 3);
+                if !is_liar && sees_probes {
+                    reachability.on_unasked_packet(*now, (ip, 2).into());
+                }
+                let outcome = if is_liar { Outcome::UdpClosed } else { Outcome::BothOpen };
+                reachability.on_report(*now, Host::of(ip), outcome);
+            }
+            *now > LIFETIME && reachability.verdict(*now, false) != Some(true)
+        };
+        (0..86_400).map(Duration::from_secs).filter(is_false_alarm).count()
+    }
+
+    #[test]
+    fn liars_cannot_deny_a_udp_port_at_which_packets_have_been_seen_to_come() {
+        assert!(seconds_of_false_alarm(false) > 0, "the control");
+        assert_eq!(seconds_of_false_alarm(true), 0);
     }
 
     #[test]

@@ -132,6 +132,7 @@ impl Service {
                     let began = thread_time();
                     if !self.protocol.receive(self.now(), sender, &packet) {
                         unasked_since = Some(began);
+                        self.local.on_unasked_packet(self.now(), sender);
                     }
                 }
                 Some((asker, response)) = self.responder.next_response() => {
