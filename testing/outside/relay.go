@@ -123,6 +123,9 @@ func (l *link) pass(from, to *peer, r *relay, isJoiners bool, shared *connection
 		if err != nil || r.isDown.Load() {
 			return
 		}
+		if id == records {
+			continue // each side would learn the other's address, and go round the relay
+		}
 		asks := id >= getBlocks && id%2 == 1
 		for l.cut.Load() || r.isHeld.Load() {
 			sleep(10)
