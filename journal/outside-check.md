@@ -534,3 +534,12 @@ One defect came of it: a refusal of a packed range in the form that lark-1.md gi
 - **A read that was answered while the node said `syncing`.** The claim `one voice` fails any answer between two statuses that say `syncing` with the same root, head and reason. `flicker` hands in 100 blocks that each go stale within 100 ms, while
   a client asks for the status and a read in turn. No answer was out of place, and planted ones are found.
 - **A write that seemed to wait 3.0 s.** `exact` would show that, and does with `--checkpoint-interval 8s`. With the default, the oldest data lost in its power cuts was under a second old.
+
+### The runs
+
+All 55 claims held at `3787f2a` and at `500a9b8`, with no known issue excused. So did all nine stories of the second harness at `3787f2a`. A run takes seven to eight minutes on five cores.
+
+One run in between failed by the check's own fault. Peers had come to exchange records over their connection, so a follower learnt its server's address and went round its relays. A relay now drops that message.
+
+Two more stories were run once, and are not kept. Twelve followers met crashes, rot, restores, full and stalled disks, changed settings and a lack of file descriptors in random order, and six nodes without peers
+met most of those while blocks were handed in. No claim was broken.
