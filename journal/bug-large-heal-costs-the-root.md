@@ -21,7 +21,7 @@ has filled its own quota, so a larger one still gives way.
 
 ## Cost
 
-A node whose disk is filled during a small heal waits until somebody makes room, where it might have found 128 MiB by cleaning. Nothing is cleaned during a large heal, so the
+A node whose disk is filled during a small heal waits until somebody makes room, where it might have found 128 MiB by cleaning. It [cleans before the heal](bug-garbage-stops-a-heal.md) if room is short already. Nothing is cleaned during a large heal, so the
 folder grows toward its limit, and a start reads all that the heal wrote. Damage to those writes, or a submitted block that follows the old root, takes back all of them.
 
 ## Test

@@ -38,7 +38,7 @@ pub(crate) enum Name {
     SubmittedDraft,
     /// What is to be left of a file of the log whose last writes are taken back.
     LogDraft,
-    /// There for a moment, to find out whether the device works.
+    /// There for a moment, to find out whether the device works, or has room.
     Probe,
 }
 
@@ -175,6 +175,19 @@ impl Folder {
 
     pub(crate) fn free_bytes(&self) -> Option<u64> {
         self.fs.free_bytes(&self.dir)
+    }
+
+    /// Whether `bytes` more can be written. They are taken for a moment, since a quota does not show.
+    pub(crate) fn has_room(&self, bytes: u64) -> Result<bool> {
+        if self.free_bytes().is_some_and(|free_bytes| free_bytes < bytes) {
+            return Ok(false);
+        }
+        let file = self.create(Name::Probe)?;
+        self.remove(Name::Probe)?;
+        match file.allocate(bytes).map_err(Error::from) {
+            Err(Error::Full) => Ok(false),
+            taken => taken.map(|()| true),
+        }
     }
 
     pub(super) fn pause(&self, time: Duration) {

@@ -52,7 +52,8 @@ impl Store {
         finish: impl Fn(&mut Meta),
     ) -> Result<Written> {
         let mut portions = Portions::new(blocks, self.writer.options());
-        let mut is_large = self.head().is_some();
+        // Over a heal, any number of such writes may follow each other, and they count as the heal's do.
+        let is_large = self.head().is_some() || self.must_reopen();
         let mut debts = Vec::new();
         loop {
             let owed = (roots == StorageRoots::ComputedUnlessOwed).then(|| self.writer.debts());
@@ -63,7 +64,6 @@ impl Store {
                 debts.append(&mut written.debts);
                 return Ok(Written { debts, ..written });
             }
-            is_large = true;
             debts.append(&mut self.write_in_pieces(&set, is_large, |_| {})?.debts);
         }
     }

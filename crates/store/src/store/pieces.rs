@@ -7,6 +7,7 @@
 use larkspur_chain::BlockChanges;
 
 use super::{Store, Written};
+use crate::index::Version;
 use crate::meta::Meta;
 use crate::pages::Edit;
 use crate::write::{Changes, Durability, Portions, StorageRoots, WriteSet, plan_piece};
@@ -64,6 +65,9 @@ impl Store {
         let is_proven = set.roots == StorageRoots::Named;
         let mut piece = Piece::whole(set);
         let mut debts = Vec::new();
+        if self.head().is_some() {
+            self.make_room_to_heal()?;
+        }
         loop {
             let (changes, mut meta) = self.plan_next(set, &mut piece)?;
             let bytes = changes.records.len() as u64;
@@ -85,7 +89,7 @@ impl Store {
             let mut written = if is_proven {
                 self.write_proven(changes, meta)?
             } else {
-                self.write_of_blocks(changes, meta, is_large || !piece.is_whole())?
+                self.write_of_blocks(changes, meta, is_large)?
             };
             debts.append(&mut written.debts);
             if piece.is_last() {
@@ -93,6 +97,16 @@ impl Store {
             }
             piece.start = piece.end();
         }
+    }
+
+    /// Once a heal has begun, cleaning costs the base, and a full disk does not make a small heal give that
+    /// up. So if the store's own garbage has taken the room for one, it is cleaned away first.
+    fn make_room_to_heal(&mut self) -> Result<()> {
+        if !self.maintenance.is_crowded_by_garbage(&self.writer)? {
+            return Ok(());
+        }
+        self.reader.drop_roots_before(Version::MAX);
+        self.maintenance.reclaim(&mut self.writer)
     }
 
     /// Plans `piece`, which it first shrinks until it fits the memory.

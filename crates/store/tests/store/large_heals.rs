@@ -142,3 +142,16 @@ fn a_heal_stays_provisional_only_while_an_opening_has_the_memory_to_make_it_agai
     assert!(!store.has_base());
     store.declare(after.header()).unwrap();
 }
+
+#[test]
+fn blocks_of_many_portions_that_are_replayed_over_a_heal_keep_within_the_size_limit() {
+    let (disk, _, mut after, writes) = before_a_heal();
+    let options = Options { slack_bytes: 400_000, write_bytes: 200_000, ..options() };
+    let mut store = disk.open_store(options.clone()).unwrap();
+    heal(&mut store, &writes[..2]);
+    for _ in 0..20 {
+        store.replay(&[after.large_block(0, 200, 0)], after.header()).unwrap();
+        let limit_bytes = options.disk_limit_bytes(store.stored_bytes());
+        assert!(disk.used_bytes() <= limit_bytes, "{} of {limit_bytes}", disk.used_bytes());
+    }
+}

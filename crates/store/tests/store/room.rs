@@ -156,7 +156,9 @@ fn a_heal_past_such_a_block_is_cut_into_pieces_too() {
 
     let roomy = Options { write_bytes: 200_000, slack_bytes: 1 << 30, ..options() };
     let mut store = disk.open_store(roomy).unwrap();
+    let used_bytes = disk.used_bytes();
     let written = store.write_all(&healed).unwrap();
+    assert!(disk.used_bytes() > used_bytes + 600_000, "the heal has needed no pieces");
     assert!(largest_write_bytes(&disk) <= 200_000);
     let last = |account| written.debts.iter().rfind(|change| change.account == account);
     assert!((0..CONTRACTS).all(|it| last(key(it)).is_none_or(|change| change.debt.is_none())));
@@ -248,17 +250,48 @@ fn accounts_that_have_lost_the_slots_beside_them_fit_the_size_limit() {
     assert!(disk.used_bytes() <= options().disk_limit_bytes(store.stored_bytes()));
 }
 
+/// Brings the folder near its size limit.
+fn make_garbage(disk: &SimFs, store: &mut Store) {
+    let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
+    // Each of these leaves a page of garbage, beside one that is live.
+    let mut contracts = (0..CONTRACTS).step_by(2).zip(2..=u8::MAX);
+    while disk.used_bytes() + 450_000 < limit_bytes {
+        let (contract, value) = contracts.next().unwrap();
+        commit(store, [change(key(contract), slots(), &[value; 32])]);
+    }
+}
+
+#[test]
+fn garbage_that_has_all_but_filled_a_quota_neither_stops_a_small_heal_nor_costs_the_root_under_it()
+{
+    let (disk, mut store) = before();
+    make_garbage(&disk, &mut store);
+    let mut source = disk.copy().open_store(options()).unwrap();
+    let slot = B256::repeat_byte(0xff);
+    commit(&mut source, (0..10).map(|it| change(key(it), [slot], &[1])));
+    disk.set_capacity(Some(disk.used_bytes() + 5_000));
+    disk.hide_capacity();
+
+    for account in (0..10).map(key) {
+        let healed = [(Tree::Accounts, account), (Tree::Storage(account), slot)];
+        let healed = healed.map(|(tree, key)| proven(&source, tree, key));
+        if store.write_all(&healed).is_err() {
+            drop(store);
+            disk.open_store(options()).unwrap().recover_room().unwrap();
+            store = disk.open_store(options()).unwrap();
+            store.write_all(&healed).expect("the store waits for room that cleaning would give");
+        }
+        assert!(store.has_base());
+    }
+    store.declare(source.head().unwrap()).unwrap();
+}
+
 #[test]
 fn a_store_cleans_before_a_block_that_would_take_it_past_its_size_limit() {
     for is_in_pieces in [false, true] {
         let (disk, mut store) = before();
         let limit_bytes = options().disk_limit_bytes(store.stored_bytes());
-        // Each of these leaves a page of garbage, beside one that is live.
-        let mut contracts = (0..CONTRACTS).step_by(2).zip(2..=u8::MAX);
-        while disk.used_bytes() + 450_000 < limit_bytes {
-            let (contract, value) = contracts.next().unwrap();
-            commit(&mut store, [change(key(contract), slots(), &[value; 32])]);
-        }
+        make_garbage(&disk, &mut store);
         let (blocks, header) = large_block(&store, 3);
         let (_, moments) = disk.record(|| {
             if is_in_pieces {

@@ -101,7 +101,9 @@ fn half_healed_for_good(writes: usize) -> Option<(Joiner, Chain)> {
     let (mut joiner, chain) = left_behind();
     (joiner.options.heal_bytes, joiner.options.history_bytes) = (0, 0);
     joiner.crash();
-    heal_for(writes, (joiner, chain))
+    let (joiner, chain) = heal_for(writes, (joiner, chain))?;
+    assert!(!joiner.store().has_base());
+    Some((joiner, chain))
 }
 
 /// Nodes at every point of both kinds of heal.
