@@ -8,12 +8,12 @@ In simulator seed 2000030014282 the slack is 141 kB. A validator hands in a bloc
 
 ## Cause
 
-The newest submitted block is kept whole in the file `submitted`, beside the state that it gave, until the next replaces it. The store does not count that file toward its limit, and here no cleaning
+The newest submitted block is kept whole in the file `submitted`, beside the state that it gave, until the next replaces it. The store counts that file toward its limit, but here no cleaning
 could have made room for it. A real node's slack is 128 MiB and its largest block 8 MiB, and it has not been seen at those sizes.
 
 ## Fix
 
-None has been tried. The block cannot be left out, since no peer may have it. Counting it would make the store clean sooner.
+[Counting it](bug-saved-blocks-pass-the-bound.md) was not enough, as it is larger than all the slack. The block cannot be left out, since no peer may have it.
 
 ## Cost
 
