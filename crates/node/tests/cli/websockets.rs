@@ -19,7 +19,7 @@ fn start_with_the_least_memory(place: &Place) -> Running {
     node
 }
 
-fn connect(node: &Running) -> WebSocket<TcpStream> {
+pub(crate) fn connect(node: &Running) -> WebSocket<TcpStream> {
     tungstenite::client("ws://localhost/", TcpStream::connect(node.http).unwrap()).unwrap().0
 }
 
@@ -28,7 +28,7 @@ fn ask(socket: &mut WebSocket<TcpStream>, request: &Value) -> tungstenite::Resul
     next_text(socket)
 }
 
-fn next_text(socket: &mut WebSocket<TcpStream>) -> tungstenite::Result<String> {
+pub(crate) fn next_text(socket: &mut WebSocket<TcpStream>) -> tungstenite::Result<String> {
     loop {
         if let Message::Text(text) = socket.read()? {
             return Ok(text.as_str().to_owned());
@@ -36,7 +36,7 @@ fn next_text(socket: &mut WebSocket<TcpStream>) -> tungstenite::Result<String> {
     }
 }
 
-fn call(method: &str, params: Value) -> Value {
+pub(crate) fn call(method: &str, params: Value) -> Value {
     json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params })
 }
 
